@@ -1,0 +1,42 @@
+//! A node's data directory.
+//!
+//! Every method blocks, so anything that may wait for the device goes through
+//! [`Host::blocking`](crate::Host::blocking). Paths are relative, with `/` between their parts.
+//! A power cut may lose or tear whatever has not been synced.
+
+use std::{io, sync::Arc};
+
+pub trait Disk: Send + Sync {
+    /// Opens a file for reading and writing. With `create`, makes it if it is missing.
+    fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>>;
+    fn remove(&self, path: &str) -> io::Result<()>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes a directory and its missing parents, durably.
+    fn create_dir(&self, path: &str) -> io::Result<()>;
+    /// The names in a directory, sorted. `""` is the data directory itself.
+    fn list(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// Makes the creations, renames and removals in a directory durable.
+    fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    fn space(&self) -> io::Result<Space>;
+}
+
+pub trait File: Send + Sync {
+    /// Fills the buffer, or fails with `UnexpectedEof`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Like `read_at`, but returns false rather than wait for the device. It may be called on a
+    /// role's own thread, which saves two thread hand-offs when the bytes are in memory.
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Gives a range's space back. It reads as zeros afterwards.
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
+    /// Makes the bytes and the size durable, but not the name.
+    fn sync(&self) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    pub total: u64,
+    pub free: u64,
+}

@@ -1,0 +1,119 @@
+//! [`Platform`], which a machine implements, and [`Host`], which roles use.
+
+use std::{ops::Deref, rc::Rc, sync::Arc, time::Duration};
+
+use baton_wire::{Address, NodeId, fs::Timestamp};
+use futures::{
+    channel::oneshot,
+    future::{AbortHandle, Abortable, LocalBoxFuture, pending},
+};
+
+use crate::{Disk, Either, NetEvent, Packet, Time, race};
+
+/// What one role of one node needs from the world.
+pub trait Platform {
+    fn address(&self) -> Address;
+    fn now(&self) -> Time;
+    fn wall_clock(&self) -> Timestamp;
+    fn random(&self) -> u64;
+
+    /// The task first runs after the caller yields.
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
+    fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()>;
+    /// Runs the job where it may block. It starts even if nobody waits for it.
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>);
+
+    /// Tells all of this node's roles where another node listens.
+    fn introduce(&self, node: NodeId, endpoint: &str);
+    /// Queues a packet, which may be lost, delayed, reordered or repeated. Never calls back.
+    fn send(&self, to: Address, packet: Packet);
+    /// Sets the role's one receiver. Packets that arrive before that are lost.
+    fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>);
+
+    fn disk(&self) -> Arc<dyn Disk>;
+}
+
+#[derive(Clone)]
+pub struct Host(Rc<dyn Platform>);
+
+/// The time ran out first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Elapsed;
+
+/// A spawned task that ends when this is dropped.
+#[must_use = "dropping a task ends it"]
+pub struct Task(AbortHandle);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Deref for Host {
+    type Target = dyn Platform;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.0
+    }
+}
+
+impl Host {
+    pub fn new(platform: Rc<dyn Platform>) -> Self {
+        Self(platform)
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.address().node
+    }
+
+    /// A number in `0..bound`, or 0 if that is empty.
+    pub fn random_below(&self, bound: u64) -> u64 {
+        self.random().checked_rem(bound).unwrap_or(0)
+    }
+
+    pub fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.spawn_boxed(Box::pin(task));
+    }
+
+    pub fn spawn_owned(&self, task: impl Future<Output = ()> + 'static) -> Task {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.spawn(async move {
+            let _ = Abortable::new(task, registration).await;
+        });
+        Task(handle)
+    }
+
+    pub fn sleep(&self, duration: Duration) -> LocalBoxFuture<'static, ()> {
+        self.sleep_until(self.now() + duration)
+    }
+
+    /// No timer is set if the work is ready at once.
+    pub async fn timeout<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Elapsed> {
+        match race(work, async { self.sleep(limit).await }).await {
+            Either::Left(value) => Ok(value),
+            Either::Right(()) => Err(Elapsed),
+        }
+    }
+
+    /// Starts disk work on another thread now, and gives its result.
+    pub fn blocking<T, F>(&self, job: F) -> impl Future<Output = T> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.run_blocking(Box::new(move || drop(sender.send(job()))));
+        async move {
+            match receiver.await {
+                Ok(value) => value,
+                // The node is going down, and this task with it.
+                Err(oneshot::Canceled) => pending().await,
+            }
+        }
+    }
+}

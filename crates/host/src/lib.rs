@@ -1,0 +1,23 @@
+//! The one interface through which a role reaches the clock, network, disk and randomness.
+//!
+//! A role is single-threaded async code that owns no thread, socket, file or clock of its own.
+//! `baton-os` implements [`Platform`] on a real machine and `baton-world` in a seeded simulation,
+//! so the shipped code runs unchanged in both. To keep a seed replayable, roles use [`Map`] and
+//! [`Set`] rather than the randomly keyed ones of `std`, and [`race`] rather than a fair select.
+
+mod disk;
+mod host;
+mod net;
+mod sync;
+mod time;
+
+pub use disk::{Disk, File, Space};
+pub use host::{Elapsed, Host, Platform, Task};
+pub use net::{NetEvent, PACKET_MAX, Packet};
+pub use sync::{Either, Gate, Permit, Signal, race};
+pub use time::Time;
+
+/// A hash map whose order is the same in every run.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// A hash set whose order is the same in every run.
+pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;

@@ -1,0 +1,192 @@
+//! Matches replies to calls, and hands each request to the handler for its method.
+//!
+//! A packet's head is a kind (1 byte), a method (2), a call number (8) and then the message.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Host, Map, NetEvent, Packet};
+use baton_wire::{Address, Call, Cast, DecodeError, NodeId, decode, encode};
+use bytes::{Buf, BufMut, Bytes};
+use futures::channel::oneshot;
+use serde::Serialize;
+
+const REQUEST: u8 = 0;
+const REPLY: u8 = 1;
+const PREFIX: usize = 11;
+
+/// No usable reply came. The request may have been carried out all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("no reply in time")]
+    TimedOut,
+    #[error("the connection was refused or broke")]
+    Unreachable,
+    #[error("the reply could not be decoded")]
+    Garbled,
+}
+
+type Handler = Rc<dyn Fn(Address, u64, Packet) -> Result<(), DecodeError>>;
+
+/// One role's end of the network. Clones are the same endpoint.
+#[derive(Clone)]
+pub struct Rpc(Rc<Endpoint>);
+
+struct Endpoint {
+    host: Host,
+    next_call: Cell<u64>,
+    calls: RefCell<Map<u64, (Address, oneshot::Sender<Packet>)>>,
+    handlers: RefCell<Map<u16, Handler>>,
+}
+
+/// Forgets a call whose caller has gone.
+struct Outstanding<'a>(&'a Endpoint, u64);
+
+impl Drop for Outstanding<'_> {
+    fn drop(&mut self) {
+        self.0.calls.borrow_mut().remove(&self.1);
+    }
+}
+
+impl Rpc {
+    pub fn new(host: Host) -> Self {
+        // A random start keeps a reply to this node's previous life from matching a new call.
+        let next_call = Cell::new(host.random() >> 1);
+        let (calls, handlers) = Default::default();
+        let endpoint = Rc::new(Endpoint { host: host.clone(), next_call, calls, handlers });
+        let receiver = endpoint.clone();
+        host.on_net_event(Box::new(move |event| receiver.receive(event)));
+        Self(endpoint)
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    /// Sends the request once, when first polled. Retrying is the caller's business.
+    pub async fn call<C: Call>(
+        &self,
+        node: NodeId,
+        request: &C,
+        timeout: Duration,
+    ) -> Result<C::Reply, CallError> {
+        Ok(self.call_with(node, request, Bytes::new(), timeout).await?.0)
+    }
+
+    /// Like [`call`](Self::call), with bulk data beside the request and the reply.
+    pub async fn call_with<C: Call>(
+        &self,
+        node: NodeId,
+        request: &C,
+        bulk: Bytes,
+        timeout: Duration,
+    ) -> Result<(C::Reply, Bytes), CallError> {
+        let to = Address { node, role: C::TO };
+        let number = self.0.next_call.replace(self.0.next_call.get() + 1);
+        let (sender, receiver) = oneshot::channel();
+        self.0.calls.borrow_mut().insert(number, (to, sender));
+        let _outstanding = Outstanding(&self.0, number);
+        self.host().send(to, pack(REQUEST, C::METHOD, number, request, bulk));
+        let packet = self.host().timeout(timeout, receiver).await;
+        let packet =
+            packet.map_err(|_| CallError::TimedOut)?.map_err(|_| CallError::Unreachable)?;
+        Ok((decode(&packet.head).map_err(|_| CallError::Garbled)?, packet.bulk))
+    }
+
+    pub fn cast<C: Cast>(&self, to: Address, message: &C) {
+        self.host().send(to, pack(REQUEST, C::METHOD, 0, message, Bytes::new()));
+    }
+
+    /// Answers each request of this type in a task of its own.
+    pub fn serve<C: Call, F>(&self, handler: impl Fn(Address, C) -> F + 'static)
+    where
+        F: Future<Output = C::Reply> + 'static,
+    {
+        self.serve_with(move |from, request, _| {
+            let reply = handler(from, request);
+            async move { (reply.await, Bytes::new()) }
+        });
+    }
+
+    /// Like [`serve`](Self::serve), with bulk data beside the request and the reply.
+    pub fn serve_with<C: Call, F>(&self, handler: impl Fn(Address, C, Bytes) -> F + 'static)
+    where
+        F: Future<Output = (C::Reply, Bytes)> + 'static,
+    {
+        let host = self.host().clone();
+        self.register(C::METHOD, move |from, number, packet| {
+            let work = handler(from, decode(&packet.head)?, packet.bulk);
+            let replier = host.clone();
+            host.spawn(async move {
+                let (reply, bulk) = work.await;
+                replier.send(from, pack(REPLY, C::METHOD, number, &reply, bulk));
+            });
+            Ok(())
+        });
+    }
+
+    pub fn listen<C: Cast>(&self, handler: impl Fn(Address, C) + 'static) {
+        self.register(C::METHOD, move |from, _, packet| {
+            decode(&packet.head).map(|message| handler(from, message))
+        });
+    }
+
+    /// Stops serving. Handlers hold their role's state, so this is also what frees it.
+    pub fn close(&self) {
+        drop(self.0.handlers.take());
+    }
+
+    fn register(
+        &self,
+        method: u16,
+        handler: impl Fn(Address, u64, Packet) -> Result<(), DecodeError> + 'static,
+    ) {
+        let previous = self.0.handlers.borrow_mut().insert(method, Rc::new(handler));
+        assert!(previous.is_none(), "two handlers for method {method}");
+    }
+}
+
+impl Endpoint {
+    fn receive(&self, event: NetEvent) {
+        match event {
+            NetEvent::Packet { from, packet } => self.dispatch(from, packet),
+            NetEvent::Unreachable(peer) => self.calls.borrow_mut().retain(|_, (to, _)| *to != peer),
+        }
+    }
+
+    fn dispatch(&self, from: Address, mut packet: Packet) {
+        if packet.head.len() < PREFIX {
+            return tracing::warn!(?from, "dropped a packet that is too short");
+        }
+        let (kind, method, number) =
+            (packet.head.get_u8(), packet.head.get_u16_le(), packet.head.get_u64_le());
+        if kind == REPLY {
+            let mut calls = self.calls.borrow_mut();
+            if calls.get(&number).is_some_and(|(to, _)| *to == from)
+                && let Some((_, caller)) = calls.remove(&number)
+            {
+                let _ = caller.send(packet);
+            }
+            return;
+        }
+        let handler = self.handlers.borrow().get(&method).cloned();
+        match handler.map(|handler| handler(from, number, packet)) {
+            Some(Ok(())) => {}
+            Some(Err(error)) => tracing::warn!(?from, method, %error, "dropped a request"),
+            None => tracing::debug!(?from, method, "dropped a request that nothing serves yet"),
+        }
+    }
+}
+
+fn pack(kind: u8, method: u16, number: u64, message: &impl Serialize, bulk: Bytes) -> Packet {
+    let body = encode(message);
+    let mut head = Vec::with_capacity(PREFIX + body.len());
+    head.put_u8(kind);
+    head.put_u16_le(method);
+    head.put_u64_le(number);
+    head.put_slice(&body);
+    Packet { head: head.into(), bulk }
+}

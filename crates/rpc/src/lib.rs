@@ -1,0 +1,9 @@
+//! Typed calls between roles, and finding the council.
+
+mod council;
+mod endpoint;
+mod map;
+
+pub use council::{CouncilLink, Seed};
+pub use endpoint::{CallError, Rpc};
+pub use map::MapWatch;

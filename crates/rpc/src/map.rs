@@ -1,0 +1,109 @@
+//! A role's copy of the cluster map.
+
+use std::{
+    cell::{Cell, Ref, RefCell},
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Signal, Time};
+use baton_wire::{
+    council::WatchMap,
+    map::{ClusterMap, MapChange, MapUpdate},
+    timing::{CUT_OFF, HOLD},
+};
+
+use crate::{CouncilLink, Rpc};
+
+const RETRY: Duration = Duration::from_millis(20);
+
+/// Clones are the same copy.
+#[derive(Clone)]
+pub struct MapWatch(Rc<Watch>);
+
+struct Watch {
+    rpc: Rpc,
+    council: CouncilLink,
+    map: RefCell<ClusterMap>,
+    heard: Cell<Option<Time>>,
+    changed: Signal,
+}
+
+impl MapWatch {
+    /// An empty map, for a role that hears from the council itself and calls [`Self::update`].
+    pub fn new(rpc: Rpc, council: CouncilLink) -> Self {
+        let (map, heard, changed) = Default::default();
+        Self(Rc::new(Watch { rpc, council, map, heard, changed }))
+    }
+
+    /// Follows this node's agent. It returns with the first map, which is to say once the council
+    /// has checked this node's disk.
+    pub async fn follow_agent(rpc: Rpc) -> Self {
+        let watch = Self::new(rpc.clone(), CouncilLink::new(rpc.clone(), &[]));
+        rpc.host().spawn(watch.clone().poll_agent());
+        watch.0.changed.until(|| watch.get().version > 0).await;
+        watch
+    }
+
+    /// Do not hold this across an await.
+    pub fn get(&self) -> Ref<'_, ClusterMap> {
+        self.0.map.borrow()
+    }
+
+    pub fn council(&self) -> &CouncilLink {
+        &self.0.council
+    }
+
+    /// Notified whenever the version rises.
+    pub fn changed(&self) -> &Signal {
+        &self.0.changed
+    }
+
+    /// Notes that the council answered something sent at this time.
+    pub fn heard_at(&self, sent: Time) {
+        self.0.heard.set(self.0.heard.get().max(Some(sent)));
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.0.heard.get().is_none_or(|heard| self.0.rpc.host().now() - heard > CUT_OFF)
+    }
+
+    pub fn update(&self, update: MapUpdate) {
+        if update.version() <= self.get().version {
+            return;
+        }
+        let moves_nodes = match &update {
+            MapUpdate::Whole(_) => true,
+            MapUpdate::Changes { changes, .. } => {
+                changes.iter().any(|change| matches!(change, MapChange::Node(..)))
+            }
+        };
+        self.0.map.borrow_mut().update(update);
+        let map = self.get();
+        if moves_nodes {
+            for (node, info) in &map.nodes {
+                self.0.rpc.host().introduce(*node, &info.endpoint);
+            }
+        }
+        self.0.council.observe(&map);
+        self.0.changed.notify();
+    }
+
+    async fn poll_agent(self) {
+        let (rpc, host) = (&self.0.rpc, self.0.rpc.host());
+        loop {
+            let request = WatchMap { have: self.get().version };
+            // The agent may not be serving yet when the node starts.
+            let timeout = if request.have == 0 { HOLD + RETRY } else { HOLD * 3 };
+            let asked = host.now();
+            match rpc.call(host.node(), &request, timeout).await {
+                Ok(Some(watched)) => {
+                    // Counting from the question errs on the early side if we were paused since.
+                    self.heard_at(asked - watched.heard_ago);
+                    self.update(watched.update);
+                }
+                _ => host.sleep(RETRY).await,
+            }
+        }
+    }
+}

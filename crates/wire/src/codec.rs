@@ -1,0 +1,57 @@
+//! Encoding, and the traits that tie a message to its number and its reply.
+//!
+//! Method numbers come in blocks: 100 council, 200 shard, 300 tokens, 400 store, 500 consensus,
+//! 600 between shards, 700 administration.
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::Role;
+
+/// A request that is answered. It may arrive never, late or twice.
+pub trait Call: Serialize + DeserializeOwned + 'static {
+    const METHOD: u16;
+    /// The role that serves it.
+    const TO: Role;
+    type Reply: Serialize + DeserializeOwned + 'static;
+}
+
+/// A message that is not answered. It may arrive never, late or twice.
+pub trait Cast: Serialize + DeserializeOwned + 'static {
+    const METHOD: u16;
+}
+
+/// Declares a [`Call`]: `call!(101, Council, Renew => Renewal)`.
+#[macro_export]
+macro_rules! call {
+    ($method:literal, $role:ident, $request:ty => $reply:ty) => {
+        impl $crate::Call for $request {
+            const METHOD: u16 = $method;
+            const TO: $crate::Role = $crate::Role::$role;
+            type Reply = $reply;
+        }
+    };
+}
+
+/// Declares a [`Cast`]: `cast!(102, Nudge)`.
+#[macro_export]
+macro_rules! cast {
+    ($method:literal, $message:ty) => {
+        impl $crate::Cast for $message {
+            const METHOD: u16 = $method;
+        }
+    };
+}
+
+/// Bytes from a peer or a disk that are not what they should be.
+#[derive(Debug, thiserror::Error)]
+#[error("undecodable bytes: {0}")]
+pub struct DecodeError(#[from] postcard::Error);
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(128))
+        .expect("our types have known lengths, so they always encode")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(postcard::from_bytes(bytes)?)
+}

@@ -1,0 +1,146 @@
+//! What roles ask of the council, and of their own node's agent.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, call, cast, map::MapUpdate};
+
+/// The reply to every call that only the council's leader can answer.
+pub type Led<T> = Result<T, Redirect>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Redirect {
+    /// Try that node at that endpoint, or else another.
+    NotLeader(Option<(NodeId, String)>),
+    /// The leader has held the request for `timing::HOLD` and is still at it. Ask again at once.
+    Working,
+}
+
+/// Starts a session for the sender, and expires its previous one.
+///
+/// It succeeds only if `after` is the node's latest incarnation, so that a stray copy cannot end a
+/// later session, or if `nonce` is that of the latest, which makes it a retry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub after: u32,
+    pub nonce: u64,
+    /// Where the mount listens for recalls. It enrols a workstation that is not yet in the map.
+    pub endpoint: String,
+}
+call!(100, Council, Join => Led<Joined>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Joined {
+    /// The session has no window until its first renewal.
+    Session(SessionId),
+    /// Ask again with this incarnation as `after`.
+    Behind(u32),
+    Removed,
+}
+
+/// Opens a new window. It is answered from a read-index taken after it arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renew {
+    pub session: SessionId,
+    /// The version of the sender's map.
+    pub have: u64,
+    /// The sender has acted on every notice up to this version, in its kernel too.
+    pub acknowledged: u64,
+}
+call!(101, Council, Renew => Led<Renewal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    /// It leads to the council's latest map. If the session has expired in that, there is no
+    /// new window.
+    pub update: MapUpdate,
+    pub usage: Usage,
+}
+
+/// Bytes that programs can store, after replication.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub total: u64,
+    pub free: u64,
+}
+
+/// The map has changed: renew or report now. It goes to mounts and agents.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Nudge {
+    pub version: u64,
+}
+cast!(102, Nudge);
+
+/// A shard has a new leader, the sender. The reply comes once the notice has settled, and is
+/// false if a later term has been announced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announce {
+    pub shard: ShardId,
+    pub term: u64,
+}
+call!(103, Council, Announce => Led<bool>);
+
+/// A recall has not reached this session. The reply comes once every read token that it was
+/// granted before the first request with this `nonce` was sent is void.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revoke {
+    pub session: SessionId,
+    pub nonce: u64,
+}
+call!(104, Council, Revoke => Led<()>);
+
+/// A shard's leader reports its group's committed voters and learners.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportSeats {
+    pub shard: ShardId,
+    pub term: u64,
+    /// The log index at which the group got these members; it orders reports.
+    pub index: u64,
+    pub voters: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+}
+call!(105, Council, ReportSeats => Led<()>);
+
+/// The sender has copied every chunk of the trio from a complete member sealed at this epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportComplete {
+    pub trio: TrioId,
+    pub epoch: u64,
+}
+call!(106, Council, ReportComplete => Led<()>);
+
+/// A writer finds no trio that works without these nodes. The reply leads to a map that has one,
+/// if the cluster can make one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NeedTrio {
+    pub avoid: Vec<NodeId>,
+    pub have: u64,
+}
+call!(107, Council, NeedTrio => Led<MapUpdate>);
+
+/// A shard or store asks its own node's agent for a map later than `have`. The agent answers when
+/// it has one, or after `timing::HOLD`.
+///
+/// It answers `None` until the council has checked this disk, and from then on only with maps that
+/// reflect the check. So a role that waits for its first map never acts on a lost past (I8).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchMap {
+    pub have: u64,
+}
+call!(108, Council, WatchMap => Option<Watched>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watched {
+    pub update: MapUpdate,
+    /// The time since the agent sent the last report that the council answered.
+    pub heard_ago: Duration,
+}
+
+/// A role tells its own node's agent that a sync failed or a log is corrupt. The agent takes the
+/// disk out of service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskFailed {
+    pub cause: String,
+}
+cast!(109, DiskFailed);

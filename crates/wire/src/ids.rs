@@ -1,0 +1,91 @@
+//! Names for nodes, sessions, shards, replicas, inodes and chunks.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($($(#[$doc:meta])* $name:ident $body:tt)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name $body
+    )*};
+}
+
+macro_rules! number {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+number! {
+    /// A machine. Its certificate carries this number, and it is never reused.
+    NodeId(u32);
+    /// A part of the namespace with its own Raft group.
+    ShardId(u32);
+    /// A group of three stores that hold the same chunks.
+    TrioId(u32);
+    /// An inode number. It names its shard and is never reused.
+    Ino(u64);
+}
+
+id! {
+    /// Where a message goes.
+    Address { pub node: NodeId, pub role: Role }
+
+    /// One life of a mount. Incarnations count from 1.
+    SessionId { pub node: NodeId, pub incarnation: u32 }
+
+    /// One life of a member of a Raft group. The council draws `serial` from one counter that
+    /// starts at 1, so a replica that lost its disk can never be mistaken for its successor (I8).
+    ReplicaId { pub node: NodeId, pub serial: u32 }
+
+    /// One attempt to store some bytes. `seq` rises with time within the session.
+    ChunkId { pub session: SessionId, pub seq: u64, pub ino: Ino }
+}
+
+/// The parts of a node. Each runs on its own thread and has its own connections, so bulk data
+/// never queues in front of a lease or a commit.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Role {
+    /// The node's agent, and its council replica if it has one.
+    #[default]
+    Council,
+    Shard,
+    Store,
+    Mount,
+    /// A command run by an operator. It only calls, and is answered on its own connection.
+    Admin,
+}
+
+impl Ino {
+    pub const ROOT: Self = Self(1);
+    const SERIAL_BITS: u32 = 44;
+
+    /// Serials count from 1 in each shard, which makes the root the first inode of shard 0.
+    pub fn new(shard: ShardId, serial: u64) -> Self {
+        Self(u64::from(shard.0) << Self::SERIAL_BITS | serial)
+    }
+
+    pub fn shard(self) -> ShardId {
+        ShardId((self.0 >> Self::SERIAL_BITS) as u32)
+    }
+}
+
+impl fmt::Display for SessionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.node, self.incarnation)
+    }
+}

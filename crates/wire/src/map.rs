@@ -1,0 +1,172 @@
+//! The cluster map: everything that the council has decided, as every role sees it.
+//!
+//! The map is also the bulletin. A notice is a change to the map, and its number is the version
+//! that it made. A mount acts on the difference between two maps, so it makes no difference
+//! whether it got the changes one by one or a whole new map.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId};
+
+/// The voters in each Raft group, and so the fewest storage nodes that can keep the promises.
+pub const VOTERS: usize = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    pub version: u64,
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    pub sessions: BTreeMap<NodeId, SessionInfo>,
+    pub council: Seats,
+    pub shards: BTreeMap<ShardId, ShardInfo>,
+    pub trios: BTreeMap<TrioId, TrioInfo>,
+    /// How many sessions have expired so far.
+    pub expiry: u64,
+    /// The expiries up to this number have settled: their tokens and locks may pass on.
+    pub expiry_settled: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// `host:port`.
+    pub endpoint: String,
+    /// Nodes with the same label may fail together.
+    pub rack: String,
+    /// False for a workstation, which only mounts.
+    pub stores: bool,
+    pub standing: Standing,
+    /// The council has not heard from the node's agent lately. A hint, never a proof.
+    pub silent: bool,
+    /// The node has no room for new chunks.
+    pub full: bool,
+    pub capacity: u64,
+    /// The node's replicas with lower serials were on a disk that it has lost (I8).
+    pub first_serial: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Active,
+    /// Expected back: nothing is rebuilt on its account, and it leads nothing.
+    Maintenance,
+    Draining,
+    Removed,
+}
+
+/// A node's latest session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionInfo {
+    pub incarnation: u32,
+    /// Rises each time the session is told to give up all its read tokens.
+    pub revocations: u64,
+    /// The node's sessions up to this incarnation have expired.
+    pub expired_through: u32,
+    /// The number of the latest of those expiries.
+    pub expiry: u64,
+}
+
+/// Who is in a Raft group, and who should be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats {
+    /// The first voters. They start from an empty log; all later replicas join as learners.
+    pub founders: Vec<ReplicaId>,
+    /// The voters and learners as last reported by a leader. A replica that is neither here nor
+    /// in `wanted` may be erased.
+    pub members: Vec<ReplicaId>,
+    /// The voters that the group's leader steers towards, adding before it removes.
+    pub wanted: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardInfo {
+    pub seats: Seats,
+    /// The latest term to be announced. Read tokens and answers from earlier terms are void.
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// Who should lead, to even out the load.
+    pub preferred: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrioInfo {
+    /// Rises with every change of members. A write needs three acknowledgements of one epoch.
+    pub epoch: u64,
+    pub members: Vec<TrioMember>,
+    /// Former members that still hold all the chunks, kept until the members are complete.
+    pub leaving: Vec<NodeId>,
+    /// It takes no new chunks.
+    pub closed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrioMember {
+    pub node: NodeId,
+    /// The council has logged that this member has every chunk of the trio.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MapChange {
+    Node(NodeId, NodeInfo),
+    Session(NodeId, SessionInfo),
+    Council(Seats),
+    Shard(ShardId, ShardInfo),
+    Trio(TrioId, TrioInfo),
+    ExpirySettled(u64),
+}
+
+/// Brings a map up to date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MapUpdate {
+    /// Each change raises the version by one, starting from `after`.
+    Changes {
+        after: u64,
+        changes: Vec<MapChange>,
+    },
+    Whole(Box<ClusterMap>),
+}
+
+impl ClusterMap {
+    pub fn apply(&mut self, change: MapChange) {
+        self.version += 1;
+        match change {
+            MapChange::Node(id, info) => drop(self.nodes.insert(id, info)),
+            MapChange::Session(node, info) => {
+                self.expiry = self.expiry.max(info.expiry);
+                self.sessions.insert(node, info);
+            }
+            MapChange::Council(seats) => self.council = seats,
+            MapChange::Shard(id, info) => drop(self.shards.insert(id, info)),
+            MapChange::Trio(id, info) => drop(self.trios.insert(id, info)),
+            MapChange::ExpirySettled(number) => self.expiry_settled = number,
+        }
+    }
+
+    /// Takes what is new in the update. One that is late, repeated or leaves a gap does no harm.
+    pub fn update(&mut self, update: MapUpdate) {
+        match update {
+            MapUpdate::Whole(map) if map.version > self.version => *self = *map,
+            MapUpdate::Changes { after, changes } if after <= self.version => {
+                let known = (self.version - after) as usize;
+                changes.into_iter().skip(known).for_each(|change| self.apply(change));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn has_expired(&self, session: SessionId) -> bool {
+        self.sessions.get(&session.node).is_some_and(|s| session.incarnation <= s.expired_through)
+    }
+}
+
+impl MapUpdate {
+    /// The version of a map that has taken this update.
+    pub fn version(&self) -> u64 {
+        match self {
+            Self::Changes { after, changes } => after.saturating_add(changes.len() as u64),
+            Self::Whole(map) => map.version,
+        }
+    }
+}

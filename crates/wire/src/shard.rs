@@ -1,0 +1,244 @@
+//! What a mount asks of a shard's leader.
+//!
+//! A leader answers nothing until the notice of its term has settled. From then on, a mount that
+//! is inside its window and has heard of no later term knows that no later leader has answered
+//! anyone, so it can believe an answer that no quorum confirmed.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, call,
+    fs::{
+        Attr, Caller, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode, SetAttr,
+        Timestamp, XattrMode,
+    },
+    token::{Stamp, Token, WriteToken},
+};
+
+/// The most entries in one [`Page`].
+pub const PAGE_ENTRIES: usize = 512;
+/// A lookup in a directory with at most this many entries may be answered with all of them.
+pub const SMALL_DIRECTORY: usize = 128;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Header {
+    pub session: SessionId,
+    pub shard: ShardId,
+    /// The highest expiry number that the sender knows. The shard logs those fences first (I3).
+    pub expiry: u64,
+    /// The session's changes to this shard below this number are answered or abandoned. The shard
+    /// forgets their outcomes, and refuses any that arrives late (I6).
+    pub done_below: u64,
+    /// The sender's caches, the kernel's included, reflect its own changes below this number.
+    ///
+    /// A mount keeps its tokens through its own changes. From the moment that such a change is
+    /// proposed until this number passes it, the leader recalls those tokens before it shows the
+    /// same things to another session (I4).
+    pub seen_below: u64,
+}
+
+/// Asks without changing anything.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub header: Header,
+    /// The sender is outside its window: confirm leadership with a quorum, and grant nothing.
+    pub confirm: bool,
+    pub query: Query,
+}
+call!(200, Shard, Ask => Result<Answer, Refusal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// Gives [`Facts::names`] for this name, and the inode's view if it is on this shard. With
+    /// `whole`, a small quiet directory also gives its [`Facts::page`].
+    Lookup { dir: Ino, name: Name, whole: bool },
+    /// Gives the inode's view as committed. It never waits for a writer.
+    Stat { ino: Ino },
+    /// Recalls another session's write token, then gives a view whose layout starts at `offset`
+    /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
+    Read { ino: Ino, offset: u64, len: u64 },
+    /// Gives the [`Facts::page`] of entries whose cookies exceed `after`.
+    List { dir: Ino, after: u64 },
+    /// Gives the inode's view and [`Detail::Xattrs`].
+    Xattrs { ino: Ino },
+    /// Gives [`Detail::Conflict`].
+    TestLock { ino: Ino, lock: Lock },
+    /// Succeeds once the session's queued lock with this ticket is no longer waiting.
+    AwaitLock { ino: Ino, ticket: u64 },
+    /// Restarts the grace period of those that are orphans.
+    KeepAlive { inos: Vec<Ino> },
+    /// Gives back read tokens that were granted at or before their stamps. With none, it just
+    /// delivers the header.
+    Return { tokens: Vec<(Token, Stamp)> },
+}
+
+/// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and
+/// shard, and gets the first outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit {
+    pub header: Header,
+    pub seq: u64,
+    pub change: Change,
+}
+call!(201, Shard, Submit => Result<Answer, Refusal>);
+
+/// A change goes to the shard of its first inode. Its answer has a view of every inode, and the
+/// meaning of every name, that it changed *on that shard*. The sender's tokens on other shards
+/// are recalled like anyone else's if they are for inodes; for names, see [`Change::Rename`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Gives [`Detail::Made`]; `EEXIST` if the name is taken. `write` asks for the write token.
+    Create { dir: Ino, name: Name, inode: NewInode, write: bool },
+    /// Gives [`Detail::Made`].
+    Link { dir: Ino, name: Name, ino: Ino },
+    /// Unlink, or rmdir if `directory`.
+    Remove { dir: Ino, name: Name, directory: bool, caller: Caller },
+    /// Gives [`Detail::Renamed`]. The sender's kernel holds both directories locked and cannot
+    /// drop names from them, so when `to_dir` is on another shard the sender first asks that shard
+    /// to keep its tokens: `to_seq` is a number drawn from its sequence there, which that shard
+    /// treats as the sender's own change for [`Header::seen_below`].
+    Rename {
+        dir: Ino,
+        name: Name,
+        to_dir: Ino,
+        to_name: Name,
+        to_seq: u64,
+        mode: RenameMode,
+        caller: Caller,
+    },
+    /// Setting the size or mtime recalls another session's write token.
+    SetAttr { ino: Ino, set: SetAttr },
+    /// `None` removes the attribute.
+    SetXattr { ino: Ino, name: Bytes, value: Option<Bytes>, mode: XattrMode },
+    /// Gives [`Detail::Acquired`], after recalling all other sessions' tokens for the file.
+    Acquire { ino: Ino },
+    /// Gives write tokens back. Numbers that are not the current ones are ignored.
+    Release { tokens: Vec<WriteToken> },
+    /// Lays extents over the file, in order, and grows it to cover them.
+    ///
+    /// With `token` these were buffered: `EIO` unless the session still holds it, and `release`
+    /// gives it back. Without, they are written through, after recalling any other holder.
+    Write { ino: Ino, extents: Vec<Extent>, mtime: Timestamp, token: Option<u64>, release: bool },
+    /// Writes at the end of the file, after recalling any other holder. Gives [`Detail::Appended`].
+    Append { ino: Ino, data: Data },
+    /// Makes `from..to` a hole, keeping the size. Recalls like a write.
+    Punch { ino: Ino, from: u64, to: u64 },
+    /// Grows the file to `size` if it is smaller. Recalls like a write.
+    Grow { ino: Ino, size: u64 },
+    /// Stores the same bytes in fewer extents. `EAGAIN` if anything but an append has happened
+    /// since `content_version`. No version changes and nothing is recalled.
+    Compact { ino: Ino, content_version: u64, extent: Extent },
+    /// Takes, converts or releases a lock. On a conflict: `EAGAIN`, or with `wait`
+    /// [`Detail::Queued`]. Waiters are served in order, by the entry that frees their range.
+    Lock { ino: Ino, lock: Lock, wait: bool },
+    /// Leaves the queue. Gives [`Detail::Cancelled`], or nothing if the lock was granted first.
+    CancelLock { ino: Ino, ticket: u64 },
+}
+
+/// Why there is no answer. None of these says whether an earlier attempt took effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Try there, or wherever the map says.
+    NotLeader(Option<NodeId>),
+    /// The leader has held the request for `timing::HOLD` and is still at it. Ask again at once.
+    Working,
+    /// The leader cannot make progress: it is new, or cut off. Ask again shortly.
+    Unavailable,
+    /// The session has expired.
+    Fenced,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub stamp: Stamp,
+    /// The highest expiry number that the shard has logged.
+    pub expiry: u64,
+    /// An inode that no longer exists gives `ESTALE`.
+    pub outcome: Result<Detail, Errno>,
+    pub facts: Facts,
+}
+
+/// The state at the answer's stamp. For a repeated change that is the state now, not then.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Facts {
+    pub views: Vec<View>,
+    pub names: Vec<Binding>,
+    pub page: Option<Page>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct View {
+    pub attr: Attr,
+    /// Always there for [`Query::Read`] and for a symlink that was asked about. Otherwise it is
+    /// there if it is whole and small, and no other session has the write token.
+    pub layout: Option<Layout>,
+    /// [`Token::Inode`] comes with it. Never while another session has the write token.
+    pub granted: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Binding {
+    pub dir: Ino,
+    pub name: Name,
+    pub entry: Option<Entry>,
+    /// [`Token::Name`] comes with it.
+    pub granted: bool,
+}
+
+/// Part of a directory, in cookie order. The directory's own view is among [`Facts::views`], and
+/// so are those of the entries on this shard that could be granted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub dir: Ino,
+    pub after: u64,
+    pub entries: Vec<Listed>,
+    /// No entry follows these.
+    pub last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: Name,
+    pub entry: Entry,
+    /// [`Token::Name`] comes with it.
+    pub granted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    Done,
+    /// The inode as the change left it, whichever shard it is on.
+    Made {
+        attr: Attr,
+        write: Option<WriteToken>,
+    },
+    /// `moved` now has the new name. `other` had it before.
+    Renamed {
+        moved: Entry,
+        other: Option<Entry>,
+    },
+    /// `None`: the file has rival writers, so write through.
+    Acquired(Option<WriteToken>),
+    /// `compact` asks this one appender to move that inline range of the file into a chunk.
+    Appended {
+        offset: u64,
+        compact: Option<(u64, u64)>,
+    },
+    Xattrs(Vec<(Bytes, Bytes)>),
+    /// A lock that stands in the way. Its pid is 0 if it is held on another node.
+    Conflict(Option<Lock>),
+    Queued {
+        ticket: u64,
+    },
+    Cancelled,
+}
+
+/// A store asks which of these long-stored chunks are garbage. Before it names one, the shard
+/// logs that the chunk's session can never commit it or any earlier new chunk (I7).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Condemn {
+    pub shard: ShardId,
+    pub chunks: Vec<ChunkId>,
+}
+call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);

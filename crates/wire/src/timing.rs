@@ -1,0 +1,36 @@
+//! The durations that more than one role must agree on.
+
+use std::time::Duration;
+
+/// How often a mount renews its session.
+pub const RENEW_EVERY: Duration = Duration::from_millis(400);
+
+/// How long after *sending* a renewal that succeeded a mount may trust what it has cached.
+pub const WINDOW: Duration = Duration::from_secs(2);
+
+/// What the council adds to a window for clocks that run at different rates.
+pub const DRIFT_MARGIN: Duration = Duration::from_millis(100);
+
+/// The silence after which the council expires a session.
+pub const LEASE: Duration = Duration::from_secs(10);
+
+/// Out of touch with the council for this long, a mount sends nothing more and a shard leader
+/// takes no more changes.
+pub const CUT_OFF: Duration = Duration::from_secs(8);
+
+/// How long a call waits for an unreachable cluster before it fails with `EIO`.
+pub const PATIENCE: Duration = Duration::from_secs(15);
+
+/// A server that cannot finish a request in this time says that it is still working, so that the
+/// caller can tell a wait from a death.
+pub const HOLD: Duration = Duration::from_millis(300);
+
+/// How long a write token's holder may go without progress on a recall before it loses the token.
+/// It exceeds [`LEASE`], so that a silent holder is fenced instead.
+pub const SEIZE_AFTER: Duration = Duration::from_secs(12);
+
+/// An unlinked file goes once this long has passed without a keep-alive.
+pub const ORPHAN_GRACE: Duration = Duration::from_secs(600);
+
+/// How often a mount sends keep-alives for its open files.
+pub const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(120);

@@ -1,0 +1,61 @@
+//! Tokens, and how a shard's leader takes them back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ino, SessionId, ShardId, call, fs::Name};
+
+/// The right to cache something. It lives in the leader's memory and ends with the leader's term.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Token {
+    /// Attributes and extended attributes; a file's extents and pages; a directory's listing, and
+    /// so the absence of every name that is not in it.
+    Inode(Ino),
+    /// What one name in a directory means, or that it is absent.
+    Name(Ino, Name),
+}
+
+/// Orders everything that one shard says about tokens. The leader draws a new serial for each
+/// answer, at the instant that it reads the state, and for each recall.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub term: u64,
+    pub serial: u64,
+}
+
+/// The right to buffer writes to a file. It lives in the log, and its number is never reused
+/// within a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteToken {
+    pub ino: Ino,
+    pub number: u64,
+}
+
+/// Voids these tokens if they were granted before `stamp`, even by an answer still in flight.
+/// It is repeated until the answer is [`Progress::Done`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    pub session: SessionId,
+    pub shard: ShardId,
+    pub stamp: Stamp,
+    pub tokens: Vec<Token>,
+}
+call!(300, Mount, Recall => Progress);
+
+/// Asks the holder to commit what it has buffered and to release the token through the log.
+/// It is repeated until that release is applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecallWrite {
+    pub session: SessionId,
+    pub token: WriteToken,
+}
+call!(301, Mount, RecallWrite => Progress);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    /// Neither the daemon nor its kernel can serve the old value.
+    Done,
+    /// Ask again. The number rises whenever the holder gets some of its data stored.
+    Working(u64),
+    /// That session is not this mount's. Its kernel may outlive it, so this returns nothing.
+    NotMine,
+}
