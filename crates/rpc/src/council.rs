@@ -1,4 +1,4 @@
-//! Finds the council's leader and keeps asking it.
+//! Finds the council's leader and keeps asking it, through another seat if need be.
 
 use std::{
     cell::{Cell, RefCell},
@@ -6,9 +6,11 @@ use std::{
     time::Duration,
 };
 
+use baton_host::{Map, Time};
 use baton_wire::{
     Call, NodeId,
-    council::{Led, Redirect},
+    council::{Led, Redirect, Relay},
+    decode, encode,
     map::ClusterMap,
     timing::HOLD,
 };
@@ -18,6 +20,8 @@ use crate::Rpc;
 /// A leader says that it is working after [`HOLD`], so silence for this long means trouble.
 const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(300));
 const PAUSE: Duration = Duration::from_millis(25);
+/// How long a node that failed to answer is reached through others, before it is tried again.
+const DETOUR: Duration = Duration::from_secs(5);
 
 /// A node to ask first, and where it listens. Any storage node can point to the council.
 pub type Seed = (NodeId, String);
@@ -29,9 +33,19 @@ pub struct CouncilLink(Rc<Link>);
 struct Link {
     rpc: Rpc,
     seeds: Vec<NodeId>,
+    /// The seats first, since only they can relay.
     candidates: RefCell<Vec<NodeId>>,
-    leader: Cell<Option<NodeId>>,
-    turn: Cell<usize>,
+    route: Cell<Option<Route>>,
+    /// When each node last failed to answer.
+    failures: RefCell<Map<NodeId, Time>>,
+    /// The last node that pointed to a leader, and so the first to ask when that one fails.
+    guide: Cell<Option<NodeId>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Direct(NodeId),
+    Through { seat: NodeId, until: Time },
 }
 
 impl CouncilLink {
@@ -41,21 +55,28 @@ impl CouncilLink {
         }
         let seeds: Vec<_> = seeds.iter().map(|(node, _)| *node).collect();
         let candidates = RefCell::new(seeds.clone());
-        Self(Rc::new(Link { rpc, seeds, candidates, leader: Cell::new(None), turn: Cell::new(0) }))
+        let (route, failures, guide) = Default::default();
+        Self(Rc::new(Link { rpc, seeds, candidates, route, failures, guide }))
     }
 
     /// Learns who sits on the council now.
     pub fn observe(&self, map: &ClusterMap) {
         let seats = map.council.members.iter().chain(&map.council.wanted).map(|seat| seat.node);
-        let mut candidates: Vec<_> = seats.chain(self.0.seeds.iter().copied()).collect();
-        candidates.sort();
-        candidates.dedup();
+        let mut candidates = Vec::new();
+        for node in seats.chain(self.0.seeds.iter().copied()) {
+            if !candidates.contains(&node) {
+                candidates.push(node);
+            }
+        }
         self.0.candidates.replace(candidates);
     }
 
-    /// Takes a hint, such as the sender of a nudge.
+    /// Takes a hint, such as the sender of a nudge. That the leader reaches us does not show that
+    /// we reach it, so a recent failure outweighs the hint.
     pub fn suggest(&self, leader: NodeId) {
-        self.0.leader.set(Some(leader));
+        if self.avoided_until(leader).is_none() {
+            self.0.route.set(Some(Route::Direct(leader)));
+        }
     }
 
     /// Repeats the request until a leader answers, however long that takes.
@@ -69,32 +90,87 @@ impl CouncilLink {
 
     /// Asks one node once. After a failure it pauses, so it may be called in a loop.
     pub async fn attempt<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> Option<T> {
-        let Link { rpc, leader, .. } = &*self.0;
-        if let Some(node) = leader.get().or_else(|| self.next_candidate()) {
-            match rpc.call(node, request, ATTEMPT).await {
-                Ok(Ok(reply)) => {
-                    leader.set(Some(node));
-                    return Some(reply);
+        if let Some(route) = self.choose_route() {
+            let (Route::Direct(node) | Route::Through { seat: node, .. }) = route;
+            let reply = self.send(route, request).await;
+            // Another call, or a hint, may have found a better route in the meantime.
+            let is_current = self.0.route.get() == Some(route);
+            match reply {
+                Some(Ok(reply)) => return Some(reply),
+                Some(Err(Redirect::Working)) => return None,
+                Some(Err(Redirect::NotLeader(Some((leader, endpoint)))))
+                    if is_current && leader != node && route == Route::Direct(node) =>
+                {
+                    self.0.rpc.host().introduce(leader, &endpoint);
+                    self.follow(node, leader);
                 }
-                Ok(Err(Redirect::Working)) => {
-                    leader.set(Some(node));
-                    return None;
-                }
-                Ok(Err(Redirect::NotLeader(Some((hint, endpoint))))) if hint != node => {
-                    rpc.host().introduce(hint, &endpoint);
-                    leader.set(Some(hint));
-                }
-                _ if leader.get() == Some(node) => leader.set(None),
+                _ if is_current => self.give_up_on(node),
                 _ => {}
             }
         }
-        rpc.host().sleep(PAUSE).await;
+        self.0.rpc.host().sleep(PAUSE).await;
         None
     }
 
+    async fn send<C: Call>(&self, route: Route, request: &C) -> Option<C::Reply> {
+        let rpc = &self.0.rpc;
+        let (node, reply) = match route {
+            Route::Direct(node) => (node, rpc.call(node, request, ATTEMPT).await.map(Some)),
+            Route::Through { seat, .. } => {
+                let relay = Relay { method: C::METHOD, request: encode(request).into() };
+                let reply = rpc.call(seat, &relay, ATTEMPT).await;
+                (seat, reply.map(|bytes| decode(&bytes?).ok()))
+            }
+        };
+        match reply {
+            Ok(_) => self.0.failures.borrow_mut().remove(&node),
+            Err(_) => self.0.failures.borrow_mut().insert(node, rpc.host().now()),
+        };
+        reply.ok().flatten()
+    }
+
+    fn choose_route(&self) -> Option<Route> {
+        let route = match self.0.route.get() {
+            Some(Route::Through { seat, until }) if until <= self.0.rpc.host().now() => {
+                Some(Route::Direct(seat))
+            }
+            None => self.0.guide.take().or_else(|| self.next_candidate()).map(Route::Direct),
+            route => route,
+        };
+        self.0.route.set(route);
+        route
+    }
+
+    fn follow(&self, guide: NodeId, leader: NodeId) {
+        self.0.guide.set(Some(guide));
+        self.0.route.set(Some(match self.avoided_until(leader) {
+            Some(until) => Route::Through { seat: guide, until },
+            None => Route::Direct(leader),
+        }));
+    }
+
+    fn give_up_on(&self, node: NodeId) {
+        self.0.route.set(None);
+        if self.0.guide.get() == Some(node) {
+            self.0.guide.set(None);
+        }
+    }
+
+    /// Takes the candidates in turn. One that has just failed costs a whole attempt to ask again,
+    /// so it is left out until the others have all been asked a few times.
     fn next_candidate(&self) -> Option<NodeId> {
-        let candidates = self.0.candidates.borrow();
-        let turn = self.0.turn.replace(self.0.turn.get().wrapping_add(1));
-        turn.checked_rem(candidates.len()).map(|index| candidates[index])
+        let mut candidates = self.0.candidates.borrow_mut();
+        let now = self.0.rpc.host().now();
+        let failures = self.0.failures.borrow();
+        let is_rested = |node| failures.get(node).is_none_or(|at| now - *at > ATTEMPT * 2);
+        let index = candidates.iter().position(is_rested).unwrap_or(0);
+        let node = *candidates.get(index)?;
+        candidates[index..].rotate_left(1);
+        Some(node)
+    }
+
+    fn avoided_until(&self, node: NodeId) -> Option<Time> {
+        let until = *self.0.failures.borrow().get(&node)? + DETOUR;
+        (self.0.rpc.host().now() < until).then_some(until)
     }
 }

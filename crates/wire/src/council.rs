@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, call, cast, map::MapUpdate};
@@ -144,3 +145,22 @@ pub struct DiskFailed {
     pub cause: String,
 }
 cast!(109, DiskFailed);
+
+/// A store tells its own node's agent what it holds, every second or two.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StoreLoad {
+    /// The live bytes that it keeps for each trio.
+    pub trios: Vec<(TrioId, u64)>,
+    /// It refuses new chunks for lack of room.
+    pub full: bool,
+}
+cast!(110, StoreLoad);
+
+/// Asks a council seat to pass a call on to the leader, which the sender cannot reach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    pub method: u16,
+    pub request: Bytes,
+}
+// The encoded reply, if the leader gave one.
+call!(111, Council, Relay => Option<Bytes>);

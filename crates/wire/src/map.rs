@@ -25,6 +25,8 @@ pub struct ClusterMap {
     pub expiry: u64,
     /// The expiries up to this number have settled: their tokens and locks may pass on.
     pub expiry_settled: u64,
+    /// The most bytes a second that each store may copy for repairs and moves.
+    pub rebuild_cap: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +98,8 @@ pub struct TrioInfo {
     pub members: Vec<TrioMember>,
     /// Former members that still hold all the chunks, kept until the members are complete.
     pub leaving: Vec<NodeId>,
-    /// It takes no new chunks.
+    /// Its stores refuse new chunks. That is so while anyone is leaving, which is why a former
+    /// member stays complete, and also once no complete member is left.
     pub closed: bool,
 }
 
@@ -115,6 +118,7 @@ pub enum MapChange {
     Shard(ShardId, ShardInfo),
     Trio(TrioId, TrioInfo),
     ExpirySettled(u64),
+    RebuildCap(Option<u64>),
 }
 
 /// Brings a map up to date.
@@ -126,6 +130,13 @@ pub enum MapUpdate {
         changes: Vec<MapChange>,
     },
     Whole(Box<ClusterMap>),
+}
+
+impl NodeInfo {
+    /// A storage node that is in touch, and that no operator has set aside.
+    pub fn is_serving(&self) -> bool {
+        self.stores && self.standing == Standing::Active && !self.silent
+    }
 }
 
 impl ClusterMap {
@@ -141,6 +152,7 @@ impl ClusterMap {
             MapChange::Shard(id, info) => drop(self.shards.insert(id, info)),
             MapChange::Trio(id, info) => drop(self.trios.insert(id, info)),
             MapChange::ExpirySettled(number) => self.expiry_settled = number,
+            MapChange::RebuildCap(cap) => self.rebuild_cap = cap,
         }
     }
 

@@ -1,0 +1,118 @@
+//! What an operator asks of the council.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    NodeId, SessionId, TrioId, call,
+    council::{Led, Usage},
+    map::{ClusterMap, NodeInfo, Standing},
+};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+call!(700, Council, GetStatus => Led<Status>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub safety: Safety,
+    /// Every shard has a leader that is in touch.
+    pub ready: bool,
+    /// Nothing is being copied or moved.
+    pub steady: bool,
+    pub council_leader: NodeId,
+    pub map_version: u64,
+    pub usage: Usage,
+    pub shards: usize,
+    pub leaderless_shards: usize,
+    /// How many Raft groups, the council included, have 0, 1, .. 5 voters in touch.
+    pub groups_by_voters: [usize; 6],
+    /// How many trios have 0, 1, 2 or 3 complete copies in touch.
+    pub trios_by_copies: [usize; 4],
+    /// The trios whose every complete copy was on a disk that has been lost.
+    pub lost_trios: Vec<TrioId>,
+    pub bytes_to_copy: u64,
+    pub rebuild_cap: Option<u64>,
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// The state of the worst-off data, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Safety {
+    /// Any two nodes may fail.
+    Safe,
+    /// Any one more node may fail.
+    Degraded,
+    /// One more failure would make some data unavailable.
+    AtRisk,
+    /// Some data is only on nodes that are out of touch.
+    Unavailable,
+    /// Some data was only on disks that have been lost.
+    Lost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    pub info: NodeInfo,
+    /// As far as this council leader knows. Zero for a workstation.
+    pub silent_for: Duration,
+    /// Its mount's session, unless that has expired.
+    pub session: Option<SessionId>,
+    pub on_council: bool,
+    pub shard_replicas: usize,
+    pub shards_led: usize,
+    /// The trios that it is a member of, or is leaving.
+    pub trios: usize,
+    pub stored: u64,
+    pub free: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetMap;
+call!(701, Council, GetMap => Led<Box<ClusterMap>>);
+
+/// Only a node that holds nothing can be `Removed`, so drain it first. Removal is final.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetStanding {
+    pub node: NodeId,
+    pub standing: Standing,
+}
+call!(702, Council, SetStanding => Led<Result<(), Denied>>);
+
+/// Expires a session without waiting for its lease. The reply comes once that has settled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Evict {
+    pub session: SessionId,
+}
+call!(703, Council, Evict => Led<Result<(), Denied>>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SetRebuildCap {
+    pub bytes_per_second: Option<u64>,
+}
+call!(704, Council, SetRebuildCap => Led<()>);
+
+/// Why the council will not do as the operator asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denied {
+    #[error("the cluster has no such node or session")]
+    Unknown,
+    #[error("the node has been removed, and cannot come back")]
+    Removed,
+    #[error("fewer than five working storage nodes would be left; add a node first")]
+    TooFewNodes,
+    #[error("the other nodes lack the room for its data; add a node or delete files first")]
+    TooLittleRoom,
+    #[error("some data is out of reach without this node; bring the silent nodes back first")]
+    Needed,
+    #[error("the node still holds data or replicas; drain it first")]
+    NotDrained,
+}
+
+impl NodeStatus {
+    pub fn holds_nothing(&self) -> bool {
+        !self.on_council && self.shard_replicas == 0 && self.trios == 0
+    }
+}
