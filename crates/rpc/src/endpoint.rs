@@ -51,13 +51,29 @@ impl Drop for Outstanding<'_> {
     }
 }
 
+/// The host's hold on the endpoint. Handlers hold their role's state, which holds the endpoint, so
+/// they must go when the host lets go if a stopped role is to be freed.
+struct Receiver(Rc<Endpoint>);
+
+impl Receiver {
+    fn receive(&self, event: NetEvent) {
+        self.0.receive(event);
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        drop(self.0.handlers.take());
+    }
+}
+
 impl Rpc {
     pub fn new(host: Host) -> Self {
         // A random start keeps a reply to this node's previous life from matching a new call.
         let next_call = Cell::new(host.random() >> 1);
         let (calls, handlers) = Default::default();
         let endpoint = Rc::new(Endpoint { host: host.clone(), next_call, calls, handlers });
-        let receiver = endpoint.clone();
+        let receiver = Receiver(endpoint.clone());
         host.on_net_event(Box::new(move |event| receiver.receive(event)));
         Self(endpoint)
     }

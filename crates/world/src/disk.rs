@@ -1,0 +1,279 @@
+//! A simulated disk, and the handles through which one life of a node uses it.
+
+mod content;
+mod tree;
+
+use std::{
+    io::{self, ErrorKind},
+    ops::Range,
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use baton_host::{Disk, File, Space};
+
+pub use tree::Snapshot;
+use tree::{Inode, Tree};
+
+use crate::Rng;
+
+/// A disk at least this large never fills, which spares counting its use at each write.
+const ROOMY: u64 = 1 << 40;
+/// How often `read_cached_at` finds the bytes in memory.
+const CACHED: f64 = 0.7;
+
+/// The default is a healthy, fast and roomy disk.
+#[derive(Clone, Debug)]
+pub struct DiskFaults {
+    /// How long a blocking job takes.
+    pub latency: Range<Duration>,
+    /// In bytes. A write beyond it fails with `ENOSPC`.
+    pub capacity: u64,
+    /// The chance that a read fails with `EIO`; likewise for the next two.
+    pub read_errors: f64,
+    pub write_errors: f64,
+    /// A failed sync also loses some of what it should have saved.
+    pub sync_errors: f64,
+}
+
+impl Default for DiskFaults {
+    fn default() -> Self {
+        let latency = Duration::from_micros(100)..Duration::from_millis(1);
+        Self { latency, capacity: ROOMY, read_errors: 0.0, write_errors: 0.0, sync_errors: 0.0 }
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[derive(Clone)]
+pub(crate) struct Drive(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    /// The power went in the middle of some work, and the node has yet to be stopped.
+    tripped: AtomicBool,
+}
+
+struct State {
+    tree: Tree,
+    rng: Rng,
+    faults: DiskFaults,
+    life: u64,
+    trip_after: Option<u64>,
+    syncs: u64,
+}
+
+impl State {
+    fn used(&self) -> u64 {
+        self.tree.files().values().map(|inode| lock(inode).allocated()).sum()
+    }
+
+    fn fail(&mut self, chance: impl Fn(&DiskFaults) -> f64) -> io::Result<()> {
+        match self.rng.chance(chance(&self.faults)) {
+            true => Err(io::Error::from_raw_os_error(libc::EIO)),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Drive {
+    pub fn new(rng: Rng) -> Self {
+        let (tree, faults) = Default::default();
+        let state = Mutex::new(State { tree, rng, faults, life: 0, trip_after: None, syncs: 0 });
+        Self(Arc::new(Shared { state, tripped: AtomicBool::new(false) }))
+    }
+
+    pub fn for_this_life(&self) -> Arc<dyn Disk> {
+        Arc::new(Access { drive: self.clone(), life: Some(self.state().life) })
+    }
+
+    pub fn for_all_lives(&self) -> Arc<dyn Disk> {
+        Arc::new(Access { drive: self.clone(), life: None })
+    }
+
+    pub fn latency(&self) -> Duration {
+        let state = &mut *self.state();
+        state.rng.duration(state.faults.latency.clone())
+    }
+
+    pub fn set_faults(&self, faults: DiskFaults) {
+        self.state().faults = faults;
+    }
+
+    pub fn trip_after(&self, operations: u64) {
+        self.state().trip_after = Some(operations);
+    }
+
+    pub fn has_tripped(&self) -> bool {
+        self.0.tripped.load(Relaxed)
+    }
+
+    pub fn end_life(&self) {
+        let mut state = self.state();
+        state.life += 1;
+        state.trip_after = None;
+        self.0.tripped.store(false, Relaxed);
+    }
+
+    pub fn lose_power(&self) {
+        let state = &mut *self.state();
+        state.tree.lose_power(&mut state.rng);
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.state().tree.snapshot()
+    }
+
+    pub fn restore(&self, snapshot: &Snapshot) {
+        self.state().tree = Tree::restored(snapshot);
+    }
+
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let state = self.state();
+        state.tree.files().iter().map(|(path, inode)| (path.clone(), lock(inode).size())).collect()
+    }
+
+    pub fn flip_byte(&self, path: &str, offset: u64) -> bool {
+        self.state().tree.get(path).is_ok_and(|inode| lock(&inode).flip(offset))
+    }
+
+    pub fn syncs(&self) -> u64 {
+        self.state().syncs
+    }
+
+    pub fn reset_syncs(&self) {
+        self.state().syncs = 0;
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0.state)
+    }
+}
+
+/// A way to the drive that closes when `life` ends.
+struct Access {
+    drive: Drive,
+    life: Option<u64>,
+}
+
+impl Access {
+    fn look(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.drive.state();
+        if self.drive.has_tripped() || self.life.is_some_and(|life| life != state.life) {
+            return Err(io::Error::other("the life of the node that opened this has ended"));
+        }
+        Ok(state)
+    }
+
+    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.look()?;
+        match &mut state.trip_after {
+            Some(0) => {
+                self.drive.0.tripped.store(true, Relaxed);
+                return Err(io::Error::other("the simulated power has gone"));
+            }
+            Some(operations) => *operations -= 1,
+            None => {}
+        }
+        Ok(state)
+    }
+}
+
+impl Disk for Access {
+    fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let found = self.look()?.tree.get(path);
+        let inode = match found {
+            Err(_) if create => self.change()?.tree.create(path)?,
+            found => found?,
+        };
+        let access = Access { drive: self.drive.clone(), life: Some(self.look()?.life) };
+        Ok(Arc::new(OpenFile { access, inode }))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.change()?.tree.remove(path)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change()?.tree.rename(from, to)
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        self.change().map(|mut state| state.tree.create_dir(path))
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.look()?.tree.list(dir)
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.syncs += 1;
+        state.fail(|faults| faults.sync_errors)?;
+        state.tree.sync_dir(dir)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let state = self.look()?;
+        let total = state.faults.capacity;
+        Ok(Space { total, free: total.saturating_sub(state.used()) })
+    }
+}
+
+struct OpenFile {
+    access: Access,
+    inode: Inode,
+}
+
+impl File for OpenFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.access.look()?.fail(|faults| faults.read_errors)?;
+        lock(&self.inode).read(buffer, offset).then_some(()).ok_or(ErrorKind::UnexpectedEof.into())
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let is_cached = self.access.look().is_ok_and(|mut state| state.rng.chance(CACHED));
+        is_cached && self.read_at(buffer, offset).is_ok()
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut state = self.access.change()?;
+        state.fail(|faults| faults.write_errors)?;
+        if state.faults.capacity < ROOMY {
+            let growth = lock(&self.inode).growth(offset, bytes.len());
+            if growth > 0 && state.used() + growth > state.faults.capacity {
+                return Err(io::Error::from_raw_os_error(libc::ENOSPC));
+            }
+        }
+        lock(&self.inode).write(bytes, offset);
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.access.look().map(|_| lock(&self.inode).size())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.access.change().map(|_| lock(&self.inode).set_size(size))
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.access.change().map(|_| lock(&self.inode).punch(offset, offset.saturating_add(len)))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.access.change()?;
+        state.syncs += 1;
+        let outcome = state.fail(|faults| faults.sync_errors);
+        match outcome {
+            Ok(()) => lock(&self.inode).sync(),
+            Err(_) => lock(&self.inode).fail_sync(&mut state.rng),
+        }
+        outcome
+    }
+}

@@ -1,0 +1,155 @@
+//! A file's bytes, and what a power cut may make of those that are not synced.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use crate::Rng;
+
+pub const PAGE: usize = 4096;
+const SECTOR: usize = 512;
+/// How many of a page's unsynced states are remembered, any of which a sector may fall back to.
+const STATES_MAX: usize = 3;
+static ZEROS: [u8; PAGE] = [0; PAGE];
+
+/// `None` is a page of zeros.
+type Page = Option<Arc<[u8; PAGE]>>;
+
+/// Bytes beyond the size are always zero.
+#[derive(Clone, Default)]
+pub struct Content {
+    pages: BTreeMap<u64, Page>,
+    size: u64,
+    /// The earlier states of each unsynced page. The first is the synced one.
+    earlier: BTreeMap<u64, Vec<Page>>,
+    synced_size: u64,
+}
+
+/// Splits a run of bytes into each page's number, its part, and where that lies in the run.
+fn spans(offset: u64, len: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let at = offset + done as u64;
+        let start = (at % PAGE as u64) as usize;
+        let step = (PAGE - start).min(len - done);
+        done += step;
+        (step > 0).then(|| (at / PAGE as u64, start..start + step, done - step..done))
+    })
+}
+
+fn bytes_of(page: Option<&Page>) -> &[u8; PAGE] {
+    page.and_then(Option::as_deref).unwrap_or(&ZEROS)
+}
+
+impl Content {
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn allocated(&self) -> u64 {
+        (self.pages.len() * PAGE) as u64
+    }
+
+    /// The space that this write would newly take.
+    pub fn growth(&self, offset: u64, len: usize) -> u64 {
+        (spans(offset, len).filter(|span| !self.pages.contains_key(&span.0)).count() * PAGE) as u64
+    }
+
+    /// False if the range passes the end.
+    pub fn read(&self, buffer: &mut [u8], offset: u64) -> bool {
+        if !buffer.is_empty() && offset.saturating_add(buffer.len() as u64) > self.size {
+            return false;
+        }
+        for (number, within, part) in spans(offset, buffer.len()) {
+            buffer[part].copy_from_slice(&bytes_of(self.pages.get(&number))[within]);
+        }
+        true
+    }
+
+    pub fn write(&mut self, bytes: &[u8], offset: u64) {
+        for (number, within, part) in spans(offset, bytes.len()) {
+            self.write_page(number, within, &bytes[part]);
+        }
+        if !bytes.is_empty() {
+            self.size = self.size.max(offset + bytes.len() as u64);
+        }
+    }
+
+    pub fn set_size(&mut self, size: u64) {
+        self.punch(size, u64::MAX);
+        self.size = size;
+    }
+
+    pub fn punch(&mut self, from: u64, to: u64) {
+        let pages = self.pages.range(from / PAGE as u64..=to / PAGE as u64);
+        for number in pages.map(|(number, _)| *number).collect::<Vec<_>>() {
+            let clip = |at: u64| at.saturating_sub(number * PAGE as u64).min(PAGE as u64) as usize;
+            let within = clip(from)..clip(to);
+            self.write_page(number, within.clone(), &ZEROS[within.clone()]);
+            if within.len() == PAGE {
+                self.pages.remove(&number);
+            }
+        }
+    }
+
+    pub fn sync(&mut self) {
+        self.earlier.clear();
+        self.synced_size = self.size;
+    }
+
+    /// Each unsynced sector, and the size, reaches the device with the chance `keep`.
+    pub fn lose_power(&mut self, keep: f64, rng: &mut Rng) {
+        self.tear(keep, rng);
+        let (old, new) = (self.synced_size, self.size);
+        let between = rng.within(old.min(new)..old.max(new)) / SECTOR as u64 * SECTOR as u64;
+        let size = match (rng.chance(keep), rng.chance(keep)) {
+            (true, _) => new,
+            (false, true) if new > old => between.max(old),
+            (false, _) => old,
+        };
+        self.set_size(size);
+        self.sync();
+    }
+
+    /// After a failed sync, Linux forgets the dirty pages, and the next sync succeeds without them.
+    pub fn fail_sync(&mut self, rng: &mut Rng) {
+        self.tear(0.5, rng);
+        self.set_size(self.size);
+        self.earlier.clear();
+    }
+
+    pub fn flip(&mut self, offset: u64) -> bool {
+        let page = self.pages.get_mut(&(offset / PAGE as u64)).filter(|_| offset < self.size);
+        let Some(page) = page else { return false };
+        Arc::make_mut(page.get_or_insert_with(|| Arc::new(ZEROS)))[offset as usize % PAGE] ^= 0xff;
+        true
+    }
+
+    fn tear(&mut self, keep: f64, rng: &mut Rng) {
+        for (number, states) in std::mem::take(&mut self.earlier) {
+            let mut torn = *bytes_of(self.pages.get(&number));
+            for sector in (0..PAGE).step_by(SECTOR).map(|start| start..start + SECTOR) {
+                if !rng.chance(keep) {
+                    let state = if rng.chance(keep) { rng.below(states.len() as u64) } else { 0 };
+                    let old = bytes_of(states.get(state as usize));
+                    torn[sector.clone()].copy_from_slice(&old[sector]);
+                }
+            }
+            self.pages.insert(number, Some(Arc::new(torn)));
+        }
+    }
+
+    fn write_page(&mut self, number: u64, within: Range<usize>, bytes: &[u8]) {
+        let page = self.pages.entry(number).or_default();
+        if bytes_of(Some(page))[within.clone()] == *bytes {
+            return;
+        }
+        let states = self.earlier.entry(number).or_default();
+        if states.len() < STATES_MAX {
+            states.push(page.clone());
+        }
+        match <[u8; PAGE]>::try_from(bytes) {
+            Ok(whole) => *page = Some(Arc::new(whole)),
+            Err(_) => Arc::make_mut(page.get_or_insert_with(|| Arc::new(ZEROS)))[within]
+                .copy_from_slice(bytes),
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! One life of one role on one machine: the simulated [`Platform`].
+
+use std::{
+    cell::{Cell, RefCell},
+    pin::Pin,
+    rc::Rc,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use baton_host::{Disk, NetEvent, PACKET_MAX, Packet, Platform, Time};
+use baton_wire::{Address, NodeId, fs::Timestamp};
+use futures::future::LocalBoxFuture;
+
+use crate::{
+    Envelope, Rng, World,
+    clock::Clock,
+    disk::Drive,
+    executor::{Action, Event, EventKey},
+    log::Speaker,
+    rng::nanos,
+};
+
+/// A timer fires up to this late, as a real one does.
+const TIMER_SLACK: Duration = Duration::from_micros(60);
+
+/// What outlasts a node's processes.
+pub(crate) struct Machine {
+    pub clock: Cell<Clock>,
+    pub drive: Drive,
+    /// A machine without power does not even refuse connections.
+    pub powered: Cell<bool>,
+}
+
+type Receiver = Rc<dyn Fn(NetEvent)>;
+
+pub(crate) struct Process {
+    pub address: Address,
+    pub machine: Rc<Machine>,
+    world: World,
+    disk: Arc<dyn Disk>,
+    rng: RefCell<Rng>,
+    alive: Cell<bool>,
+    paused: Cell<bool>,
+    backlog: RefCell<Vec<Action>>,
+    receiver: RefCell<Option<Receiver>>,
+}
+
+impl Process {
+    pub fn new(world: World, address: Address, machine: Rc<Machine>) -> Self {
+        let (rng, disk) = (RefCell::new(world.rng()), machine.drive.for_this_life());
+        let (paused, backlog, receiver) = Default::default();
+        let alive = Cell::new(true);
+        Self { address, machine, world, disk, rng, alive, paused, backlog, receiver }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.alive.get()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused.get()
+    }
+
+    pub fn put_off(&self, action: Action) {
+        self.backlog.borrow_mut().push(action);
+    }
+
+    pub fn act(&self, action: Action) {
+        if !self.is_alive() {
+            self.world.0.executor.speak(Speaker::Dead);
+            return;
+        }
+        if self.is_paused() {
+            return self.put_off(action);
+        }
+        self.world.0.executor.speak(Speaker::Role(self.address));
+        match action {
+            Action::Job(job) => job(),
+            Action::Wake(waker) => waker.wake(),
+            Action::Receive(event) => {
+                let receiver = self.receiver.borrow().clone();
+                if let Some(receiver) = receiver {
+                    receiver(event);
+                }
+            }
+        }
+    }
+
+    pub fn pause(&self) {
+        self.paused.set(true);
+    }
+
+    /// Overdue timers run either before or after the packets that have piled up.
+    pub fn resume(self: &Rc<Self>) {
+        self.paused.set(false);
+        let executor = &self.world.0.executor;
+        let lag = self.rng.borrow_mut().pick(&[0, 20_000]);
+        for action in self.backlog.take() {
+            let lag = if matches!(action, Action::Wake(_)) { 0 } else { lag };
+            executor.schedule(executor.now() + lag, Event::Act(self.clone(), action));
+        }
+    }
+
+    pub fn end(&self) {
+        self.alive.set(false);
+        self.paused.set(false);
+        drop((self.receiver.take(), self.backlog.take()));
+    }
+
+    fn now(&self) -> Time {
+        self.machine.clock.get().read(self.world.0.executor.now())
+    }
+}
+
+/// What a role's [`Host`](baton_host::Host) points to.
+pub(crate) struct Simulated(pub Rc<Process>);
+
+impl Platform for Simulated {
+    fn address(&self) -> Address {
+        self.0.address
+    }
+
+    fn now(&self) -> Time {
+        self.0.now()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        self.0.machine.clock.get().wall(self.0.world.0.executor.now())
+    }
+
+    fn random(&self) -> u64 {
+        self.0.rng.borrow_mut().draw()
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        self.0.world.0.executor.spawn(Some(self.0.clone()), task);
+    }
+
+    fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()> {
+        let process = self.0.clone();
+        Box::pin(async move {
+            // It always yields once, and goes round again only if the clock's rate has changed.
+            loop {
+                let due =
+                    process.machine.clock.get().when(time).max(process.world.0.executor.now());
+                let slack = process.rng.borrow_mut().within(1..nanos(TIMER_SLACK));
+                Sleep::new(process.world.clone(), due.saturating_add(slack)).await;
+                if process.now() >= time {
+                    return;
+                }
+            }
+        })
+    }
+
+    /// The job waits out the disk's latency and then runs in an instant, so jobs overtake each
+    /// other, and a sync has no effect until the moment that it is known to be done.
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        let executor = &self.0.world.0.executor;
+        let due = executor.now() + nanos(self.0.machine.drive.latency());
+        executor.schedule(due, Event::Act(self.0.clone(), Action::Job(job)));
+    }
+
+    fn introduce(&self, _: NodeId, _: &str) {}
+
+    fn send(&self, to: Address, packet: Packet) {
+        let size = packet.head.len() + packet.bulk.len();
+        assert!(size <= PACKET_MAX, "{:?} sent {size} bytes in one packet", self.0.address);
+        if self.0.is_alive() && !self.0.machine.drive.has_tripped() {
+            self.0.world.send(Envelope { from: self.0.address, to, packet });
+        }
+    }
+
+    fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>) {
+        if self.0.is_alive() {
+            drop(self.0.receiver.replace(Some(receiver.into())));
+        }
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.0.disk.clone()
+    }
+}
+
+/// Waits for a true time.
+pub(crate) struct Sleep {
+    world: World,
+    due: u64,
+    timer: Option<(EventKey, Waker)>,
+}
+
+impl Sleep {
+    pub fn new(world: World, due: u64) -> Self {
+        Self { world, due, timer: None }
+    }
+
+    fn disarm(&mut self) {
+        if let Some((key, _)) = self.timer.take() {
+            self.world.0.executor.cancel(key);
+        }
+    }
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.world.0.executor.now() >= self.due {
+            return Poll::Ready(());
+        }
+        let waker = context.waker();
+        if !self.timer.as_ref().is_some_and(|(_, armed)| armed.will_wake(waker)) {
+            self.disarm();
+            let key = self.world.0.executor.schedule(self.due, Event::Wake(waker.clone()));
+            self.timer = Some((key, waker.clone()));
+        }
+        Poll::Pending
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        self.disarm();
+    }
+}
