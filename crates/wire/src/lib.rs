@@ -4,6 +4,8 @@
 //! enum variants only at the end, and raise [`WIRE_VERSION`] for any other change.
 
 pub mod admin;
+pub mod audit;
+pub mod block;
 mod codec;
 pub mod council;
 mod errno;

@@ -2,11 +2,118 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, TrioId, call};
+use crate::{ChunkId, TrioId, block::Blocks, call, fs::ChunkRef};
 
-/// A shard has logged that nothing names these chunks and nothing ever can (I7).
+/// How many stores hold each chunk.
+pub const COPIES: usize = 3;
+/// The most chunks in one [`Inventory`].
+pub const INVENTORY_MAX: usize = 4096;
+
+/// Nothing names these chunks and nothing ever can (I7): a shard has logged that, or their writer
+/// has abandoned them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteChunks {
     pub chunks: Vec<(TrioId, ChunkId)>,
 }
 call!(400, Store, DeleteChunks => ());
+
+/// Stores the image that rides beside this message. The reply is the trio's epoch as the store
+/// knew it once the chunk was synced. A write counts when all three members name the same one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutChunk {
+    pub chunk: ChunkRef,
+    /// A store that knows only an earlier epoch waits a little for this one.
+    pub epoch: u64,
+}
+call!(401, Store, PutChunk => Result<u64, PutRefusal>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum PutRefusal {
+    #[error("it has too many writes waiting")]
+    Busy,
+    #[error("its disk is full")]
+    Full,
+    #[error("it takes no chunks for that trio")]
+    WrongTrio,
+    #[error("the bytes were damaged on the way")]
+    Garbled,
+    #[error("its disk has failed")]
+    DiskFailed,
+}
+
+/// Asks for some blocks. Their image rides beside the reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBlocks {
+    pub blocks: Blocks,
+    /// It is for a repair, and no program is waiting.
+    pub background: bool,
+}
+call!(402, Store, ReadBlocks => Result<Served, ReadRefusal>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Served {
+    /// Programs are using the store, so a repair should go gently.
+    pub in_use: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadRefusal {
+    Busy,
+    /// This says something about the other copies only if the store is a `complete` member, and
+    /// `epoch` is the trio's latest.
+    Absent {
+        epoch: u64,
+        complete: bool,
+    },
+    /// This copy is bad. The store is repairing it.
+    Damaged,
+}
+
+/// Asks whether a store is there. The reply is false if its disk has failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping;
+call!(403, Store, Ping => bool);
+
+/// Seals the store at this epoch, and lists its chunks of the trio in order.
+///
+/// Sealed, the store never again acknowledges a write at an earlier epoch, even after a restart.
+/// So the list has every chunk that it ever will have acknowledged at one. The reply is `None` if
+/// it cannot promise that yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChunks {
+    pub trio: TrioId,
+    pub epoch: u64,
+    pub after: Option<ChunkId>,
+}
+call!(404, Store, ListChunks => Option<Inventory>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub chunks: Vec<Stored>,
+    /// No chunk follows these.
+    pub last: bool,
+    /// By the store's own map, it has every chunk of the trio.
+    pub complete: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stored {
+    pub chunk: ChunkRef,
+    /// Seconds since it arrived, or since the store started if that is less.
+    pub age: u32,
+}
+
+/// Reads these chunks from the disk and verifies them. The store repairs those that it should have
+/// and finds bad or absent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyChunks {
+    pub chunks: Vec<ChunkRef>,
+}
+call!(405, Store, VerifyChunks => Vec<Condition>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Good,
+    Damaged,
+    Absent,
+}

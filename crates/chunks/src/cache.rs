@@ -1,0 +1,130 @@
+//! Verified blocks in memory, and those on their way there.
+//!
+//! The unit is a *run*: the blocks that one request fetched. They share one buffer, so evicting a
+//! run frees exactly what was counted. A run enters the cache before its bytes do, which is how
+//! concurrent readers of a block come to share one request.
+
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
+
+use baton_host::Signal;
+use baton_wire::{ChunkId, block::Blocks};
+use bytes::Bytes;
+
+use crate::ReadError;
+
+/// The most blocks in a run (1 MiB). Longer reads become several requests, which overlap.
+const RUN_BLOCKS_MAX: u32 = 32;
+/// What a run costs beyond its image.
+const RUN_OVERHEAD: u64 = 256;
+
+pub struct Run {
+    pub blocks: Blocks,
+    image: OnceCell<Result<Bytes, ReadError>>,
+    filled: Signal,
+    /// It was wanted again since eviction last passed it.
+    wanted: Cell<bool>,
+}
+
+impl Run {
+    pub async fn image(&self) -> Result<Bytes, ReadError> {
+        loop {
+            match self.image.get() {
+                Some(image) => return image.clone(),
+                None => self.filled.wait().await,
+            }
+        }
+    }
+
+    fn key(&self) -> (ChunkId, u32) {
+        (self.blocks.chunk.id, self.blocks.first)
+    }
+
+    fn cost(&self) -> u64 {
+        self.blocks.span().len() as u64 + RUN_OVERHEAD
+    }
+}
+
+pub struct Cache {
+    capacity: u64,
+    used: Cell<u64>,
+    /// By chunk and first block. Runs never overlap.
+    runs: RefCell<BTreeMap<(ChunkId, u32), Rc<Run>>>,
+    /// The filled runs, oldest first. One that was wanted again gets a second round.
+    clock: RefCell<VecDeque<Rc<Run>>>,
+}
+
+impl Cache {
+    pub fn new(capacity: u64) -> Self {
+        let (used, runs, clock) = Default::default();
+        Self { capacity, used, runs, clock }
+    }
+
+    /// The runs that hold these blocks, in order. `load` gets each new one, and must see to it that
+    /// it is filled later.
+    pub fn cover(&self, blocks: Blocks, mut load: impl FnMut(Rc<Run>)) -> Vec<Rc<Run>> {
+        let mut cover = Vec::new();
+        let mut first = blocks.first;
+        while first < blocks.end {
+            let run = self.find(blocks.chunk.id, first).unwrap_or_else(|| {
+                let run = self.begin(Blocks { first, ..blocks });
+                load(run.clone());
+                run
+            });
+            first = run.blocks.end;
+            cover.push(run);
+        }
+        cover
+    }
+
+    /// Wakes the run's readers. A failure is not remembered, so the next reader tries again.
+    pub fn fill(&self, run: &Rc<Run>, image: Result<Bytes, ReadError>) {
+        if image.is_ok() {
+            self.used.set(self.used.get() + run.cost());
+            self.clock.borrow_mut().push_back(run.clone());
+            self.evict();
+        } else {
+            self.runs.borrow_mut().remove(&run.key());
+        }
+        run.image.get_or_init(|| image);
+        run.filled.notify();
+    }
+
+    fn find(&self, chunk: ChunkId, block: u32) -> Option<Rc<Run>> {
+        let runs = self.runs.borrow();
+        let (_, run) = runs.range((chunk, 0)..=(chunk, block)).next_back()?;
+        (block < run.blocks.end).then(|| {
+            run.wanted.set(true);
+            run.clone()
+        })
+    }
+
+    /// Adds an empty run for as many of the blocks as come before the next run.
+    fn begin(&self, blocks: Blocks) -> Rc<Run> {
+        let mut runs = self.runs.borrow_mut();
+        let (id, limit) = (blocks.chunk.id, blocks.end.min(blocks.first + RUN_BLOCKS_MAX));
+        let next = runs.range((id, blocks.first)..(id, limit)).next();
+        let end = next.map_or(limit, |(_, run)| run.blocks.first);
+        let (image, filled, wanted) = Default::default();
+        let run = Rc::new(Run { blocks: Blocks { end, ..blocks }, image, filled, wanted });
+        runs.insert(run.key(), run.clone());
+        run
+    }
+
+    fn evict(&self) {
+        let mut clock = self.clock.borrow_mut();
+        while self.used.get() > self.capacity
+            && let Some(run) = clock.pop_front()
+        {
+            if run.wanted.replace(false) {
+                clock.push_back(run);
+            } else {
+                self.used.set(self.used.get() - run.cost());
+                self.runs.borrow_mut().remove(&run.key());
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Reading blocks from whichever holder of their trio gives a good copy first.
+
+use std::time::Duration;
+
+use baton_host::{Gate, Time};
+use baton_rpc::Rpc;
+use baton_wire::{
+    NodeId,
+    block::Blocks,
+    store::{ReadBlocks, ReadRefusal},
+    timing::PATIENCE,
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use crate::{
+    ReadError,
+    atlas::Atlas,
+    hedge::Hedger,
+    peers::{Health, Peers},
+};
+
+/// The most bytes being fetched at once.
+const IN_FLIGHT_MAX: u64 = 64 << 20;
+const HEDGE_FLOOR: Duration = Duration::from_millis(10);
+/// How long a store has to answer in the first round. It doubles with each round.
+const TIMEOUT_MIN: Duration = Duration::from_secs(1);
+const TIMEOUT_MAX: Duration = Duration::from_secs(4);
+const PAUSE_MIN: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_millis(320);
+/// When every copy is damaged, the stores get this long to piece a good one together.
+const MENDING_TIME: Duration = Duration::from_secs(2);
+
+pub struct Fetcher {
+    rpc: Rpc,
+    atlas: Atlas,
+    peers: Peers,
+    hedger: Hedger,
+    in_flight: Gate,
+}
+
+/// What the holders said in a round that brought no good copy.
+#[derive(Debug, Default)]
+struct Round {
+    /// Complete members at the current epoch that do not have the chunk.
+    denied: usize,
+    damaged: usize,
+    /// Holders that were busy or did not answer.
+    unheard: Vec<NodeId>,
+    /// Our map is too old to say who the holders are.
+    is_behind: bool,
+}
+
+impl Fetcher {
+    pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
+        let (hedger, in_flight) = (Hedger::new(HEDGE_FLOOR), Gate::new(IN_FLIGHT_MAX));
+        Self { rpc, atlas, peers, hedger, in_flight }
+    }
+
+    /// Gives the blocks' image, verified.
+    pub async fn fetch(&self, blocks: Blocks) -> Result<Bytes, ReadError> {
+        let started = self.now();
+        let _permit = self.in_flight.enter(blocks.span().len() as u64).await;
+        let (mut timeout, mut pause) = (TIMEOUT_MIN, PAUSE_MIN);
+        loop {
+            let round = match self.ask_holders(blocks, timeout).await {
+                Ok(image) => return Ok(image),
+                Err(round) => round,
+            };
+            if self.proves_absence(&round) {
+                return Err(ReadError::Missing);
+            }
+            let is_final = round.unheard.is_empty() && !round.is_behind;
+            let left = started + if is_final { MENDING_TIME } else { PATIENCE } - self.now();
+            if left.is_zero() {
+                tracing::error!(chunk = ?blocks.chunk, ?round, "found no good copy of a chunk");
+                return Err(ReadError::Unavailable);
+            }
+            if round.is_behind {
+                self.atlas.ask_for_trio(Vec::new());
+            }
+            self.atlas.changed(pause).await;
+            timeout = TIMEOUT_MAX.min(timeout * 2).min(left.max(TIMEOUT_MIN));
+            pause = PAUSE_MAX.min(pause * 2);
+        }
+    }
+
+    /// An incomplete member's "not here" proves nothing. Nor does one complete member's, since a
+    /// disk can lose a file, unless nobody is left to ask.
+    fn proves_absence(&self, round: &Round) -> bool {
+        let nobody_left = round.unheard.iter().all(|node| self.peers.is_silent(*node));
+        round.denied > 0 && round.damaged == 0 && !round.is_behind && nobody_left
+    }
+
+    /// Asks the holders in turn, moving on as soon as one refuses or is late.
+    async fn ask_holders(&self, blocks: Blocks, timeout: Duration) -> Result<Bytes, Round> {
+        let Some((epoch, holders)) = self.holders(blocks) else {
+            return Err(Round { is_behind: true, ..Round::default() });
+        };
+        let (len, started) = (blocks.span().len(), self.now());
+        let mut round = Round { unheard: holders.clone(), ..Round::default() };
+        let mut holders = holders.into_iter();
+        let mut replies = FuturesUnordered::new();
+        let (mut latest, mut may_ask) = (None, true);
+        loop {
+            if may_ask && let Some(node) = holders.next() {
+                latest = Some(node);
+                replies.push(async move { (node, self.ask(node, blocks, timeout).await) });
+            }
+            match self.rpc.host().timeout(self.hedger.delay(len), replies.next()).await {
+                Ok(Some((_, Ok(image)))) => return Ok(image),
+                Ok(Some((node, Err(refusal)))) => {
+                    round.note(node, refusal, epoch);
+                    may_ask = true;
+                }
+                Ok(None) => return Err(round),
+                Err(_) if self.proves_absence(&round) => return Err(round),
+                Err(_) => {
+                    let late = latest.filter(|node| round.unheard.contains(node));
+                    late.inspect(|node| self.peers.suspect(*node));
+                    let now = self.now();
+                    let is_down = late.is_some_and(|n| self.peers.health(n, now) == Health::Down);
+                    may_ask = holders.len() > 0 && (is_down || self.hedger.allows(now - started));
+                }
+            }
+        }
+    }
+
+    async fn ask(
+        &self,
+        node: NodeId,
+        blocks: Blocks,
+        timeout: Duration,
+    ) -> Result<Bytes, ReadRefusal> {
+        let (request, asked) = (ReadBlocks { blocks, background: false }, self.now());
+        let Ok((reply, image)) = self.rpc.call_with(node, &request, Bytes::new(), timeout).await
+        else {
+            self.peers.suspect(node);
+            return Err(ReadRefusal::Busy);
+        };
+        reply?;
+        if !blocks.verify(&image) {
+            tracing::warn!(%node, chunk = ?blocks.chunk, "blocks were damaged on their way here");
+            return Err(ReadRefusal::Damaged);
+        }
+        self.hedger.record(image.len(), self.now() - asked);
+        Ok(image)
+    }
+
+    /// The trio's epoch, and the nodes that may have the blocks, likeliest and nearest first.
+    fn holders(&self, blocks: Blocks) -> Option<(u64, Vec<NodeId>)> {
+        let (host, now) = (self.rpc.host(), self.now());
+        self.atlas.with(|map| {
+            let trio = map.trios.get(&blocks.chunk.trio)?;
+            let members = trio.members.iter().map(|member| (member.node, member.complete));
+            let mut holders: Vec<_> =
+                members.chain(trio.leaving.iter().map(|n| (*n, true))).collect();
+            holders.sort_by_cached_key(|(node, complete)| {
+                (self.peers.health(*node, now), !complete, *node != host.node(), host.random())
+            });
+            Some((trio.epoch, holders.into_iter().map(|(node, _)| node).collect()))
+        })
+    }
+
+    fn now(&self) -> Time {
+        self.rpc.host().now()
+    }
+}
+
+impl Round {
+    fn note(&mut self, node: NodeId, refusal: ReadRefusal, our_epoch: u64) {
+        match refusal {
+            ReadRefusal::Busy => return,
+            ReadRefusal::Damaged => self.damaged += 1,
+            ReadRefusal::Absent { epoch, complete } => {
+                self.is_behind |= epoch > our_epoch;
+                self.denied += usize::from(complete && epoch == our_epoch);
+            }
+        }
+        self.unheard.retain(|other| *other != node);
+    }
+}

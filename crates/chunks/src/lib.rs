@@ -1,0 +1,130 @@
+//! The mount's side of the data path: writing chunks to trios, and reading them back.
+//!
+//! A chunk never changes, so any copy that passes its checksums is good and no cache needs to be
+//! told anything. That also makes it safe to ask twice: a write that is slow is repeated on another
+//! trio under another name, a read that is slow is repeated on another member, and the first to
+//! finish wins.
+
+mod atlas;
+mod cache;
+mod fetch;
+mod hedge;
+mod peers;
+mod place;
+mod write;
+
+use std::rc::Rc;
+
+use baton_host::{Gate, Host, Permit};
+use baton_rpc::{MapWatch, Rpc};
+use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef};
+use bytes::Bytes;
+
+use crate::{
+    atlas::Atlas,
+    cache::{Cache, Run},
+    fetch::Fetcher,
+    peers::Peers,
+    write::Writer,
+};
+
+/// The most bytes that are being read ahead at once.
+const PREFETCH_MAX: u64 = 32 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The most bytes of chunks to keep in memory.
+    pub memory_bytes: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { memory_bytes: 256 << 20 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Usually the chunk has been replaced, and the caller's extent map is old.
+    #[error("the stores answer, and none has the chunk")]
+    Missing,
+    #[error("no store gave a good copy of the chunk")]
+    Unavailable,
+}
+
+/// Clones share their caches and what they know of the stores.
+#[derive(Clone)]
+pub struct Chunks(Rc<Parts>);
+
+struct Parts {
+    host: Host,
+    writer: Writer,
+    fetcher: Fetcher,
+    cache: Cache,
+    prefetching: Gate,
+}
+
+impl Chunks {
+    pub fn new(rpc: Rpc, map: MapWatch, config: Config) -> Self {
+        let atlas = Atlas::new(rpc.clone(), map);
+        let peers = Peers::new(rpc.clone(), atlas.clone());
+        Self(Rc::new(Parts {
+            host: rpc.host().clone(),
+            writer: Writer::new(rpc.clone(), atlas.clone(), peers.clone()),
+            fetcher: Fetcher::new(rpc, atlas, peers),
+            cache: Cache::new(config.memory_bytes),
+            prefetching: Gate::new(PREFETCH_MAX),
+        }))
+    }
+
+    /// Stores the parts, which add up to between 1 and `CHUNK_MAX` bytes, as one chunk. It returns
+    /// once three stores have synced it, or fails with `ENOSPC` or `EIO`.
+    pub async fn put(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        parts: Vec<Bytes>,
+    ) -> Result<ChunkRef, Errno> {
+        self.0.writer.put(session, ino, &parts).await
+    }
+
+    /// Gives exactly these bytes of the chunk, verified. It is ready at once if they are cached.
+    pub async fn get(
+        &self,
+        chunk: ChunkRef,
+        offset: u32,
+        len: u32,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        let mut pieces = Vec::new();
+        if len == 0 {
+            return Ok(pieces);
+        }
+        let Some(blocks) = Blocks::covering(chunk, offset, len) else {
+            tracing::error!(?chunk, offset, len, "an extent reaches beyond its chunk");
+            return Err(ReadError::Unavailable);
+        };
+        for run in self.0.cache.cover(blocks, |run| self.load(run, None)) {
+            pieces.extend(run.blocks.bytes(&run.image().await?, offset..offset + len));
+        }
+        Ok(pieces)
+    }
+
+    /// Starts to bring these bytes into the cache, unless too much is on its way already.
+    pub fn prefetch(&self, chunk: ChunkRef, offset: u32, len: u32) {
+        if let Some(blocks) = Blocks::covering(chunk, offset, len)
+            && let Some(permit) = self.0.prefetching.try_enter(blocks.span().len() as u64)
+        {
+            let permit = Rc::new(permit);
+            self.0.cache.cover(blocks, |run| self.load(run, Some(permit.clone())));
+        }
+    }
+
+    /// The fetch is a task of its own, because other readers may join it and outlast the first.
+    fn load(&self, run: Rc<Run>, permit: Option<Rc<Permit>>) {
+        let parts = self.0.clone();
+        self.0.host.spawn(async move {
+            parts.cache.fill(&run, parts.fetcher.fetch(run.blocks).await);
+            drop(permit);
+        });
+    }
+}

@@ -1,0 +1,265 @@
+//! Writing a chunk: attempts on one trio after another, until one has three synced copies.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Gate, Time};
+use baton_rpc::{CallError, Rpc};
+use baton_wire::{
+    ChunkId, Errno, Ino, NodeId, SessionId,
+    block::make_image,
+    fs::{CHUNK_MAX, ChunkRef},
+    map::Standing,
+    store::{COPIES, DeleteChunks, PutChunk, PutRefusal},
+    timing::PATIENCE,
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use crate::{
+    atlas::Atlas,
+    hedge::Hedger,
+    peers::{Health, Peers},
+    place::{Target, choose},
+};
+
+/// The most bytes being written at once. More would only wait in the stores' queues.
+const IN_FLIGHT_MAX: u64 = 24 << 20;
+/// The most attempts for one chunk that run side by side.
+const ATTEMPTS_MAX: usize = 3;
+const HEDGE_FLOOR: Duration = Duration::from_millis(25);
+/// An image is sent again after this long without a reply, and then after twice as long.
+const RESEND_AFTER: Duration = Duration::from_secs(1);
+/// The pause before asking a busy store again, and before looking for a trio again.
+const PAUSE: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(320);
+/// How many acknowledgements make a write durable.
+const ACKS_NEEDED: usize = if cfg!(sabotage = "third-sync") { COPIES - 1 } else { COPIES };
+
+pub struct Writer {
+    rpc: Rpc,
+    atlas: Atlas,
+    peers: Peers,
+    hedger: Hedger,
+    in_flight: Gate,
+    next_seq: Cell<u64>,
+    last_success: Cell<Time>,
+}
+
+/// The bytes under one name, on their way to one trio. A name is never used for a second attempt,
+/// so what a failed attempt leaves behind is plain garbage.
+struct Attempt {
+    chunk: ChunkRef,
+    target: Target,
+    started: Time,
+    awaited: RefCell<Vec<NodeId>>,
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+enum Failure {
+    #[error("no trio can take it")]
+    NoTrio,
+    #[error("the store on node {0} is unreachable")]
+    Unreachable(NodeId),
+    #[error("the store on node {0} refused it: {1}")]
+    Refused(NodeId, PutRefusal),
+    #[error("the trio changed meanwhile")]
+    EpochsDiffer,
+    #[error("the stores did not answer")]
+    Silence,
+}
+
+impl Writer {
+    pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
+        let (hedger, in_flight) = (Hedger::new(HEDGE_FLOOR), Gate::new(IN_FLIGHT_MAX));
+        let (next_seq, last_success) = (Cell::new(1), Cell::default());
+        Self { rpc, atlas, peers, hedger, in_flight, next_seq, last_success }
+    }
+
+    pub async fn put(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        parts: &[Bytes],
+    ) -> Result<ChunkRef, Errno> {
+        let len: usize = parts.iter().map(Bytes::len).sum();
+        if !(1..=CHUNK_MAX).contains(&len) {
+            return Err(Errno::INVAL);
+        }
+        let called = self.now();
+        let _permit = self.in_flight.enter(len as u64).await;
+        // Waiting behind writes that succeed is progress. Waiting behind failures is not.
+        let deadline = called.max(self.last_success.get()) + PATIENCE;
+        let begin = |target: Target| {
+            let id = ChunkId { session, ino, seq: self.next_seq.replace(self.next_seq.get() + 1) };
+            let chunk = ChunkRef { id, trio: target.trio, len: len as u32 };
+            let awaited = RefCell::new(target.members.to_vec());
+            Rc::new(Attempt { chunk, target, started: self.now(), awaited })
+        };
+        let mut running = Vec::new();
+        let outcome = self.race_attempts(parts, len, begin, &mut running, deadline).await;
+        running.iter().for_each(|loser| self.abandon(loser));
+        outcome.map_err(|failure| {
+            let is_full = matches!(failure, Failure::Refused(_, PutRefusal::Full));
+            if is_full || self.is_cluster_full() {
+                return Errno::NOSPC;
+            }
+            tracing::error!(%ino, "could not store a chunk: {failure}");
+            Errno::IO
+        })
+    }
+
+    /// Starts an attempt whenever one fails or the latest is late. Those that have not finished
+    /// are left in `running`.
+    async fn race_attempts(
+        &self,
+        parts: &[Bytes],
+        len: usize,
+        begin: impl Fn(Target) -> Rc<Attempt>,
+        running: &mut Vec<Rc<Attempt>>,
+        deadline: Time,
+    ) -> Result<ChunkRef, Failure> {
+        let mut outcomes = FuturesUnordered::new();
+        let (mut failure, mut pause) = (Failure::NoTrio, Duration::ZERO);
+        while self.now() < deadline {
+            if let Some(target) = self.next_target(running) {
+                let attempt = begin(target);
+                running.push(attempt.clone());
+                outcomes.push(async move { (self.run(&attempt, parts).await, attempt) });
+            } else if running.is_empty() {
+                if self.is_cluster_full() {
+                    break;
+                }
+                self.atlas.changed(PAUSE).await;
+                continue;
+            }
+            let waited = self.rpc.host().timeout(self.hedger.delay(len), outcomes.next()).await;
+            let Ok(Some((outcome, attempt))) = waited else { continue };
+            running.retain(|other| other.chunk != attempt.chunk);
+            match outcome {
+                Ok(()) => {
+                    self.hedger.record(len, self.now() - attempt.started);
+                    self.last_success.set(self.now());
+                    return Ok(attempt.chunk);
+                }
+                Err(cause) => failure = cause,
+            }
+            self.abandon(&attempt);
+            // The first failure is retried at once, since another trio will probably do.
+            if !pause.is_zero() {
+                self.atlas.changed(pause).await;
+            }
+            pause = (pause * 2).clamp(PAUSE / 4, PAUSE_MAX);
+        }
+        Err(if running.is_empty() { failure } else { Failure::Silence })
+    }
+
+    /// A trio for a first attempt, or for a hedge if the running attempts deserve one.
+    fn next_target(&self, running: &[Rc<Attempt>]) -> Option<Target> {
+        let (host, now) = (self.rpc.host(), self.now());
+        let mut late: Vec<_> = running.iter().flat_map(|a| a.awaited.borrow().clone()).collect();
+        late.iter().for_each(|node| self.peers.suspect(*node));
+        let is_down = |node: &NodeId| self.peers.health(*node, now) == Health::Down;
+        // Once a late store is known to be down, it alone is to blame.
+        let blames_down = late.iter().any(is_down);
+        late.retain(|node| !blames_down || is_down(node));
+
+        let health = |node| {
+            let is_usable = !late.contains(&node) && !self.peers.is_full(node, now);
+            is_usable.then(|| self.peers.health(node, now))
+        };
+        let target = self.atlas.with(|map| choose(map, host.node(), health, host.random()));
+        let is_sound = target.is_some_and(|target| target.health != Health::Down);
+        if !is_sound && (running.is_empty() || blames_down) {
+            let is_unfit = |node: &NodeId| is_down(node) || self.peers.is_full(*node, now);
+            self.atlas.ask_for_trio(self.stores().into_iter().filter(is_unfit).collect());
+        }
+        let Some(latest) = running.last() else { return target };
+        // An attempt that waits for a dead store does not count: it must not keep out a good one.
+        let is_alive = |attempt: &&Rc<Attempt>| !attempt.awaited.borrow().iter().any(is_down);
+        let alive = running.iter().filter(is_alive).count();
+        let has_room = alive < ATTEMPTS_MAX && running.len() < 2 * ATTEMPTS_MAX;
+        let is_due = || alive == 0 || self.hedger.allows(now - latest.started);
+        target.filter(|_| is_sound && has_room && is_due())
+    }
+
+    async fn run(&self, attempt: &Attempt, parts: &[Bytes]) -> Result<(), Failure> {
+        let image = make_image(attempt.chunk, parts);
+        let request = PutChunk { chunk: attempt.chunk, epoch: attempt.target.epoch };
+        let send = async |node| (node, self.send(node, &request, &image).await);
+        let mut replies: FuturesUnordered<_> =
+            attempt.target.members.map(send).into_iter().collect();
+        let mut epochs = Vec::new();
+        while epochs.len() < ACKS_NEEDED
+            && let Some((node, reply)) = replies.next().await
+        {
+            epochs.push(reply?);
+            attempt.awaited.borrow_mut().retain(|other| *other != node);
+        }
+        // Only members acknowledge, so three of one epoch are all the members at that epoch. Any
+        // store that is later sealed and listed for a repair will therefore have the chunk.
+        epochs.iter().all(|epoch| *epoch == epochs[0]).then_some(()).ok_or(Failure::EpochsDiffer)
+    }
+
+    /// Sends the image to one store until that acknowledges or refuses it.
+    async fn send(&self, node: NodeId, request: &PutChunk, image: &Bytes) -> Result<u64, Failure> {
+        let (mut timeout, mut pause) = (RESEND_AFTER, PAUSE);
+        loop {
+            match self.rpc.call_with(node, request, image.clone(), timeout).await {
+                Ok((Ok(epoch), _)) => return Ok(epoch),
+                Ok((Err(PutRefusal::Busy), _)) => {
+                    self.rpc.host().sleep(pause).await;
+                    pause = PAUSE_MAX.min(pause * 2);
+                }
+                Ok((Err(refusal), _)) => {
+                    match refusal {
+                        PutRefusal::Full => self.peers.found_full(node),
+                        PutRefusal::WrongTrio => self.atlas.ask_for_trio(Vec::new()),
+                        _ => self.peers.suspect(node),
+                    }
+                    return Err(Failure::Refused(node, refusal));
+                }
+                Err(CallError::TimedOut) => timeout = RESEND_AFTER * 2,
+                Err(CallError::Unreachable | CallError::Garbled) => {
+                    self.peers.suspect(node);
+                    return Err(Failure::Unreachable(node));
+                }
+            }
+        }
+    }
+
+    /// Nobody else knows this attempt's name, so its copies may go at once. The stores' sweep
+    /// finds any that this misses.
+    fn abandon(&self, attempt: &Attempt) {
+        for node in attempt.target.members {
+            let rpc = self.rpc.clone();
+            let request = DeleteChunks { chunks: vec![(attempt.chunk.trio, attempt.chunk.id)] };
+            self.rpc.host().spawn(async move {
+                let _ = rpc.call(node, &request, RESEND_AFTER).await;
+            });
+        }
+    }
+
+    /// Whether it is lack of space that leaves too few stores for a trio.
+    fn is_cluster_full(&self) -> bool {
+        let (now, mut stores) = (self.now(), self.stores());
+        stores.retain(|node| !self.peers.is_silent(*node));
+        let with_room = stores.iter().filter(|node| !self.peers.is_full(**node, now)).count();
+        with_room < COPIES && stores.len() >= COPIES
+    }
+
+    fn stores(&self) -> Vec<NodeId> {
+        self.atlas.with(|map| {
+            let stores =
+                map.nodes.iter().filter(|(_, n)| n.stores && n.standing != Standing::Removed);
+            stores.map(|(node, _)| *node).collect()
+        })
+    }
+
+    fn now(&self) -> Time {
+        self.rpc.host().now()
+    }
+}
