@@ -1,0 +1,96 @@
+//! The command line.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::workload::Kind;
+
+const AFTER_HELP: &str = "\
+Examples:
+  baton bench render --quick /tmp/farm/mnt/*
+  baton bench shot --fsync --rate 4 --warmup 10 --seconds 30 /tmp/farm/mnt/*
+  baton bench shot --fsync --rate 4 --seconds 65 --victim 3 \\
+      --fault 'baton dev kill /tmp/farm 3' --fault-at 5 /tmp/farm/mnt/*
+
+Exit status: 0 clean, 1 a wrong answer (or it could not run), 3 failed calls only.";
+
+/// Measure any file system with a render farm's work, checking every answer.
+#[derive(clap::Args, Clone, Debug)]
+#[command(after_help = AFTER_HELP)]
+pub struct Args {
+    /// What one task is.
+    pub workload: Kind,
+    /// The same tree, as each node sees it.
+    #[arg(required = true)]
+    pub mounts: Vec<PathBuf>,
+    /// Threads on each mount.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: u16,
+    /// Seconds to measure [default: 10, or 3 with --quick].
+    #[arg(long, value_parser = seconds)]
+    pub seconds: Option<Duration>,
+    /// Seconds to run before measuring [default: 5, or 1 with --quick].
+    #[arg(long, value_parser = seconds)]
+    pub warmup: Option<Duration>,
+    /// Start this many tasks a second in all, and time each from when it was due. Without it, every
+    /// thread starts a task as soon as its last one ends.
+    #[arg(long, value_parser = positive)]
+    pub rate: Option<f64>,
+    /// Call fsync before closing a written file, for systems whose close is not durable.
+    #[arg(long)]
+    pub fsync: bool,
+    /// A short run on a twentieth of the files, for a first look.
+    #[arg(long)]
+    pub quick: bool,
+    /// Multiply the number of files to set up by this [default: 1, or 0.05 with --quick].
+    #[arg(long, value_parser = positive)]
+    pub scale: Option<f64>,
+    /// All content and all choices follow from this.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// A mount (counted from 0) that will be made to fail. It does its share of the work and may not
+    /// give a wrong answer, but its errors and waits are left out of the figures.
+    #[arg(long = "victim", value_name = "MOUNT")]
+    pub victims: Vec<usize>,
+    /// A shell command to run during the measured time. Figures for the time after it are added.
+    #[arg(long, value_name = "COMMAND")]
+    pub fault: Option<String>,
+    /// Seconds into the measured time at which to run --fault.
+    #[arg(long, default_value = "2", value_parser = seconds, requires = "fault")]
+    pub fault_at: Duration,
+    /// Create this local file when measuring starts, and stop measuring early if it is removed.
+    #[arg(long, value_name = "FILE")]
+    pub while_exists: Option<PathBuf>,
+    /// Leave the run's directory on the mounts.
+    #[arg(long)]
+    pub keep: bool,
+    /// Print one line of JSON instead of the summary.
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Args {
+    pub(crate) fn measured(&self) -> Duration {
+        self.seconds.unwrap_or(Duration::from_secs(if self.quick { 3 } else { 10 }))
+    }
+
+    pub(crate) fn warming(&self) -> Duration {
+        self.warmup.unwrap_or(Duration::from_secs(if self.quick { 1 } else { 5 }))
+    }
+
+    /// How many files to make where a full-sized run makes `full`.
+    pub(crate) fn scaled(&self, full: usize) -> usize {
+        let scale = self.scale.unwrap_or(if self.quick { 0.05 } else { 1.0 });
+        (full as f64 * scale).ceil() as usize
+    }
+}
+
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+fn positive(text: &str) -> anyhow::Result<f64> {
+    let value: f64 = text.parse()?;
+    anyhow::ensure!((1e-4..=1e6).contains(&value), "must be between 0.0001 and 1000000");
+    Ok(value)
+}

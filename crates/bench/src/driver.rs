@@ -1,0 +1,228 @@
+//! Decides when tasks start, and times them.
+//!
+//! At a fixed rate, arrivals go to the mounts in turn and each is timed from when it was due. So a
+//! stall shows in every task that queued behind it, and a dead mount cannot swallow the others' work.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+
+use crate::content::mix;
+use crate::farm::{Farm, lock};
+use crate::flaw::Flaw;
+use crate::trigger::Trigger;
+use crate::workload::{Worker, Workload};
+use crate::{Args, progress};
+
+const TICK: Duration = Duration::from_millis(20);
+/// How long a survivor's last task may run on after the measured time before it counts as hung.
+const GRACE: Duration = Duration::from_secs(120);
+/// Keeps a dead mount's threads from spinning.
+const REST_AFTER_FAILURE: Duration = Duration::from_millis(50);
+
+/// One task on a survivor. Times count from the start of the warm-up.
+#[derive(Clone, Copy)]
+pub struct Sample {
+    pub due: Duration,
+    pub end: Duration,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outcome {
+    Done,
+    Failed,
+    /// It arrived, but no thread had reached it when the run ended.
+    Unserved,
+}
+
+pub struct Timings {
+    /// The tasks that were due or running in the measured time.
+    pub samples: Vec<Sample>,
+    pub from: Duration,
+    pub until: Duration,
+}
+
+struct Run {
+    farm: Arc<Farm>,
+    workload: Arc<dyn Workload>,
+    start: Instant,
+    rate: Option<f64>,
+    /// For each mount, how many of its arrivals have been started.
+    started: Vec<AtomicU64>,
+    /// For each mount, held by the thread that waits for its next arrival.
+    turns: Vec<Mutex<()>>,
+    over: AtomicBool,
+    samples: Mutex<Vec<Sample>>,
+}
+
+pub fn drive(
+    args: &Args,
+    farm: &Arc<Farm>,
+    workload: &Arc<dyn Workload>,
+    trigger: Option<Trigger>,
+) -> anyhow::Result<Timings> {
+    let run = Arc::new(Run {
+        farm: farm.clone(),
+        workload: workload.clone(),
+        start: Instant::now(),
+        rate: args.rate,
+        started: (0..farm.mounts()).map(|_| AtomicU64::new(0)).collect(),
+        turns: (0..farm.mounts()).map(|_| Mutex::new(())).collect(),
+        over: AtomicBool::new(false),
+        samples: Mutex::default(),
+    });
+    let threads = run.spawn(args.seed);
+    let supervised = run.supervise(args, trigger);
+    run.over.store(true, SeqCst);
+    let (from, until) = (args.warming(), supervised?);
+    run.await_threads(&threads);
+
+    let mut samples = std::mem::take(&mut *lock(&run.samples));
+    samples.extend(run.unserved(until));
+    samples.retain(|sample| sample.end >= from && sample.due < until);
+    Ok(Timings { samples, from, until })
+}
+
+impl Run {
+    /// Starts all threads and returns the survivors'. A victim's may never come back.
+    fn spawn(self: &Arc<Self>, seed: u64) -> Vec<JoinHandle<()>> {
+        let run = self.clone();
+        let mut threads = vec![thread::spawn(move || run.background())];
+        for id in 0..self.farm.workers() {
+            let (run, mount) = (self.clone(), id % self.farm.mounts());
+            let rng = fastrand::Rng::with_seed(mix(seed, id as u64));
+            let thread = thread::spawn(move || run.work(Worker { id, mount, task: 0, rng }));
+            threads.extend(self.farm.survives(mount).then_some(thread));
+        }
+        threads
+    }
+
+    fn work(&self, mut worker: Worker) {
+        while let Some(due) = self.next_arrival(worker.mount) {
+            let result = self.workload.task(&self.farm, &mut worker);
+            let outcome = if result.is_ok() { Outcome::Done } else { Outcome::Failed };
+            if self.farm.survives(worker.mount) {
+                let sample = Sample { due, end: self.start.elapsed(), outcome };
+                lock(&self.samples).push(sample);
+            }
+            if let Err(flaw) = result {
+                self.farm.note(worker.mount, flaw);
+                thread::sleep(REST_AFTER_FAILURE);
+            }
+            worker.task += 1;
+        }
+    }
+
+    fn background(&self) {
+        let Some(period) = self.workload.background_period() else { return };
+        let mount = self.farm.first_survivor();
+        let (mut round, mut due) = (0, period);
+        while self.sleep_until(due) {
+            if let Err(flaw) = self.workload.background(&self.farm, mount, round) {
+                self.farm.note(mount, flaw);
+            }
+            (round, due) = (round + 1, (due + period).max(self.start.elapsed()));
+        }
+    }
+
+    /// Waits for the mount's next task, and says when it was due.
+    fn next_arrival(&self, mount: usize) -> Option<Duration> {
+        let Some(rate) = self.rate else {
+            return (!self.over.load(SeqCst)).then(|| self.start.elapsed());
+        };
+        let _turn = lock(&self.turns[mount]);
+        let due = self.due(rate, mount, self.started[mount].load(Relaxed));
+        self.sleep_until(due).then(|| {
+            self.started[mount].fetch_add(1, Relaxed);
+            due
+        })
+    }
+
+    fn due(&self, rate: f64, mount: usize, arrival: u64) -> Duration {
+        Duration::from_secs_f64((arrival * self.farm.mounts() as u64 + mount as u64) as f64 / rate)
+    }
+
+    fn unserved(&self, until: Duration) -> Vec<Sample> {
+        let Some(rate) = self.rate else { return Vec::new() };
+        let waiting = |mount: usize| {
+            (self.started[mount].load(Relaxed)..)
+                .map(move |arrival| self.due(rate, mount, arrival))
+                .take_while(|&due| due < until)
+        };
+        let survivors = (0..self.farm.mounts()).filter(|&mount| self.farm.survives(mount));
+        survivors
+            .flat_map(waiting)
+            .map(|due| Sample { due, end: until, outcome: Outcome::Unserved })
+            .collect()
+    }
+
+    /// False if the run ended first.
+    fn sleep_until(&self, due: Duration) -> bool {
+        while !self.over.load(SeqCst) {
+            match due.checked_sub(self.start.elapsed()) {
+                Some(left) => thread::sleep(left.min(TICK)),
+                None => return true,
+            }
+        }
+        false
+    }
+
+    /// Shows progress and fires the fault. Returns when the measured time ended.
+    fn supervise(&self, args: &Args, mut trigger: Option<Trigger>) -> anyhow::Result<Duration> {
+        let (from, until) = (args.warming(), args.warming() + args.measured());
+        self.watch("warming up", Duration::ZERO, from, |_| Ok(true))?;
+        if let Some(marker) = &args.while_exists {
+            fs::write(marker, "").with_context(|| format!("creating {}", marker.display()))?;
+        }
+        let ended = self.watch("measuring", from, until, |now| {
+            if let Some(trigger) = trigger.as_mut().filter(|_| now >= from + args.fault_at) {
+                trigger.fire()?;
+            }
+            Ok(args.while_exists.as_ref().is_none_or(|marker| marker.exists()))
+        })?;
+        self.over.store(true, SeqCst);
+        trigger.map(Trigger::finish).transpose()?;
+        Ok(ended)
+    }
+
+    fn watch(
+        &self,
+        phase: &str,
+        from: Duration,
+        until: Duration,
+        mut go_on: impl FnMut(Duration) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<Duration> {
+        let bar = progress::bar(phase, (until - from).as_millis() as u64);
+        let before = lock(&self.samples).len();
+        loop {
+            let now = self.start.elapsed();
+            if now >= until || !go_on(now)? {
+                return Ok(now.min(until));
+            }
+            let tasks = lock(&self.samples).len() - before;
+            let (wrong, errors) = (lock(&self.farm.wrong).total(), lock(&self.farm.errors).total());
+            bar.set_position(now.saturating_sub(from).as_millis() as u64);
+            bar.set_message(format!("{tasks} tasks, {wrong} wrong answers, {errors} errors"));
+            thread::sleep(TICK.min(until - now));
+        }
+    }
+
+    fn await_threads(&self, threads: &[JoinHandle<()>]) {
+        let deadline = Instant::now() + GRACE;
+        for thread in threads {
+            while !thread.is_finished() && Instant::now() < deadline {
+                thread::sleep(TICK);
+            }
+            if !thread.is_finished() {
+                let flaw =
+                    Flaw::failed("hung task", format!("still running {GRACE:?} after the end"));
+                self.farm.note(self.farm.first_survivor(), flaw);
+            }
+        }
+    }
+}
