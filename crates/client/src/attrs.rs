@@ -1,0 +1,121 @@
+//! Attributes, extended attributes and symlink targets.
+
+use std::rc::Rc;
+
+use baton_host::Time;
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Data, Kind, SetAttr, XattrMode},
+    shard::{Change, Detail, Query},
+};
+use bytes::Bytes;
+
+use crate::{
+    Client, Result,
+    buffer::Unsaved,
+    cache::{Inode, Xattrs},
+    request::{attr_of, unexpected},
+};
+
+impl Client {
+    /// Looks at an inode that is cached under a token, if the window is open.
+    pub(crate) fn cached<T>(&self, ino: Ino, look: impl FnOnce(&Inode) -> Option<T>) -> Option<T> {
+        let end = self.window()?;
+        // The window's end moves with time, which is all that the cache needs to order uses.
+        look(self.0.cache.borrow().inode(ino, end)?)
+    }
+
+    /// Until when the kernel may keep these attributes. Ask with no await before the reply.
+    pub fn trust_attr(&self, attr: &Attr) -> Option<Time> {
+        self.cached(attr.ino, |inode| (inode.attr == *attr).then_some(()))?;
+        self.window().filter(|_| self.unsaved(attr.ino).is_none())
+    }
+
+    pub fn cached_attr(&self, ino: Ino) -> Option<Attr> {
+        self.cached(ino, |inode| Some(self.with_unsaved(inode.attr, None)))
+    }
+
+    /// The committed attributes, with this mount's buffered writes laid over them. It never waits
+    /// for another node's writer.
+    pub async fn stat(&self, ino: Ino) -> Result<Attr> {
+        self.attr_by(ino, Query::Stat { ino }).await
+    }
+
+    /// Like [`stat`](Self::stat), after another node's buffered writes have been committed.
+    pub async fn stat_for_read(&self, ino: Ino) -> Result<Attr> {
+        self.attr_by(ino, Query::Read { ino, offset: 0, len: 1 }).await
+    }
+
+    /// Holding the inode's token means that no other node is buffering, so the cache serves both.
+    pub(crate) async fn attr_by(&self, ino: Ino, query: Query) -> Result<Attr> {
+        if let Some(attr) = self.cached_attr(ino) {
+            return Ok(attr);
+        }
+        let before = self.unsaved(ino);
+        let answer = self.ask(ino.shard(), query).await?;
+        Ok(self.with_unsaved(attr_of(&answer, ino)?, before))
+    }
+
+    pub(crate) fn unsaved(&self, ino: Ino) -> Option<Unsaved> {
+        self.file_if_open(ino)?.buffer.borrow().as_ref()?.unsaved()
+    }
+
+    /// `before` is what was buffered when `attr` was asked for. If that has been committed since,
+    /// the answer may still be from before the commit.
+    pub(crate) fn with_unsaved(&self, mut attr: Attr, before: Option<Unsaved>) -> Attr {
+        if attr.kind == Kind::File
+            && let Some(Unsaved { size, mtime, bytes }) = self.unsaved(attr.ino).or(before)
+        {
+            attr.size = size;
+            attr.allocated = attr.allocated.saturating_add(bytes).min(size);
+            attr.mtime = mtime;
+            attr.ctime = attr.ctime.max(mtime);
+        }
+        attr
+    }
+
+    pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
+        let change = Change::SetAttr { ino, set };
+        let before = self.unsaved(ino);
+        if set.size.is_some() || set.mtime.is_some() {
+            return attr_of(&self.change_content(ino, None, change).await?, ino);
+        }
+        let answer = self.change(self.session().await?, ino, change).await?;
+        Ok(self.with_unsaved(attr_of(&answer, ino)?, before))
+    }
+
+    pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {
+        let (attr, layout) = self.layout(ino, 0, u64::MAX).await?;
+        match layout.extents.first().map(|extent| &extent.data) {
+            Some(Data::Inline(target)) if attr.kind == Kind::Symlink => Ok(target.clone()),
+            _ => Err(Errno::INVAL),
+        }
+    }
+
+    pub async fn xattrs(&self, ino: Ino) -> Result<Xattrs> {
+        let cached = self.cached(ino, |inode| match inode.attr.has_xattrs {
+            true => inode.xattrs.clone(),
+            false => Some(Rc::default()),
+        });
+        if let Some(xattrs) = cached {
+            return Ok(xattrs);
+        }
+        let answer = self.ask(ino.shard(), Query::Xattrs { ino }).await?;
+        match answer.outcome {
+            Ok(Detail::Xattrs(xattrs)) => Ok(Rc::new(xattrs)),
+            _ => Err(unexpected(&answer)),
+        }
+    }
+
+    /// `None` removes the attribute.
+    pub async fn set_xattr(
+        &self,
+        ino: Ino,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    ) -> Result<()> {
+        let change = Change::SetXattr { ino, name, value, mode };
+        self.change(self.session().await?, ino, change).await.map(drop)
+    }
+}

@@ -1,0 +1,110 @@
+//! A file's writes between the call and the commit.
+//!
+//! Writes gather in an open batch. Sealing a batch starts its upload, and batches commit in order,
+//! so what other nodes see is always the file as it was between two `write` calls.
+
+use std::{cell::RefCell, collections::VecDeque, rc::Rc};
+
+use baton_host::Permit;
+use baton_wire::{
+    Errno, SessionId,
+    fs::{CHUNK_MAX, Data, Extent, Timestamp},
+    token::WriteToken,
+};
+use bytes::Bytes;
+
+use crate::runs::Runs;
+
+/// The most writes in one batch, which bounds the extents in one commit.
+const WRITES_MAX: usize = 4096;
+
+pub(crate) struct Buffer {
+    pub(crate) session: SessionId,
+    pub(crate) token: WriteToken,
+    /// The file's size, buffered writes included. Nobody else can change it while we hold the token.
+    pub(crate) size: u64,
+    open: Option<Batch>,
+    /// Oldest first.
+    pub(crate) sealed: VecDeque<Rc<Batch>>,
+    /// How many batches have been committed.
+    pub(crate) committed: u64,
+    /// The token is on its way back, so nothing more may be buffered under it.
+    pub(crate) returning: bool,
+    /// A task is committing the sealed batches.
+    pub(crate) committing: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub(crate) runs: Runs,
+    pub(crate) mtime: Timestamp,
+    bytes: usize,
+    memory: Vec<Permit>,
+    /// The extents to commit, once the bytes are stored.
+    pub(crate) stored: RefCell<Option<Result<Vec<Extent>, Errno>>>,
+}
+
+/// How buffered writes change a file's attributes.
+#[derive(Clone, Copy)]
+pub(crate) struct Unsaved {
+    pub(crate) size: u64,
+    pub(crate) mtime: Timestamp,
+    pub(crate) bytes: u64,
+}
+
+impl Buffer {
+    pub(crate) fn new(session: SessionId, token: WriteToken, size: u64) -> Self {
+        let (open, sealed, committed, returning, committing) = Default::default();
+        Self { session, token, size, open, sealed, committed, returning, committing }
+    }
+
+    /// Whether the open batch can take this many more bytes and still fit one chunk.
+    pub(crate) fn has_room(&self, len: usize) -> bool {
+        let fits =
+            |batch: &Batch| batch.bytes + len <= CHUNK_MAX && batch.memory.len() < WRITES_MAX;
+        self.open.as_ref().is_none_or(fits)
+    }
+
+    /// True if this write opened a batch.
+    pub(crate) fn write(
+        &mut self,
+        offset: u64,
+        data: Bytes,
+        now: Timestamp,
+        memory: Permit,
+    ) -> bool {
+        self.size = self.size.max(offset + data.len() as u64);
+        let batch = self.open.get_or_insert_default();
+        batch.bytes += data.len();
+        batch.mtime = now;
+        batch.memory.push(memory);
+        batch.runs.lay(Extent { offset, data: Data::Inline(data) });
+        batch.memory.len() == 1
+    }
+
+    pub(crate) fn seal(&mut self) -> Option<Rc<Batch>> {
+        let batch = Rc::new(self.open.take()?);
+        self.sealed.push_back(batch.clone());
+        Some(batch)
+    }
+
+    /// How many batches have been sealed, which is also the number of the open one.
+    pub(crate) fn sealed_count(&self) -> u64 {
+        self.committed + self.sealed.len() as u64
+    }
+
+    pub(crate) fn unsaved(&self) -> Option<Unsaved> {
+        let mtime = self.batches().last()?.mtime;
+        let bytes = self.batches().map(|batch| batch.bytes as u64).sum();
+        Some(Unsaved { size: self.size, mtime, bytes })
+    }
+
+    /// What is buffered within `from..to`, oldest first.
+    pub(crate) fn within(&self, from: u64, to: u64) -> Vec<Extent> {
+        self.batches().flat_map(|batch| batch.runs.within(from, to)).collect()
+    }
+
+    fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.sealed.iter().map(|batch| &**batch).chain(&self.open)
+    }
+}

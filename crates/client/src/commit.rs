@@ -1,0 +1,260 @@
+//! From a buffer to three disks: store the bytes as chunks, then commit extents that name them.
+//!
+//! Both steps go on for as long as the session lasts. A caller that waits for them may give up
+//! with `EIO`, but the data is dropped only when the cluster refuses it.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Data, Extent, INLINE_MAX, Timestamp},
+    shard::{Answer, Change},
+    token::{Token, WriteToken},
+};
+use bytes::Bytes;
+
+use crate::{
+    Client, Result, buffer::Batch, files::File, patience::Patience, request::Abandoned, runs::Runs,
+};
+
+/// A batch is sealed at this age, so that `stat` on other nodes is never a second behind.
+const SEAL_AFTER: Duration = Duration::from_millis(750);
+/// A commit takes no further batch once it has this many extents.
+const EXTENTS_MAX: usize = 1024;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The leading batches of a buffer, ready to be committed together.
+#[derive(Default)]
+struct Ready {
+    batches: usize,
+    extents: Vec<Extent>,
+    mtime: Timestamp,
+    /// Nothing follows them, and the token is to go back.
+    release: bool,
+}
+
+impl Client {
+    /// Starts the open batch on its way.
+    pub(crate) fn seal(&self, file: &Rc<File>) {
+        let mut slot = file.buffer.borrow_mut();
+        let Some(buffer) = slot.as_mut() else { return };
+        let (session, token) = (buffer.session, buffer.token);
+        if let Some(batch) = buffer.seal() {
+            self.spawn(|client| client.upload(file.clone(), session, batch));
+        }
+        if !buffer.committing && (buffer.returning || !buffer.sealed.is_empty()) {
+            buffer.committing = true;
+            self.spawn(|client| client.commit_all(file.clone(), session, token));
+        }
+    }
+
+    /// Seals the batch that has just been opened when it is old enough, unless that has happened.
+    pub(crate) fn seal_later(&self, file: &Rc<File>, token: WriteToken, number: u64) {
+        let file = Rc::downgrade(file);
+        self.spawn(|client| async move {
+            client.0.host.sleep(SEAL_AFTER).await;
+            let Some(file) = file.upgrade().filter(|file| file.holds(token)) else { return };
+            if file.buffer.borrow().as_ref().is_some_and(|b| b.sealed_count() == number) {
+                client.seal(&file);
+            }
+        });
+    }
+
+    /// Starts committing what is buffered, and returning the write token with the last of it.
+    pub(crate) fn give_back(&self, file: &Rc<File>) {
+        if let Some(buffer) = file.buffer.borrow_mut().as_mut() {
+            buffer.returning = true;
+        }
+        self.seal(file);
+    }
+
+    /// Waits until all that is buffered now has been committed, or lost.
+    pub(crate) async fn drain(&self, file: &Rc<File>) -> Result<()> {
+        self.seal(file);
+        let goal =
+            file.buffer.borrow().as_ref().map(|buffer| (buffer.token, buffer.sealed_count()));
+        let Some((token, count)) = goal else { return Ok(()) };
+        let behind = |b: &crate::buffer::Buffer| b.token == token && b.committed < count;
+        self.wait_for_buffer(file, || !file.buffer.borrow().as_ref().is_some_and(behind)).await
+    }
+
+    /// Waits for as long as the file's commits make progress.
+    pub(crate) async fn wait_for_buffer(&self, file: &File, done: impl Fn() -> bool) -> Result<()> {
+        let mut patience = Patience::new(self);
+        while !done() {
+            let progress = file.progress.get();
+            patience.wait(&file.changed, "buffered writes to be committed").await?;
+            if file.progress.get() > progress {
+                patience.restart();
+            }
+        }
+        Ok(())
+    }
+
+    async fn upload(self, file: Rc<File>, session: SessionId, batch: Rc<Batch>) {
+        let stored = loop {
+            match self.store(session, file.ino, &batch.runs).await {
+                Err(Errno::IO) if self.session_is(session) => self.0.host.sleep(RETRY_PAUSE).await,
+                stored => break stored,
+            }
+        };
+        batch.stored.replace(Some(stored));
+        file.progress.update(|progress| progress + 1);
+        file.changed.notify();
+    }
+
+    /// Turns runs of bytes in memory into extents that a shard can keep: inline if there are few
+    /// bytes, and otherwise parts of one chunk, which is on three disks when this returns.
+    pub(crate) async fn store(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        runs: &Runs,
+    ) -> Result<Vec<Extent>> {
+        let mut parts = Vec::new();
+        // Where each stretch of adjacent runs starts in the file and among the parts, and its length.
+        let mut stretches = Vec::<(u64, usize, usize)>::new();
+        let mut total = 0;
+        for run in runs.iter() {
+            let Data::Inline(bytes) = &run.data else { continue };
+            match stretches.last_mut() {
+                Some((offset, _, len)) if *offset + *len as u64 == run.offset => {
+                    *len += bytes.len()
+                }
+                _ => stretches.push((run.offset, total, bytes.len())),
+            }
+            total += bytes.len();
+            parts.push(bytes.clone());
+        }
+        let data = match total <= INLINE_MAX {
+            true => Data::Inline(Bytes::from(parts.concat())),
+            false => Data::whole(self.0.chunks.put(session, ino, parts).await?),
+        };
+        let packed = Extent { offset: 0, data };
+        let extents = stretches.into_iter().filter_map(|(offset, skip, len)| {
+            Some(Extent { offset, data: packed.clip(skip as u64, (skip + len) as u64)?.data })
+        });
+        Ok(extents.collect())
+    }
+
+    async fn commit_all(self, file: Rc<File>, session: SessionId, token: WriteToken) {
+        loop {
+            let mut next = None;
+            let is_decided = || {
+                next = file.holds(token).then(|| ready(&file)).flatten();
+                next.is_some() || !file.holds(token)
+            };
+            file.changed.until(is_decided).await;
+            let outcome = match next {
+                None => return,
+                Some(Ok(ready)) if ready.batches == 0 && !ready.release => break,
+                Some(Ok(ready)) => self.commit(&file, session, token, ready).await,
+                Some(Err(cause)) => Err(cause),
+            };
+            if let Err(cause) = outcome {
+                return self.give_up(&file, session, token, cause).await;
+            }
+        }
+        if let Some(buffer) = file.buffer.borrow_mut().as_mut() {
+            buffer.committing = false;
+        }
+    }
+
+    async fn commit(
+        &self,
+        file: &Rc<File>,
+        session: SessionId,
+        token: WriteToken,
+        Ready { batches, extents, mtime, release }: Ready,
+    ) -> Result<()> {
+        let ino = file.ino;
+        if batches == 0 {
+            self.release_token(session, token).await;
+        } else {
+            let write = Change::Write { ino, extents, mtime, token: Some(token.number), release };
+            match self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write).await {
+                Ok(answer) => answer.outcome.map(drop)?,
+                Err(Abandoned) => {
+                    self.upload_again(file, token, batches);
+                    return Ok(());
+                }
+            }
+            self.0.commits.update(|commits| commits + 1);
+        }
+        let mut slot = file.buffer.borrow_mut();
+        if let Some(buffer) = slot.as_mut().filter(|buffer| buffer.token == token) {
+            buffer.sealed.drain(..batches);
+            buffer.committed += batches as u64;
+            slot.take_if(|_| release);
+        }
+        file.progress.update(|progress| progress + 1);
+        file.changed.notify();
+        Ok(())
+    }
+
+    /// A commit has no known outcome. Repeating it is harmless, since we hold the token and nothing
+    /// can come between, but a chunk may be named by only one change.
+    fn upload_again(&self, file: &Rc<File>, token: WriteToken, batches: usize) {
+        let slot = file.buffer.borrow();
+        let Some(buffer) = slot.as_ref().filter(|buffer| buffer.token == token) else { return };
+        for batch in buffer.sealed.iter().take(batches) {
+            batch.stored.take();
+            self.spawn(|client| client.upload(file.clone(), buffer.session, batch.clone()));
+        }
+    }
+
+    async fn give_up(&self, file: &File, session: SessionId, token: WriteToken, cause: Errno) {
+        if file.holds(token) {
+            tracing::warn!(ino = %file.ino, %cause, "the cluster refused buffered writes");
+            file.lose_buffer(cause);
+            self.0.host.spawn(self.0.kernel.forget(vec![Token::Inode(file.ino)]));
+            self.release_token(session, token).await;
+        }
+    }
+
+    pub(crate) async fn release_token(&self, session: SessionId, token: WriteToken) {
+        self.insist(session, token.ino, Change::Release { tokens: vec![token] }).await;
+    }
+
+    /// Submits a change that is safe to repeat, until it has an outcome or the session ends.
+    pub(crate) async fn insist(&self, session: SessionId, ino: Ino, change: Change) {
+        while self.session_is(session)
+            && self.submit_in_turn(session, ino, Vec::new(), change.clone()).await.is_err()
+        {
+            self.0.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Thousands of files can fall due at once. This keeps them from flooding a shard.
+    async fn submit_in_turn(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        touched: Vec<Token>,
+        change: Change,
+    ) -> std::result::Result<Answer, Abandoned> {
+        let _slot = self.channel(session, ino.shard()).commits.enter(1).await;
+        self.finish(self.begin(session, ino.shard(), touched), change).await
+    }
+}
+
+/// What can be committed now. `None` while the oldest batch is still being stored.
+fn ready(file: &File) -> Option<Result<Ready>> {
+    let slot = file.buffer.borrow();
+    let buffer = slot.as_ref()?;
+    let mut ready = Ready::default();
+    for batch in &buffer.sealed {
+        match &*batch.stored.borrow() {
+            Some(Ok(extents)) if ready.extents.len() < EXTENTS_MAX => {
+                ready.extents.extend_from_slice(extents);
+                ready.mtime = batch.mtime;
+                ready.batches += 1;
+            }
+            Some(Err(cause)) if ready.batches == 0 => return Some(Err(*cause)),
+            None if ready.batches == 0 => return None,
+            _ => break,
+        }
+    }
+    ready.release = buffer.returning && ready.batches == buffer.sealed.len();
+    Some(Ok(ready))
+}

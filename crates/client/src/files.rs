@@ -1,0 +1,230 @@
+//! Open files and their handles: opening, syncing and closing.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::{Rc, Weak},
+};
+
+use baton_host::{Gate, Map, Signal, Time};
+use baton_wire::{
+    Errno, Ino, SessionId, fs::Attr, shard::Query, timing::KEEP_ALIVE_EVERY, token::WriteToken,
+};
+
+use crate::{Client, Result, buffer::Buffer, locks::HeldLocks, read::ReadAhead};
+
+/// How much of the extent map an open asks for, so that the first read needs no second trip.
+const FIRST_READ: u64 = 16 << 20;
+const KEEP_ALIVE_BATCH: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Handle(pub u64);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Access {
+    pub write: bool,
+    /// Every write is durable when it returns.
+    pub sync: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Files {
+    /// A file lives as long as a handle, a call or a commit refers to it.
+    by_ino: Map<Ino, Weak<File>>,
+    handles: Map<Handle, Rc<Open>>,
+    last_handle: u64,
+    /// The size of `by_ino` at which its dead entries are next cleared out.
+    tidy_at: usize,
+}
+
+/// What all of this mount's handles on one inode share.
+pub(crate) struct File {
+    pub(crate) ino: Ino,
+    /// Held while the content is being changed, so that such changes have one order.
+    pub(crate) turn: Gate,
+    /// There while this mount has the write token.
+    pub(crate) buffer: RefCell<Option<Buffer>>,
+    /// The leader found rival writers, so the token is not worth asking for until then.
+    pub(crate) contended_until: Cell<Time>,
+    pub(crate) locks: RefCell<HeldLocks>,
+    pub(crate) writers: Cell<usize>,
+    /// How often buffered data has been lost, and why it last was.
+    losses: Cell<(u64, Errno)>,
+    /// Rises whenever some of the buffer has been stored or committed.
+    pub(crate) progress: Cell<u64>,
+    /// Notified when the buffer changes.
+    pub(crate) changed: Signal,
+}
+
+/// One handle.
+pub(crate) struct Open {
+    pub(crate) file: Rc<File>,
+    pub(crate) access: Access,
+    losses_before: u64,
+    fenced: Cell<bool>,
+    pub(crate) appends: Cell<u32>,
+    pub(crate) read_ahead: Cell<ReadAhead>,
+}
+
+impl Open {
+    /// A handle whose writes or locks may have been lost fails for good, so that no later call on
+    /// it can suggest otherwise.
+    pub(crate) fn check(&self) -> Result<()> {
+        match self.file.losses.get() {
+            _ if self.fenced.get() => Err(Errno::IO),
+            (losses, cause) if self.access.write && losses > self.losses_before => Err(cause),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl File {
+    pub(crate) fn holds(&self, token: WriteToken) -> bool {
+        self.buffer.borrow().as_ref().is_some_and(|buffer| buffer.token == token)
+    }
+
+    pub(crate) fn start_buffering(&self, session: SessionId, token: WriteToken, attr: &Attr) {
+        self.buffer.replace(Some(Buffer::new(session, token, attr.size)));
+        self.changed.notify();
+    }
+
+    /// Drops the buffer, and fails the handles that are open for writing.
+    pub(crate) fn lose_buffer(&self, cause: Errno) {
+        self.buffer.take();
+        self.losses.set((self.losses.get().0 + 1, cause));
+        self.changed.notify();
+    }
+}
+
+impl Files {
+    pub(crate) fn open(&mut self, file: Rc<File>, access: Access) -> Handle {
+        self.last_handle += 1;
+        file.writers.update(|writers| writers + usize::from(access.write));
+        let (fenced, appends, read_ahead) = Default::default();
+        let losses_before = file.losses.get().0;
+        let open = Open { file, access, losses_before, fenced, appends, read_ahead };
+        self.handles.insert(Handle(self.last_handle), Rc::new(open));
+        Handle(self.last_handle)
+    }
+
+    pub(crate) fn all(&self) -> Vec<Rc<File>> {
+        self.by_ino.values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The session has expired. A lock belongs to a process rather than to a handle, so every
+    /// handle on a locked file may have relied on it.
+    pub(crate) fn fence(&mut self) {
+        for open in self.handles.values() {
+            if open.access.write || !open.file.locks.borrow().is_empty() {
+                open.fenced.set(true);
+            }
+        }
+        for file in self.all() {
+            file.locks.take();
+            file.lose_buffer(Errno::IO);
+        }
+    }
+}
+
+impl Client {
+    pub(crate) fn file_if_open(&self, ino: Ino) -> Option<Rc<File>> {
+        self.0.files.borrow().by_ino.get(&ino)?.upgrade()
+    }
+
+    pub(crate) fn file(&self, ino: Ino) -> Rc<File> {
+        if let Some(file) = self.file_if_open(ino) {
+            return file;
+        }
+        let file = Rc::new(File {
+            ino,
+            turn: Gate::new(1),
+            buffer: RefCell::default(),
+            contended_until: Cell::default(),
+            locks: RefCell::default(),
+            writers: Cell::default(),
+            losses: Cell::new((0, Errno::IO)),
+            progress: Cell::default(),
+            changed: Signal::default(),
+        });
+        let mut files = self.0.files.borrow_mut();
+        if files.by_ino.len() >= files.tidy_at {
+            files.by_ino.retain(|_, file| file.strong_count() > 0);
+            files.tidy_at = files.by_ino.len() * 2 + 64;
+        }
+        files.by_ino.insert(ino, Rc::downgrade(&file));
+        file
+    }
+
+    pub(crate) fn handle(&self, handle: Handle) -> Result<Rc<Open>> {
+        let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
+        open.check().map(|()| open)
+    }
+
+    /// Opening to read waits for another node's buffered writes. A writer waits at its first write.
+    pub async fn open(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
+        let query = match access.write {
+            true => Query::Stat { ino },
+            false => Query::Read { ino, offset: 0, len: FIRST_READ },
+        };
+        let attr = self.attr_by(ino, query).await?;
+        let file = self.file(ino);
+        Ok((attr, self.0.files.borrow_mut().open(file, access)))
+    }
+
+    /// `fsync`: everything written to the file on this mount so far is on three disks.
+    pub async fn sync(&self, handle: Handle) -> Result<()> {
+        let open = self.handle(handle)?;
+        let losses = open.file.losses.get().0;
+        self.drain(&open.file).await?;
+        match open.file.losses.get() {
+            (now, cause) if now > losses => Err(cause),
+            _ => open.check(),
+        }
+    }
+
+    /// `close`, of any descriptor: makes the writes durable, then drops the owner's range locks.
+    pub async fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
+        let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
+        let file = &open.file;
+        if open.access.write {
+            // This is most likely the last close, so let the commit give the token back as well.
+            if file.writers.get() == 1 && self.unsaved(file.ino).is_some() {
+                self.give_back(file);
+            }
+            self.drain(file).await?;
+        }
+        self.unlock_at_close(file, lock_owner).await?;
+        open.check()
+    }
+
+    /// The last close of a handle. Nobody waits for what is left to do, so it never gives up.
+    pub async fn release(&self, handle: Handle) {
+        let Some(open) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
+        let file = &open.file;
+        if open.access.write {
+            file.writers.update(|writers| writers - 1);
+            if file.writers.get() == 0 {
+                self.give_back(file);
+            }
+        }
+        self.unlock_at_release(file, handle).await;
+    }
+
+    /// Keeps open files readable however long ago they were unlinked.
+    pub(crate) async fn keep_orphans_alive(self) {
+        loop {
+            self.0.host.sleep(KEEP_ALIVE_EVERY).await;
+            let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+            for file in self.0.files.borrow().all() {
+                by_shard.entry(file.ino.shard()).or_default().push(file.ino);
+            }
+            for (shard, inos) in by_shard {
+                self.spawn(|client| async move {
+                    for batch in inos.chunks(KEEP_ALIVE_BATCH) {
+                        let _ = client.ask(shard, Query::KeepAlive { inos: batch.to_vec() }).await;
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! The second cache that tokens must keep coherent.
+
+use baton_host::Time;
+use baton_wire::{Ino, ShardId, token::Token};
+use futures::future::{LocalBoxFuture, ready};
+
+/// Whatever caches the client's answers.
+///
+/// The tokens are already void in the daemon when it is called. Each future finishes once the
+/// kernel can no longer serve the old values (I4).
+pub trait Kernel {
+    /// A directory's [`Token::Inode`] also covers every name that is absent from it.
+    fn forget(&self, tokens: Vec<Token>) -> LocalBoxFuture<'static, ()>;
+
+    /// Forgets everything that is cached under one shard's tokens, or under any.
+    fn forget_all(&self, shard: Option<ShardId>) -> LocalBoxFuture<'static, ()>;
+
+    /// This mount's own change or commit has replaced the inode's attributes. No recall follows.
+    fn changed(&self, _ino: Ino) {}
+
+    /// Called after each renewal.
+    fn window_moved(&self, _until: Time) {}
+}
+
+/// For a user of the client that caches nothing.
+pub struct NoKernel;
+
+impl Kernel for NoKernel {
+    fn forget(&self, _: Vec<Token>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
+    fn forget_all(&self, _: Option<ShardId>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+}

@@ -1,0 +1,134 @@
+//! The mount role without its kernel: a session, tokens, caches and write buffering.
+//!
+//! [`Client`] offers file operations by inode number. An operation that hits the cache is ready at
+//! its first poll. A future that changes something must be run to its end. Permissions are the
+//! kernel's business, apart from the sticky bit, which the shard checks.
+//!
+//! | To follow | read |
+//! |---|---|
+//! | the window, notices and being fenced | `session` |
+//! | a request to a shard, and its retries | `request`, `patience` |
+//! | what is cached, and how it is taken back | `cache`, `recall` |
+//! | a write, from the call to three disks | `write`, `buffer`, `commit` |
+
+mod attrs;
+mod buffer;
+mod cache;
+mod commit;
+mod files;
+mod kernel;
+mod locks;
+mod names;
+mod patience;
+mod read;
+mod recall;
+mod request;
+mod runs;
+mod session;
+mod write;
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use baton_chunks::Chunks;
+use baton_host::{Gate, Host, Map, Signal};
+use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
+use baton_wire::{Errno, ShardId, council::Usage, token::Token};
+
+pub use files::{Access, Handle};
+pub use kernel::{Kernel, NoKernel};
+pub use names::Listing;
+
+type Result<T> = std::result::Result<T, Errno>;
+
+#[derive(Clone)]
+pub struct Config {
+    pub seeds: Vec<Seed>,
+    /// Where this node listens.
+    pub endpoint: String,
+    /// Writers wait once this much is buffered.
+    pub dirty_bytes: u64,
+    /// Roughly how many read tokens to keep. Each costs about 250 bytes.
+    pub tokens: usize,
+    pub chunks: baton_chunks::Config,
+}
+
+impl Config {
+    pub fn new(seeds: Vec<Seed>, endpoint: String) -> Self {
+        let chunks = baton_chunks::Config::default();
+        Self { seeds, endpoint, dirty_bytes: 128 << 20, tokens: 400_000, chunks }
+    }
+}
+
+/// Clones are the same client.
+#[derive(Clone)]
+pub struct Client(Rc<Mount>);
+
+struct Mount {
+    host: Host,
+    rpc: Rpc,
+    map: MapWatch,
+    chunks: Chunks,
+    kernel: Rc<dyn Kernel>,
+    config: Config,
+
+    session: RefCell<session::Session>,
+    /// Notified when the session starts, ends, renews or finishes a purge.
+    session_changed: Signal,
+    renew_now: Signal,
+    channels: RefCell<Map<ShardId, Rc<request::Channel>>>,
+    cache: RefCell<cache::Cache>,
+
+    /// The two names of each rename in flight.
+    renames: RefCell<Vec<[Token; 2]>>,
+
+    files: RefCell<files::Files>,
+    /// One unit for each buffered byte.
+    dirty: Gate,
+    /// How many buffered commits have finished.
+    commits: Cell<u64>,
+}
+
+impl Client {
+    pub fn start(host: Host, config: Config, kernel: Rc<dyn Kernel>) -> Self {
+        let rpc = Rpc::new(host.clone());
+        let map = MapWatch::new(rpc.clone(), CouncilLink::new(rpc.clone(), &config.seeds));
+        let client = Self(Rc::new(Mount {
+            chunks: Chunks::new(rpc.clone(), map.clone(), config.chunks.clone()),
+            dirty: Gate::new(config.dirty_bytes),
+            host,
+            rpc,
+            map,
+            kernel,
+            config,
+            session: RefCell::default(),
+            session_changed: Signal::default(),
+            renew_now: Signal::default(),
+            channels: RefCell::default(),
+            cache: RefCell::default(),
+            renames: RefCell::default(),
+            files: RefCell::default(),
+            commits: Cell::default(),
+        }));
+        client.serve_recalls();
+        client.spawn(Self::keep_session);
+        client.spawn(Self::return_idle_tokens);
+        client.spawn(Self::keep_orphans_alive);
+        client
+    }
+
+    /// Finishes once the client has a session and a window.
+    pub async fn ready(&self) {
+        self.0.session_changed.until(|| self.window().is_some()).await;
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.0.session.borrow().usage
+    }
+
+    fn spawn<F: Future<Output = ()> + 'static>(&self, task: impl FnOnce(Self) -> F) {
+        self.0.host.spawn(task(self.clone()));
+    }
+}

@@ -1,0 +1,228 @@
+//! Looking up, listing, making, removing and renaming names.
+
+use baton_host::Time;
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Attr, Caller, Entry, Kind, Name, NewInode, RenameMode},
+    shard::{Answer, Change, Detail, Query},
+    token::{Token, WriteToken},
+};
+use bytes::Bytes;
+
+use crate::{
+    Access, Client, Handle, Result,
+    request::{Abandoned, Pending, attr_of, unexpected},
+};
+
+/// How often a lookup starts again because the inode went between finding and reading it.
+const LOOKUP_TRIES: usize = 16;
+
+/// Part of a directory at one instant, in the order of [`Name::cookie`].
+#[derive(Clone, Debug)]
+pub struct Listing {
+    pub entries: Vec<(Name, Entry)>,
+    /// No entry follows these.
+    pub last: bool,
+    pub parent: Ino,
+}
+
+impl Client {
+    /// Until when the kernel may keep this meaning of a name. Ask with no await before the reply.
+    pub fn trust_name(&self, dir: Ino, name: &Name, ino: Option<Ino>) -> Option<Time> {
+        let end = self.window()?;
+        let cache = self.0.cache.borrow();
+        // Recalling a listing drops only absences from the kernel, so it vouches only for those.
+        let absent = || cache.listed(dir, name, end).filter(Option::is_none);
+        let entry = cache.name(dir, name, end).or_else(absent)?;
+        (entry.map(|entry| entry.ino) == ino).then_some(end)
+    }
+
+    fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
+        let end = self.window()?;
+        let cache = self.0.cache.borrow();
+        cache.name(dir, name, end).or_else(|| cache.listed(dir, name, end))
+    }
+
+    pub async fn lookup(&self, dir: Ino, name: &Name) -> Result<Option<Attr>> {
+        let mut cached = self.cached_entry(dir, name);
+        for _ in 0..LOOKUP_TRIES {
+            let (entry, attr) = match cached.take() {
+                Some(entry) => (entry, None),
+                None => self.ask_for_name(dir, name).await?,
+            };
+            match (entry, attr) {
+                (None, _) => return Ok(None),
+                (_, Some(attr)) => return Ok(Some(attr)),
+                (Some(entry), None) => match self.stat(entry.ino).await {
+                    Err(Errno::STALE) => {}
+                    found => return found.map(Some),
+                },
+            }
+        }
+        Err(Errno::STALE)
+    }
+
+    /// Gives the attributes too, if they came with the name.
+    async fn ask_for_name(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
+        let commits = self.0.commits.get();
+        let query = Query::Lookup { dir, name: name.clone(), whole: true };
+        let answer = match self.ask(dir.shard(), query).await {
+            // A removed directory is empty for those who are still in it.
+            Err(Errno::STALE) => return Ok((None, None)),
+            answer => answer?,
+        };
+        let binding = answer.facts.names.iter().find(|binding| binding.name == *name);
+        let entry = binding.ok_or_else(|| unexpected(&answer))?.entry;
+        let view = answer.facts.views.iter().find(|v| entry.is_some_and(|e| e.ino == v.attr.ino));
+        // One of our own commits may have overtaken the answer, and taken its buffer with it.
+        let view = view.filter(|v| v.attr.kind != Kind::File || commits == self.0.commits.get());
+        Ok((entry, view.map(|view| self.with_unsaved(view.attr, None))))
+    }
+
+    /// The entries whose cookies exceed `after`.
+    pub async fn list(&self, dir: Ino, after: u64) -> Result<Listing> {
+        let cached = self.cached(dir, |inode| {
+            let first = (after.saturating_add(1), Name(Bytes::new()));
+            let entries = inode.entries.as_ref()?.range(first..);
+            let entries = entries.map(|((_, name), entry)| (name.clone(), *entry)).collect();
+            Some(Listing { entries, last: true, parent: inode.attr.parent })
+        });
+        if let Some(listing) = cached {
+            return Ok(listing);
+        }
+        let mut answer = self.ask(dir.shard(), Query::List { dir, after }).await?;
+        let parent = attr_of(&answer, dir)?.parent;
+        let page = answer.facts.page.take().ok_or_else(|| unexpected(&answer))?;
+        let entries = page.entries.into_iter().map(|listed| (listed.name, listed.entry)).collect();
+        Ok(Listing { entries, last: page.last, parent })
+    }
+
+    /// Makes a directory, symlink or special file, or a file that is not to be opened.
+    pub async fn make(&self, dir: Ino, name: &Name, inode: NewInode) -> Result<Attr> {
+        let change = Change::Create { dir, name: name.clone(), inode, write: false };
+        Ok(made(&self.change_name(self.session().await?, dir, name, change).await?)?.0)
+    }
+
+    /// Makes a file and opens it. It fails if the name is taken.
+    pub async fn create(
+        &self,
+        dir: Ino,
+        name: &Name,
+        inode: NewInode,
+        access: Access,
+    ) -> Result<(Attr, Handle)> {
+        let session = self.session().await?;
+        let write = access.write && !access.sync;
+        let change = Change::Create { dir, name: name.clone(), inode, write };
+        let (attr, token) = made(&self.change_name(session, dir, name, change).await?)?;
+        let file = self.file(attr.ino);
+        if let Some(token) = token {
+            file.start_buffering(session, token, &attr);
+        }
+        Ok((attr, self.0.files.borrow_mut().open(file, access)))
+    }
+
+    pub async fn link(&self, ino: Ino, dir: Ino, name: &Name) -> Result<Attr> {
+        let before = self.unsaved(ino);
+        let change = Change::Link { dir, name: name.clone(), ino };
+        let (attr, _) = made(&self.change_name(self.session().await?, dir, name, change).await?)?;
+        Ok(self.with_unsaved(attr, before))
+    }
+
+    /// Unlinks a name, or with `directory` removes an empty directory.
+    pub async fn remove(
+        &self,
+        dir: Ino,
+        name: &Name,
+        directory: bool,
+        caller: Caller,
+    ) -> Result<()> {
+        let change = Change::Remove { dir, name: name.clone(), directory, caller };
+        self.change_name(self.session().await?, dir, name, change).await.map(drop)
+    }
+
+    /// Gives what was moved, and what had the new name before.
+    pub async fn rename(
+        &self,
+        (dir, name): (Ino, &Name),
+        (to_dir, to_name): (Ino, &Name),
+        mode: RenameMode,
+        caller: Caller,
+    ) -> Result<(Entry, Option<Entry>)> {
+        let session = self.session().await?;
+        let names = [Token::Name(dir, name.clone()), Token::Name(to_dir, to_name.clone())];
+        let (mut touched, target) = (self.touched_by(dir, name), self.touched_by(to_dir, to_name));
+        let change = |to_seq| {
+            let (name, to_name) = (name.clone(), to_name.clone());
+            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, caller }
+        };
+        self.0.renames.borrow_mut().push(names.clone());
+        let answer = if to_dir.shard() == dir.shard() {
+            touched.extend(target);
+            self.finish(self.begin(session, dir.shard(), touched), change(0)).await
+        } else {
+            let there = self.begin(session, to_dir.shard(), target);
+            let here = self.begin(session, dir.shard(), touched);
+            self.rename_across(here, change(there.seq), there, to_dir).await
+        };
+        let mut renames = self.0.renames.borrow_mut();
+        if let Some(place) = renames.iter().position(|pair| *pair == names) {
+            renames.swap_remove(place);
+        }
+        let answer = answer?;
+        match answer.outcome.clone()? {
+            Detail::Renamed { moved, other } => Ok((moved, other)),
+            _ => Err(unexpected(&answer)),
+        }
+    }
+
+    async fn rename_across(
+        &self,
+        here: Pending<'_>,
+        change: Change,
+        there: Pending<'_>,
+        to_dir: Ino,
+    ) -> std::result::Result<Answer, Abandoned> {
+        let shards = [here.shard(), there.shard()];
+        let terms = || shards.map(|shard| self.0.cache.borrow_mut().shard(shard).term());
+        let (terms_before, window) = (terms(), self.window());
+        let answer = self.finish(here, change).await;
+        // The answer says nothing about the other shard, which did not recall our tokens either.
+        there.void();
+        self.0.kernel.changed(to_dir);
+        if answer.is_err() {
+            self.void_tokens(Some(there.shard()));
+        } else if let Some(end) = window.filter(|_| terms() != terms_before) {
+            // The kernel is about to move a name together with its lifetime, and a new leader does
+            // not know that. So let the lifetime run out first.
+            self.0.host.sleep_until(end).await;
+        }
+        answer
+    }
+
+    async fn change_name(
+        &self,
+        session: SessionId,
+        dir: Ino,
+        name: &Name,
+        change: Change,
+    ) -> Result<Answer> {
+        let pending = self.begin(session, dir.shard(), self.touched_by(dir, name));
+        let answer = self.finish(pending, change).await?;
+        answer.outcome.clone().map(|_| answer)
+    }
+
+    /// What changing a name is known to affect on its directory's shard.
+    fn touched_by(&self, dir: Ino, name: &Name) -> Vec<Token> {
+        let named = self.cached_entry(dir, name).flatten().map(|entry| entry.ino);
+        let named = named.filter(|ino| ino.shard() == dir.shard()).map(Token::Inode);
+        [Token::Inode(dir), Token::Name(dir, name.clone())].into_iter().chain(named).collect()
+    }
+}
+
+fn made(answer: &Answer) -> Result<(Attr, Option<WriteToken>)> {
+    match answer.outcome {
+        Ok(Detail::Made { attr, write }) => Ok((attr, write)),
+        _ => Err(unexpected(answer)),
+    }
+}

@@ -1,0 +1,56 @@
+//! How long a call waits before it fails with `EIO`.
+
+use std::time::Duration;
+
+use baton_host::{Signal, Time};
+use baton_wire::{Errno, timing::PATIENCE};
+
+use crate::{Client, Result};
+
+/// The longest single wait that counts. Anything longer means that this process was itself
+/// paused, which says nothing about the cluster.
+const STEP_MAX: Duration = Duration::from_millis(1200);
+const RECHECK: Duration = Duration::from_millis(250);
+/// The wait once the council has been silent for all of [`PATIENCE`]. One system call can be
+/// several requests, queued behind other threads' in the kernel, and they must not each wait anew.
+const WHEN_CUT_OFF: Duration = Duration::from_millis(1200);
+
+pub(crate) struct Patience<'a> {
+    client: &'a Client,
+    checked: Option<Time>,
+    waited: Duration,
+}
+
+impl<'a> Patience<'a> {
+    pub(crate) fn new(client: &'a Client) -> Self {
+        Self { client, checked: None, waited: Duration::ZERO }
+    }
+
+    pub(crate) fn countable(wait: Duration) -> Duration {
+        wait.min(STEP_MAX)
+    }
+
+    /// There has been progress.
+    pub(crate) fn restart(&mut self) {
+        self.waited = Duration::ZERO;
+    }
+
+    /// Counts the time since the previous check, and fails if there has been too much.
+    pub(crate) fn check(&mut self, waiting_for: impl std::fmt::Display) -> Result<()> {
+        let now = self.client.0.host.now();
+        self.waited += Self::countable(now - self.checked.replace(now).unwrap_or(now));
+        let cut_off = self.client.0.session.borrow().unanswered >= PATIENCE;
+        if self.waited < if cut_off { WHEN_CUT_OFF } else { PATIENCE } {
+            return Ok(());
+        }
+        tracing::warn!(waited = ?self.waited, cut_off, "EIO: gave up waiting for {waiting_for}");
+        Err(Errno::IO)
+    }
+
+    /// Waits for the signal or a short while, so that the caller can look again.
+    pub(crate) async fn wait(&mut self, signal: &Signal, waiting_for: &str) -> Result<()> {
+        self.check(waiting_for)?;
+        let _ = self.client.0.host.timeout(RECHECK, signal.wait()).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! Reading: find the extents, lay this mount's buffered writes over them, and fetch the chunks.
+
+use std::rc::Rc;
+
+use baton_chunks::ReadError;
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Data, Kind, Layout},
+    shard::Query,
+    token::Token,
+};
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use crate::{
+    Client, Handle, Result,
+    files::Open,
+    request::{unexpected, view_of},
+    runs::Runs,
+};
+
+/// How much of the extent map to ask for at once.
+const LAYOUT_SPAN: u64 = 64 << 20;
+/// How often a read starts again because a chunk was replaced under it.
+const READ_TRIES: usize = 8;
+/// How often to start again for the sake of one version. A busy manifest never holds still.
+const RESTARTS_MAX: usize = 2;
+/// Reads count as a stream once they have run on for this long. Random tiles never do.
+const STREAM_MIN: u64 = 256 << 10;
+/// The kernel's own read-ahead arrives a little out of order.
+const STREAM_SLACK: u64 = 256 << 10;
+const READ_AHEAD_MAX: u64 = 16 << 20;
+/// Read-ahead is asked for in pieces of at least this size.
+const READ_AHEAD_STEP: u64 = 1 << 20;
+
+static ZEROS: [u8; 1 << 16] = [0; 1 << 16];
+
+/// Tells a stream from random reads on one handle.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadAhead {
+    /// Where the stream has got to, and how many bytes of it have been read.
+    next: u64,
+    streamed: u64,
+    requested_to: u64,
+}
+
+impl ReadAhead {
+    /// Notes a read, and gives what to fetch beyond it.
+    fn after(&mut self, from: u64, to: u64) -> Option<(u64, u64)> {
+        if from.abs_diff(self.next) > STREAM_SLACK.min(self.streamed) {
+            *self = Self::default();
+        }
+        self.next = self.next.max(to);
+        self.streamed += to - from;
+        let start = self.requested_to.max(self.next);
+        let reach = (self.streamed * 2).min(READ_AHEAD_MAX);
+        let end = self.next.saturating_add(reach) / READ_AHEAD_STEP * READ_AHEAD_STEP;
+        (self.streamed >= STREAM_MIN && start < end).then(|| {
+            self.requested_to = end;
+            (start, end)
+        })
+    }
+}
+
+impl Client {
+    /// The result is short only at the end of the file.
+    pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
+        let open = self.handle(handle)?;
+        let (ino, to) = (open.file.ino, offset.saturating_add(len.into()));
+        let mut failed_version = None;
+        for _ in 0..READ_TRIES {
+            // The buffer is copied first. If it is committed meanwhile, the extents found next may
+            // lack it, but the copy does not.
+            let unsaved = self.unsaved(ino);
+            let buffered = open.file.buffer.borrow().as_ref().map(|b| b.within(offset, to));
+            let (attr, mut runs) = self.committed_runs(ino, offset, to).await?;
+            open.check()?;
+            if attr.kind == Kind::Dir {
+                return Err(Errno::ISDIR);
+            }
+            buffered.into_iter().flatten().for_each(|extent| runs.lay(extent));
+            let size = unsaved.map_or(attr.size, |unsaved| unsaved.size);
+            self.read_ahead(&open, offset, to, attr.size);
+            match self.fetch(&runs, offset, to.min(size)).await {
+                Ok(parts) => return Ok(parts),
+                // The chunk may have been replaced and deleted since we got the extents.
+                Err(ReadError::Missing) if failed_version != Some(attr.content_version) => {
+                    failed_version = Some(attr.content_version);
+                    self.0.cache.borrow_mut().shard(ino.shard()).void(&[Token::Inode(ino)]);
+                }
+                Err(_) => break,
+            }
+        }
+        tracing::error!(%ino, offset, "EIO: no store could supply a good copy of a chunk");
+        Err(Errno::IO)
+    }
+
+    /// The committed extents within `from..to`, all of one version of the file if it holds still
+    /// for long enough. The attributes are those that came with the first of them.
+    pub(crate) async fn committed_runs(
+        &self,
+        ino: Ino,
+        from: u64,
+        to: u64,
+    ) -> Result<(Attr, Runs)> {
+        let mut tries_left = RESTARTS_MAX;
+        'again: loop {
+            let (attr, mut layout) = self.layout(ino, from, to).await?;
+            let mut runs = Runs::default();
+            loop {
+                let first = layout.extents.partition_point(|extent| extent.end() <= from);
+                let inside = layout.extents[first..].iter().map_while(|e| e.clip(from, to));
+                inside.for_each(|extent| runs.lay(extent));
+                if layout.to >= to.min(attr.size) {
+                    return Ok((attr, runs));
+                }
+                let (later, next) = self.layout(ino, layout.to, to).await?;
+                if later.content_version != attr.content_version && tries_left > 0 {
+                    tries_left -= 1;
+                    continue 'again;
+                }
+                layout = next;
+            }
+        }
+    }
+
+    /// A part of the extent map that includes `from`.
+    pub(crate) async fn layout(&self, ino: Ino, from: u64, to: u64) -> Result<(Attr, Rc<Layout>)> {
+        let includes =
+            |layout: &Layout| layout.from <= from && (from < layout.to || from == u64::MAX);
+        let cached = self.cached(ino, |inode| {
+            let beyond_end = || Rc::new(Layout { from, to: u64::MAX, extents: Vec::new() });
+            let layout = inode.layouts.iter().find(|layout| includes(layout)).cloned();
+            Some((inode.attr, layout.or_else(|| (from >= inode.attr.size).then(beyond_end))?))
+        });
+        if let Some(found) = cached {
+            return Ok(found);
+        }
+        // Extents beyond the read are worth having only if they can be kept.
+        let can_keep = self.cached(ino, |_| Some(())).is_some();
+        let len = (to - from).max(if can_keep { LAYOUT_SPAN } else { 1 });
+        let answer = self.ask(ino.shard(), Query::Read { ino, offset: from, len }).await?;
+        let view = view_of(&answer, ino)?;
+        let layout = view.layout.clone().filter(includes).ok_or_else(|| unexpected(&answer))?;
+        Ok((view.attr, Rc::new(layout)))
+    }
+
+    /// The bytes of `from..to`, with zeros for holes.
+    pub(crate) async fn fetch(
+        &self,
+        runs: &Runs,
+        from: u64,
+        to: u64,
+    ) -> std::result::Result<Vec<Bytes>, ReadError> {
+        let extents: Vec<_> = runs.within(from, to).collect();
+        let wanted = extents.iter().filter_map(|extent| match extent.data {
+            Data::Chunk { chunk, skip, len } => Some(self.0.chunks.get(chunk, skip, len)),
+            Data::Inline(_) => None,
+        });
+        let mut fetched = try_join_all(wanted.collect::<Vec<_>>()).await?.into_iter();
+        let (mut parts, mut at) = (Vec::new(), from);
+        for extent in extents {
+            push_zeros(&mut parts, extent.offset - at);
+            at = extent.end();
+            match extent.data {
+                Data::Inline(bytes) => parts.push(bytes),
+                Data::Chunk { .. } => parts.extend(fetched.next().into_iter().flatten()),
+            }
+        }
+        push_zeros(&mut parts, to.saturating_sub(at));
+        Ok(parts)
+    }
+
+    fn read_ahead(&self, open: &Open, from: u64, to: u64, size: u64) {
+        let mut state = open.read_ahead.get();
+        let wanted = state.after(from, to).filter(|(start, _)| *start < size);
+        open.read_ahead.set(state);
+        let (ino, Some((start, end))) = (open.file.ino, wanted) else { return };
+        self.spawn(|client| async move {
+            let Ok((_, runs)) = client.committed_runs(ino, start, end).await else { return };
+            for extent in runs.iter() {
+                if let Data::Chunk { chunk, skip, len } = extent.data {
+                    client.0.chunks.prefetch(chunk, skip, len);
+                }
+            }
+        });
+    }
+}
+
+fn push_zeros(parts: &mut Vec<Bytes>, mut len: u64) {
+    while len > 0 {
+        let part = len.min(ZEROS.len() as u64);
+        parts.push(Bytes::from_static(&ZEROS[..part as usize]));
+        len -= part;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TILE: u64 = 64 << 10;
+
+    #[test]
+    fn random_tiles_are_not_read_ahead() {
+        let mut state = ReadAhead::default();
+        for tile in [900, 17, 400, 401, 3, 650, 90, 1000] {
+            assert_eq!(state.after(tile * TILE, (tile + 1) * TILE), None);
+        }
+    }
+
+    #[test]
+    fn a_stream_is_read_ahead_once_and_without_gaps() {
+        let mut state = ReadAhead::default();
+        let wanted: Vec<_> =
+            (0..1024).filter_map(|i| state.after(i * TILE, (i + 1) * TILE)).collect();
+        assert!(wanted.windows(2).all(|pair| pair[0].1 == pair[1].0));
+        assert_eq!(wanted.last().map(|range| range.1), Some(1024 * TILE + READ_AHEAD_MAX));
+    }
+}

@@ -1,0 +1,116 @@
+//! Giving tokens back: when a leader recalls them, and when they lie idle.
+
+use std::time::Duration;
+
+use baton_wire::{
+    ShardId,
+    shard::Query,
+    timing::HOLD,
+    token::{Progress, Recall, RecallWrite, Stamp, Token},
+};
+
+use crate::Client;
+
+/// How long to work on a recall before saying so. The leader takes silence for death.
+const ANSWER_WITHIN: Duration = HOLD.saturating_sub(Duration::from_millis(100));
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+const SWEEPS_PER_IDLE_CHECK: u32 = 60;
+/// A token that has not been used for this long goes back, so that writers need not recall it.
+const IDLE: Duration = Duration::from_secs(1800);
+/// Over the limit, the least recently used eighth goes back.
+const EVICTION_DIVISOR: usize = 8;
+const RETURN_BATCH: usize = 2048;
+
+impl Client {
+    pub(crate) fn serve_recalls(&self) {
+        let client = self.clone();
+        self.0.rpc.serve(move |_, recall| client.clone().on_recall(recall));
+        let client = self.clone();
+        self.0.rpc.serve(move |_, recall| client.clone().on_recall_write(recall));
+    }
+
+    async fn on_recall(self, recall: Recall) -> Progress {
+        if !self.session_is(recall.session) {
+            return Progress::NotMine;
+        }
+        self.learn_term(recall.shard, recall.stamp.term);
+        self.0.cache.borrow_mut().shard(recall.shard).void(&recall.tokens);
+        // Whoever sees one name of our rename must not be able to see the other's old meaning here.
+        let mut tokens = recall.tokens;
+        let renames = self.0.renames.borrow().clone();
+        let hit: Vec<_> =
+            renames.into_iter().filter(|names| names.iter().any(|n| tokens.contains(n))).collect();
+        tokens.extend(hit.into_iter().flatten());
+        // The kernel is told even of tokens that we no longer have: it may not have dropped them.
+        let mut forgotten = self.0.kernel.forget(tokens);
+        match self.0.host.timeout(ANSWER_WITHIN, &mut forgotten).await {
+            Ok(()) => Progress::Done,
+            Err(_) => {
+                self.0.host.spawn(forgotten);
+                Progress::Working(0)
+            }
+        }
+    }
+
+    async fn on_recall_write(self, RecallWrite { session, token }: RecallWrite) -> Progress {
+        if !self.session_is(session) {
+            return Progress::NotMine;
+        }
+        let channel = self.channel(session, token.ino.shard());
+        let sent_before = channel.next_seq();
+        let holder = || self.file_if_open(token.ino).filter(|file| file.holds(token));
+        let give_back = async {
+            // The grant may still be on its way to us, in the answer to an earlier change.
+            let known = || holder().is_some() || channel.done_below() >= sent_before;
+            channel.changed.until(known).await;
+            match holder() {
+                Some(file) => {
+                    self.give_back(&file);
+                    file.changed.until(|| !file.holds(token)).await;
+                }
+                None => {
+                    self.spawn(|client| async move { client.release_token(session, token).await })
+                }
+            }
+        };
+        match self.0.host.timeout(ANSWER_WITHIN, give_back).await {
+            Ok(()) => Progress::Done,
+            Err(_) => Progress::Working(holder().map_or(0, |file| file.progress.get())),
+        }
+    }
+
+    pub(crate) async fn return_idle_tokens(self) {
+        for sweep in (1..=SWEEPS_PER_IDLE_CHECK).cycle() {
+            self.0.host.sleep(SWEEP_EVERY).await;
+            if sweep == SWEEPS_PER_IDLE_CHECK {
+                self.return_unused_since(self.0.host.now() - IDLE);
+            }
+            while self.0.cache.borrow().weight() > self.0.config.tokens {
+                let oldest = self.0.cache.borrow().oldest_part(EVICTION_DIVISOR);
+                if !self.return_unused_since(oldest) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// False if there was nothing to return.
+    fn return_unused_since(&self, time: baton_host::Time) -> bool {
+        let evicted = self.0.cache.borrow_mut().evict(time);
+        let any = !evicted.is_empty();
+        for (shard, tokens) in evicted {
+            self.spawn(|client| client.return_tokens(shard, tokens));
+        }
+        any
+    }
+
+    async fn return_tokens(self, shard: ShardId, tokens: Vec<(Token, Stamp)>) {
+        for batch in tokens.chunks(RETURN_BATCH) {
+            self.0.kernel.forget(batch.iter().map(|(token, _)| token.clone()).collect()).await;
+            // A token granted again meanwhile has a later stamp, so this does not return it.
+            if self.ask(shard, Query::Return { tokens: batch.to_vec() }).await.is_err() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,299 @@
+//! Getting an answer from a shard, through retries and changes of leader.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Either, Gate, Signal, race};
+use baton_wire::{
+    Call, Errno, Ino, NodeId, SessionId, ShardId,
+    fs::Attr,
+    shard::{Answer, Ask, Change, Header, Query, Refusal, Submit, View},
+    timing::HOLD,
+    token::Token,
+};
+
+use crate::{Client, Result, cache::Flight, patience::Patience};
+
+/// A leader says that it is working after [`HOLD`], so silence for this long means trouble.
+const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(600));
+const PAUSE_MIN: Duration = Duration::from_millis(2);
+const PAUSE_MAX: Duration = Duration::from_millis(50);
+/// How often a leader may say that it is working before that stops counting as progress: a minute.
+const WORKING_MAX: u32 = 200;
+/// How long after a change's answer the calling thread is taken to have updated the kernel's caches.
+const KERNEL_CATCH_UP: Duration = Duration::from_millis(100);
+/// How long to wait for some other request to carry `seen_below`.
+const PIGGYBACK: Duration = Duration::from_millis(50);
+/// Buffered commits in flight to one shard.
+const COMMITS_MAX: u64 = 128;
+
+/// One session's numbering of its changes to one shard.
+pub(crate) struct Channel {
+    session: SessionId,
+    shard: ShardId,
+    next_seq: Cell<u64>,
+    unanswered: RefCell<BTreeSet<u64>>,
+    seen_below: Cell<u64>,
+    seen_sent: Cell<u64>,
+    reporting: Cell<bool>,
+    pub(crate) commits: Gate,
+    /// Notified when a change is answered or abandoned.
+    pub(crate) changed: Signal,
+}
+
+impl Channel {
+    pub(crate) fn next_seq(&self) -> u64 {
+        self.next_seq.get()
+    }
+
+    pub(crate) fn done_below(&self) -> u64 {
+        self.unanswered.borrow().first().copied().unwrap_or(self.next_seq())
+    }
+}
+
+/// A change that has a number and no outcome yet. While it exists, what the change touches is not
+/// served from the cache: the leader may already be showing this mount the new state.
+pub(crate) struct Pending<'a> {
+    client: &'a Client,
+    channel: Rc<Channel>,
+    touched: Vec<Token>,
+    pub(crate) seq: u64,
+}
+
+impl Pending<'_> {
+    pub(crate) fn shard(&self) -> ShardId {
+        self.channel.shard
+    }
+
+    /// Drops what the change touched, when no answer will bring the new state.
+    pub(crate) fn void(&self) {
+        self.client.0.cache.borrow_mut().shard(self.channel.shard).void(&self.touched);
+    }
+
+    fn is_cancelled(&self) -> bool {
+        !self.channel.unanswered.borrow().contains(&self.seq)
+    }
+
+    /// Gives up on this change. The next request's `done_below` then cancels it, so it cannot land
+    /// after an unlock. That number cannot skip older changes, so they are given up too.
+    fn abandon(&self) {
+        self.channel.unanswered.borrow_mut().retain(|seq| *seq > self.seq);
+        if self.client.session_is(self.channel.session) {
+            self.client.void_tokens(Some(self.channel.shard));
+        }
+    }
+}
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        self.client.0.cache.borrow_mut().shard(self.channel.shard).end_change(&self.touched);
+        self.channel.unanswered.borrow_mut().remove(&self.seq);
+        self.channel.changed.notify();
+    }
+}
+
+/// A change has no known outcome: the shard was out of reach, or the session ended.
+pub(crate) struct Abandoned;
+
+impl From<Abandoned> for Errno {
+    fn from(_: Abandoned) -> Self {
+        Errno::IO
+    }
+}
+
+/// The state of one request's retries.
+struct Retries<'a> {
+    patience: Patience<'a>,
+    pause: Duration,
+    working_left: u32,
+}
+
+impl<'a> Retries<'a> {
+    fn new(client: &'a Client, working_left: u32) -> Self {
+        Self { patience: Patience::new(client), pause: PAUSE_MIN, working_left }
+    }
+}
+
+impl Client {
+    pub(crate) fn channel(&self, session: SessionId, shard: ShardId) -> Rc<Channel> {
+        let fresh = || {
+            Rc::new(Channel {
+                session,
+                shard,
+                next_seq: Cell::new(1),
+                unanswered: RefCell::default(),
+                seen_below: Cell::new(1),
+                seen_sent: Cell::new(1),
+                reporting: Cell::new(false),
+                commits: Gate::new(COMMITS_MAX),
+                changed: Signal::default(),
+            })
+        };
+        if !self.session_is(session) {
+            return fresh();
+        }
+        self.0.channels.borrow_mut().entry(shard).or_insert_with(fresh).clone()
+    }
+
+    /// Asks a shard and caches what it grants. A query changes nothing, so it outlives a session.
+    pub(crate) async fn ask(&self, shard: ShardId, query: Query) -> Result<Answer> {
+        let waits_for_ever = matches!(query, Query::AwaitLock { .. });
+        let mut retries = Retries::new(self, if waits_for_ever { u32::MAX } else { WORKING_MAX });
+        loop {
+            retries.patience.check(format_args!("shard {shard}"))?;
+            let channel = self.channel(self.session().await?, shard);
+            let confirm = self.window().is_none();
+            let ask = Ask { header: self.header(&channel), confirm, query: query.clone() };
+            let flight = Flight::begin(&self.0.cache, shard);
+            let Some(answer) = self.attempt(&channel, &ask, &mut retries).await else { continue };
+            // Inside the window, a later leader cannot have answered anyone unless we know of it.
+            let believable = confirm || self.window().is_some();
+            if self.learn_term(shard, answer.stamp.term) && believable {
+                flight.learn(&answer, self.0.host.now());
+                return answer.outcome.clone().map(|_| answer);
+            }
+        }
+    }
+
+    /// Numbers a change that will touch these tokens, all of them on `shard`.
+    pub(crate) fn begin(
+        &self,
+        session: SessionId,
+        shard: ShardId,
+        touched: Vec<Token>,
+    ) -> Pending<'_> {
+        let channel = self.channel(session, shard);
+        let seq = channel.next_seq.replace(channel.next_seq() + 1);
+        channel.unanswered.borrow_mut().insert(seq);
+        self.0.cache.borrow_mut().shard(shard).begin_change(&touched);
+        if !channel.reporting.replace(true) {
+            self.spawn(|client| client.report_seen(channel.clone()));
+        }
+        Pending { client: self, channel, touched, seq }
+    }
+
+    /// Repeats the change under one number until it has an outcome (I6).
+    pub(crate) async fn finish(
+        &self,
+        pending: Pending<'_>,
+        change: Change,
+    ) -> std::result::Result<Answer, Abandoned> {
+        let (channel, shard) = (&pending.channel, pending.channel.shard);
+        let mut submit = Submit { header: self.header(channel), seq: pending.seq, change };
+        let mut retries = Retries::new(self, WORKING_MAX);
+        while self.session_is(channel.session)
+            && !pending.is_cancelled()
+            && retries.patience.check(format_args!("shard {shard}")).is_ok()
+        {
+            submit.header = self.header(channel);
+            let flight = Flight::begin(&self.0.cache, shard);
+            if let Some(answer) = self.attempt(channel, &submit, &mut retries).await {
+                self.learn_term(shard, answer.stamp.term);
+                flight.learn_own(&answer, &pending.touched, self.0.host.now());
+                if answer.outcome.is_ok() {
+                    answer.facts.views.iter().for_each(|view| self.0.kernel.changed(view.attr.ino));
+                }
+                return Ok(answer);
+            }
+        }
+        pending.abandon();
+        Err(Abandoned)
+    }
+
+    /// Makes a change to one inode.
+    pub(crate) async fn change(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        change: Change,
+    ) -> Result<Answer> {
+        let pending = self.begin(session, ino.shard(), vec![Token::Inode(ino)]);
+        let answer = self.finish(pending, change).await?;
+        answer.outcome.clone().map(|_| answer)
+    }
+
+    fn header(&self, channel: &Channel) -> Header {
+        channel.seen_sent.set(channel.seen_below.get());
+        Header {
+            session: channel.session,
+            shard: channel.shard,
+            expiry: self.0.session.borrow().expiry,
+            done_below: channel.done_below(),
+            seen_below: channel.seen_below.get(),
+        }
+    }
+
+    /// A leader answers nothing before the map names it, so there is nobody else worth asking.
+    fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.0.map.get().shards.get(&shard).and_then(|info| info.leader)
+    }
+
+    /// Sends a request once. Without an answer, it returns when another try is worth making.
+    async fn attempt(
+        &self,
+        channel: &Channel,
+        request: &impl Call<Reply = std::result::Result<Answer, Refusal>>,
+        retries: &mut Retries<'_>,
+    ) -> Option<Answer> {
+        let leader = self.leader(channel.shard);
+        let replaced = || self.0.map.changed().until(|| self.leader(channel.shard) != leader);
+        if let Some(node) = leader.filter(|_| self.usable_session().is_some()) {
+            match race(self.0.rpc.call(node, request, ATTEMPT), replaced()).await {
+                Either::Left(Ok(Ok(answer))) => {
+                    let mut session = self.0.session.borrow_mut();
+                    session.expiry = session.expiry.max(answer.expiry);
+                    drop(session);
+                    return self.session_is(channel.session).then_some(answer);
+                }
+                Either::Left(Ok(Err(Refusal::Working))) => {
+                    if let Some(left) = retries.working_left.checked_sub(1) {
+                        retries.working_left = left;
+                        retries.patience.restart();
+                    }
+                    return None;
+                }
+                Either::Left(Ok(Err(Refusal::Fenced))) => self.fenced(channel.session),
+                _ => {}
+            }
+        }
+        let _ = self.0.host.timeout(retries.pause, replaced()).await;
+        retries.pause = (retries.pause * 2).min(PAUSE_MAX);
+        None
+    }
+
+    /// Tells the leader when this mount's caches have caught up with its own changes, so that
+    /// other mounts need not recall its tokens before they read.
+    async fn report_seen(self, channel: Rc<Channel>) {
+        while channel.seen_below.get() < channel.next_seq() && self.session_is(channel.session) {
+            channel.changed.until(|| channel.done_below() > channel.seen_below.get()).await;
+            let done_below = channel.done_below();
+            self.0.host.sleep(KERNEL_CATCH_UP).await;
+            self.purged().await;
+            channel.seen_below.set(done_below);
+            self.0.host.sleep(PIGGYBACK).await;
+            if channel.seen_sent.get() < done_below {
+                let _ = self.ask(channel.shard, Query::Return { tokens: Vec::new() }).await;
+            }
+        }
+        channel.reporting.set(false);
+    }
+}
+
+/// The view of an inode that an answer must contain.
+pub(crate) fn view_of(answer: &Answer, ino: Ino) -> Result<&View> {
+    answer.facts.views.iter().find(|view| view.attr.ino == ino).ok_or_else(|| unexpected(answer))
+}
+
+pub(crate) fn attr_of(answer: &Answer, ino: Ino) -> Result<Attr> {
+    view_of(answer, ino).map(|view| view.attr)
+}
+
+/// A shard's answer does not fit the question.
+pub(crate) fn unexpected(answer: &Answer) -> Errno {
+    tracing::error!(?answer.outcome, "EIO: a shard's answer lacks what was asked for");
+    Errno::IO
+}

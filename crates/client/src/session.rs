@@ -1,0 +1,230 @@
+//! Joining, renewing, acting on notices, and being fenced.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use baton_host::{Time, race};
+use baton_wire::{
+    SessionId, ShardId,
+    council::{Join, Joined, Nudge, Renew, Renewal, Usage},
+    timing::{LEASE, RENEW_EVERY, WINDOW},
+};
+
+use crate::{Client, Result, patience::Patience};
+
+#[derive(Default)]
+pub(crate) struct Session {
+    id: Option<SessionId>,
+    window_end: Time,
+    /// The revocations that have been acted on.
+    revocations: u64,
+    /// The map version up to which notices have been acted on in memory.
+    noticed: u64,
+    /// The map version up to which they have been acted on in the kernel too.
+    acknowledged: u64,
+    /// Kernel purges that are under way, numbered in the order in which they began.
+    purges: BTreeSet<u64>,
+    next_purge: u64,
+    /// The highest map version that a nudge has announced.
+    nudged: u64,
+    /// The highest expiry number that anyone has told us (I3).
+    pub(crate) expiry: u64,
+    /// How long the council has been tried in vain.
+    pub(crate) unanswered: Duration,
+    pub(crate) usage: Usage,
+}
+
+impl Client {
+    /// The end of the window, while it is open. Only then may anything cached be used (I5).
+    pub(crate) fn window(&self) -> Option<Time> {
+        let end = self.0.session.borrow().window_end;
+        (self.0.host.now() < end).then_some(end)
+    }
+
+    pub(crate) fn session_is(&self, id: SessionId) -> bool {
+        self.0.session.borrow().id == Some(id)
+    }
+
+    /// The session, if the mount may send requests in it now.
+    pub(crate) fn usable_session(&self) -> Option<SessionId> {
+        let session = self.0.session.borrow();
+        session.id.filter(|_| session.window_end > Time(0) && !self.0.map.is_cut_off())
+    }
+
+    /// Waits for a usable session. A mount that wakes from a long pause waits here until it has
+    /// learnt its fate, so calls that queued up meanwhile run in the new session and do not fail.
+    pub(crate) async fn session(&self) -> Result<SessionId> {
+        let mut patience = Patience::new(self);
+        loop {
+            if let Some(id) = self.usable_session() {
+                return Ok(id);
+            }
+            patience.wait(&self.0.session_changed, "the council").await?;
+        }
+    }
+
+    pub(crate) async fn keep_session(self) {
+        let client = self.clone();
+        self.0.rpc.listen(move |from, Nudge { version }| {
+            client.0.map.council().suggest(from.node);
+            client.0.session.borrow_mut().nudged = version;
+            client.0.renew_now.notify();
+        });
+        let mut incarnation = 0;
+        loop {
+            let id = self.join(incarnation).await;
+            incarnation = id.incarnation;
+            self.0.session.borrow_mut().id = Some(id);
+            while self.session_is(id) {
+                self.renew(id).await;
+            }
+        }
+    }
+
+    async fn join(&self, mut after: u32) -> SessionId {
+        let (nonce, endpoint) = (self.0.host.random(), &self.0.config.endpoint);
+        loop {
+            let join = Join { after, nonce, endpoint: endpoint.clone() };
+            match self.timing_silence(self.0.map.council().attempt(&join)).await {
+                Some(Joined::Session(id)) => return id,
+                Some(Joined::Behind(latest)) => after = latest,
+                Some(Joined::Removed) => {
+                    tracing::error!("this node was removed from the cluster and cannot mount it");
+                    self.0.host.sleep(LEASE).await;
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Renews once, then waits until the next renewal is due.
+    async fn renew(&self, id: SessionId) {
+        let sent = self.0.host.now();
+        let acknowledged = self.0.session.borrow().acknowledged;
+        let renew = Renew { session: id, have: self.0.map.get().version, acknowledged };
+        let Some(renewal) = self.timing_silence(self.0.map.council().attempt(&renew)).await else {
+            return;
+        };
+        if self.session_is(id) {
+            self.open_window(id, sent, renewal);
+        }
+        let has_news = || {
+            let session = self.0.session.borrow();
+            let behind = session.nudged > session.noticed;
+            behind || session.acknowledged > acknowledged || session.id != Some(id)
+        };
+        race(self.0.renew_now.until(has_news), self.0.host.sleep_until(sent + RENEW_EVERY)).await;
+        self.0.session.borrow_mut().nudged = 0;
+    }
+
+    async fn timing_silence<T>(&self, attempt: impl Future<Output = Option<T>>) -> Option<T> {
+        let began = self.0.host.now();
+        let reply = attempt.await;
+        let waited = Patience::countable(self.0.host.now() - began);
+        let mut session = self.0.session.borrow_mut();
+        session.unanswered = match reply {
+            Some(_) => Duration::ZERO,
+            None => session.unanswered + waited,
+        };
+        reply
+    }
+
+    fn open_window(&self, id: SessionId, sent: Time, renewal: Renewal) {
+        let version = renewal.update.version();
+        self.0.map.update(renewal.update);
+        if self.0.map.get().has_expired(id) {
+            return self.fenced(id);
+        }
+        if self.0.map.get().version < version {
+            return;
+        }
+        // Notices come first: the new window must not cover a token that they void.
+        self.act_on_notices(id);
+        let mut session = self.0.session.borrow_mut();
+        session.window_end = sent + WINDOW;
+        session.usage = renewal.usage;
+        drop(session);
+        self.0.map.heard_at(sent);
+        self.0.kernel.window_moved(sent + WINDOW);
+        self.0.session_changed.notify();
+    }
+
+    fn act_on_notices(&self, id: SessionId) {
+        let map = self.0.map.get();
+        let mut session = self.0.session.borrow_mut();
+        if session.noticed == map.version {
+            return;
+        }
+        let version = map.version;
+        let revocations = map.sessions.get(&id.node).map_or(0, |info| info.revocations);
+        let revoked = std::mem::replace(&mut session.revocations, revocations) != revocations;
+        session.noticed = version;
+        session.expiry = session.expiry.max(map.expiry);
+        let terms: Vec<_> = map.shards.iter().map(|(shard, info)| (*shard, info.term)).collect();
+        drop((map, session));
+
+        if revoked {
+            self.void_tokens(None);
+        }
+        for (shard, term) in terms {
+            self.learn_term(shard, term);
+        }
+        self.spawn(|client| async move {
+            client.purged().await;
+            let mut session = client.0.session.borrow_mut();
+            session.acknowledged = session.acknowledged.max(version);
+            client.0.renew_now.notify();
+        });
+    }
+
+    /// Voids what earlier leaders granted. False if `term` is itself an earlier one.
+    pub(crate) fn learn_term(&self, shard: ShardId, term: u64) -> bool {
+        let known = self.0.cache.borrow_mut().shard(shard).raise_term(term);
+        if known != 0 && known < term {
+            self.void_tokens(Some(shard));
+        }
+        known <= term
+    }
+
+    /// Voids read tokens in memory now, grants in flight included, and starts purging the kernel.
+    pub(crate) fn void_tokens(&self, shard: Option<ShardId>) {
+        self.0.cache.borrow_mut().void_all(shard);
+        let mut session = self.0.session.borrow_mut();
+        let number = session.next_purge;
+        session.next_purge += 1;
+        session.purges.insert(number);
+        drop(session);
+        let purge = self.0.kernel.forget_all(shard);
+        self.spawn(|client| async move {
+            purge.await;
+            client.0.session.borrow_mut().purges.remove(&number);
+            client.0.session_changed.notify();
+        });
+    }
+
+    /// Waits for the purges that have begun so far.
+    pub(crate) async fn purged(&self) {
+        let begun = self.0.session.borrow().next_purge;
+        let done = || self.0.session.borrow().purges.range(..begun).next().is_none();
+        self.0.session_changed.until(done).await;
+    }
+
+    /// The session has expired: nothing that it buffered, held or had in flight survives.
+    pub(crate) fn fenced(&self, id: SessionId) {
+        if !self.session_is(id) {
+            return;
+        }
+        tracing::warn!(session = %id, "the lease ran out: files open for writing or locked now give EIO");
+        let mut session = self.0.session.borrow_mut();
+        session.id = None;
+        session.window_end = Time(0);
+        session.noticed = 0;
+        drop(session);
+        for (_, channel) in self.0.channels.take() {
+            channel.changed.notify();
+        }
+        self.0.files.borrow_mut().fence();
+        self.void_tokens(None);
+        self.0.session_changed.notify();
+        self.0.renew_now.notify();
+    }
+}

@@ -1,0 +1,245 @@
+//! Changing a file's content: into the buffer under the write token, or straight through.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_host::Permit;
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX},
+    shard::{Answer, Change, Detail},
+};
+use bytes::Bytes;
+
+use crate::{
+    Client, Handle, Result,
+    files::{File, Open},
+    patience::Patience,
+    request::{attr_of, unexpected},
+    runs::Runs,
+};
+
+/// A handle appends through the leader this often before it asks for the write token. A task that
+/// adds one record to a shared manifest never holds the token, so its death blocks nobody.
+const APPENDS_THROUGH: u32 = 8;
+/// How long to write through after the leader has refused the token.
+const CONTENDED_FOR: Duration = Duration::from_secs(1);
+/// The batches of one file that may be on their way at once.
+const SEALED_MAX: usize = 6;
+/// What buffering one write costs besides its bytes.
+const WRITE_OVERHEAD: u64 = 160;
+
+impl Client {
+    pub async fn write(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
+        self.write_at(handle, Some(offset), data).await.map(drop)
+    }
+
+    /// Writes at the end of the file, atomically. Gives the offset that the bytes got.
+    pub async fn append(&self, handle: Handle, data: Bytes) -> Result<u64> {
+        self.write_at(handle, None, data).await
+    }
+
+    /// Makes `from..to` a hole.
+    pub async fn punch(&self, handle: Handle, from: u64, to: u64) -> Result<()> {
+        let open = self.handle(handle)?;
+        let ino = open.file.ino;
+        self.change_content(ino, Some(&open), Change::Punch { ino, from, to }).await.map(drop)
+    }
+
+    /// Grows the file to `size` if it is smaller.
+    pub async fn grow(&self, handle: Handle, size: u64) -> Result<()> {
+        let open = self.handle(handle)?;
+        let ino = open.file.ino;
+        self.change_content(ino, Some(&open), Change::Grow { ino, size }).await.map(drop)
+    }
+
+    /// Makes a change at the leader, in order with this mount's writes to the file.
+    pub(crate) async fn change_content(
+        &self,
+        ino: Ino,
+        open: Option<&Open>,
+        change: Change,
+    ) -> Result<Answer> {
+        let file = self.file(ino);
+        let _turn = file.turn.enter(1).await;
+        self.drain(&file).await?;
+        let session = self.session().await?;
+        open.map_or(Ok(()), Open::check)?;
+        self.change_drained(session, &file, change).await
+    }
+
+    async fn change_drained(
+        &self,
+        session: SessionId,
+        file: &Rc<File>,
+        change: Change,
+    ) -> Result<Answer> {
+        let answer = self.change(session, file.ino, change).await;
+        match answer.as_ref().ok().and_then(|answer| attr_of(answer, file.ino).ok()) {
+            Some(attr) => file.buffer.borrow_mut().iter_mut().for_each(|b| b.size = attr.size),
+            // We no longer know the size. Getting the token anew will tell us.
+            None => self.give_back(file),
+        }
+        answer
+    }
+
+    /// `offset` is `None` for an append.
+    async fn write_at(&self, handle: Handle, offset: Option<u64>, data: Bytes) -> Result<u64> {
+        let open = self.handle(handle)?;
+        if !open.access.write {
+            return Err(Errno::BADF);
+        }
+        if data.len() > CHUNK_MAX {
+            return Err(Errno::INVAL);
+        }
+        if data.is_empty() {
+            return Ok(offset.unwrap_or(0));
+        }
+        let end = end_of(offset.unwrap_or(0), &data)?;
+        let file = &open.file;
+        let _turn = file.turn.enter(1).await;
+        let memory = self.reserve(data.len() as u64 + WRITE_OVERHEAD).await?;
+        let session = self.session().await?;
+        // A write inside a locked range must outlive its holder, so it is never buffered.
+        let (from, to) = offset.map_or((0, u64::MAX), |offset| (offset, end));
+        let through = open.access.sync || file.locks.borrow().covers_any(from, to);
+        let may_acquire = offset.is_some() || open.appends.get() >= APPENDS_THROUGH;
+        if !through && self.make_room(session, &open, data.len(), may_acquire).await? {
+            return self.buffer(file, offset, data, memory);
+        }
+        self.drain(file).await?;
+        open.check()?;
+        self.write_through(session, &open, offset, data).await
+    }
+
+    /// Waits until there is memory for a write. This is what slows a fast writer down.
+    async fn reserve(&self, bytes: u64) -> Result<Permit> {
+        if let Some(permit) = self.0.dirty.try_enter(bytes) {
+            return Ok(permit);
+        }
+        let files = self.0.files.borrow().all();
+        files.iter().for_each(|file| self.seal(file));
+        let mut entering = std::pin::pin!(self.0.dirty.enter(bytes));
+        let mut patience = Patience::new(self);
+        loop {
+            patience.check("memory to buffer a write in")?;
+            let commits = self.0.commits.get();
+            if let Ok(permit) = self.0.host.timeout(CONTENDED_FOR, &mut entering).await {
+                return Ok(permit);
+            }
+            if self.0.commits.get() > commits {
+                patience.restart();
+            }
+        }
+    }
+
+    /// Gets the buffer ready for a write, with no await left before it. False: write through.
+    async fn make_room(
+        &self,
+        session: SessionId,
+        open: &Open,
+        len: usize,
+        may_acquire: bool,
+    ) -> Result<bool> {
+        let file = &open.file;
+        if file.buffer.borrow().as_ref().is_some_and(|buffer| !buffer.has_room(len)) {
+            self.seal(file);
+        }
+        let is_open = || {
+            let buffer = file.buffer.borrow();
+            buffer.as_ref().is_none_or(|b| !b.returning && b.sealed.len() < SEALED_MAX)
+        };
+        self.wait_for_buffer(file, is_open).await?;
+        open.check()?;
+        if file.buffer.borrow().is_some() {
+            return Ok(true);
+        }
+        if !may_acquire || self.0.host.now() < file.contended_until.get() {
+            return Ok(false);
+        }
+        let answer = self.change(session, file.ino, Change::Acquire { ino: file.ino }).await?;
+        match answer.outcome {
+            Ok(Detail::Acquired(Some(token))) => {
+                file.start_buffering(session, token, &attr_of(&answer, file.ino)?);
+                Ok(true)
+            }
+            Ok(Detail::Acquired(None)) => {
+                file.contended_until.set(self.0.host.now() + CONTENDED_FOR);
+                Ok(false)
+            }
+            _ => Err(unexpected(&answer)),
+        }
+    }
+
+    fn buffer(
+        &self,
+        file: &Rc<File>,
+        offset: Option<u64>,
+        data: Bytes,
+        memory: Permit,
+    ) -> Result<u64> {
+        let mut slot = file.buffer.borrow_mut();
+        let buffer = slot.as_mut().ok_or(Errno::IO)?;
+        let offset = offset.unwrap_or(buffer.size);
+        end_of(offset, &data)?;
+        if buffer.write(offset, data, self.0.host.wall_clock(), memory) {
+            self.seal_later(file, buffer.token, buffer.sealed_count());
+        }
+        let is_full = !buffer.has_room(1);
+        drop(slot);
+        if is_full {
+            self.seal(file);
+        }
+        Ok(offset)
+    }
+
+    async fn write_through(
+        &self,
+        session: SessionId,
+        open: &Open,
+        offset: Option<u64>,
+        data: Bytes,
+    ) -> Result<u64> {
+        let (file, ino) = (&open.file, open.file.ino);
+        let mut runs = Runs::default();
+        runs.lay(Extent { offset: offset.unwrap_or(0), data: Data::Inline(data) });
+        let mut extents = self.store(session, ino, &runs).await?;
+        if let Some(offset) = offset {
+            let mtime = self.0.host.wall_clock();
+            let write = Change::Write { ino, extents, mtime, token: None, release: false };
+            return self.change_drained(session, file, write).await.map(|_| offset);
+        }
+        open.appends.update(|appends| appends.saturating_add(1));
+        let append = Change::Append { ino, data: extents.pop().ok_or(Errno::INVAL)?.data };
+        let answer = self.change_drained(session, file, append).await?;
+        let Ok(Detail::Appended { offset, compact }) = answer.outcome else {
+            return Err(unexpected(&answer));
+        };
+        if let Some((from, to)) = compact {
+            self.spawn(|client| async move {
+                if let Err(cause) = client.compact(session, ino, from, to).await {
+                    tracing::debug!(%ino, %cause, "left appended records inline");
+                }
+            });
+        }
+        Ok(offset)
+    }
+
+    /// Moves a stretch of appended records out of the shard and into a chunk.
+    async fn compact(&self, session: SessionId, ino: Ino, from: u64, to: u64) -> Result<()> {
+        let to = to.min(from.saturating_add(CHUNK_MAX as u64));
+        let (attr, runs) = self.committed_runs(ino, from, to).await?;
+        let parts = self.fetch(&runs, from, to.min(attr.size)).await.map_err(|_| Errno::AGAIN)?;
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let data = Data::whole(self.0.chunks.put(session, ino, parts).await?);
+        let (content_version, extent) = (attr.content_version, Extent { offset: from, data });
+        let pending = self.begin(session, ino.shard(), Vec::new());
+        let answer = self.finish(pending, Change::Compact { ino, content_version, extent }).await?;
+        answer.outcome.map(drop)
+    }
+}
+
+fn end_of(offset: u64, data: &Bytes) -> Result<u64> {
+    offset.checked_add(data.len() as u64).filter(|end| *end <= FILE_SIZE_MAX).ok_or(Errno::FBIG)
+}
