@@ -74,7 +74,7 @@ pub enum ReadRefusal {
 pub struct Ping;
 call!(403, Store, Ping => bool);
 
-/// Seals the store at this epoch, and lists its chunks of the trio in order.
+/// Lists a store's chunks of the trio in order, after sealing it at `epoch` if one is given.
 ///
 /// Sealed, the store never again acknowledges a write at an earlier epoch, even after a restart.
 /// So the list has every chunk that it ever will have acknowledged at one. The reply is `None` if
@@ -82,7 +82,7 @@ call!(403, Store, Ping => bool);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListChunks {
     pub trio: TrioId,
-    pub epoch: u64,
+    pub epoch: Option<u64>,
     pub after: Option<ChunkId>,
 }
 call!(404, Store, ListChunks => Option<Inventory>);

@@ -1,0 +1,58 @@
+//! Going through the chunks of a trio, here or on another store, a page at a time.
+
+use std::time::Duration;
+
+use baton_wire::{
+    ChunkId, NodeId, TrioId,
+    store::{INVENTORY_MAX, Inventory, ListChunks, Stored},
+};
+
+use crate::Store;
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A walk over another store's chunks.
+pub struct Listing {
+    node: NodeId,
+    request: ListChunks,
+    is_over: bool,
+    is_complete: bool,
+}
+
+impl Listing {
+    /// With an epoch, the other store is sealed at it first.
+    pub fn new(node: NodeId, trio: TrioId, epoch: Option<u64>) -> Self {
+        let request = ListChunks { trio, epoch, after: None };
+        Self { node, request, is_over: false, is_complete: true }
+    }
+
+    pub async fn next_page(&mut self, store: &Store) -> Option<Vec<Stored>> {
+        if self.is_over {
+            return None;
+        }
+        let reply = store.rpc.call(self.node, &self.request, LIST_TIMEOUT).await;
+        let failed = Inventory { chunks: Vec::new(), last: true, complete: false };
+        let Inventory { chunks, last, complete } = reply.ok().flatten().unwrap_or(failed);
+        self.request.after = chunks.last().map(|stored| stored.chunk.id);
+        self.is_over = last || chunks.is_empty();
+        self.is_complete &= complete;
+        Some(chunks)
+    }
+
+    /// Whether every page came, and from a store that had all the trio's chunks throughout.
+    pub fn was_complete(&self) -> bool {
+        self.is_over && self.is_complete
+    }
+}
+
+impl Store {
+    /// This store's own chunks of a trio. Each page is read only when it is asked for.
+    pub fn pages(&self, trio: TrioId) -> impl Iterator<Item = Vec<Stored>> {
+        let mut after: Option<ChunkId> = None;
+        std::iter::from_fn(move || {
+            let page = self.shelf.list(trio, after, INVENTORY_MAX);
+            after = Some(page.last()?.chunk.id);
+            Some(page)
+        })
+    }
+}

@@ -1,0 +1,165 @@
+//! The store role: immutable, checksummed chunks on the local disk.
+//!
+//! A store answers writes and reads (`serve`) from its `shelf`. Everything else it works out
+//! from the cluster map by itself, so there is no plan to lose in a crash or an election:
+//!
+//! - where the map calls it incomplete, it copies what it lacks (`rebuild`);
+//! - it re-reads its chunks and compares lists with its fellow members (`scrub`);
+//! - it replaces any copy that turns out bad or absent (`mend`);
+//! - it gives back the space of what nobody needs (`sweep`).
+
+mod inventory;
+mod mend;
+mod pace;
+mod rebuild;
+mod record;
+mod scrub;
+mod seal;
+mod serve;
+mod shelf;
+mod sweep;
+
+use std::{io, rc::Rc, time::Duration};
+
+use baton_host::{Gate, Host};
+use baton_rpc::{MapWatch, Rpc};
+use baton_wire::{Address, Cast, NodeId, Role, TrioId, council::DiskFailed, map::TrioInfo};
+
+use crate::{mend::Suspects, pace::Pacer, seal::Seal, shelf::Shelf};
+
+/// How often the agent is told what the store holds, or that its disk has failed.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a chunk may be stored before the shard is asked whether anything names it.
+    pub orphan_grace: Duration,
+    /// The least rest between two passes of the scrub.
+    pub scrub_rest: Duration,
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            orphan_grace: Duration::from_secs(300),
+            scrub_rest: Duration::from_secs(300),
+            scrub_bytes_per_second: 8 << 20,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot open the chunk store: {0}")]
+pub struct Error(#[from] io::Error);
+
+/// What the role's tasks share.
+struct Store {
+    config: Config,
+    rpc: Rpc,
+    map: MapWatch,
+    shelf: Shelf,
+    seal: Seal,
+    pacer: Pacer,
+    suspects: Suspects,
+    /// The bytes of writes that have been let in and are not yet synced.
+    writes: Gate,
+    /// The bytes of reads that are waiting for the disk.
+    reads: Gate,
+}
+
+/// Runs the role. It returns only if the disk cannot be opened.
+///
+/// After a failed sync it acknowledges nothing more and has the agent take the disk out of service,
+/// but goes on serving reads: they are verified, and may be of a last copy.
+pub async fn run(host: Host, config: Config) -> Result<(), Error> {
+    let rpc = Rpc::new(host.clone());
+    let map = MapWatch::follow_agent(rpc.clone()).await;
+    let (shelf, seal) = open(&host)
+        .await
+        .inspect_err(|error| tell_agent(&rpc, &DiskFailed { cause: error.to_string() }))?;
+    map.changed().until(|| map.get().version >= seal.version()).await;
+
+    let store = Rc::new(Store {
+        pacer: Pacer::new(host.clone(), map.clone()),
+        suspects: Suspects::default(),
+        writes: Gate::new(serve::WRITES_MAX),
+        reads: Gate::new(serve::READS_MAX),
+        config,
+        rpc,
+        map,
+        shelf,
+        seal,
+    });
+    store.serve();
+    let _chores = [
+        host.spawn_owned(store.clone().report_load()),
+        host.spawn_owned(store.clone().rebuild_as_needed()),
+        host.spawn_owned(store.clone().mend_suspects()),
+        host.spawn_owned(store.clone().scrub()),
+        host.spawn_owned(store.clone().compare_with_fellows()),
+        host.spawn_owned(store.clone().sweep_orphans()),
+        host.spawn_owned(store.clone().drop_former_trios()),
+    ];
+
+    let cause = store.shelf.failed().await;
+    tracing::error!("the disk has failed, so this store takes no more chunks: {cause}");
+    loop {
+        tell_agent(&store.rpc, &DiskFailed { cause: cause.clone() });
+        host.sleep(REPORT_EVERY).await;
+    }
+}
+
+async fn open(host: &Host) -> io::Result<(Shelf, Seal)> {
+    Ok((Shelf::open(host.clone()).await?, Seal::open(host.clone()).await?))
+}
+
+fn tell_agent(rpc: &Rpc, message: &impl Cast) {
+    rpc.cast(Address { node: rpc.host().node(), role: Role::Council }, message);
+}
+
+impl Store {
+    async fn report_load(self: Rc<Self>) {
+        loop {
+            tell_agent(&self.rpc, &self.shelf.load().await);
+            self.host().sleep(REPORT_EVERY).await;
+        }
+    }
+
+    fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    /// Looks at a trio in the current map. One that is not there yet has epoch 0 and no members.
+    fn trio<T>(&self, trio: TrioId, look: impl FnOnce(&TrioInfo) -> T) -> T {
+        look(self.map.get().trios.get(&trio).unwrap_or(&TrioInfo::default()))
+    }
+
+    fn is_member(&self, trio: TrioId) -> bool {
+        self.trio(trio, |info| info.members.iter().any(|m| m.node == self.host().node()))
+    }
+
+    /// Whether the map says that this node has every chunk of the trio.
+    fn is_complete(&self, trio: TrioId) -> bool {
+        self.trio(trio, |info| holders(info).any(|holder| holder == (self.host().node(), true)))
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.map.get().nodes.get(&node).is_none_or(|info| info.silent)
+    }
+
+    /// The other nodes that hold the trio's chunks and are worth asking: the complete ones first,
+    /// and otherwise in random order, which spreads a rebuild over its sources.
+    fn fellows(&self, trio: TrioId) -> Vec<NodeId> {
+        let mut fellows: Vec<_> = self.trio(trio, |info| holders(info).collect());
+        fellows.retain(|(node, _)| *node != self.host().node() && !self.is_silent(*node));
+        fellows.sort_by_cached_key(|(_, complete)| (!complete, self.host().random()));
+        fellows.into_iter().map(|(node, _)| node).collect()
+    }
+}
+
+/// The trio's members and those that are leaving it, and whether each has every chunk.
+fn holders(info: &TrioInfo) -> impl Iterator<Item = (NodeId, bool)> {
+    let members = info.members.iter().map(|member| (member.node, member.complete));
+    members.chain(info.leaving.iter().map(|node| (*node, true)))
+}

@@ -1,0 +1,137 @@
+//! Getting a good copy of one chunk from the other holders of its trio.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use baton_host::Signal;
+use baton_wire::{
+    NodeId, TrioId,
+    block::Blocks,
+    fs::ChunkRef,
+    store::{Condition, ReadBlocks, ReadRefusal},
+};
+use bytes::Bytes;
+
+use crate::{Store, holders, pace::Urgency};
+
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most chunks that wait to be mended. The scrub finds again any that do not fit.
+const SUSPECTS_MAX: usize = 1024;
+
+/// Chunks that a request found damaged or absent.
+#[derive(Default)]
+pub struct Suspects {
+    chunks: RefCell<Vec<ChunkRef>>,
+    added: Signal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mended {
+    /// A good copy is here, or the chunk has been deleted.
+    Done,
+    /// Some block is bad on every holder that is not silent.
+    Ruined,
+    /// A holder did not answer, or this disk would not take it. Try again later.
+    NotYet,
+}
+
+/// What the holders said, when none had good blocks to give.
+#[derive(Default)]
+struct Refusals {
+    denied: bool,
+    damaged: bool,
+    unheard: bool,
+}
+
+impl Store {
+    /// Has the chunk checked and mended soon, if this store ought to have it.
+    pub fn suspect(&self, chunk: ChunkRef) {
+        let mut chunks = self.suspects.chunks.borrow_mut();
+        // An incomplete member lacks many chunks, and the rebuild will bring them at its own pace.
+        let is_owed = self.shelf.has(chunk) || self.is_complete(chunk.trio);
+        if is_owed && chunks.len() < SUSPECTS_MAX && !chunks.contains(&chunk) {
+            chunks.push(chunk);
+            self.suspects.added.notify();
+        }
+    }
+
+    pub async fn mend_suspects(self: Rc<Self>) {
+        let Suspects { chunks, added } = &self.suspects;
+        loop {
+            added.until(|| !chunks.borrow().is_empty()).await;
+            let chunk = chunks.borrow_mut().remove(0);
+            self.mend(chunk, Urgency::LastCopy).await;
+        }
+    }
+
+    /// Sees to it that there is a good copy of the chunk here.
+    pub async fn mend(&self, chunk: ChunkRef, urgency: Urgency) -> Mended {
+        let is_settled = || self.shelf.has_verified(chunk) || self.shelf.is_buried(chunk);
+        if is_settled() || !Blocks::all(chunk).is_valid() {
+            return Mended::Done;
+        }
+        let _turn = self.pacer.turn(urgency, chunk.len.into()).await;
+        if is_settled() || self.shelf.verify(chunk).await == Condition::Good {
+            return Mended::Done;
+        }
+        let image = match self.fetch(Blocks::all(chunk), self.fellows(chunk.trio)).await {
+            Err(refusals) if refusals.damaged => self.piece_together(chunk).await,
+            fetched => fetched,
+        };
+        match image {
+            Ok(image) => {
+                self.shelf.put(chunk, image).await.map_or(Mended::NotYet, |()| Mended::Done)
+            }
+            Err(_) if self.shelf.is_buried(chunk) => Mended::Done,
+            Err(Refusals { unheard: true, .. }) => Mended::NotYet,
+            Err(Refusals { damaged: true, .. }) => {
+                tracing::error!(?chunk, "every copy of a chunk that can be reached is damaged");
+                Mended::Ruined
+            }
+            Err(Refusals { denied: true, .. }) => Mended::Done,
+            Err(_) => Mended::NotYet,
+        }
+    }
+
+    /// How urgent the trio's repair is: whether one more death would lose its chunks.
+    pub fn urgency(&self, trio: TrioId) -> Urgency {
+        let is_sound = |(node, complete): &(NodeId, bool)| *complete && !self.is_silent(*node);
+        match self.trio(trio, |info| holders(info).filter(is_sound).count()) {
+            0 | 1 => Urgency::LastCopy,
+            _ => Urgency::Routine,
+        }
+    }
+
+    /// Copies that are each damaged, this store's included, are seldom damaged in the same block.
+    async fn piece_together(&self, chunk: ChunkRef) -> Result<Bytes, Refusals> {
+        let mut image = Vec::new();
+        for first in 0..Blocks::all(chunk).end {
+            let sources = [self.host().node()].into_iter().chain(self.fellows(chunk.trio));
+            let block = Blocks { chunk, first, end: first + 1 };
+            image.extend_from_slice(&self.fetch(block, sources.collect()).await?);
+        }
+        Ok(image.into())
+    }
+
+    /// The blocks' image from the first of these stores that has it. The shelf will verify it.
+    async fn fetch(&self, blocks: Blocks, sources: Vec<NodeId>) -> Result<Bytes, Refusals> {
+        let (request, mut refusals) =
+            (ReadBlocks { blocks, background: true }, Refusals::default());
+        let our_epoch = self.trio(blocks.chunk.trio, |info| info.epoch);
+        for node in sources {
+            match self.rpc.call_with(node, &request, Bytes::new(), READ_TIMEOUT).await {
+                Ok((Ok(served), image)) => {
+                    if served.in_use {
+                        self.pacer.note_source_in_use();
+                    }
+                    return Ok(image);
+                }
+                Ok((Err(ReadRefusal::Absent { epoch, complete }), _)) => {
+                    refusals.denied |= complete && epoch >= our_epoch;
+                }
+                Ok((Err(ReadRefusal::Damaged), _)) => refusals.damaged = true,
+                Ok((Err(ReadRefusal::Busy), _)) | Err(_) => refusals.unheard = true,
+            }
+        }
+        Err(refusals)
+    }
+}

@@ -1,0 +1,141 @@
+//! How fast chunks are copied for a repair.
+//!
+//! With nobody else about, many at once. While programs are using this store or a source, one at a
+//! time, with a rest after each that is a multiple of the time it took. A copy takes longer when
+//! the disk, the network or the processors are busy, so the rest grows just when it should, and
+//! there is nothing to tune. Last copies go first and never rest. An operator's cap holds for all.
+
+use std::{cell::Cell, time::Duration};
+
+use baton_host::{Gate, Host, Permit, Signal, Time};
+use baton_rpc::MapWatch;
+
+/// The bytes being copied at once at full speed, and the least that one chunk counts for.
+const IN_FLIGHT_MAX: u64 = 32 << 20;
+const CHUNK_COST_MIN: u64 = 1 << 20;
+/// A store counts as in use for this long after a program's request.
+const IN_USE_FOR: Duration = Duration::from_secs(3);
+/// In use, a store rests this many times as long as it copied, but no more than `REST_MAX`.
+const REST_FACTOR: u32 = 4;
+const REST_MAX: Duration = Duration::from_secs(1);
+/// Timers are coarser than a small chunk's share of the time, so up to this much is made up for.
+const SLACK: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    Routine,
+    LastCopy,
+}
+
+pub struct Pacer {
+    host: Host,
+    map: MapWatch,
+    used_until: Cell<Time>,
+    source_used_until: Cell<Time>,
+    in_flight: Gate,
+    /// Routine copies queue here first, so at most one of them is ever ahead of an urgent one.
+    routine: Gate,
+    urgent: Cell<usize>,
+    rested_at: Cell<Time>,
+    within_cap_at: Cell<Time>,
+    ended: Signal,
+}
+
+/// Leave to copy one chunk.
+pub struct Turn<'a> {
+    pacer: &'a Pacer,
+    urgency: Urgency,
+    started: Option<(Time, Permit)>,
+}
+
+impl Pacer {
+    pub fn new(host: Host, map: MapWatch) -> Self {
+        Self {
+            host,
+            map,
+            used_until: Cell::default(),
+            source_used_until: Cell::default(),
+            in_flight: Gate::new(IN_FLIGHT_MAX),
+            routine: Gate::new(1),
+            urgent: Cell::new(0),
+            rested_at: Cell::default(),
+            within_cap_at: Cell::default(),
+            ended: Signal::default(),
+        }
+    }
+
+    pub fn note_use(&self) {
+        self.used_until.set(self.host.now() + IN_USE_FOR);
+    }
+
+    pub fn note_source_in_use(&self) {
+        self.source_used_until.set(self.host.now() + IN_USE_FOR);
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.host.now() < self.used_until.get()
+    }
+
+    pub async fn turn(&self, urgency: Urgency, bytes: u64) -> Turn<'_> {
+        let mut turn = Turn { pacer: self, urgency, started: None };
+        let _first_in_line = match urgency {
+            Urgency::Routine => Some(self.await_routine_turn().await),
+            Urgency::LastCopy => {
+                self.urgent.set(self.urgent.get() + 1);
+                None
+            }
+        };
+        let permit = self.in_flight.enter(bytes.max(CHUNK_COST_MIN)).await;
+        self.obey_cap(bytes).await;
+        turn.started = Some((self.host.now(), permit));
+        turn
+    }
+
+    async fn await_routine_turn(&self) -> Permit {
+        let first_in_line = self.routine.enter(1).await;
+        loop {
+            if self.urgent.get() > 0 || (self.should_yield() && self.in_flight.taken() > 0) {
+                self.ended.wait().await;
+            } else if self.should_yield() && self.host.now() < self.rested_at.get() {
+                self.host.sleep_until(self.rested_at.get()).await;
+            } else {
+                return first_in_line;
+            }
+        }
+    }
+
+    fn should_yield(&self) -> bool {
+        self.is_in_use() || self.host.now() < self.source_used_until.get()
+    }
+
+    async fn obey_cap(&self, bytes: u64) {
+        loop {
+            let (now, cap) = (self.host.now(), self.map.get().rebuild_cap);
+            let Some(nanos) = cap.map(|cap| bytes * 1_000_000_000 / cap.max(1)) else { return };
+            let wait = self.within_cap_at.get() - now;
+            if wait.is_zero() {
+                let from = self.within_cap_at.get().max(now - SLACK);
+                return self.within_cap_at.set(from + Duration::from_nanos(nanos));
+            }
+            // Wake now and then, in case the operator changes the cap.
+            self.host.sleep(wait.min(REST_MAX)).await;
+            if self.map.get().rebuild_cap != cap {
+                self.within_cap_at.set(now);
+            }
+        }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let pacer = self.pacer;
+        if let Some((started, _permit)) = self.started.take() {
+            let now = pacer.host.now();
+            pacer.rested_at.set(now + REST_MAX.min((now - started) * REST_FACTOR));
+        }
+        if self.urgency == Urgency::LastCopy {
+            pacer.urgent.set(pacer.urgent.get() - 1);
+        }
+        pacer.ended.notify();
+    }
+}

@@ -1,0 +1,151 @@
+//! Answering requests.
+
+use std::rc::Rc;
+
+use baton_wire::{
+    Address, Role, TrioId,
+    block::Blocks,
+    store::{
+        COPIES, Condition, DeleteChunks, INVENTORY_MAX, Inventory, ListChunks, Ping, PutChunk,
+        PutRefusal, ReadBlocks, ReadRefusal, Served, VerifyChunks,
+    },
+    timing::HOLD,
+};
+use bytes::Bytes;
+
+use crate::Store;
+
+/// Beyond this many bytes in hand, a store says that it is busy and the sender keeps its bytes.
+pub const WRITES_MAX: u64 = 256 << 20;
+pub const READS_MAX: u64 = 128 << 20;
+/// What a request counts for at least, which also bounds their number.
+const REQUEST_COST: usize = 32 << 10;
+
+impl Store {
+    pub fn serve(self: &Rc<Self>) {
+        let store = self.clone();
+        self.rpc.serve_with(move |_, request: PutChunk, image| {
+            let store = store.clone();
+            async move { (store.put(request, image).await, Bytes::new()) }
+        });
+        let store = self.clone();
+        self.rpc.serve_with(move |_, request: ReadBlocks, _| {
+            let store = store.clone();
+            async move {
+                match store.read(request).await {
+                    Ok(image) => (Ok(Served { in_use: store.pacer.is_in_use() }), image),
+                    Err(refusal) => (Err(refusal), Bytes::new()),
+                }
+            }
+        });
+        let store = self.clone();
+        self.rpc.serve(move |from, request: DeleteChunks| {
+            store.delete(from, request);
+            async {}
+        });
+        let store = self.clone();
+        self.rpc.serve(move |_, _: Ping| std::future::ready(!store.shelf.has_failed()));
+        let store = self.clone();
+        self.rpc.serve(move |_, request: ListChunks| store.clone().list(request));
+        let store = self.clone();
+        self.rpc.serve(move |_, request: VerifyChunks| store.clone().verify(request));
+    }
+
+    async fn put(&self, request: PutChunk, image: Bytes) -> Result<u64, PutRefusal> {
+        let PutChunk { chunk, epoch } = request;
+        self.pacer.note_use();
+        if !Blocks::all(chunk).is_valid() {
+            return Err(PutRefusal::Garbled);
+        }
+        let cost = image.len().max(REQUEST_COST) as u64;
+        let _permit = self.writes.try_enter(cost).ok_or(PutRefusal::Busy)?;
+        self.await_epoch(chunk.trio, epoch).await;
+        self.writable_epoch(chunk.trio)?;
+        if !self.shelf.has_verified(chunk) {
+            self.shelf.put(chunk, image).await?;
+        }
+        // The epoch is read after the chunk is in the index. So by the time this store's map shows
+        // a later one, which is what seals it, the chunk is in every list that the store gives.
+        self.writable_epoch(chunk.trio)
+    }
+
+    /// A trio with members that are leaving takes no chunks, since those are trusted to have all.
+    fn writable_epoch(&self, trio: TrioId) -> Result<u64, PutRefusal> {
+        if self.shelf.has_failed() {
+            return Err(PutRefusal::DiskFailed);
+        }
+        self.trio(trio, |info| {
+            let is_open = !info.closed && info.leaving.is_empty() && info.members.len() == COPIES;
+            (is_open && self.is_member(trio)).then_some(info.epoch).ok_or(PutRefusal::WrongTrio)
+        })
+    }
+
+    /// Gives this store's map a moment to catch up with the sender's. False if it does not.
+    async fn await_epoch(&self, trio: TrioId, epoch: u64) -> bool {
+        let is_known = || self.map.get().trios.get(&trio).is_some_and(|info| info.epoch >= epoch);
+        self.host().timeout(HOLD, self.map.changed().until(is_known)).await.is_ok()
+    }
+
+    async fn read(&self, request: ReadBlocks) -> Result<Bytes, ReadRefusal> {
+        let ReadBlocks { blocks, background } = request;
+        if !blocks.is_valid() {
+            return Err(ReadRefusal::Damaged);
+        }
+        // A repair's large reads are not worth holding up this thread for.
+        if !background {
+            self.pacer.note_use();
+            if let Some(image) = self.shelf.read_cached(blocks) {
+                return Ok(image);
+            }
+        }
+        let cost = blocks.span().len().max(REQUEST_COST) as u64;
+        let _permit = self.reads.try_enter(cost).ok_or(ReadRefusal::Busy)?;
+        self.shelf.read(blocks).await.map_err(|condition| {
+            let trio = blocks.chunk.trio;
+            // Two stores that both lack a chunk must not set each other looking for it for ever.
+            if !background {
+                self.suspect(blocks.chunk);
+            }
+            let (epoch, complete) = (self.trio(trio, |info| info.epoch), self.is_complete(trio));
+            match condition {
+                Condition::Absent => ReadRefusal::Absent { epoch, complete },
+                _ => ReadRefusal::Damaged,
+            }
+        })
+    }
+
+    /// A mount may take back only what it wrote itself.
+    fn delete(&self, from: Address, request: DeleteChunks) {
+        for (trio, id) in request.chunks {
+            if from.role != Role::Mount || id.session.node == from.node {
+                self.shelf.delete(trio, id);
+            }
+        }
+    }
+
+    async fn list(self: Rc<Self>, request: ListChunks) -> Option<Inventory> {
+        let ListChunks { trio, epoch, after } = request;
+        if let Some(epoch) = epoch {
+            self.await_epoch(trio, epoch).await.then_some(())?;
+            let version = self.map.get().version;
+            // A store that cannot record its seal has failed, and acknowledges nothing at all. But
+            // it might after a restart, so its list will not do.
+            self.seal.raise(version).await.inspect_err(|error| self.shelf.fail(error)).ok()?;
+        }
+        let chunks = self.shelf.list(trio, after, INVENTORY_MAX);
+        let last = chunks.len() < INVENTORY_MAX;
+        Some(Inventory { chunks, last, complete: self.is_complete(trio) })
+    }
+
+    async fn verify(self: Rc<Self>, request: VerifyChunks) -> Vec<Condition> {
+        let mut conditions = Vec::new();
+        for chunk in request.chunks {
+            let condition = self.shelf.verify(chunk).await;
+            if condition != Condition::Good {
+                self.suspect(chunk);
+            }
+            conditions.push(condition);
+        }
+        conditions
+    }
+}

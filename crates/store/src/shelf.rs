@@ -1,0 +1,213 @@
+//! The chunks on this node's disk. No other module knows how they are laid out.
+//!
+//! They live in append-only [`segment`] files, and an [`index`] in memory is rebuilt from those at
+//! each start. A chunk enters the index only once it is synced.
+
+mod append;
+mod index;
+mod reap;
+mod segment;
+
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    collections::BTreeMap,
+    io,
+    rc::Rc,
+    sync::Arc,
+};
+
+use baton_host::{Disk, File, Host, Signal};
+use baton_wire::{
+    ChunkId, TrioId,
+    block::Blocks,
+    council::StoreLoad,
+    fs::ChunkRef,
+    store::{Condition, PutRefusal, Stored},
+};
+use bytes::Bytes;
+
+use self::{
+    append::Lanes,
+    index::Index,
+    segment::{Place, SegmentId},
+};
+
+/// The most segment files that are kept open for reading.
+const OPEN_FILES_MAX: usize = 256;
+
+/// Clones are the same shelf.
+#[derive(Clone)]
+pub struct Shelf(Rc<State>);
+
+struct State {
+    host: Host,
+    index: RefCell<Index>,
+    lanes: RefCell<Lanes>,
+    is_reaping: Cell<bool>,
+    files: RefCell<BTreeMap<SegmentId, Arc<dyn File>>>,
+    failure: OnceCell<String>,
+    failed: Signal,
+}
+
+impl Shelf {
+    pub async fn open(host: Host) -> io::Result<Self> {
+        let (disk, now) = (host.disk(), host.now());
+        let (index, next_segment) = host.blocking(move || recover(&*disk, Index::new(now))).await?;
+        let (index, lanes) = (RefCell::new(index), RefCell::new(Lanes::new(next_segment)));
+        let (is_reaping, files, failure, failed) = Default::default();
+        let shelf = Self(Rc::new(State { host, index, lanes, is_reaping, files, failure, failed }));
+        shelf.reap_soon();
+        Ok(shelf)
+    }
+
+    /// Verifies the image and stores it durably, in place of any copy that is here already.
+    pub async fn put(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
+        self.append(chunk, image).await
+    }
+
+    /// Whether the chunk is here and has passed its checksums since this store started.
+    pub fn has_verified(&self, chunk: ChunkRef) -> bool {
+        self.0.index.borrow().get(chunk).is_some_and(|entry| entry.is_verified)
+    }
+
+    pub fn has(&self, chunk: ChunkRef) -> bool {
+        self.0.index.borrow().get(chunk).is_some()
+    }
+
+    /// Whether the chunk was deleted lately.
+    pub fn is_buried(&self, chunk: ChunkRef) -> bool {
+        self.0.index.borrow().is_buried(chunk.id)
+    }
+
+    /// The blocks' image, if it is good and can be had without waiting for the device.
+    pub fn read_cached(&self, blocks: Blocks) -> Option<Bytes> {
+        let place = self.place(blocks.chunk)?;
+        let file = self.0.files.borrow().get(&place.segment)?.clone();
+        let mut image = vec![0; blocks.span().len()];
+        let is_good =
+            file.read_cached_at(&mut image, place.position(blocks)) && blocks.verify(&image);
+        is_good.then(|| image.into())
+    }
+
+    /// The blocks' image, verified, or what is wrong with the chunk.
+    pub async fn read(&self, blocks: Blocks) -> Result<Bytes, Condition> {
+        let place = self.place(blocks.chunk).ok_or(Condition::Absent)?;
+        let (disk, open) = (self.0.host.disk(), self.0.files.borrow().get(&place.segment).cloned());
+        let read = move || {
+            let file = open.map_or_else(|| disk.open(&place.segment.path(), false), Ok)?;
+            Ok((segment::read(&*file, place, blocks)?, file))
+        };
+        let outcome: io::Result<_> = self.0.host.blocking(read).await;
+        let (image, file) = outcome.map_err(|error| self.diagnose(blocks.chunk, place, &error))?;
+        self.keep_open(place.segment, file);
+        Ok(image)
+    }
+
+    /// Reads all of the chunk, and checks that it would be found again after a restart.
+    pub async fn verify(&self, chunk: ChunkRef) -> Condition {
+        let Some(place) = self.place(chunk) else { return Condition::Absent };
+        let disk = self.0.host.disk();
+        match self.0.host.blocking(move || segment::verify(&*disk, place, chunk)).await {
+            Ok(()) => {
+                self.0.index.borrow_mut().set_verified(chunk, place, true);
+                Condition::Good
+            }
+            Err(error) => self.diagnose(chunk, place, &error),
+        }
+    }
+
+    /// Up to `limit` of the trio's chunks, in order.
+    pub fn list(&self, trio: TrioId, after: Option<ChunkId>, limit: usize) -> Vec<Stored> {
+        self.0.index.borrow().list(trio, after, limit, self.0.host.now())
+    }
+
+    /// The trios of which there are chunks here.
+    pub fn trios(&self) -> Vec<TrioId> {
+        self.0.index.borrow().bytes_by_trio().keys().copied().collect()
+    }
+
+    /// What is here, and whether there is room for more.
+    pub async fn load(&self) -> StoreLoad {
+        let disk = self.0.host.disk();
+        let full =
+            self.0.host.blocking(move || disk.space()).await.is_ok_and(append::is_nearly_full);
+        let trios = self.0.index.borrow().bytes_by_trio().clone().into_iter().collect();
+        StoreLoad { trios, full }
+    }
+
+    /// Removes garbage, and remembers for a while not to take it in again.
+    pub fn delete(&self, trio: TrioId, id: ChunkId) {
+        self.0.index.borrow_mut().bury(id);
+        self.evict(trio, id);
+    }
+
+    /// Removes this copy of a chunk that lives on elsewhere. It may be back after a crash.
+    pub fn evict(&self, trio: TrioId, id: ChunkId) {
+        self.0.index.borrow_mut().remove(trio, id);
+        self.reap_soon();
+    }
+
+    /// Stops taking chunks for good. After a failed sync there is no knowing what is on the disk,
+    /// and a later sync that succeeds does not say otherwise.
+    pub fn fail(&self, cause: &io::Error) {
+        self.0.failure.get_or_init(|| cause.to_string());
+        self.0.failed.notify();
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.0.failure.get().is_some()
+    }
+
+    /// Waits for the disk to fail, and gives the cause.
+    pub async fn failed(&self) -> String {
+        self.0.failed.until(|| self.has_failed()).await;
+        self.0.failure.get().cloned().unwrap_or_default()
+    }
+
+    fn place(&self, chunk: ChunkRef) -> Option<Place> {
+        self.0.index.borrow().get(chunk).map(|entry| entry.place)
+    }
+
+    /// A read also fails if the chunk is deleted under it, which is no damage.
+    fn diagnose(&self, chunk: ChunkRef, place: Place, error: &io::Error) -> Condition {
+        if !self.has(chunk) {
+            return Condition::Absent;
+        }
+        if self.0.index.borrow_mut().set_verified(chunk, place, false) {
+            tracing::warn!(?chunk, file = place.segment.path(), "a chunk is damaged: {error}");
+        }
+        Condition::Damaged
+    }
+
+    fn keep_open(&self, segment: SegmentId, file: Arc<dyn File>) {
+        // An open file would pin the space of a segment that has been removed.
+        if self.0.index.borrow().has_segment(segment) {
+            let mut files = self.0.files.borrow_mut();
+            if files.len() >= OPEN_FILES_MAX && !files.contains_key(&segment) {
+                let victim = self.0.host.random_below(files.len() as u64) as usize;
+                let victim = files.keys().nth(victim).copied();
+                files.retain(|other, _| Some(*other) != victim);
+            }
+            files.entry(segment).or_insert(file);
+        }
+    }
+}
+
+/// Fills the index from the segments' tables, and gives a segment number that is unused.
+fn recover(disk: &dyn Disk, mut index: Index) -> io::Result<(Index, SegmentId)> {
+    disk.create_dir(segment::DIR)?;
+    disk.sync_dir(segment::DIR)?;
+    let mut unused = SegmentId(0);
+    for segment in disk.list(segment::DIR)?.iter().filter_map(|name| SegmentId::parse(name)) {
+        unused = unused.max(SegmentId(segment.0.saturating_add(1)));
+        index.hold(segment);
+        for (chunk, place) in segment::recover(disk, segment)? {
+            // A crash during a repair can leave both the bad copy and its replacement.
+            let earlier = index.get(chunk).map(|entry| entry.place);
+            let is_spare = earlier.is_some_and(|other| segment::verify(disk, other, chunk).is_ok());
+            index.recover(chunk, place, is_spare);
+        }
+        index.release(segment);
+    }
+    Ok((index, unused))
+}

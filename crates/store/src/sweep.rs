@@ -1,0 +1,111 @@
+//! Giving back the space of chunks that nobody deleted by name.
+
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
+
+use baton_wire::{
+    ChunkId, NodeId, ShardId, TrioId,
+    shard::{Condemn, Refusal},
+    store::{COPIES, DeleteChunks, Stored},
+};
+
+use crate::{Store, holders};
+
+/// The most chunks in one question to a shard.
+const CONDEMN_MAX: usize = 1024;
+const CONDEMN_ATTEMPTS: usize = 4;
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// The rest after asking about a chunk. It bounds the load that each store puts on the shards.
+const REST_PER_CHUNK: Duration = Duration::from_micros(500);
+/// Passes start this many times per grace period, unless they take longer.
+const PASSES_PER_GRACE: u32 = 4;
+/// The rest after a pass is at least this many times as long as the pass.
+const REST_FACTOR: u32 = 4;
+const DROP_EVERY: Duration = Duration::from_secs(5);
+
+impl Store {
+    /// Finds what fenced, crashed and hedging writers left, and deletions that this store missed.
+    ///
+    /// Only a shard can say that a chunk is garbage (I7). The grace period is not for safety: it
+    /// keeps the shard from having to refuse a write that was about to be committed.
+    pub async fn sweep_orphans(self: Rc<Self>) {
+        let mut took = Duration::ZERO;
+        loop {
+            let rest = (self.config.orphan_grace / PASSES_PER_GRACE).max(took * REST_FACTOR);
+            self.host().sleep(rest).await;
+            let started = self.host().now();
+            for trio in self.shelf.trios() {
+                for page in self.pages(trio) {
+                    self.sweep(trio, page).await;
+                }
+            }
+            took = self.host().now() - started;
+        }
+    }
+
+    async fn sweep(&self, trio: TrioId, page: Vec<Stored>) {
+        let mut by_shard: BTreeMap<ShardId, Vec<ChunkId>> = BTreeMap::new();
+        for Stored { chunk, age } in page {
+            if u64::from(age) > self.config.orphan_grace.as_secs() {
+                by_shard.entry(chunk.id.ino.shard()).or_default().push(chunk.id);
+            }
+        }
+        for (shard, old) in by_shard {
+            for chunks in old.chunks(CONDEMN_MAX) {
+                let garbage = self.condemn(Condemn { shard, chunks: chunks.to_vec() }).await;
+                self.delete_everywhere(trio, garbage.unwrap_or_default()).await;
+                self.host().sleep(REST_PER_CHUNK * chunks.len() as u32).await;
+            }
+        }
+    }
+
+    /// `None` if the shard cannot say now. The next pass asks again.
+    async fn condemn(&self, request: Condemn) -> Option<Vec<ChunkId>> {
+        let mut leader: NodeId = self.map.get().shards.get(&request.shard)?.leader?;
+        for _ in 0..CONDEMN_ATTEMPTS {
+            match self.rpc.call(leader, &request, TIMEOUT).await.ok()? {
+                Ok(garbage) => return Some(garbage),
+                Err(Refusal::NotLeader(hint)) => leader = hint?,
+                Err(Refusal::Working) => {}
+                Err(Refusal::Unavailable | Refusal::Fenced) => return None,
+            }
+        }
+        None
+    }
+
+    /// The fellows are told too, or this store would later copy the garbage back from them.
+    async fn delete_everywhere(&self, trio: TrioId, garbage: Vec<ChunkId>) {
+        if garbage.is_empty() {
+            return;
+        }
+        garbage.iter().for_each(|id| self.shelf.delete(trio, *id));
+        let request = DeleteChunks { chunks: garbage.into_iter().map(|id| (trio, id)).collect() };
+        for fellow in self.fellows(trio) {
+            let _ = self.rpc.call(fellow, &request, TIMEOUT).await;
+        }
+    }
+
+    /// Drops this store's copies of the trios that have moved elsewhere.
+    pub async fn drop_former_trios(self: Rc<Self>) {
+        loop {
+            self.host().sleep(DROP_EVERY).await;
+            for trio in self.shelf.trios() {
+                // There is no await between the check and the eviction. If a later map makes this
+                // store a member again, it is an incomplete one, and starts from what is left.
+                for page in self.pages(trio).take_while(|_| self.has_moved_on(trio)) {
+                    page.iter().for_each(|stored| self.shelf.evict(trio, stored.chunk.id));
+                    self.host().sleep(Duration::ZERO).await;
+                }
+            }
+        }
+    }
+
+    /// Whether three others have all the trio's chunks. Until then our copies may yet be the last.
+    fn has_moved_on(&self, trio: TrioId) -> bool {
+        let is_sound = |node: NodeId| node != self.host().node() && !self.is_silent(node);
+        let others_have_all = self.trio(trio, |info| {
+            info.members.len() >= COPIES
+                && holders(info).all(|(n, complete)| complete && is_sound(n))
+        });
+        others_have_all && !self.map.is_cut_off()
+    }
+}
