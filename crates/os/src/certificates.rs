@@ -1,0 +1,215 @@
+//! The cluster's certificate authority, and what a certificate says about its holder.
+//!
+//! Node 7's certificate names `7.node.baton`, and `7.storage.baton` too if it may store. Ordinary
+//! TLS name checks then prove both who a peer is and what it may do. Certificates are valid at any
+//! date, so a wrong wall clock cannot cut a node off.
+
+use std::{
+    fs::{self, DirBuilder, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use baton_wire::{NodeId, Role};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+
+const AUTHORITY_CERTIFICATE: &str = "ca.pem";
+const AUTHORITY_KEY: &str = "ca.key";
+const NODE_CERTIFICATE: &str = "node.pem";
+const NODE_KEY: &str = "node.key";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertificateError {
+    #[error("{0}: {1}")]
+    File(PathBuf, io::Error),
+    #[error("{0} can be read by other users; run `chmod 600 {0}`")]
+    Exposed(String),
+    #[error("cannot make a certificate: {0}")]
+    Make(#[from] rcgen::Error),
+    #[error("a certificate or key is damaged: {0}")]
+    Damaged(#[from] rustls::pki_types::pem::Error),
+    #[error("a certificate or key is unusable: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("the certificate does not name a node")]
+    Nameless,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rights {
+    /// It may vote, store and administer.
+    Storage,
+    /// It may only mount.
+    Workstation,
+}
+
+impl Rights {
+    pub fn allow(self, role: Role) -> bool {
+        self == Self::Storage || role == Role::Mount
+    }
+}
+
+/// The holder of a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub node: NodeId,
+    pub rights: Rights,
+}
+
+impl Identity {
+    /// Reads a certificate without verifying it.
+    pub(crate) fn of(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let names = || certificate.valid_dns_names();
+        let node = NodeId(names().find_map(|name| name.strip_suffix(".node.baton")?.parse().ok())?);
+        let stores = names().any(|name| name == name_for(node, Role::Store));
+        Some(Self { node, rights: if stores { Rights::Storage } else { Rights::Workstation } })
+    }
+}
+
+/// The name that a node's certificate must have for it to play this role.
+pub(crate) fn name_for(node: NodeId, role: Role) -> String {
+    match role {
+        Role::Mount => format!("{node}.node.baton"),
+        _ => format!("{node}.storage.baton"),
+    }
+}
+
+/// Whoever holds this can admit nodes to the cluster.
+pub struct Authority {
+    certificate: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, CertificateError> {
+        let key = KeyPair::generate()?;
+        let certificate = authority_params().self_signed(&key)?.pem();
+        Ok(Self { certificate, issuer: Issuer::new(authority_params(), key) })
+    }
+
+    pub fn load(dir: &Path) -> Result<Self, CertificateError> {
+        let key = KeyPair::from_pem(&read_secret(&dir.join(AUTHORITY_KEY))?)?;
+        let certificate = read(&dir.join(AUTHORITY_CERTIFICATE))?;
+        Ok(Self { certificate, issuer: Issuer::new(authority_params(), key) })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<(), CertificateError> {
+        let key = self.issuer.key().serialize_pem();
+        save_secrets(dir, &[(AUTHORITY_CERTIFICATE, &self.certificate), (AUTHORITY_KEY, &key)])
+    }
+
+    pub fn issue(
+        &self,
+        Identity { node, rights }: Identity,
+    ) -> Result<Credentials, CertificateError> {
+        let roles = [Role::Mount, Role::Store].into_iter().filter(|role| rights.allow(*role));
+        let names: Vec<_> = roles.map(|role| name_for(node, role)).collect();
+        let mut params = CertificateParams::new(names)?;
+        params.distinguished_name.push(DnType::CommonName, format!("BatonFS node {node}"));
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority: self.certificate.clone(),
+            certificate: params.signed_by(&key, &self.issuer)?.pem(),
+            key: key.serialize_pem(),
+        })
+    }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "BatonFS cluster");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
+    params
+}
+
+/// What a node needs to prove itself and to check others, all as PEM. It has no `Debug`, so that
+/// the key cannot reach a log.
+#[derive(Clone)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl Credentials {
+    pub fn load(dir: &Path) -> Result<Self, CertificateError> {
+        Ok(Self {
+            authority: read(&dir.join(AUTHORITY_CERTIFICATE))?,
+            certificate: read(&dir.join(NODE_CERTIFICATE))?,
+            key: read_secret(&dir.join(NODE_KEY))?,
+        })
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<(), CertificateError> {
+        let Self { authority, certificate, key } = self;
+        save_secrets(
+            dir,
+            &[(AUTHORITY_CERTIFICATE, authority), (NODE_CERTIFICATE, certificate), (NODE_KEY, key)],
+        )
+    }
+
+    pub fn identity(&self) -> Result<Identity, CertificateError> {
+        let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
+        Identity::of(&certificate).ok_or(CertificateError::Nameless)
+    }
+}
+
+fn read(path: &Path) -> Result<String, CertificateError> {
+    fs::read_to_string(path).map_err(|error| CertificateError::File(path.into(), error))
+}
+
+fn read_secret(path: &Path) -> Result<String, CertificateError> {
+    if fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o077 != 0) {
+        return Err(CertificateError::Exposed(path.display().to_string()));
+    }
+    read(path)
+}
+
+fn save_secrets(dir: &Path, files: &[(&str, &str)]) -> Result<(), CertificateError> {
+    let save = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        for (name, text) in files {
+            let mut options = OpenOptions::new();
+            options.write(true).create(true).truncate(true).mode(0o600);
+            let mut file = options.open(dir.join(name))?;
+            file.write_all(text.as_bytes())?;
+            file.sync_data()?;
+        }
+        fs::File::open(dir)?.sync_all()
+    };
+    save().map_err(|error| CertificateError::File(dir.into(), error))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_carries_the_number_and_the_rights() {
+        let authority = Authority::generate().unwrap();
+        for (node, rights) in [(0, Rights::Storage), (4_000, Rights::Workstation)] {
+            let identity = Identity { node: NodeId(node), rights };
+            assert_eq!(authority.issue(identity).unwrap().identity().unwrap(), identity);
+        }
+    }
+
+    #[test]
+    fn a_key_that_others_can_read_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        Authority::generate().unwrap().save(dir.path()).unwrap();
+        Authority::load(dir.path()).unwrap();
+        fs::set_permissions(dir.path().join(AUTHORITY_KEY), fs::Permissions::from_mode(0o644))
+            .unwrap();
+        assert!(matches!(Authority::load(dir.path()), Err(CertificateError::Exposed(_))));
+    }
+}

@@ -1,0 +1,219 @@
+//! A directory on a local file system as a node's [`Disk`].
+
+use std::{
+    fs::{self, DirBuilder, OpenOptions},
+    io::{self, IoSliceMut},
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use baton_host::{Disk, File, Space};
+use rustix::{
+    fs::{FallocateFlags, fallocate, statvfs},
+    io::{Errno, ReadWriteFlags, preadv2},
+};
+
+/// A data directory that no other process is using. Only its owner can read what is put there.
+pub struct DataDir {
+    root: PathBuf,
+    _lock: fs::File,
+}
+
+impl DataDir {
+    /// Makes the directory if it is missing. Fails with `ResourceBusy` if it is in use.
+    pub fn lock(root: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        create_dirs(&root)?;
+        // Locking the directory itself leaves an empty disk empty.
+        let lock = fs::File::open(&root)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { root, _lock: lock }),
+            Err(fs::TryLockError::Error(error)) => Err(error),
+            Err(fs::TryLockError::WouldBlock) => {
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, "another node is using it"))
+            }
+        }
+    }
+}
+
+impl Disk for DataDir {
+    fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(create).mode(0o600);
+        Ok(Arc::new(DataFile(options.open(self.root.join(path))?)))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        match fs::remove_file(self.root.join(path)) {
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => {
+                fs::remove_dir(self.root.join(path))
+            }
+            result => result,
+        }
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        let path = self.root.join(path);
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        // Even a directory that was there may have been made by a run that died before its sync.
+        let parents = path.ancestors().skip(1);
+        parents.take_while(|parent| parent.starts_with(&self.root)).try_for_each(sync_dir)
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(self.root.join(dir))?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        sync_dir(&self.root.join(dir))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stats = statvfs(&self.root)?;
+        Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+    }
+}
+
+fn create_dirs(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_dirs(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    sync_dir(parent)
+}
+
+fn sync_dir(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+struct DataFile(fs::File);
+
+impl DataFile {
+    /// For file systems that cannot punch holes.
+    fn write_zeros(&self, mut offset: u64, len: u64) -> io::Result<()> {
+        static ZEROS: [u8; 64 * 1024] = [0; 64 * 1024];
+        let end = offset.saturating_add(len).min(self.size()?);
+        while offset < end {
+            let step = (end - offset).min(ZEROS.len() as u64);
+            self.write_at(&ZEROS[..step as usize], offset)?;
+            offset += step;
+        }
+        Ok(())
+    }
+}
+
+impl File for DataFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let wanted = buffer.len();
+        preadv2(&self.0, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
+            == Ok(wanted)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.0.set_len(size)
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        if len == 0 {
+            return Ok(());
+        }
+        let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match fallocate(&self.0, mode, offset, len) {
+            Err(Errno::OPNOTSUPP) => self.write_zeros(offset, len),
+            result => Ok(result?),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+/// The disk of a command, which keeps nothing.
+pub(crate) struct NoDisk;
+
+fn no_disk<T>() -> io::Result<T> {
+    Err(io::Error::new(io::ErrorKind::Unsupported, "this process has no data directory"))
+}
+
+impl Disk for NoDisk {
+    fn open(&self, _: &str, _: bool) -> io::Result<Arc<dyn File>> {
+        no_disk()
+    }
+
+    fn remove(&self, _: &str) -> io::Result<()> {
+        no_disk()
+    }
+
+    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        no_disk()
+    }
+
+    fn create_dir(&self, _: &str) -> io::Result<()> {
+        no_disk()
+    }
+
+    fn list(&self, _: &str) -> io::Result<Vec<String>> {
+        no_disk()
+    }
+
+    fn sync_dir(&self, _: &str) -> io::Result<()> {
+        no_disk()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        no_disk()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_has_one_user_at_a_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = DataDir::lock(&dir.path().join("a/b")).unwrap();
+        let refusal = DataDir::lock(&dir.path().join("a/b")).err().unwrap();
+        assert_eq!(refusal.kind(), io::ErrorKind::ResourceBusy);
+        assert!(first.list("").unwrap().is_empty());
+        drop(first);
+        DataDir::lock(&dir.path().join("a/b")).unwrap();
+    }
+
+    #[test]
+    fn reads_are_whole_or_fail_and_holes_read_as_zeros() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = DataDir::lock(dir.path()).unwrap();
+        disk.create_dir("store/1").unwrap();
+        let file = disk.open("store/1/a", true).unwrap();
+        file.write_at(&[7; 10_000], 0).unwrap();
+        file.punch(2, 5_000).unwrap();
+        let mut buffer = [1; 4];
+        file.read_at(&mut buffer, 0).unwrap();
+        assert_eq!((buffer, file.size().unwrap()), ([7, 7, 0, 0], 10_000));
+        let past_the_end = file.read_at(&mut buffer, 9_998).unwrap_err();
+        assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
+        assert!(!file.read_cached_at(&mut buffer, 9_998));
+    }
+}

@@ -1,0 +1,20 @@
+//! [`Platform`](baton_host::Platform) on a real machine.
+//!
+//! A [`Machine`] is what the roles of one node share: a certificate, a listening port, an address
+//! book and a disk. Each role runs on a thread of its own, with its own connections and its own
+//! threads for disk work, so that nothing one role does can queue in front of another.
+
+mod certificates;
+mod clock;
+mod disk;
+mod machine;
+mod net;
+mod platform;
+mod pool;
+mod process;
+
+pub use certificates::{Authority, CertificateError, Credentials, Identity, Rights};
+pub use disk::DataDir;
+pub use machine::{Machine, RoleThread};
+pub use net::{Listener, Traffic};
+pub use process::{raise_file_limit, raise_priority};

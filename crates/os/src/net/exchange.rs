@@ -1,0 +1,116 @@
+//! The part of the network that a node's threads share: addresses, and a way in to each role.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, TcpStream},
+    sync::{
+        PoisonError, RwLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use baton_host::NetEvent;
+use baton_wire::{Address, NodeId, Role};
+use tokio::sync::mpsc::{self, error::TrySendError};
+
+use super::tls::Tls;
+use crate::{CertificateError, Credentials, Identity};
+
+/// In the order of their numbers on the wire.
+pub(super) const ROLES: [Role; 5] =
+    [Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
+
+/// A role this far behind loses what else its own node sends it.
+const INBOX_MAX: usize = 64 * 1024;
+
+pub(super) enum Arrival {
+    Event(NetEvent),
+    /// A connection that has been authenticated.
+    Connection {
+        peer: Address,
+        socket: TcpStream,
+        tls: Box<rustls::Connection>,
+    },
+}
+
+/// The role has not started, or has stopped.
+pub(super) struct NotRunning;
+
+pub(crate) struct Exchange {
+    pub identity: Identity,
+    pub(super) tls: Tls,
+    pub(super) source: Option<IpAddr>,
+    endpoints: RwLock<HashMap<NodeId, String>>,
+    inboxes: [RwLock<Option<mpsc::Sender<Arrival>>>; ROLES.len()],
+    traffic: [Traffic; ROLES.len()],
+}
+
+impl Exchange {
+    pub(crate) fn new(
+        credentials: &Credentials,
+        source: Option<IpAddr>,
+    ) -> Result<Self, CertificateError> {
+        let (identity, tls) = (credentials.identity()?, Tls::new(credentials)?);
+        let (endpoints, inboxes, traffic) = Default::default();
+        Ok(Self { identity, tls, source, endpoints, inboxes, traffic })
+    }
+
+    pub(crate) fn traffic(&self, role: Role) -> &Traffic {
+        &self.traffic[role as usize]
+    }
+
+    pub(super) fn introduce(&self, node: NodeId, endpoint: &str) {
+        if !endpoint.is_empty() {
+            let mut endpoints = self.endpoints.write().unwrap_or_else(PoisonError::into_inner);
+            endpoint.clone_into(endpoints.entry(node).or_default());
+        }
+    }
+
+    pub(super) fn endpoint(&self, node: NodeId) -> Option<String> {
+        self.endpoints.read().unwrap_or_else(PoisonError::into_inner).get(&node).cloned()
+    }
+
+    pub(super) fn open_inbox(&self, role: Role) -> mpsc::Receiver<Arrival> {
+        let (sender, receiver) = mpsc::channel(INBOX_MAX);
+        *self.inboxes[role as usize].write().unwrap_or_else(PoisonError::into_inner) = Some(sender);
+        receiver
+    }
+
+    pub(super) fn has_started(&self, role: Role) -> bool {
+        self.inboxes[role as usize].read().unwrap_or_else(PoisonError::into_inner).is_some()
+    }
+
+    pub(super) fn post(&self, role: Role, arrival: Arrival) -> Result<(), NotRunning> {
+        let inbox = self.inboxes[role as usize].read().unwrap_or_else(PoisonError::into_inner);
+        match inbox.as_ref().ok_or(NotRunning)?.try_send(arrival) {
+            Ok(()) | Err(TrySendError::Full(_)) => Ok(()),
+            Err(TrySendError::Closed(_)) => Err(NotRunning),
+        }
+    }
+}
+
+/// Running totals for one role. Each has a cache line to itself, since only that role writes it.
+#[derive(Default)]
+#[repr(align(64))]
+pub struct Traffic {
+    sent: AtomicU64,
+    received: AtomicU64,
+}
+
+impl Traffic {
+    pub fn bytes_sent(&self) -> u64 {
+        self.sent.load(Ordering::Relaxed)
+    }
+
+    pub fn bytes_received(&self) -> u64 {
+        self.received.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn count_sent(&self, bytes: usize) {
+        self.sent.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+
+    pub(super) fn count_received(&self, bytes: usize) {
+        self.received.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,215 @@
+//! Carries one open connection's packets in both directions.
+//!
+//! An idle connection closes without losing a packet: each end stops using it, sends what it has,
+//! says so with TLS's `close_notify`, and reads on until the other has said the same. Any other
+//! ending is an error, which is how the death of a process becomes known at once.
+
+use std::{
+    io::{self, BufRead, IoSlice, Write},
+    pin::{Pin, pin},
+    rc::Rc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::TcpStream,
+    time::{Instant, Sleep, sleep},
+};
+
+use super::{Switch, frame::Decoder, link::Link};
+
+/// The most bytes that one connection moves each way before the role's other work has a turn.
+pub(super) const TURN_BYTES: usize = 256 * 1024;
+const SLICES_MAX: usize = 64;
+
+/// A connection is closed after one whole period without traffic. The dialler's period is the
+/// shorter, so normally it goes first.
+const IDLE_DIALLED: Duration = Duration::from_secs(120);
+const IDLE_ACCEPTED: Duration = Duration::from_secs(300);
+
+pub(super) struct Pump<'a> {
+    switch: &'a Switch,
+    link: &'a Rc<Link>,
+    socket: TcpStream,
+    tls: rustls::Connection,
+    decoder: Decoder,
+    was_used: bool,
+    sent_close: bool,
+    got_close: bool,
+}
+
+enum Pause {
+    Turn,
+    Closed,
+}
+
+impl<'a> Pump<'a> {
+    pub(super) fn new(
+        switch: &'a Switch,
+        link: &'a Rc<Link>,
+        socket: TcpStream,
+        mut tls: rustls::Connection,
+    ) -> Self {
+        // It is given a turn's worth at a time, and only when it has sent the last.
+        tls.set_buffer_limit(None);
+        let (decoder, was_used, sent_close, got_close) = Default::default();
+        Self { switch, link, socket, tls, decoder, was_used, sent_close, got_close }
+    }
+
+    pub(super) async fn run(mut self) -> io::Result<()> {
+        // The handshake may have read past its own end.
+        self.deliver()?;
+        let mut idle = pin!(sleep(self.idle_period()));
+        loop {
+            match std::future::poll_fn(|context| self.poll(context, idle.as_mut())).await? {
+                Pause::Turn => tokio::task::yield_now().await,
+                Pause::Closed => return Ok(()),
+            }
+        }
+    }
+
+    fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        idle: Pin<&mut Sleep>,
+    ) -> Poll<io::Result<Pause>> {
+        self.watch_idleness(context, idle)?;
+        let read_a_turn = self.poll_receive(context)?.is_ready();
+        let sent_a_turn = self.poll_send(context)?.is_ready();
+        if self.got_close && self.sent_close && !self.tls.wants_write() {
+            Poll::Ready(Ok(Pause::Closed))
+        } else if read_a_turn || sent_a_turn {
+            Poll::Ready(Ok(Pause::Turn))
+        } else {
+            self.link.pump.set(Some(context.waker().clone()));
+            Poll::Pending
+        }
+    }
+
+    fn idle_period(&self) -> Duration {
+        if self.link.dialled.is_some() { IDLE_DIALLED } else { IDLE_ACCEPTED }
+    }
+
+    fn watch_idleness(
+        &mut self,
+        context: &mut Context<'_>,
+        mut idle: Pin<&mut Sleep>,
+    ) -> io::Result<()> {
+        while idle.as_mut().poll(context).is_ready() {
+            match std::mem::take(&mut self.was_used) {
+                true => {}
+                false if self.link.retired.get() => return Err(io::ErrorKind::TimedOut.into()),
+                false => self.switch.retire(self.link),
+            }
+            idle.as_mut().reset(Instant::now() + self.idle_period());
+        }
+        Ok(())
+    }
+
+    /// Ready once it has used up its turn.
+    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut moved = 0;
+        while moved < TURN_BYTES {
+            if self.got_close {
+                return Poll::Pending;
+            }
+            let mut scratch = self.switch.scratch();
+            let mut buffer = ReadBuf::uninit(scratch.spare_capacity_mut());
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            let mut bytes = buffer.filled();
+            if bytes.is_empty() {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            moved += bytes.len();
+            self.was_used = true;
+            self.switch.traffic().count_received(bytes.len());
+            while !bytes.is_empty() && !self.got_close {
+                self.tls.read_tls(&mut bytes)?;
+                self.deliver()?;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Decrypts what has been read, and hands over each packet that is whole.
+    fn deliver(&mut self) -> io::Result<()> {
+        let state = self.tls.process_new_packets();
+        let state = state.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let mut left = state.plaintext_bytes_to_read();
+        let mut reader = self.tls.reader();
+        while left > 0 {
+            let mut plain = reader.fill_buf()?;
+            let len = plain.len();
+            while let Some(packet) = self.decoder.next(&mut plain)? {
+                self.switch.received(self.link, packet);
+            }
+            reader.consume(len);
+            left -= len;
+        }
+        if state.peer_has_closed() {
+            self.got_close = true;
+            self.switch.retire(self.link);
+        }
+        Ok(())
+    }
+
+    /// Ready once it has used up its turn.
+    fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut moved = 0;
+        loop {
+            while self.tls.wants_write() {
+                ready!(self.socket.poll_write_ready(context))?;
+                match self.tls.write_tls(&mut NonBlocking(&self.socket)) {
+                    Ok(count) => self.switch.traffic().count_sent(count),
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                    Err(error) => return Poll::Ready(Err(error)),
+                }
+            }
+            if moved >= TURN_BYTES {
+                return Poll::Ready(Ok(()));
+            }
+            moved += self.encrypt()?;
+            if !self.tls.wants_write() {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    /// Moves up to a turn's worth of bytes from the outbox into TLS records.
+    fn encrypt(&mut self) -> io::Result<usize> {
+        let mut outbox = self.link.outbox.borrow_mut();
+        if outbox.len() == 0 {
+            if self.link.retired.get() && !std::mem::replace(&mut self.sent_close, true) {
+                self.tls.send_close_notify();
+            }
+            return Ok(0);
+        }
+        let mut slices = [IoSlice::new(&[]); SLICES_MAX];
+        let used = outbox.peek(&mut slices, TURN_BYTES);
+        let count = self.tls.writer().write_vectored(&slices[..used])?;
+        outbox.advance(count);
+        self.was_used = true;
+        Ok(count)
+    }
+}
+
+struct NonBlocking<'a>(&'a TcpStream);
+
+impl Write for NonBlocking<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.try_write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match slices {
+            [only] => self.0.try_write(only),
+            _ => self.0.try_write_vectored(slices),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

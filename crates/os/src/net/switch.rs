@@ -1,0 +1,228 @@
+//! One role's connections, and which of them each packet takes.
+//!
+//! A peer is sent to on the connection that it last used, or else on one dialled for the purpose.
+//! So replies return the way their requests came, and a peer that has restarted is reached on its
+//! new connection before the old one is known to be dead.
+
+use std::{
+    cell::{RefCell, RefMut},
+    io,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_host::{Map, NetEvent, PACKET_MAX, Packet, Time};
+use baton_wire::{Address, NodeId, Role};
+use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
+
+use super::{
+    Exchange, Traffic, dial,
+    exchange::Arrival,
+    link::Link,
+    pump::{Pump, TURN_BYTES},
+    tls,
+};
+use crate::clock;
+
+/// The least time between dials of a peer that nothing answers for. It is short because a call to
+/// a dead node waits this long to fail, and a refusal costs both ends next to nothing.
+const REDIAL: Duration = Duration::from_millis(5);
+/// The same after a handshake that led nowhere, which costs far more.
+const REDIAL_AFTER_HANDSHAKE: Duration = Duration::from_millis(100);
+/// When two roles dial each other within this time, both use the lower address's connection.
+const CROSSING: Duration = Duration::from_secs(1);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+
+type Receiver = Rc<dyn Fn(NetEvent)>;
+
+pub(crate) struct Switch {
+    exchange: Arc<Exchange>,
+    address: Address,
+    receiver: RefCell<Option<Receiver>>,
+    links: RefCell<Map<Address, Rc<Link>>>,
+    redial_at: RefCell<Map<Address, Time>>,
+    complained: RefCell<Map<NodeId, Time>>,
+    /// All connections read into this, so an idle one needs no buffer of its own.
+    scratch: RefCell<Vec<u8>>,
+}
+
+impl Switch {
+    pub(crate) fn start(exchange: Arc<Exchange>, role: Role) -> Rc<Self> {
+        let inbox = exchange.open_inbox(role);
+        let address = Address { node: exchange.identity.node, role };
+        let (receiver, links, redial_at, complained) = Default::default();
+        let scratch = RefCell::new(Vec::with_capacity(TURN_BYTES));
+        let switch =
+            Rc::new(Self { exchange, address, receiver, links, redial_at, complained, scratch });
+        spawn_local(switch.clone().read_inbox(inbox));
+        switch
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        self.address
+    }
+
+    pub(crate) fn introduce(&self, node: NodeId, endpoint: &str) {
+        self.exchange.introduce(node, endpoint);
+    }
+
+    pub(crate) fn set_receiver(&self, receiver: Box<dyn Fn(NetEvent)>) {
+        self.receiver.replace(Some(receiver.into()));
+    }
+
+    pub(crate) fn send(self: &Rc<Self>, to: Address, packet: Packet) {
+        let len = packet.head.len() + packet.bulk.len();
+        if len > PACKET_MAX {
+            return tracing::error!(?to, len, "dropped a packet that is too large to send");
+        }
+        if self.is_in_this_process(to) {
+            self.send_within(to, packet);
+        } else if let Some(link) = self.link_to(to) {
+            link.push(packet);
+        }
+    }
+
+    /// A command shares its node's number, but usually not its process.
+    fn is_in_this_process(&self, to: Address) -> bool {
+        to.node == self.address.node
+            && (self.address.role != Role::Admin || self.exchange.has_started(to.role))
+    }
+
+    fn send_within(self: &Rc<Self>, to: Address, packet: Packet) {
+        let event = NetEvent::Packet { from: self.address, packet };
+        if self.exchange.post(to.role, Arrival::Event(event)).is_err() {
+            let switch = self.clone();
+            spawn_local(async move {
+                tokio::time::sleep(REDIAL).await;
+                switch.tell(NetEvent::Unreachable(to));
+            });
+        }
+    }
+
+    fn link_to(self: &Rc<Self>, to: Address) -> Option<Rc<Link>> {
+        let mut links = self.links.borrow_mut();
+        // Commands do not listen.
+        if !links.contains_key(&to) && to.role != Role::Admin {
+            let link = Rc::new(Link::new(to, Some(clock::now())));
+            links.insert(to, link.clone());
+            spawn_local(self.clone().dial(link));
+        }
+        links.get(&to).cloned()
+    }
+
+    async fn dial(self: Rc<Self>, link: Rc<Link>) {
+        let not_before = self.redial_at.borrow_mut().remove(&link.peer);
+        if let Some(time) = not_before {
+            clock::sleep_until(time).await;
+        }
+        let (result, pause) = match dial::connect(&self.exchange, link.peer).await {
+            Err(error) => (Err(error), REDIAL),
+            Ok(socket) => {
+                let result = self.converse(&link, socket).await;
+                (result, if link.answered.get() { REDIAL } else { REDIAL_AFTER_HANDSHAKE })
+            }
+        };
+        if let Err(error) = result {
+            self.redial_at.borrow_mut().insert(link.peer, clock::now() + pause);
+            self.broke(&link, &error);
+        }
+    }
+
+    async fn converse(&self, link: &Rc<Link>, socket: TcpStream) -> io::Result<()> {
+        // Boxed so that its kilobytes of state are freed when the handshake is over.
+        let handshake = Box::pin(dial::handshake(&self.exchange, socket, self.address, link.peer));
+        let (socket, tls) = handshake.await?;
+        Pump::new(self, link, socket, tls).run().await
+    }
+
+    async fn read_inbox(self: Rc<Self>, mut inbox: mpsc::Receiver<Arrival>) {
+        while let Some(arrival) = inbox.recv().await {
+            match arrival {
+                Arrival::Event(event) => self.tell(event),
+                Arrival::Connection { peer, socket, tls } => {
+                    spawn_local(self.clone().adopt(peer, socket, tls));
+                }
+            }
+        }
+    }
+
+    async fn adopt(
+        self: Rc<Self>,
+        peer: Address,
+        socket: std::net::TcpStream,
+        tls: Box<rustls::Connection>,
+    ) {
+        let link = Rc::new(Link::new(peer, None));
+        let result = match TcpStream::from_std(socket) {
+            Ok(socket) => Pump::new(&self, &link, socket, *tls).run().await,
+            Err(error) => Err(error),
+        };
+        if let Err(error) = result {
+            self.broke(&link, &error);
+        }
+    }
+
+    pub(super) fn received(&self, link: &Rc<Link>, packet: Packet) {
+        link.answered.set(true);
+        if !link.retired.get() {
+            let mut links = self.links.borrow_mut();
+            let current = links.entry(link.peer).or_insert_with(|| link.clone());
+            if !Rc::ptr_eq(current, link) && !self.wins_crossing(current) {
+                *current = link.clone();
+            }
+        }
+        self.tell(NetEvent::Packet { from: link.peer, packet });
+    }
+
+    /// Without this rule each end would follow the other from one connection to the other for ever.
+    fn wins_crossing(&self, link: &Link) -> bool {
+        self.address < link.peer && link.dialled.is_some_and(|at| clock::now() - at < CROSSING)
+    }
+
+    /// Stops using a connection.
+    pub(super) fn retire(&self, link: &Rc<Link>) {
+        link.retired.set(true);
+        let mut links = self.links.borrow_mut();
+        if links.get(&link.peer).is_some_and(|current| Rc::ptr_eq(current, link)) {
+            links.remove(&link.peer);
+        }
+    }
+
+    fn broke(&self, link: &Rc<Link>, error: &io::Error) {
+        self.retire(link);
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.complain(link.peer.node, error);
+        }
+        tracing::debug!(peer = ?link.peer, %error, "a connection failed");
+        // Calls that are under way on another connection should not fail on account of this one.
+        if !self.links.borrow().contains_key(&link.peer) {
+            self.tell(NetEvent::Unreachable(link.peer));
+        }
+    }
+
+    fn complain(&self, node: NodeId, error: &io::Error) {
+        let (now, mut complained) = (clock::now(), self.complained.borrow_mut());
+        complained.retain(|_, at| now - *at < COMPLAIN_EVERY);
+        complained.entry(node).or_insert_with(|| {
+            let why = tls::explain(error).unwrap_or_else(|| error.to_string());
+            tracing::warn!("cannot talk to node {node}: {why}");
+            now
+        });
+    }
+
+    fn tell(&self, event: NetEvent) {
+        let receiver = self.receiver.borrow().clone();
+        if let Some(receiver) = receiver {
+            receiver(event);
+        }
+    }
+
+    pub(super) fn scratch(&self) -> RefMut<'_, Vec<u8>> {
+        self.scratch.borrow_mut()
+    }
+
+    pub(super) fn traffic(&self) -> &Traffic {
+        self.exchange.traffic(self.address.role)
+    }
+}

@@ -1,0 +1,86 @@
+//! One role's [`Platform`].
+
+use std::{
+    cell::Cell,
+    hash::{BuildHasher, RandomState},
+    rc::Rc,
+    sync::Arc,
+};
+
+use baton_host::{Disk, NetEvent, Packet, Platform, Time};
+use baton_wire::{Address, NodeId, Role, fs::Timestamp};
+use futures::future::LocalBoxFuture;
+
+use crate::{clock, machine::thread_name, net::Switch, pool::Pool};
+
+pub(crate) struct OsPlatform {
+    switch: Rc<Switch>,
+    disk: Arc<dyn Disk>,
+    pool: Arc<Pool>,
+    random_key: RandomState,
+    draws: Cell<u64>,
+}
+
+/// How many of a role's disk jobs run at once.
+fn disk_threads(role: Role) -> usize {
+    match role {
+        Role::Council | Role::Admin => 4,
+        Role::Shard | Role::Mount => 8,
+        Role::Store => 32,
+    }
+}
+
+impl OsPlatform {
+    pub(crate) fn new(switch: Rc<Switch>, disk: Arc<dyn Disk>) -> Self {
+        let role = switch.address().role;
+        let pool = Pool::new(format!("{}-disk", thread_name(role)), disk_threads(role));
+        Self { switch, disk, pool, random_key: RandomState::new(), draws: Cell::new(0) }
+    }
+}
+
+impl Platform for OsPlatform {
+    fn address(&self) -> Address {
+        self.switch.address()
+    }
+
+    fn now(&self) -> Time {
+        clock::now()
+    }
+
+    fn wall_clock(&self) -> Timestamp {
+        clock::wall_clock()
+    }
+
+    /// A keyed hash of a counter, with a key from the kernel.
+    fn random(&self) -> u64 {
+        self.random_key.hash_one(self.draws.replace(self.draws.get() + 1))
+    }
+
+    fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>) {
+        tokio::task::spawn_local(task);
+    }
+
+    fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()> {
+        clock::sleep_until(time)
+    }
+
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.pool.run(job);
+    }
+
+    fn introduce(&self, node: NodeId, endpoint: &str) {
+        self.switch.introduce(node, endpoint);
+    }
+
+    fn send(&self, to: Address, packet: Packet) {
+        self.switch.send(to, packet);
+    }
+
+    fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>) {
+        self.switch.set_receiver(receiver);
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+}

@@ -1,0 +1,102 @@
+//! Threads for one role's disk work, started on demand and ended when idle.
+//!
+//! The thread that went idle last is woken first. Its caches are warm, and the others time out.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread::{self, Thread},
+    time::{Duration, Instant},
+};
+
+const KEEP_IDLE: Duration = Duration::from_secs(10);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+pub(crate) struct Pool {
+    name: String,
+    max_threads: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Job>,
+    idle: Vec<Thread>,
+    threads: usize,
+}
+
+impl Pool {
+    pub(crate) fn new(name: String, max_threads: usize) -> Arc<Self> {
+        Arc::new(Self { name, max_threads, state: Mutex::default() })
+    }
+
+    pub(crate) fn run(self: &Arc<Self>, job: Job) {
+        let mut state = self.state();
+        state.jobs.push_back(job);
+        if let Some(worker) = state.idle.pop() {
+            drop(state);
+            worker.unpark();
+        } else if state.threads < self.max_threads {
+            let pool = self.clone();
+            match thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()) {
+                Ok(_) => state.threads += 1,
+                // The job waits for a running thread, or for the next attempt to start one.
+                Err(error) => tracing::warn!(%error, "cannot start a thread for disk work"),
+            }
+        }
+    }
+
+    fn work(&self) {
+        while let Some(job) = self.next_job() {
+            job();
+        }
+    }
+
+    fn next_job(&self) -> Option<Job> {
+        let me = thread::current();
+        let deadline = Instant::now() + KEEP_IDLE;
+        let mut state = self.state();
+        loop {
+            if let Some(job) = state.jobs.pop_front() {
+                return Some(job);
+            }
+            let Some(left) = deadline.checked_duration_since(Instant::now()) else {
+                state.threads -= 1;
+                return None;
+            };
+            state.idle.push(me.clone());
+            drop(state);
+            thread::park_timeout(left);
+            state = self.state();
+            state.idle.retain(|worker| worker.id() != me.id());
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn jobs_overlap_up_to_the_limit_and_all_run() {
+        let pool = Pool::new("test".into(), 4);
+        let together = Arc::new(Barrier::new(4));
+        let (done, results) = mpsc::channel();
+        for _ in 0..400 {
+            let (together, done) = (together.clone(), done.clone());
+            pool.run(Box::new(move || {
+                together.wait();
+                done.send(()).unwrap();
+            }));
+        }
+        assert_eq!(results.iter().take(400).count(), 400);
+        assert_eq!(pool.state().threads, 4);
+    }
+}

@@ -1,0 +1,208 @@
+//! Real machines on the loopback interface.
+
+use std::{
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
+
+use baton_host::{Host, PACKET_MAX};
+use baton_os::{Authority, Credentials, Identity, Machine, Rights, RoleThread};
+use baton_rpc::{CallError, Rpc};
+use baton_wire::{Address, NodeId, Role, call};
+use bytes::Bytes;
+use futures::future::{join_all, pending};
+use serde::{Deserialize, Serialize};
+
+const PATIENT: Duration = Duration::from_secs(30);
+const SERVER: NodeId = NodeId(0);
+
+/// Answered with the caller's address, the number and the bulk.
+#[derive(Serialize, Deserialize)]
+struct Echo(u64);
+call!(1, Store, Echo => (Address, u64));
+
+fn issue(authority: &Authority, node: u32, rights: Rights) -> Credentials {
+    authority.issue(Identity { node: NodeId(node), rights }).unwrap()
+}
+
+fn machine(authority: &Authority, node: u32, rights: Rights) -> Machine {
+    Machine::without_disk(&issue(authority, node, rights)).unwrap()
+}
+
+fn serve_echo(host: Host) -> Rpc {
+    let rpc = Rpc::new(host);
+    rpc.serve_with(async |from, Echo(number), bulk| ((from, number), bulk));
+    rpc
+}
+
+/// Serves the machine's port until the result is dropped.
+fn listen(machine: &Machine) -> (SocketAddr, RoleThread<()>) {
+    let listener = machine.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let address = listener.address().unwrap();
+    (address, machine.spawn(Role::Council, async |_| drop(listener.serve().await)).unwrap())
+}
+
+struct Server {
+    machine: Machine,
+    address: SocketAddr,
+    _port: RoleThread<()>,
+    store: Option<RoleThread<()>>,
+}
+
+impl Server {
+    fn start(machine: Machine) -> Self {
+        let (address, _port) = listen(&machine);
+        let mut server = Self { machine, address, _port, store: None };
+        server.start_store();
+        server
+    }
+
+    fn start_store(&mut self) {
+        let (started, wait) = std::sync::mpsc::channel();
+        let store = self.machine.spawn(Role::Store, async move |host| {
+            let _rpc = serve_echo(host);
+            started.send(()).unwrap();
+            pending().await
+        });
+        self.store = Some(store.unwrap());
+        wait.recv().unwrap();
+    }
+
+    fn call_from<T>(&self, caller: &Machine, role: Role, calls: impl AsyncFnOnce(Rpc) -> T) -> T {
+        let result = caller.run(role, async |host| {
+            host.introduce(SERVER, &self.address.to_string());
+            calls(Rpc::new(host)).await
+        });
+        result.unwrap()
+    }
+
+    fn echo_from(&self, caller: &Machine, role: Role) -> Result<Address, CallError> {
+        self.call_from(caller, role, async |rpc| Ok(rpc.call(SERVER, &Echo(1), PATIENT).await?.0))
+    }
+}
+
+fn cluster() -> (Authority, Server) {
+    let authority = Authority::generate().unwrap();
+    let server = Server::start(machine(&authority, 0, Rights::Storage));
+    (authority, server)
+}
+
+#[test]
+fn packets_of_every_size_arrive_whole() {
+    let (authority, server) = cluster();
+    server.call_from(&machine(&authority, 1, Rights::Storage), Role::Shard, async |rpc| {
+        let sizes = [0, 1, 2047, 2048, 16_384, 70_000, PACKET_MAX - 64, 5, 4 << 20, 0];
+        join_all(sizes.map(async |size| {
+            let bulk: Bytes = (0..size).map(|i| (i % 251) as u8).collect();
+            let reply = rpc.call_with(SERVER, &Echo(size as u64), bulk.clone(), PATIENT).await;
+            let me = Address { node: NodeId(1), role: Role::Shard };
+            assert!(reply == Ok(((me, size as u64), bulk)), "with {size} bytes");
+        }))
+        .await;
+    });
+}
+
+#[test]
+fn roles_of_one_node_need_no_connection() {
+    let (_, server) = cluster();
+    let from = server.echo_from(&server.machine, Role::Mount);
+    assert_eq!(from, Ok(Address { node: SERVER, role: Role::Mount }));
+    assert_eq!(server.machine.traffic(Role::Mount).bytes_sent(), 0);
+}
+
+#[test]
+fn a_workstation_can_only_be_a_mount() {
+    let (authority, server) = cluster();
+    let workstation = machine(&authority, 9, Rights::Workstation);
+    assert_eq!(server.echo_from(&workstation, Role::Mount).unwrap().node, NodeId(9));
+    for role in [Role::Council, Role::Shard, Role::Store, Role::Admin] {
+        assert_eq!(server.echo_from(&workstation, role), Err(CallError::Unreachable));
+    }
+}
+
+#[test]
+fn a_server_must_be_the_node_that_was_dialled_and_have_the_rights() {
+    let authority = Authority::generate().unwrap();
+    let caller = machine(&authority, 1, Rights::Storage);
+    for (node, rights) in [(2, Rights::Storage), (0, Rights::Workstation)] {
+        let impostor = Server::start(machine(&authority, node, rights));
+        assert_eq!(impostor.echo_from(&caller, Role::Mount), Err(CallError::Unreachable));
+    }
+}
+
+#[test]
+fn a_certificate_from_another_cluster_is_refused() {
+    let (authority, server) = cluster();
+    let mut foreign = issue(&Authority::generate().unwrap(), 1, Rights::Storage);
+    foreign.authority = issue(&authority, 1, Rights::Storage).authority;
+    let caller = Machine::without_disk(&foreign).unwrap();
+    assert_eq!(server.echo_from(&caller, Role::Mount), Err(CallError::Unreachable));
+}
+
+#[test]
+fn commands_with_one_certificate_each_get_their_own_replies() {
+    let (authority, server) = cluster();
+    let command = || {
+        server.call_from(&machine(&authority, 0, Rights::Storage), Role::Admin, async |rpc| {
+            for number in 0..500 {
+                assert_eq!(rpc.call(SERVER, &Echo(number), PATIENT).await.unwrap().1, number);
+            }
+        });
+    };
+    std::thread::scope(|scope| drop([(); 4].map(|()| scope.spawn(command))));
+}
+
+#[test]
+fn a_stopped_role_is_unreachable_until_it_is_back() {
+    let (authority, mut server) = cluster();
+    let caller = machine(&authority, 1, Rights::Storage);
+    let result = caller.run(Role::Mount, async |host| {
+        let rpc = Rpc::new(host);
+        let echo = async || rpc.call(SERVER, &Echo(1), PATIENT).await.map(drop);
+        assert_eq!(echo().await, Err(CallError::Unreachable), "nobody has said where it is");
+        rpc.host().introduce(SERVER, &format!("localhost:{}", server.address.port()));
+        assert_eq!(echo().await, Ok(()));
+        server.store = None;
+        while echo().await.is_ok() {}
+        assert_eq!(echo().await, Err(CallError::Unreachable));
+        server.start_store();
+        assert_eq!(echo().await, Ok(()));
+    });
+    result.unwrap();
+}
+
+#[test]
+fn roles_that_dial_each_other_at_once_lose_nothing() {
+    let authority = Authority::generate().unwrap();
+    let machines = [0, 1].map(|node| machine(&authority, node, Rights::Storage));
+    let ports = [0, 1].map(|node| listen(&machines[node]));
+    let (barrier, finished) =
+        (std::sync::Barrier::new(2), std::sync::Arc::new(std::sync::Barrier::new(2)));
+    let play = |me: usize| {
+        let result = machines[me].run(Role::Store, async |host| {
+            let other = NodeId(1 - me as u32);
+            host.introduce(other, &ports[1 - me].0.to_string());
+            let rpc = serve_echo(host);
+            barrier.wait();
+            for number in 0..2_000 {
+                assert_eq!(rpc.call(other, &Echo(number), PATIENT).await.unwrap().1, number);
+            }
+            let finished = finished.clone();
+            rpc.host().blocking(move || finished.wait()).await;
+        });
+        result.unwrap();
+    };
+    std::thread::scope(|scope| drop([0, 1].map(|me| scope.spawn(move || play(me)))));
+}
+
+#[test]
+fn idle_strangers_and_garbage_keep_nobody_out() {
+    let (authority, server) = cluster();
+    baton_os::raise_file_limit();
+    let strangers: Vec<_> = (0..700).map(|_| TcpStream::connect(server.address).unwrap()).collect();
+    for (index, mut stranger) in strangers.iter().enumerate().step_by(3) {
+        let _ = stranger.write_all(&[22, 3, 3, index as u8, 255, 1, 2, 3][..index % 9]);
+    }
+    assert!(server.echo_from(&machine(&authority, 1, Rights::Storage), Role::Mount).is_ok());
+}
