@@ -1,0 +1,36 @@
+//! Sizes and timings.
+
+use std::time::Duration;
+
+const MIB: u64 = 1024 * 1024;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The state file's page cache.
+    pub cache_bytes: u64,
+    /// The time between heartbeats. A follower stands for election after six to nine silent ticks.
+    pub tick: Duration,
+    /// A checkpoint starts when the log, or the tables' recent writes, have grown by about this
+    /// much. At eight times this, new entries wait for it.
+    pub checkpoint_bytes: u64,
+    /// A checkpoint also starts about this long after the last, if anything has changed.
+    pub checkpoint_every: Duration,
+    /// How much of a group's log its leader keeps in memory for a follower that has fallen behind.
+    /// One that is further behind gets a snapshot.
+    pub catch_up_bytes: u64,
+    /// Snapshots travel in pieces of about this size.
+    pub piece_bytes: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 64 * MIB,
+            tick: Duration::from_millis(100),
+            checkpoint_bytes: 8 * MIB,
+            checkpoint_every: Duration::from_secs(60),
+            catch_up_bytes: 32 * MIB,
+            piece_bytes: MIB,
+        }
+    }
+}

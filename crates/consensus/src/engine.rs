@@ -1,0 +1,157 @@
+//! Drives all of a role's replicas together, so that they share packets, syncs and one timer.
+//!
+//! Whatever happens to a replica (a proposal, a message, a tick) only changes its memory and asks
+//! for a flush. The flush runs after the tasks that are ready have had their turn, which batches
+//! work under load and costs nothing when there is none.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::{Rc, Weak},
+};
+
+use baton_host::{Either, Host, race};
+use baton_rpc::Rpc;
+use baton_wire::{Address, ReplicaId};
+
+use crate::{
+    Machine,
+    membership::raft_id,
+    message::{Batch, Body, Envelope, Outbox},
+    replica::Replica,
+    store::Store,
+};
+
+type Running<M> = BTreeMap<u32, Rc<Replica<M>>>;
+
+pub(crate) struct Engine<M: Machine> {
+    pub rpc: Rpc,
+    pub store: Rc<Store>,
+    /// Copied on write, so that a machine may start or erase groups while it is being run.
+    running: RefCell<Rc<Running<M>>>,
+    is_flush_due: Cell<bool>,
+}
+
+impl<M: Machine> Engine<M> {
+    /// It runs until the last handle on it is dropped.
+    pub fn start(rpc: Rpc, store: Rc<Store>) -> Rc<Self> {
+        let (running, is_flush_due) = Default::default();
+        let engine = Rc::new(Self { rpc, store, running, is_flush_due });
+        let weak = Rc::downgrade(&engine);
+        engine.host().spawn(Self::keep_time(weak.clone()));
+        engine.rpc.listen(move |from, Batch(envelopes)| {
+            let Some(engine) = weak.upgrade() else { return };
+            envelopes.into_iter().for_each(|envelope| engine.deliver(from, envelope));
+            engine.flush_soon();
+        });
+        engine
+    }
+
+    pub fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    pub fn replica(&self, group: u32) -> Option<Rc<Replica<M>>> {
+        self.running.borrow().get(&group).cloned()
+    }
+
+    pub fn add(&self, replica: Rc<Replica<M>>) {
+        Rc::make_mut(&mut self.running.borrow_mut()).insert(replica.stored.group, replica);
+    }
+
+    pub fn stop(&self, group: u32) {
+        let removed = Rc::make_mut(&mut self.running.borrow_mut()).remove(&group);
+        removed.inspect(|replica| replica.stop());
+    }
+
+    pub fn flush_soon(self: &Rc<Self>) {
+        if !self.is_flush_due.replace(true) {
+            let engine = self.clone();
+            self.host().spawn(async move {
+                engine.is_flush_due.set(false);
+                engine.flush();
+            });
+        }
+    }
+
+    /// Starts the network and the disk on their work, and applies entries while they do it.
+    pub fn flush(self: &Rc<Self>) {
+        if self.store.health.has_failed() {
+            return;
+        }
+        let running = self.running.borrow().clone();
+        let mut outbox = Outbox::new(&self.rpc);
+        for replica in running.values() {
+            for peer in replica.advance(&mut outbox) {
+                self.host().spawn(self.clone().ship(replica.clone(), peer));
+            }
+        }
+        if self.store.health.has_failed() {
+            return;
+        }
+        outbox.send();
+        if let Some(sync) = self.store.start_sync() {
+            let engine = self.clone();
+            self.host().spawn(async move {
+                sync.await;
+                engine.flush();
+            });
+        }
+        for replica in running.values() {
+            if replica.apply_committed() {
+                self.flush_soon();
+            }
+        }
+    }
+
+    fn deliver(self: &Rc<Self>, sender: Address, envelope: Envelope) {
+        // A message for another replica was meant for this node's past or future self (I8).
+        let replica = self.replica(envelope.group);
+        let Some(replica) = replica.filter(|it| it.me == envelope.to && it.is_running()) else {
+            return;
+        };
+        let from = ReplicaId { node: sender.node, serial: envelope.from };
+        let is_peer = sender.role == self.host().address().role
+            && from != replica.me
+            && raft_id(from) != raft::INVALID_ID;
+        if !is_peer || !envelope.is_sound() {
+            return tracing::warn!(?sender, envelope.group, "dropped a malformed Raft message");
+        }
+        match envelope.body {
+            Body::Raft(message) => replica.node.borrow_mut().receive(from, envelope.term, message),
+            Body::Piece(piece) => self.receive_piece(&replica, from, envelope.term, *piece),
+            // Attempts are numbered afresh after a restart, but a term has only one life.
+            Body::Receipt { attempt, next } if envelope.term == replica.node.borrow().term() => {
+                replica.transfers.note_receipt(from, attempt, next);
+            }
+            Body::Receipt { .. } => {}
+        }
+    }
+
+    async fn keep_time(weak: Weak<Self>) {
+        let parts =
+            |it: Rc<Self>| (it.host().clone(), it.store.health.clone(), it.store.config.tick);
+        let Some((host, health, tick)) = weak.upgrade().map(parts) else { return };
+        // Nodes that started together should not time out together.
+        let mut pause = tick * host.random_below(1000) as u32 / 1000;
+        loop {
+            let woken = race(health.failed(), host.sleep(pause)).await;
+            let Some(engine) = weak.upgrade() else { return };
+            match woken {
+                Either::Left(_) => return engine.running.take().values().for_each(|it| it.stop()),
+                Either::Right(()) => engine.tick(),
+            }
+            pause = tick;
+        }
+    }
+
+    fn tick(self: &Rc<Self>) {
+        let now = self.host().now();
+        for replica in self.running.borrow().values() {
+            replica.node.borrow_mut().tick();
+            replica.transfers.expire(now);
+        }
+        self.flush();
+        self.store.checkpoint_if_due();
+    }
+}

@@ -1,0 +1,162 @@
+//! The handles through which a role uses its groups.
+
+use std::rc::Rc;
+
+use baton_host::Signal;
+use baton_rpc::Rpc;
+use baton_wire::{NodeId, ReplicaId, encode};
+use futures::TryFutureExt;
+
+use crate::{
+    Config, Error, Machine, Members, NotLeader, Table, engine::Engine, node::Node,
+    replica::Replica, store::Store,
+};
+
+/// All the replicas of one role on one node. They talk to the same role on other nodes, and run
+/// until this, its clones and every [`Group`] have been dropped.
+pub struct Groups<M: Machine>(Rc<Engine<M>>);
+
+/// One replica of one group. Clones are the same replica.
+pub struct Group<M: Machine> {
+    engine: Rc<Engine<M>>,
+    replica: Rc<Replica<M>>,
+}
+
+impl<M: Machine> Groups<M> {
+    /// Recovers what is in the directory, or makes it. No group starts.
+    pub async fn open(rpc: Rpc, dir: &str, config: Config) -> Result<Self, Error> {
+        let store = Store::open(rpc.host().clone(), dir, config).await?;
+        Ok(Self(Engine::start(rpc, store)))
+    }
+
+    /// The replicas on this disk, running or not.
+    pub fn stored(&self) -> Vec<(u32, ReplicaId)> {
+        self.0.store.replicas()
+    }
+
+    /// Resumes what is stored for `me`, erasing any other replica of the group. With nothing
+    /// stored, a founder starts from an empty table, and any other replica waits to be added.
+    ///
+    /// A replica that was erased, or whose disk was lost, must never be started again (I8).
+    pub fn start(
+        &self,
+        group: u32,
+        me: ReplicaId,
+        founders: &[ReplicaId],
+        machine: Rc<M>,
+    ) -> Group<M> {
+        let engine = self.0.clone();
+        engine.stop(group);
+        let stored = engine.store.resume_or_begin(group, me, founders);
+        machine.restored(&stored.table);
+        let replica = Replica::new(engine.host().clone(), engine.store.clone(), stored, machine);
+        let replica = Rc::new(replica);
+        engine.add(replica.clone());
+        engine.flush_soon();
+        Group { engine, replica }
+    }
+
+    /// Stops the group's replica, if it is running, and deletes it from the disk.
+    pub fn erase(&self, group: u32) {
+        self.0.stop(group);
+        self.0.store.erase(group);
+        self.0.flush_soon();
+    }
+
+    /// Waits for a failed sync, corruption or a poisoned table. All groups have then stopped.
+    pub async fn failed(&self) -> Error {
+        self.0.store.health.failed().await
+    }
+}
+
+impl<M: Machine> Group<M> {
+    pub fn table(&self) -> &Table {
+        &self.replica.stored.table
+    }
+
+    /// The term in which this replica leads, once an entry of that term has been applied. It may
+    /// have been deposed without knowing: see [`Self::confirm`].
+    pub fn leading(&self) -> Option<u64> {
+        self.replica.leading()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.replica.leader()
+    }
+
+    /// Notified when the leader or the members change, and when the group stops.
+    pub fn changed(&self) -> &Signal {
+        &self.replica.changed
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.replica.applied()
+    }
+
+    pub fn members(&self) -> Members {
+        self.replica.stored.log.borrow().applied.membership.members()
+    }
+
+    /// Gives the command's outcome once it is synced on a majority and applied here.
+    ///
+    /// The command takes its place at the call, and only if this replica leads in `term`. Of one
+    /// term's commands, those that commit are always the first so many, in the order of the calls.
+    pub fn propose(
+        &self,
+        term: u64,
+        command: &M::Command,
+    ) -> impl Future<Output = Result<M::Outcome, NotLeader>> + use<M> {
+        self.engine.flush_soon();
+        self.replica.propose(term, encode(command).into()).map_err(|_| NotLeader)
+    }
+
+    /// Succeeds if this replica still led after the call, once the table holds everything that
+    /// was committed before the call. Calls share rounds of heartbeats, and touch no disk.
+    pub fn confirm(&self, term: u64) -> impl Future<Output = Result<(), NotLeader>> + use<M> {
+        self.engine.flush_soon();
+        self.replica.confirm(term).map_err(|_| NotLeader)
+    }
+
+    /// Sets the voters to work towards whenever this replica leads. New replicas catch up as
+    /// learners before they are swapped in, and a leader hands over before it is removed.
+    pub fn steer(&self, wanted: &[ReplicaId]) {
+        self.replica.node.borrow_mut().wanted = wanted.iter().copied().collect();
+    }
+
+    /// Tries to hand the lead to that node, or else to the most up-to-date follower. Nothing
+    /// happens if it is silent or behind, or within a second of the last try.
+    pub fn transfer(&self, to: Option<NodeId>) {
+        self.drive(|node| node.transfer(to));
+    }
+
+    /// Stands for election without waiting for a timeout, unless there is a leader.
+    pub fn campaign(&self) {
+        self.drive(Node::campaign);
+    }
+
+    /// The applied index, and a hash of the table as of that index. It reads the whole table.
+    pub async fn digest(&self) -> (u64, u64) {
+        let (applied, view) = (self.applied(), self.table().view());
+        let hashing = self.engine.host().blocking(move || view.digest());
+        (applied, self.engine.store.health.check(hashing.await).unwrap_or(0))
+    }
+
+    fn drive(&self, act: impl FnOnce(&mut Node)) {
+        if self.replica.is_running() {
+            act(&mut self.replica.node.borrow_mut());
+            self.engine.flush_soon();
+        }
+    }
+}
+
+impl<M: Machine> Clone for Groups<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<M: Machine> Clone for Group<M> {
+    fn clone(&self) -> Self {
+        Self { engine: self.engine.clone(), replica: self.replica.clone() }
+    }
+}

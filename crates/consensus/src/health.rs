@@ -1,0 +1,78 @@
+//! The failures that stop every group of a role.
+
+use std::{cell::OnceCell, fmt::Display, io, rc::Rc};
+
+use baton_host::Signal;
+
+/// Why this disk's replicas cannot be trusted any more.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// After a failed write or sync, nobody knows what the disk holds.
+    #[error("the metadata disk failed: {0}")]
+    Disk(String),
+    #[error("the metadata on this disk is corrupt: {0}")]
+    Corrupt(String),
+    #[error(
+        "this disk has lost entry {index} of group {group}, which it had acknowledged: it was \
+         rolled back, or it ignores syncs"
+    )]
+    RolledBack { group: u32, index: u64 },
+}
+
+impl Error {
+    pub(crate) fn corrupt(cause: impl Display) -> Self {
+        Self::Corrupt(cause.to_string())
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Self::corrupt(error),
+            _ => Self::Disk(error.to_string()),
+        }
+    }
+}
+
+impl From<redb::Error> for Error {
+    fn from(error: redb::Error) -> Self {
+        match error {
+            redb::Error::Io(error) => error.into(),
+            redb::Error::PreviousIo => Self::Disk(error.to_string()),
+            _ => Self::corrupt(error),
+        }
+    }
+}
+
+/// The first failure, shared by everything that depends on one disk. Clones are the same.
+#[derive(Clone, Default)]
+pub(crate) struct Health(Rc<(OnceCell<Error>, Signal)>);
+
+impl Health {
+    pub fn fail(&self, error: Error) {
+        let (first, signal) = &*self.0;
+        if first.set(error.clone()).is_ok() {
+            tracing::error!(%error, "stopping every replica of this role");
+            signal.notify();
+        }
+    }
+
+    /// Gives the value, or else records the failure.
+    pub fn check<T>(&self, result: Result<T, impl Into<Error>>) -> Option<T> {
+        result.map_err(|error| self.fail(error.into())).ok()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.0.0.get().is_some()
+    }
+
+    pub async fn failed(&self) -> Error {
+        let (first, signal) = &*self.0;
+        loop {
+            match first.get() {
+                Some(error) => return error.clone(),
+                None => signal.wait().await,
+            }
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! One replica's raft-rs state machine: what goes in, and what may come out when.
+//!
+//! The disk is never waited for. Records go to the store, and each message is held back only until
+//! the records that it vouches for are durable. So a leader replicates while it syncs, and its own
+//! copy counts towards a majority only once it is synced (I1).
+
+mod inbound;
+mod leading;
+
+use std::{collections::VecDeque, rc::Rc};
+
+use baton_host::{Host, Map};
+use baton_wire::ReplicaId;
+use raft::{
+    RawNode, StateRole,
+    eraftpb::{Message, MessageType},
+};
+
+use crate::{
+    Error,
+    log::{Entry, HardState, Point, RaftStorage},
+    membership::{Membership, Replicas, raft_id, replica_id},
+    message::{Body, Envelope, Outbox, Raft},
+    store::{Store, Stored},
+};
+
+/// For this many ticks after hearing from a leader, a follower votes for no one else.
+const LOYAL_TICKS: usize = 5;
+/// A follower stands for election after a number of silent ticks drawn from this range. They are
+/// counted, not read from a clock, so a process that was paused or starved does not wake up
+/// believing that its leader has gone.
+const ELECTION_TICKS: std::ops::Range<usize> = 6..10;
+const MESSAGE_BYTES: u64 = 512 * 1024;
+const MESSAGES_IN_FLIGHT: usize = 128;
+
+pub(crate) struct Node {
+    raw: RawNode<RaftStorage>,
+    host: Host,
+    store: Rc<Store>,
+    stored: Rc<Stored>,
+    me: ReplicaId,
+
+    /// The store's records that hold this replica's latest vote, and its latest anything.
+    vote_record: u64,
+    last_record: u64,
+    /// raft-rs's batches, and messages, each with the record that it waits for.
+    unsynced: VecDeque<(u64, u64)>,
+    held: VecDeque<(u64, Envelope)>,
+
+    ticks: u64,
+    election_ticks: usize,
+    /// It stands for election at every tick before this one, if there is no leader.
+    eager_until: u64,
+
+    pub wanted: Replicas,
+    /// The tick at which each peer was last heard from, while leading.
+    heard: Map<u64, u64>,
+    /// The commit index a tick ago: a follower that has it is keeping up.
+    earlier_commit: u64,
+    hand_over_began: u64,
+    congested_ticks: u64,
+}
+
+/// What a batch from raft-rs leaves for the replica to do.
+#[derive(Default)]
+pub(crate) struct Chores {
+    /// The latest read to be confirmed: its number, and the index that it must see.
+    pub read: Option<(u64, u64)>,
+    pub snapshots_for: Vec<ReplicaId>,
+}
+
+impl Node {
+    pub fn new(host: Host, store: Rc<Store>, stored: Rc<Stored>) -> Self {
+        let me = stored.replica();
+        let config = raft::Config {
+            id: raft_id(me),
+            applied: stored.log.borrow().applied.last.index,
+            heartbeat_tick: 1,
+            election_tick: LOYAL_TICKS,
+            min_election_tick: ELECTION_TICKS.start,
+            max_election_tick: ELECTION_TICKS.end,
+            max_size_per_msg: MESSAGE_BYTES,
+            max_inflight_msgs: MESSAGES_IN_FLIGHT,
+            check_quorum: true,
+            pre_vote: true,
+            read_only_option: raft::ReadOnlyOption::Safe,
+            // Followers answer no reads, so the commit index can wait for the next message.
+            skip_bcast_commit: true,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raw = RawNode::new(&config, RaftStorage(stored.log.clone()), &logger)
+            .expect("the settings are constant, and only sound memberships are stored");
+        Self {
+            raw,
+            vote_record: store.recorded(),
+            last_record: store.recorded(),
+            unsynced: VecDeque::new(),
+            held: VecDeque::new(),
+            ticks: 0,
+            election_ticks: ELECTION_TICKS.start,
+            eager_until: 0,
+            wanted: Replicas::new(),
+            heard: Map::default(),
+            earlier_commit: 0,
+            hand_over_began: 0,
+            congested_ticks: 0,
+            host,
+            store,
+            stored,
+            me,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raw.raft.term
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        let leader = self.raw.raft.leader_id;
+        (leader != raft::INVALID_ID).then(|| replica_id(leader))
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+        self.trim();
+        if self.is_leader() {
+            return self.tick_as_leader();
+        }
+        if self.ticks < self.eager_until && self.raw.raft.state != StateRole::Candidate {
+            self.stand();
+        }
+        if self.raw.raft.election_elapsed == 0 {
+            let extra = self.host.random_below(ELECTION_TICKS.len() as u64);
+            self.election_ticks = ELECTION_TICKS.start + extra as usize;
+        }
+        // raft-rs draws from a generator of its own, which would keep a seed from replaying.
+        self.raw.raft.set_randomized_election_timeout(self.election_ticks);
+        self.raw.tick();
+    }
+
+    /// Stands now, and keeps at it for a moment in case the other replicas are still starting.
+    pub fn campaign(&mut self) {
+        self.eager_until = self.ticks + LOYAL_TICKS as u64;
+        self.stand();
+    }
+
+    /// Passes on what raft-rs has to store and to say.
+    pub fn advance(&mut self, outbox: &mut Outbox) -> Chores {
+        let mut chores = Chores::default();
+        self.note_syncs();
+        if self.raw.has_ready() {
+            self.take_batch(&mut chores, outbox);
+        }
+        let synced = self.store.synced();
+        while let Some((_, envelope)) = self.held.pop_front_if(|(record, _)| *record <= synced) {
+            outbox.push(envelope);
+        }
+        chores
+    }
+
+    /// Notes that an entry has been applied. That may be before this replica has synced it: it is
+    /// committed, so a majority has. raft-rs 0.7 would wait, and a leader's slow disk would then
+    /// hold up its whole group.
+    pub fn applied(&mut self, last: Point) {
+        self.stored.log.borrow_mut().applied.last = last;
+        self.raw.raft.raft_log.applied = last.index;
+    }
+
+    /// Applies an entry that changes the membership.
+    pub fn change_membership(&mut self, next: Membership) -> Result<(), Error> {
+        let changes = self.stored.log.borrow().applied.membership.changes_to(&next);
+        let impossible =
+            || Error::corrupt(format!("the log leads to impossible members: {next:?}"));
+        let changes = changes.ok_or_else(impossible)?;
+        self.stored.log.borrow_mut().applied.membership = next;
+        for change in changes {
+            self.raw.apply_conf_change(&change).map_err(Error::corrupt)?;
+        }
+        if !self.raw.raft.promotable() && self.raw.raft.state != StateRole::Follower {
+            let term = self.term();
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
+        }
+        Ok(())
+    }
+
+    pub fn envelope(&self, to: ReplicaId, term: u64, body: Body) -> Envelope {
+        Envelope { group: self.stored.group, from: self.me.serial, to, term, body }
+    }
+
+    fn stand(&mut self) {
+        if self.leader().is_none() && self.raw.raft.promotable() {
+            let _ = self.raw.campaign();
+        }
+    }
+
+    fn note_syncs(&mut self) {
+        let synced = self.store.synced();
+        let mut latest = None;
+        while let Some((_, batch)) = self.unsynced.pop_front_if(|(record, _)| *record <= synced) {
+            latest = Some(batch);
+        }
+        if let Some(batch) = latest {
+            self.raw.on_persist_ready(batch);
+        }
+    }
+
+    fn take_batch(&mut self, chores: &mut Chores, outbox: &mut Outbox) {
+        let mut ready = self.raw.ready();
+        let raft = &self.raw.raft;
+        let hard = HardState { term: raft.term, vote: raft.vote, commit: raft.raft_log.committed };
+        let before = self.stored.log.borrow().hard;
+        if ready.must_sync() {
+            // The commit index rides along, and that matters: whoever has a change of membership
+            // in its log must know that the one before it was committed.
+            let first = ready.entries().first().map_or(0, |entry| entry.index);
+            let entries = ready.take_entries().into_iter().map(Entry::from_raft).collect();
+            self.store.append(&self.stored, hard, first, entries);
+            self.last_record = self.store.recorded();
+        } else {
+            self.stored.log.borrow_mut().hard = hard;
+        }
+        if (hard.term, hard.vote) != (before.term, before.vote) {
+            self.vote_record = self.last_record;
+        }
+        chores.read = ready.read_states().last().and_then(|read| {
+            Some((u64::from_le_bytes(read.request_ctx.as_slice().try_into().ok()?), read.index))
+        });
+        for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {
+            match message.msg_type {
+                MessageType::MsgSnapshot => chores.snapshots_for.push(replica_id(message.to)),
+                _ => self.post(message, outbox),
+            }
+        }
+        match self.unsynced.back_mut() {
+            Some((record, batch)) if *record == self.last_record => *batch = ready.number(),
+            _ => self.unsynced.push_back((self.last_record, ready.number())),
+        }
+        self.raw.advance_append_async(ready);
+        self.note_syncs();
+    }
+
+    fn post(&mut self, message: Message, outbox: &mut Outbox) {
+        /// Past this many, messages that wait for a stuck disk are lost, as any message may be.
+        const HELD_MAX: usize = 4096;
+
+        let (to, term) = (replica_id(message.to), message.term);
+        let log = self.stored.log.borrow();
+        let Some(message) = Raft::from_raft(message, |index| log.term(index)) else { return };
+        let needs = match message {
+            // It vouches for nothing on disk, so a slow disk does not look like a dead follower.
+            Raft::Alive { .. } => 0,
+            Raft::Append { .. } | Raft::Heartbeat { .. } | Raft::TakeOver => self.vote_record,
+            _ => self.last_record,
+        };
+        let envelope = self.envelope(to, term, Body::Raft(message));
+        if needs <= self.store.synced() {
+            return outbox.push(envelope);
+        }
+        if self.held.len() == HELD_MAX {
+            self.held.pop_front();
+        }
+        self.held.push_back((needs, envelope));
+    }
+
+    /// Bounds the entries in memory. The store has its own copy until the next checkpoint.
+    fn trim(&mut self) {
+        let allowance = self.store.config.catch_up_bytes;
+        let (needed_after, is_shipping) = self.slowest_follower();
+        let mut log = self.stored.log.borrow_mut();
+        // Every replica keeps a little, since it may be leading a slower one in a moment.
+        log.trim(needed_after, allowance / 32);
+        // A snapshot is wasted if the entries after it are gone by the time it has arrived.
+        log.trim(u64::MAX, if is_shipping { allowance * 8 } else { allowance });
+    }
+}

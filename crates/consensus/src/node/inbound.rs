@@ -1,0 +1,88 @@
+//! Messages from peers, and the checks that raft-rs leaves to its caller.
+
+use baton_wire::ReplicaId;
+use raft::{
+    StateRole,
+    eraftpb::{Message, MessageType},
+};
+
+use super::Node;
+use crate::{
+    Error,
+    log::{Applied, Point},
+    membership::raft_id,
+    message::Raft,
+};
+
+impl Node {
+    /// Takes a message whose envelope is sound.
+    pub fn receive(&mut self, from: ReplicaId, term: u64, message: Raft) {
+        let from = raft_id(from);
+        if let Raft::Heartbeat { commit, .. } = message
+            && term >= self.term()
+            && self.has_lost(commit)
+        {
+            let (group, index) = (self.stored.group, commit.index);
+            return self.store.health.fail(Error::RolledBack { group, index });
+        }
+        if !self.admits(from, term, &message) {
+            return;
+        }
+        if self.is_leader() && term == self.term() && self.raw.raft.prs().get(from).is_some() {
+            self.heard.insert(from, self.ticks);
+        }
+        // The only errors are for replies from replicas that have been removed.
+        let _ = self.raw.step(message.into_raft(from, raft_id(self.me), term));
+    }
+
+    /// Offers a snapshot that has arrived whole. If it is taken, the caller must restore it in the
+    /// store before the next [`advance`](Self::advance).
+    pub fn accepts_snapshot(&mut self, from: ReplicaId, term: u64, applied: &Applied) -> bool {
+        let (from, to) = (raft_id(from), raft_id(self.me));
+        let mut message = Message { from, to, term, ..Message::default() };
+        message.msg_type = MessageType::MsgSnapshot;
+        message.set_snapshot(applied.to_raft());
+        let _ = self.raw.step(message);
+        let is_taken = self.raw.snap().is_some();
+        if is_taken {
+            self.raw.raft.raft_log.applied = applied.last.index;
+        }
+        is_taken
+    }
+
+    /// Whether an entry that this replica acknowledged is missing, or is an older one (I8).
+    fn has_lost(&self, acknowledged: Point) -> bool {
+        let log = &self.raw.raft.raft_log;
+        let Point { index, term } = acknowledged;
+        index > log.last_index()
+            || (index > log.committed && term != 0 && !log.match_term(index, term))
+    }
+
+    fn admits(&self, from: u64, term: u64, message: &Raft) -> bool {
+        let raft = &self.raw.raft;
+        let last_index = raft.raft_log.last_index();
+        let is_our_term = self.is_leader() && term == self.term();
+        match message {
+            // The leader will send them again.
+            Raft::Append { entries, .. } => entries.is_empty() || !self.store.is_congested(),
+            // Only a replica that has caught up is made a voter, so one that is asked to vote with
+            // an empty log has lost its disk (I8).
+            Raft::Campaign { .. } => last_index > 0,
+            // Nobody can have heard of a candidacy that is not durable yet.
+            Raft::Ballot { trial: false, granted: true, .. }
+                if raft.state == StateRole::Candidate =>
+            {
+                self.unsynced.is_empty() && self.stored.log.borrow().hard.term == raft.term
+            }
+            Raft::Appended { index } if is_our_term => *index <= last_index,
+            // A late refusal would make raft-rs 0.7 go back over what the follower has (its #557).
+            Raft::Refused { index, hint } if is_our_term => {
+                raft.prs().get(from).is_some_and(|peer| {
+                    (peer.matched + 1..=last_index).contains(index)
+                        && (peer.matched..=*index).contains(&hint.index)
+                })
+            }
+            _ => true,
+        }
+    }
+}

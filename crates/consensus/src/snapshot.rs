@@ -1,0 +1,230 @@
+//! Sends a whole table to a replica that the log can no longer catch up.
+//!
+//! The leader reads pieces from a fixed view and sends one at a time. The receiver writes them to
+//! a new table beside its old one, and only tells raft-rs of the snapshot when all of it is
+//! durable. Neither side holds more than a piece in memory.
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_host::{Map, Signal, Time};
+use baton_wire::ReplicaId;
+use bytes::Bytes;
+
+use crate::{
+    Machine,
+    engine::Engine,
+    log::Applied,
+    message::{Batch, Body, Piece},
+    replica::Replica,
+    store::Arriving,
+    view::Base,
+};
+
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+const SENDS_MAX: u32 = 40;
+/// By then the sender has given up.
+const ABANDON_AFTER: Duration = RESEND_AFTER.saturating_mul(SENDS_MAX * 2);
+
+/// The snapshots that one replica is sending and receiving.
+#[derive(Default)]
+pub(crate) struct Transfers {
+    attempts: Cell<u64>,
+    outgoing: RefCell<Map<ReplicaId, Outgoing>>,
+    receipt_came: Signal,
+    incoming: RefCell<Option<Incoming>>,
+}
+
+#[derive(Clone, Copy)]
+struct Outgoing {
+    attempt: u64,
+    /// How many pieces the receiver has, or `None` if it has lost them.
+    received: Option<u64>,
+}
+
+struct Incoming {
+    /// The leader's term and its attempt, which order snapshots.
+    id: (u64, u64),
+    next: u64,
+    /// Away while a piece is being written, and once the last has been.
+    table: Option<Arriving>,
+    heard: Time,
+}
+
+impl Transfers {
+    pub fn abandon(&self) {
+        self.incoming.take();
+    }
+
+    pub fn expire(&self, now: Time) {
+        self.incoming.borrow_mut().take_if(|incoming| now - incoming.heard > ABANDON_AFTER);
+    }
+
+    pub fn note_receipt(&self, from: ReplicaId, attempt: u64, next: u64) {
+        if let Some(outgoing) = self.outgoing.borrow_mut().get_mut(&from)
+            && outgoing.attempt == attempt
+        {
+            outgoing.received = outgoing.received.filter(|_| next > 0).map(|had| had.max(next));
+            self.receipt_came.notify();
+        }
+    }
+
+    /// `None` once the attempt has failed or been superseded.
+    fn received(&self, by: ReplicaId, attempt: u64) -> Option<u64> {
+        self.outgoing.borrow().get(&by).filter(|outgoing| outgoing.attempt == attempt)?.received
+    }
+}
+
+/// Sending.
+impl<M: Machine> Engine<M> {
+    pub async fn ship(self: Rc<Self>, replica: Rc<Replica<M>>, to: ReplicaId) {
+        let transfers = &replica.transfers;
+        let term = replica.node.borrow().term();
+        let attempt = transfers.attempts.get() + 1;
+        transfers.attempts.set(attempt);
+        transfers.outgoing.borrow_mut().insert(to, Outgoing { attempt, received: Some(0) });
+
+        let arrived = self.send_pieces(&replica, to, term, attempt).await.is_some();
+        tracing::debug!(group = replica.stored.group, ?to, arrived, "sent a snapshot");
+        let mut outgoing = transfers.outgoing.borrow_mut();
+        if outgoing.get(&to).is_some_and(|outgoing| outgoing.attempt == attempt) {
+            outgoing.remove(&to);
+            if replica.node.borrow().is_shipping_to(to, term) {
+                replica.node.borrow_mut().shipped(to, arrived);
+            }
+        }
+    }
+
+    async fn send_pieces(
+        &self,
+        replica: &Replica<M>,
+        to: ReplicaId,
+        term: u64,
+        attempt: u64,
+    ) -> Option<()> {
+        let view = Arc::new(replica.stored.table.view());
+        let applied = replica.stored.log.borrow().applied.clone();
+        let mut after: Option<Bytes> = None;
+        for number in 0.. {
+            let (view, bytes) = (view.clone(), self.store.config.piece_bytes);
+            let reading = self.host().blocking(move || view.piece(after.as_deref(), bytes));
+            let (pairs, is_last) = self.store.health.check(reading.await)?;
+            after = pairs.last().map(|(key, _)| key.clone());
+            let completes = is_last.then(|| applied.clone());
+            self.send_piece(replica, to, term, Piece { attempt, number, pairs, completes }).await?;
+            if is_last {
+                break;
+            }
+        }
+        Some(())
+    }
+
+    async fn send_piece(
+        &self,
+        replica: &Replica<M>,
+        to: ReplicaId,
+        term: u64,
+        piece: Piece,
+    ) -> Option<()> {
+        let (transfers, attempt, number) = (&replica.transfers, piece.attempt, piece.number);
+        let batch =
+            Batch(vec![replica.node.borrow().envelope(to, term, Body::Piece(piece.into()))]);
+        let is_answered = || transfers.received(to, attempt).is_none_or(|count| count > number);
+        for _ in 0..SENDS_MAX {
+            if !replica.is_running() || !replica.node.borrow().is_shipping_to(to, term) {
+                break;
+            }
+            batch.send(&self.rpc, to.node);
+            let answer = transfers.receipt_came.until(is_answered);
+            if self.host().timeout(RESEND_AFTER, answer).await.is_ok() {
+                return transfers.received(to, attempt).map(drop);
+            }
+        }
+        None
+    }
+}
+
+/// Receiving.
+impl<M: Machine> Engine<M> {
+    pub fn receive_piece(
+        self: &Rc<Self>,
+        replica: &Rc<Replica<M>>,
+        from: ReplicaId,
+        term: u64,
+        piece: Piece,
+    ) {
+        if term < replica.node.borrow().term() {
+            return;
+        }
+        let (id, heard) = ((term, piece.attempt), self.host().now());
+        let mut incoming = replica.transfers.incoming.borrow_mut();
+        if piece.number == 0 && incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
+            *incoming =
+                Some(Incoming { id, next: 0, table: Some(self.store.begin_arrival()), heard });
+        }
+        let Some(incoming) = incoming.as_mut().filter(|incoming| incoming.id == id) else {
+            return self.send_receipt(replica, from, id, 0);
+        };
+        incoming.heard = heard;
+        if piece.number < incoming.next {
+            self.send_receipt(replica, from, id, incoming.next);
+        } else if let Some(table) = incoming.table.take_if(|_| piece.number == incoming.next) {
+            self.host().spawn(self.clone().store_piece(replica.clone(), from, term, table, piece));
+        }
+    }
+
+    async fn store_piece(
+        self: Rc<Self>,
+        replica: Rc<Replica<M>>,
+        from: ReplicaId,
+        term: u64,
+        table: Arriving,
+        piece: Piece,
+    ) {
+        let (id, next) = ((term, piece.attempt), piece.number + 1);
+        let Some(base) = table.extend(piece.pairs).await else { return };
+        let mut slot = replica.transfers.incoming.borrow_mut();
+        // A table that is back in the slot belongs to a fresh start after this one expired.
+        let is_ours = |it: &&mut Incoming| it.id == id && it.next + 1 == next && it.table.is_none();
+        let Some(incoming) = slot.as_mut().filter(is_ours) else { return };
+        incoming.next = next;
+        match piece.completes {
+            None => incoming.table = Some(table),
+            Some(applied) => {
+                drop(slot);
+                self.install(&replica, from, term, &table, base, applied);
+            }
+        }
+        self.send_receipt(&replica, from, id, next);
+    }
+
+    fn install(
+        self: &Rc<Self>,
+        replica: &Replica<M>,
+        from: ReplicaId,
+        term: u64,
+        table: &Arriving,
+        base: Base,
+        applied: Applied,
+    ) {
+        if replica.is_running() && replica.node.borrow_mut().accepts_snapshot(from, term, &applied)
+        {
+            replica.observe();
+            self.store.restore(&replica.stored, table, base, applied);
+            replica.machine.restored(&replica.stored.table);
+            replica.changed.notify();
+        }
+        // At once, so that the leader's term is synced together with the snapshot.
+        self.flush();
+    }
+
+    fn send_receipt(&self, replica: &Replica<M>, to: ReplicaId, id: (u64, u64), next: u64) {
+        let (term, attempt) = id;
+        let envelope = replica.node.borrow().envelope(to, term, Body::Receipt { attempt, next });
+        Batch(vec![envelope]).send(&self.rpc, to.node);
+    }
+}

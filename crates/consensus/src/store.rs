@@ -1,0 +1,191 @@
+//! All of a role's replicas on disk: one log file and one state file.
+//!
+//! A change is made in memory at once and noted as a numbered record. One sync at a time writes
+//! all the records that have gathered; whoever must not speak before a record is durable compares
+//! its number with [`Store::synced`].
+
+mod checkpoint;
+mod pages;
+mod recovery;
+mod ring;
+mod state;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    sync::Arc,
+};
+
+use baton_host::{Gate, Host, Signal, Time};
+use baton_wire::ReplicaId;
+
+pub(crate) use self::checkpoint::Arriving;
+use self::{
+    recovery::Record,
+    ring::Ring,
+    state::{StateFile, TableId},
+};
+use crate::{
+    Config, Error, Table,
+    health::Health,
+    log::{Applied, Entry, HardState, Log},
+    view::Base,
+};
+
+/// One replica, running or not.
+pub(crate) struct Stored {
+    pub group: u32,
+    pub log: Rc<RefCell<Log>>,
+    pub table: Table,
+    table_id: Cell<TableId>,
+}
+
+pub(crate) struct Store {
+    pub config: Config,
+    pub health: Health,
+    host: Host,
+    groups: RefCell<BTreeMap<u32, Rc<Stored>>>,
+
+    log_id: u64,
+    /// Away while a sync runs, and for good once one has failed.
+    ring: Cell<Option<Ring>>,
+    pending: RefCell<Vec<(u32, Record)>>,
+    pending_bytes: Cell<u64>,
+    /// What has been synced since the last checkpoint began.
+    log_bytes: Cell<u64>,
+    /// The numbers of the last record to be made, to be synced, and to be in a checkpoint.
+    recorded: Cell<u64>,
+    synced: Cell<u64>,
+    saved: Cell<u64>,
+    sync_finished: Signal,
+
+    state: Arc<StateFile>,
+    state_writer: Gate,
+    arriving: RefCell<BTreeSet<TableId>>,
+    has_garbage: Cell<bool>,
+    is_checkpointing: Cell<bool>,
+    checkpointed_at: Cell<Time>,
+    next_checkpoint_percent: Cell<u64>,
+}
+
+impl Stored {
+    fn new(group: u32, id: TableId, table: Table, log: Log) -> Rc<Self> {
+        Rc::new(Self { group, log: Rc::new(RefCell::new(log)), table, table_id: Cell::new(id) })
+    }
+
+    pub fn replica(&self) -> ReplicaId {
+        self.log.borrow().replica
+    }
+}
+
+impl Store {
+    pub async fn open(host: Host, dir: &str, config: Config) -> Result<Rc<Self>, Error> {
+        // Odd, so that zeros never look like a frame.
+        let (disk, dir, fresh_id) = (host.disk(), dir.to_owned(), host.random() | 1);
+        let cache_bytes = config.cache_bytes;
+        let found = host.blocking(move || recovery::recover(&*disk, &dir, cache_bytes, fresh_id));
+        let found = found.await?;
+        let health = Health::default();
+        let groups = found.groups.into_iter().map(|(group, (id, base, log))| {
+            (group, Stored::new(group, id, Table::new(base, health.clone()), log))
+        });
+        Ok(Rc::new(Self {
+            groups: RefCell::new(groups.collect()),
+            log_id: found.log_id,
+            log_bytes: Cell::new(found.ring.live_bytes()),
+            ring: Cell::new(Some(found.ring)),
+            pending: RefCell::default(),
+            pending_bytes: Cell::new(0),
+            recorded: Cell::new(found.records),
+            synced: Cell::new(found.records),
+            saved: Cell::new(found.saved),
+            sync_finished: Signal::default(),
+            state: Arc::new(found.state),
+            state_writer: Gate::new(1),
+            arriving: RefCell::default(),
+            has_garbage: Cell::new(false),
+            is_checkpointing: Cell::new(false),
+            checkpointed_at: Cell::new(host.now()),
+            next_checkpoint_percent: Cell::new(checkpoint::draw_percent(&host)),
+            config,
+            health,
+            host,
+        }))
+    }
+
+    pub fn replicas(&self) -> Vec<(u32, ReplicaId)> {
+        self.groups.borrow().iter().map(|(group, stored)| (*group, stored.replica())).collect()
+    }
+
+    /// What is stored for this replica, or else a new one in place of any other of its group.
+    pub fn resume_or_begin(&self, group: u32, me: ReplicaId, founders: &[ReplicaId]) -> Rc<Stored> {
+        if let Some(stored) = self.groups.borrow().get(&group).filter(|it| it.replica() == me) {
+            return stored.clone();
+        }
+        self.erase(group);
+        let (id, log) = (TableId(self.host.random()), Log::new(me, founders));
+        self.record(group, Record::Begin(id, Box::new(log.clone())));
+        let stored = Stored::new(group, id, Table::new(None, self.health.clone()), log);
+        self.groups.borrow_mut().insert(group, stored.clone());
+        stored
+    }
+
+    pub fn erase(&self, group: u32) {
+        if self.groups.borrow_mut().remove(&group).is_some() {
+            self.record(group, Record::Erase);
+            self.has_garbage.set(true);
+        }
+    }
+
+    pub fn append(&self, stored: &Stored, hard: HardState, first: u64, entries: Vec<Entry>) {
+        if self.health.check(stored.log.borrow_mut().append(hard, first, &entries)).is_some() {
+            self.pending_bytes.update(|bytes| bytes + entries.iter().map(Entry::size).sum::<u64>());
+            self.record(stored.group, Record::Append { hard, first, entries });
+        }
+    }
+
+    /// Switches to a snapshot. One record does it, so a crash leaves the old table or the new.
+    pub fn restore(&self, stored: &Stored, arrived: &Arriving, base: Base, applied: Applied) {
+        stored.table_id.set(arrived.table);
+        stored.table.replace(base);
+        stored.log.borrow_mut().restore(applied.clone());
+        self.record(stored.group, Record::Restore(arrived.table, Box::new(applied)));
+    }
+
+    /// The number of the latest record.
+    pub fn recorded(&self) -> u64 {
+        self.recorded.get()
+    }
+
+    /// The records up to this number are durable.
+    pub fn synced(&self) -> u64 {
+        self.synced.get()
+    }
+
+    /// Starts to sync the pending records, unless there are none or a sync is running. The future
+    /// must be run to its end.
+    pub fn start_sync(self: &Rc<Self>) -> Option<impl Future<Output = ()> + use<>> {
+        if self.pending.borrow().is_empty() {
+            return None;
+        }
+        let mut ring = self.ring.take()?;
+        let (records, last, saved) = (self.pending.take(), self.recorded(), self.saved.get());
+        let taken_bytes = self.pending_bytes.get();
+        let syncing = self.host.blocking(move || ring.append(&records, saved).map(|n| (ring, n)));
+        let store = self.clone();
+        Some(async move {
+            let Some((ring, written)) = store.health.check(syncing.await) else { return };
+            store.ring.set(Some(ring));
+            store.pending_bytes.update(|bytes| bytes - taken_bytes);
+            store.log_bytes.update(|bytes| bytes + written);
+            store.synced.set(last);
+            store.sync_finished.notify();
+        })
+    }
+
+    fn record(&self, group: u32, record: Record) {
+        self.pending.borrow_mut().push((group, record));
+        self.recorded.update(|number| number + 1);
+    }
+}

@@ -1,0 +1,120 @@
+//! Background writes to the state file: checkpoints, and the pieces of arriving snapshots.
+//!
+//! A checkpoint saves every replica as it is at one instant, with its vote and its unapplied
+//! entries. So it frees all of the log before that instant, and an idle group pins nothing.
+
+use std::rc::Rc;
+
+use super::{
+    Store,
+    state::{Manifest, TableId},
+};
+use crate::view::{Base, Pair};
+
+/// The backlog, in checkpoints, at which new entries are held back.
+const BACKLOG_MAX: u64 = 8;
+
+/// A snapshot's table, which checkpoints leave alone for as long as this exists.
+pub(crate) struct Arriving {
+    store: Rc<Store>,
+    pub table: TableId,
+}
+
+impl Store {
+    /// Whether checkpoints have fallen so far behind that new entries must wait.
+    pub fn is_congested(&self) -> bool {
+        self.backlog() > self.config.checkpoint_bytes * BACKLOG_MAX
+    }
+
+    pub fn checkpoint_if_due(self: &Rc<Self>) {
+        // Replicas of a group fill up together. Drawing the threshold keeps them from all loading
+        // their disks at once, so that a majority stays fast.
+        let percent = self.next_checkpoint_percent.get();
+        let is_full = self.backlog() * 100 > self.config.checkpoint_bytes * percent;
+        let age = self.host.now() - self.checkpointed_at.get();
+        let is_old = age * 100 > self.config.checkpoint_every * percent as u32
+            && self.recorded.get() > self.saved.get();
+        if (is_full || is_old || self.has_garbage.get()) && !self.is_checkpointing.replace(true) {
+            self.host.spawn(self.clone().checkpoint());
+        }
+    }
+
+    pub fn begin_arrival(self: &Rc<Self>) -> Arriving {
+        let table = TableId(self.host.random());
+        self.arriving.borrow_mut().insert(table);
+        Arriving { store: self.clone(), table }
+    }
+
+    fn backlog(&self) -> u64 {
+        let recent = self.groups.borrow().values().map(|stored| stored.table.recent_bytes()).sum();
+        (self.log_bytes.get() + self.pending_bytes.get()).max(recent)
+    }
+
+    async fn checkpoint(self: Rc<Self>) {
+        let _turn = self.state_writer.enter(1).await;
+        if self.health.has_failed() {
+            // A table may hold half of a command.
+            return;
+        }
+        let groups = self.groups.borrow().clone();
+        let (records, log_bytes) = (self.recorded.get(), self.log_bytes.get());
+        let mut manifest = Manifest { log_id: self.log_id, records, ..Manifest::default() };
+        let mut writes = Vec::new();
+        for (group, stored) in &groups {
+            let table = stored.table_id.get();
+            manifest.groups.insert(*group, (table, stored.log.borrow().unapplied()));
+            writes.push((table, stored.table.start_saving()));
+        }
+        let arriving = self.arriving.borrow().clone();
+        self.has_garbage.set(false);
+
+        // Recovery takes a log that ends before its checkpoint for a damaged one.
+        self.sync_finished.until(|| self.synced.get() >= records).await;
+        let state = self.state.clone();
+        let saving = self.host.blocking(move || {
+            state.checkpoint(&manifest, &writes, &arriving)?;
+            let bases: Result<Vec<_>, _> = writes.iter().map(|(id, _)| state.base(*id)).collect();
+            bases.map(|bases| (bases, writes))
+        });
+        let Some((bases, writes)) = self.health.check(saving.await) else { return };
+
+        // Idle tables move on too: a reader of an old commit keeps redb from reusing pages.
+        for ((stored, base), (table, _)) in groups.values().zip(bases).zip(&writes) {
+            if stored.table_id.get() == *table {
+                stored.table.saved(base);
+            }
+        }
+        // Freeing many small allocations takes milliseconds, which commits should not wait for.
+        self.host.run_blocking(Box::new(move || drop(writes)));
+        self.saved.set(records);
+        self.log_bytes.update(|bytes| bytes - log_bytes);
+        self.checkpointed_at.set(self.host.now());
+        self.next_checkpoint_percent.set(draw_percent(&self.host));
+        self.is_checkpointing.set(false);
+    }
+}
+
+pub(super) fn draw_percent(host: &baton_host::Host) -> u64 {
+    50 + host.random_below(51)
+}
+
+impl Arriving {
+    /// Durably adds the pairs, and gives the table so far. `None` if the disk has failed.
+    pub async fn extend(&self, pairs: Vec<Pair>) -> Option<Base> {
+        let _turn = self.store.state_writer.enter(1).await;
+        let (state, table) = (self.store.state.clone(), self.table);
+        let writing = self.store.host.blocking(move || {
+            state.extend(table, &pairs)?;
+            state.base(table)
+        });
+        self.store.health.check(writing.await)
+    }
+}
+
+impl Drop for Arriving {
+    fn drop(&mut self) {
+        self.store.arriving.borrow_mut().remove(&self.table);
+        // Either this table was abandoned, or it has replaced another.
+        self.store.has_garbage.set(true);
+    }
+}

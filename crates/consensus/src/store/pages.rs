@@ -1,0 +1,113 @@
+//! The file beneath redb, with a checksum for every page.
+//!
+//! redb checks its own checksums only while it repairs a file; an ordinary read would return
+//! flipped bytes or panic on them. So each run of 1,024 pages is preceded by a page of their
+//! CRCs, which keeps the pages aligned. redb never overwrites a page that a commit can reach, and
+//! syncs before it commits, so a page and its CRC need not be written atomically.
+
+use std::{
+    fmt, io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use baton_host::File;
+
+const PAGE: u64 = 4096;
+const CRC: u64 = 4;
+const RUN: u64 = PAGE / CRC;
+
+pub(super) struct CheckedPages {
+    pub file: Arc<dyn File>,
+    /// Once set, nothing more is written.
+    pub abandoned: Arc<AtomicBool>,
+}
+
+impl CheckedPages {
+    fn writable(&self) -> io::Result<&dyn File> {
+        match self.abandoned.load(Ordering::Relaxed) {
+            true => Err(io::Error::other("the state file is closed")),
+            false => Ok(&*self.file),
+        }
+    }
+}
+
+/// Where a page and its CRC are in the file.
+fn locate(page: u64) -> (u64, u64) {
+    let run_start = page / RUN * (RUN + 1) * PAGE;
+    (run_start + (1 + page % RUN) * PAGE, run_start + page % RUN * CRC)
+}
+
+/// The page number is mixed in, so that a write to the wrong place shows too.
+fn checksum(page: u64, bytes: &[u8]) -> [u8; CRC as usize] {
+    crc32c::crc32c_append(page as u32, bytes).to_le_bytes()
+}
+
+/// redb's header is rewritten in place, and has checksums of its own.
+fn is_header(offset: u64, len: usize) -> bool {
+    offset.saturating_add(len as u64) <= PAGE
+}
+
+fn first_page(offset: u64, len: usize) -> io::Result<u64> {
+    match offset.is_multiple_of(PAGE) && (len as u64).is_multiple_of(PAGE) {
+        true => Ok(offset / PAGE),
+        false => Err(damaged(format!("{len} bytes at {offset} are not whole pages"))),
+    }
+}
+
+fn damaged(what: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("in the state file, {what}"))
+}
+
+impl redb::StorageBackend for CheckedPages {
+    fn len(&self) -> io::Result<u64> {
+        let pages = self.file.size()? / PAGE;
+        Ok((pages - pages.div_ceil(RUN + 1)) * PAGE)
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        let pages = len.div_ceil(PAGE);
+        self.writable()?.set_size((pages + pages.div_ceil(RUN)) * PAGE)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        if is_header(offset, out.len()) {
+            return self.file.read_at(out, PAGE + offset);
+        }
+        for (page, bytes) in (first_page(offset, out.len())?..).zip(out.chunks_mut(PAGE as usize)) {
+            let (at, crc_at) = locate(page);
+            let mut crc = [0; CRC as usize];
+            self.file.read_at(bytes, at)?;
+            self.file.read_at(&mut crc, crc_at)?;
+            if crc != checksum(page, bytes) {
+                return Err(damaged(format!("the page at byte {at} fails its checksum")));
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let file = self.writable()?;
+        if is_header(offset, data.len()) {
+            return file.write_at(data, PAGE + offset);
+        }
+        for (page, bytes) in (first_page(offset, data.len())?..).zip(data.chunks(PAGE as usize)) {
+            let (at, crc_at) = locate(page);
+            file.write_at(bytes, at)?;
+            file.write_at(&checksum(page, bytes), crc_at)?;
+        }
+        Ok(())
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.writable()?.sync()
+    }
+}
+
+impl fmt::Debug for CheckedPages {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("CheckedPages")
+    }
+}

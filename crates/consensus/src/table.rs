@@ -1,0 +1,134 @@
+//! One group's state, as its machine sees it.
+
+use std::{
+    cell::{Cell, RefCell},
+    mem,
+    ops::Bound,
+    rc::Rc,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+
+use crate::{
+    Error,
+    health::Health,
+    view::{Base, Layer, Order, Pair, View},
+};
+
+/// What a recent write costs in memory beyond its key and value.
+const WRITE_OVERHEAD: usize = 96;
+
+/// An ordered map of bytes. Clones are the same table.
+///
+/// A read that fails finds nothing and poisons the table, which stops every group of the role. So
+/// check [`is_poisoned`](Self::is_poisoned) between reading and answering.
+#[derive(Clone)]
+pub struct Table(Rc<Contents>);
+
+struct Contents {
+    view: RefCell<View>,
+    recent_bytes: Cell<usize>,
+    health: Health,
+}
+
+impl Table {
+    /// A table with no disk behind it, for unit tests of machines.
+    pub fn in_memory() -> Self {
+        Self::new(None, Health::default())
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.health.check(self.0.view.borrow().get(key)).flatten()
+    }
+
+    /// Only within [`Machine::apply`](crate::Machine::apply).
+    pub fn put(&self, key: &[u8], value: impl Into<Bytes>) {
+        self.write(key, Some(value.into()));
+    }
+
+    /// Only within [`Machine::apply`](crate::Machine::apply).
+    pub fn delete(&self, key: &[u8]) {
+        // A short-lived key leaves no tombstone for later scans to step over.
+        let below = self.0.health.check(self.0.view.borrow().get_below_recent(key)).flatten();
+        if below.is_some() {
+            self.write(key, None);
+        } else if let Some(old) = self.0.view.borrow_mut().recent.remove(key) {
+            self.0.recent_bytes.update(|bytes| bytes - cost(key, &old));
+        }
+    }
+
+    /// The first `limit` pairs with `from <= key < to`.
+    pub fn range(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        self.scan(from, to, Order::Ascending, limit)
+    }
+
+    /// The last pair with `from <= key < to`.
+    pub fn last_in(&self, from: &[u8], to: &[u8]) -> Option<(Bytes, Bytes)> {
+        self.scan(from, to, Order::Descending, 1).pop()
+    }
+
+    /// Reports contents that make no sense, such as a value that does not decode.
+    pub fn poison(&self, cause: &str) {
+        self.0.health.fail(Error::corrupt(cause));
+    }
+
+    pub fn is_poisoned(&self) -> bool {
+        self.0.health.has_failed()
+    }
+
+    fn write(&self, key: &[u8], value: Option<Bytes>) {
+        let added = cost(key, &value);
+        let old = self.0.view.borrow_mut().recent.insert(Bytes::copy_from_slice(key), value);
+        self.0.recent_bytes.update(|bytes| bytes + added - old.map_or(0, |old| cost(key, &old)));
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], order: Order, limit: usize) -> Vec<Pair> {
+        if from >= to {
+            return Vec::new();
+        }
+        let view = self.0.view.borrow();
+        let pairs = view.scan((Bound::Included(from), Bound::Excluded(to)), order);
+        self.0.health.check(pairs.and_then(|pairs| pairs.take(limit).collect())).unwrap_or_default()
+    }
+}
+
+/// What checkpoints and snapshots need.
+impl Table {
+    pub(crate) fn new(base: Option<Base>, health: Health) -> Self {
+        let view = RefCell::new(View { base, ..View::default() });
+        Self(Rc::new(Contents { view, recent_bytes: Cell::new(0), health }))
+    }
+
+    pub(crate) fn view(&self) -> View {
+        self.0.view.borrow().clone()
+    }
+
+    pub(crate) fn recent_bytes(&self) -> u64 {
+        self.0.recent_bytes.get() as u64
+    }
+
+    /// Hands the recent writes to a checkpoint. They stay readable until [`Self::saved`].
+    pub(crate) fn start_saving(&self) -> Arc<Layer> {
+        let mut view = self.0.view.borrow_mut();
+        assert!(view.saving.is_empty(), "one checkpoint at a time");
+        view.saving = Arc::new(mem::take(&mut view.recent));
+        self.0.recent_bytes.set(0);
+        view.saving.clone()
+    }
+
+    /// `base` holds the writes that were being saved.
+    pub(crate) fn saved(&self, base: Base) {
+        let mut view = self.0.view.borrow_mut();
+        (view.saving, view.base) = (Arc::default(), Some(base));
+    }
+
+    pub(crate) fn replace(&self, base: Base) {
+        self.0.view.replace(View { base: Some(base), ..View::default() });
+        self.0.recent_bytes.set(0);
+    }
+}
+
+fn cost(key: &[u8], value: &Option<Bytes>) -> usize {
+    key.len() + value.as_ref().map_or(0, Bytes::len) + WRITE_OVERHEAD
+}
