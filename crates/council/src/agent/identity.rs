@@ -1,0 +1,85 @@
+//! What a disk says about itself.
+//!
+//! The file has two slots that are written in turn and in place, so an update takes one sync, needs
+//! no free space, and leaves the previous identity if it is torn.
+
+use std::{io, sync::Arc};
+
+use baton_host::{Disk, File};
+use baton_rpc::Seed;
+use baton_wire::{NodeId, ReplicaId, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::messages::Stamp;
+
+const PATH: &str = "identity";
+const SLOT_BYTES: usize = 4096;
+const FORMAT: u32 = 1;
+/// As many peers as fit in a slot, with the longest endpoints.
+pub const PEERS_MAX: usize = 12;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// None on a founder's disk until its first start.
+    pub node: Option<NodeId>,
+    pub stamp: Stamp,
+    /// This node's council replica. It is written here before it starts.
+    pub seat: Option<ReplicaId>,
+    /// That replica has a log, so finding none means that the disk has lost something.
+    pub seat_has_log: bool,
+    /// The council's seats, as last known.
+    pub peers: Vec<Seed>,
+    /// The latest stamp counts that this seat has heard of for the others.
+    pub seat_counts: Vec<(NodeId, u64)>,
+}
+
+pub struct IdentityFile {
+    file: Arc<dyn File>,
+    /// How many times it has been written.
+    writes: u64,
+}
+
+impl IdentityFile {
+    /// Gives no identity if the disk is new, or if both slots are damaged.
+    pub fn open(disk: &dyn Disk) -> io::Result<(Self, Option<Identity>)> {
+        let file = disk.open(PATH, true)?;
+        if file.size()? < 2 * SLOT_BYTES as u64 {
+            file.set_size(2 * SLOT_BYTES as u64)?;
+        }
+        // A killed process may have left a write that we are about to rely on in the cache.
+        file.sync()?;
+        disk.sync_dir("")?;
+        let mut bytes = vec![0; 2 * SLOT_BYTES];
+        file.read_at(&mut bytes, 0)?;
+        let (first, second) = bytes.split_at(SLOT_BYTES);
+        let latest =
+            [read_slot(first)?, read_slot(second)?].into_iter().flatten().max_by_key(|it| it.0);
+        let (writes, identity) = latest.unzip();
+        Ok((Self { file, writes: writes.unwrap_or(0) }, identity))
+    }
+
+    pub fn write(&mut self, identity: &Identity) -> io::Result<()> {
+        let writes = self.writes + 1;
+        let mut slot = encode(&(FORMAT, writes, identity));
+        if slot.len() > SLOT_BYTES - size_of::<u32>() {
+            return Err(io::Error::other("the council's endpoints are too long to store"));
+        }
+        slot.resize(SLOT_BYTES - size_of::<u32>(), 0);
+        slot.extend(crc32c::crc32c(&slot).to_le_bytes());
+        self.file.write_at(&slot, writes % 2 * SLOT_BYTES as u64)?;
+        self.file.sync()?;
+        self.writes = writes;
+        Ok(())
+    }
+}
+
+fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {
+    let sound =
+        slot.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
+    let Some((body, _)) = sound else { return Ok(None) };
+    match decode::<(u32, u64, Identity)>(body) {
+        Ok((FORMAT, writes, identity)) => Ok(Some((writes, identity))),
+        // Taking it for an empty disk would throw away the node's replicas.
+        _ => Err(io::Error::other("it was written by another version of BatonFS")),
+    }
+}

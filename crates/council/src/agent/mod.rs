@@ -1,0 +1,167 @@
+//! The agent, which runs on every storage node.
+
+mod disk;
+pub mod identity;
+mod reports;
+mod routes;
+mod seat;
+mod vouch;
+
+use std::{
+    cell::{Cell, RefCell},
+    convert::Infallible,
+    rc::Rc,
+};
+
+use baton_host::{Gate, Host, Signal, Space, Time};
+use baton_rpc::{CouncilLink, Rpc, Seed};
+use baton_wire::{
+    NodeId,
+    council::{DiskFailed, StoreLoad},
+    map::ClusterMap,
+};
+use futures::{FutureExt, future::try_join_all};
+use identity::{Identity, IdentityFile};
+use seat::Seat;
+
+use crate::{
+    Config, Error, Founder, LABEL_MAX,
+    founding::{first_seats, read_founders},
+    history::History,
+};
+
+/// The node's other roles follow closely, so few changes need keeping for them.
+const HISTORY_DEPTH: usize = 1024;
+
+/// The result of a task that ends only if the node must stop serving.
+type Forever = Result<Infallible, Error>;
+
+struct Agent {
+    rpc: Rpc,
+    config: Config,
+    link: CouncilLink,
+    founders: Vec<Founder>,
+    /// As it is on the disk.
+    identity: RefCell<Identity>,
+    /// Whoever holds the gate may take the file.
+    file: (Gate, Cell<Option<IdentityFile>>),
+    /// The disk is believed to hold all that it ever promised, so its seat may vote.
+    trusted: Cell<bool>,
+    /// Empty until the council has checked the disk.
+    history: RefCell<History>,
+    /// Who last answered a report, and when that was sent.
+    heard: Cell<Option<(NodeId, Time)>>,
+    seat_counts: RefCell<Vec<(NodeId, u64)>>,
+    seat: RefCell<Option<Seat>>,
+    space: Cell<Space>,
+    load: RefCell<Option<StoreLoad>>,
+    failure: RefCell<Option<String>>,
+    /// Notified when the identity, the trust, the map, the seat or the failure changes.
+    changed: Signal,
+}
+
+/// Runs the node's agent, and its council replica whenever it has a seat. It returns only if the
+/// node must stop serving.
+pub async fn run(host: Host, config: Config) -> Result<(), Error> {
+    if config.endpoint.len().max(config.rack.len()) > LABEL_MAX {
+        return Err(Error::LongLabel);
+    }
+    let agent = Rc::new(Agent::open(host, config).await?);
+    let groups = agent.open_stored_seat().await?;
+    agent.serve_council_calls();
+    agent.serve_own_roles();
+    agent.serve_testimony();
+    let member = async {
+        agent.check_in().await?;
+        try_join_all([agent.report().boxed_local(), agent.stamp().boxed_local()])
+            .await
+            .map(|ends| ends[0])
+    };
+    let tasks = [
+        member.boxed_local(),
+        agent.seek_vouchers().boxed_local(),
+        agent.keep_seat(groups).boxed_local(),
+        agent.await_disk_failure().boxed_local(),
+    ];
+    let outcome = try_join_all(tasks).await.map(drop);
+    agent.rpc.close();
+    outcome
+}
+
+impl Agent {
+    async fn open(host: Host, config: Config) -> Result<Self, Error> {
+        let disk = host.disk();
+        let read = move || {
+            Ok::<_, Error>((IdentityFile::open(&*disk)?, read_founders(&*disk)?, disk.space()?))
+        };
+        let ((file, identity), founders, space) = host.blocking(read).await?;
+        let identity = match identity {
+            Some(Identity { node: Some(owner), .. }) if owner != host.node() => {
+                return Err(Error::ForeignDisk(owner));
+            }
+            Some(Identity { node: None, .. }) => founders_identity(host.node(), &founders),
+            Some(identity) => identity,
+            None => disk::blank_identity(&host, Vec::new()),
+        };
+        let rpc = Rpc::new(host);
+        let mut seeds: Vec<Seed> = identity.peers.clone();
+        seeds.retain(|peer| config.seeds.iter().all(|seed| seed.0 != peer.0));
+        seeds.extend(config.seeds.iter().cloned());
+        Ok(Self {
+            link: CouncilLink::new(rpc.clone(), &seeds),
+            rpc,
+            config,
+            founders,
+            seat_counts: RefCell::new(identity.seat_counts.clone()),
+            identity: RefCell::new(identity),
+            file: (Gate::new(1), Cell::new(Some(file))),
+            trusted: Cell::new(false),
+            history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
+            heard: Cell::new(None),
+            seat: RefCell::new(None),
+            space: Cell::new(space),
+            load: RefCell::new(None),
+            failure: RefCell::new(None),
+            changed: Signal::default(),
+        })
+    }
+
+    fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    fn version(&self) -> u64 {
+        self.history.borrow().map().version
+    }
+
+    fn trust_disk(&self) {
+        self.trusted.set(true);
+        self.changed.notify();
+    }
+
+    fn note_disk_failure(&self, DiskFailed { cause }: DiskFailed) {
+        self.failure.borrow_mut().get_or_insert(cause);
+        self.changed.notify();
+    }
+
+    async fn await_disk_failure(&self) -> Forever {
+        loop {
+            if let Some(cause) = self.failure.take() {
+                return Err(Error::Disk(cause));
+            }
+            self.changed.wait().await;
+        }
+    }
+}
+
+fn founders_identity(node: NodeId, founders: &[Founder]) -> Identity {
+    let seats = first_seats(founders);
+    let peers =
+        founders.iter().filter(|founder| seats.iter().any(|seat| seat.node == founder.node));
+    Identity {
+        node: Some(node),
+        peers: peers.map(|founder| (founder.node, founder.endpoint.clone())).collect(),
+        seat: seats.into_iter().find(|seat| seat.node == node),
+        ..Identity::default()
+    }
+}

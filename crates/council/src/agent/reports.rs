@@ -1,0 +1,132 @@
+//! Reports to the council, and passes its map on to the node's shard and store.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use baton_host::{Either, Signal, race};
+use baton_wire::{
+    Address, NodeId, Role, TrioId,
+    council::{DiskFailed, Nudge, StoreLoad, WatchMap, Watched},
+    map::{MapChange, MapUpdate},
+    timing::HOLD,
+};
+
+use super::{Agent, Forever};
+use crate::messages::{Briefing, Report};
+
+const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+/// What the council's nudges have said.
+#[derive(Default)]
+struct Nudges {
+    sender: Cell<Option<NodeId>>,
+    version: Cell<u64>,
+    arrived: Signal,
+}
+
+impl Agent {
+    pub(super) fn serve_own_roles(self: &Rc<Self>) {
+        let agent = self.clone();
+        self.rpc.serve(move |from, watch: WatchMap| agent.clone().watch_map(from, watch));
+        let agent = self.clone();
+        self.rpc.listen(move |from, failed: DiskFailed| {
+            if from.node == agent.host().node() {
+                agent.note_disk_failure(failed);
+            }
+        });
+        let agent = self.clone();
+        self.rpc.listen(move |from, load: StoreLoad| {
+            if from.node == agent.host().node() {
+                agent.load.replace(Some(load));
+            }
+        });
+    }
+
+    /// A mount is refused: the council must know of every map that a mount has been shown.
+    async fn watch_map(self: Rc<Self>, from: Address, watch: WatchMap) -> Option<Watched> {
+        if from.node != self.host().node() || from.role == Role::Mount {
+            return None;
+        }
+        let _ = self.host().timeout(HOLD, self.changed.until(|| self.version() > watch.have)).await;
+        let (_, sent) = self.heard.get()?;
+        Some(Watched {
+            update: self.history.borrow().since(watch.have),
+            heard_ago: self.host().now() - sent,
+        })
+    }
+
+    pub(super) async fn report(&self) -> Forever {
+        let nudges = self.listen_for_nudges();
+        let mut known_trios = None;
+        loop {
+            let (sent, nudger) = (self.host().now(), nudges.sender.get());
+            let report = self.compose_report(known_trios.as_deref());
+            // A nudge from a new leader ends the wait for the old one, which may be dead.
+            let new_leader = nudges.arrived.until(|| nudges.sender.get() != nudger);
+            let Either::Left(Some(briefing)) = race(self.link.attempt(&report), new_leader).await
+            else {
+                continue;
+            };
+            let briefing = briefing?;
+            known_trios = report.trios.or(known_trios).filter(|_| !briefing.wants_trios);
+            self.heard.set(Some((briefing.leader, sent)));
+            self.take_briefing(briefing);
+            let behind = nudges.arrived.until(|| nudges.version.get() > self.version());
+            race(behind, self.host().sleep_until(sent + REPORT_EVERY)).await;
+            nudges.version.set(0);
+        }
+    }
+
+    fn listen_for_nudges(&self) -> Rc<Nudges> {
+        let nudges = Rc::new(Nudges::default());
+        let (heard, link) = (nudges.clone(), self.link.clone());
+        self.rpc.listen(move |from, Nudge { version }| {
+            if from.role == Role::Council {
+                link.suggest(from.node);
+                heard.sender.set(Some(from.node));
+                heard.version.set(heard.version.get().max(version));
+                heard.arrived.notify();
+            }
+        });
+        nudges
+    }
+
+    fn compose_report(&self, known_trios: Option<&[(TrioId, u64)]>) -> Report {
+        let (load, space) = (self.load.borrow(), self.space.get());
+        let trios = load.as_ref().map(|load| load.trios.as_slice());
+        Report {
+            stamp: self.identity.borrow().stamp,
+            have: self.version(),
+            capacity: space.total,
+            free: space.free,
+            full: load.as_ref().is_some_and(|load| load.full),
+            trios: trios.filter(|_| trios != known_trios).map(<[_]>::to_vec),
+        }
+    }
+
+    fn take_briefing(&self, briefing: Briefing) {
+        self.seat_counts.replace(briefing.seat_counts);
+        if briefing.update.version() > self.version() {
+            self.introduce_nodes(&briefing.update);
+            self.history.borrow_mut().update(briefing.update);
+            self.link.observe(self.history.borrow().map());
+            self.changed.notify();
+        }
+    }
+
+    fn introduce_nodes(&self, update: &MapUpdate) {
+        match update {
+            MapUpdate::Whole(map) => {
+                map.nodes
+                    .iter()
+                    .for_each(|(&node, info)| self.host().introduce(node, &info.endpoint));
+            }
+            MapUpdate::Changes { changes, .. } => {
+                for change in changes {
+                    if let MapChange::Node(node, info) = change {
+                        self.host().introduce(*node, &info.endpoint);
+                    }
+                }
+            }
+        }
+    }
+}

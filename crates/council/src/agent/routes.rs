@@ -1,0 +1,169 @@
+//! Takes each council call to the leader: by answering it, pointing the way, or relaying it.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_host::{Either, Map, race};
+use baton_rpc::Seed;
+use baton_wire::{
+    Address, Call, NodeId, Role,
+    council::{Join, Led, Redirect, Relay},
+    decode, encode,
+    timing::HOLD,
+};
+use bytes::Bytes;
+use futures::{FutureExt, future::LocalBoxFuture};
+use serde::Serialize;
+
+use super::Agent;
+use crate::{
+    LABEL_MAX,
+    leader::{Answer, Leader},
+    messages::{CheckIn, Forward},
+};
+
+/// How long a call is held in the hope of an election's end, so that callers do not spin.
+const ELECTION_WAIT: Duration = Duration::from_millis(100);
+/// Longer than the leader holds a call, and shorter than the caller waits for us.
+const FORWARD_WAIT: Duration = HOLD.saturating_add(Duration::from_millis(150));
+/// A node with no seat points to the leader that answered it within this time.
+const HINT_AGE_MAX: Duration = Duration::from_secs(1);
+
+const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
+
+/// Answers an encoded request with an encoded reply.
+type Route = Box<dyn Fn(Address, &[u8]) -> Option<LocalBoxFuture<'static, Bytes>>>;
+
+struct Routes {
+    agent: Rc<Agent>,
+    by_method: Map<u16, Route>,
+}
+
+impl Agent {
+    pub(super) fn serve_council_calls(self: &Rc<Self>) {
+        let mut routes = Routes { agent: self.clone(), by_method: Map::default() };
+        routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
+        routes.add(&[Role::Mount], Leader::renew);
+        routes.add(ANYONE, Leader::need_trio);
+        routes.add(&[Role::Shard], Leader::announce);
+        routes.add(&[Role::Shard], Leader::revoke);
+        routes.add(&[Role::Shard], Leader::report_seats);
+        routes.add(&[Role::Store], Leader::report_complete);
+        routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
+        routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
+        routes.add(&[Role::Council], Leader::report);
+        routes.add(ANYONE, Leader::get_status);
+        routes.add(&[Role::Admin], Leader::get_map);
+        routes.add(&[Role::Admin], Leader::set_standing);
+        routes.add(&[Role::Admin], Leader::evict);
+        routes.add(&[Role::Admin], Leader::set_rebuild_cap);
+
+        let routes = Rc::new(routes);
+        let relayer = routes.clone();
+        self.rpc.serve(move |from, relay: Relay| relayer.clone().relay(from, relay));
+        self.rpc.serve(move |seat, forward: Forward| routes.clone().take_forward(seat, forward));
+    }
+
+    async fn answer<T, F>(&self, work: impl FnOnce(Rc<Leader>) -> F) -> Led<T>
+    where
+        F: Future<Output = Answer<T>>,
+    {
+        let deadline = self.host().now() + HOLD;
+        let is_decided = || self.leader().is_some() || self.hint().is_some();
+        let _ = self.host().timeout(ELECTION_WAIT, self.changed.until(is_decided)).await;
+        let Some(leader) = self.leader() else { return Err(Redirect::NotLeader(self.hint())) };
+        match self.host().timeout(deadline - self.host().now(), work(leader)).await {
+            Ok(answer) => answer.map_err(|_| Redirect::NotLeader(self.hint())),
+            Err(_) => Err(Redirect::Working),
+        }
+    }
+
+    fn leader(&self) -> Option<Rc<Leader>> {
+        self.seat.borrow().as_ref()?.leader.clone()
+    }
+
+    /// The leader according to this node's own replica.
+    fn raft_leader(&self) -> Option<NodeId> {
+        self.seat.borrow().as_ref()?.group.leader()
+    }
+
+    /// Another node that seems to lead.
+    fn hint(&self) -> Option<Seed> {
+        let heard = self.heard.get().filter(|(_, sent)| self.host().now() - *sent < HINT_AGE_MAX);
+        let node = self.raft_leader().or(heard.map(|(leader, _)| leader))?;
+        let mapped = self.history.borrow().map().nodes.get(&node).map(|info| info.endpoint.clone());
+        let saved = || self.identity.borrow().peers.iter().find(|peer| peer.0 == node).cloned();
+        let hint = mapped.map(|endpoint| (node, endpoint)).or_else(saved);
+        hint.filter(|_| node != self.host().node())
+    }
+}
+
+impl Routes {
+    fn add<C, T, F>(&mut self, roles: &'static [Role], handler: fn(Rc<Leader>, NodeId, C) -> F)
+    where
+        C: Call<Reply = Led<T>>,
+        T: Serialize + 'static,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        self.add_with(roles, handler, |_| None);
+    }
+
+    /// For a request from a node that may not be in the map, and so says where it listens.
+    fn add_with<C, T, F>(
+        &mut self,
+        roles: &'static [Role],
+        handler: fn(Rc<Leader>, NodeId, C) -> F,
+        endpoint: fn(&C) -> Option<&String>,
+    ) where
+        C: Call<Reply = Led<T>>,
+        T: Serialize + 'static,
+        F: Future<Output = Answer<T>> + 'static,
+    {
+        let agent = self.agent.clone();
+        let serve = move |from: Address, request: C| {
+            let agent = agent.clone();
+            async move {
+                let endpoint = endpoint(&request);
+                if !roles.contains(&from.role) || endpoint.is_some_and(|it| it.len() > LABEL_MAX) {
+                    tracing::warn!(?from, method = C::METHOD, "refused a call that is not allowed");
+                    return Err(Redirect::NotLeader(None));
+                }
+                endpoint.into_iter().for_each(|it| agent.host().introduce(from.node, it));
+                agent.answer(|leader| handler(leader, from.node, request)).await
+            }
+        };
+        self.agent.rpc.serve(serve.clone());
+        let route = move |from, request: &[u8]| {
+            let reply = serve(from, decode(request).ok()?);
+            Some(reply.map(|reply| encode(&reply).into()).boxed_local())
+        };
+        self.by_method.insert(C::METHOD, Box::new(route));
+    }
+
+    async fn relay(self: Rc<Self>, from: Address, relay: Relay) -> Option<Bytes> {
+        let agent = &self.agent;
+        let leader = agent.raft_leader()?;
+        if leader == agent.host().node() {
+            return self.dispatch(from, &relay).await;
+        }
+        let forward = Forward { from, relay };
+        let deposed = agent.changed.until(|| agent.raft_leader() != Some(leader));
+        match race(agent.rpc.call(leader, &forward, FORWARD_WAIT), deposed).await {
+            Either::Left(reply) => reply.ok()?,
+            Either::Right(()) => None,
+        }
+    }
+
+    /// Only a seat is believed about whom it speaks for.
+    async fn take_forward(self: Rc<Self>, seat: Address, forward: Forward) -> Option<Bytes> {
+        let members = self.agent.seat.borrow().as_ref()?.group.members();
+        let is_seat = members.voters.iter().chain(&members.learners).any(|it| it.node == seat.node);
+        if seat.role != Role::Council || !is_seat {
+            return None;
+        }
+        self.dispatch(forward.from, &forward.relay).await
+    }
+
+    async fn dispatch(&self, from: Address, relay: &Relay) -> Option<Bytes> {
+        Some(self.by_method.get(&relay.method)?(from, &relay.request)?.await)
+    }
+}

@@ -1,0 +1,166 @@
+//! Runs the node's council replica for as long as it has a seat.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_consensus::{Group, Groups};
+use baton_host::{Either, race};
+use baton_wire::ReplicaId;
+use futures::future::join;
+
+use super::{Agent, Forever, disk::blank_identity};
+use crate::{Error, founding::first_seats, leader::Leader, state::Council};
+
+const DIR: &str = "council/log";
+const GROUP: u32 = 0;
+/// The first founder stands for election this often and this many times, so that a new cluster
+/// need not wait for an election timeout.
+const CAMPAIGN_EVERY: Duration = Duration::from_millis(100);
+const CAMPAIGNS: usize = 5;
+
+pub struct Seat {
+    replica: ReplicaId,
+    pub group: Group<Council>,
+    pub council: Rc<Council>,
+    pub leader: Option<Rc<Leader>>,
+}
+
+impl Seat {
+    pub fn replica_with_log(&self) -> Option<ReplicaId> {
+        (self.council.state().map().version > 0).then_some(self.replica)
+    }
+}
+
+impl Agent {
+    /// Opens the council's log if the disk has a seat. Most nodes never pay for one.
+    pub(super) async fn open_stored_seat(&self) -> Result<Option<Groups<Council>>, Error> {
+        let identity = self.identity.borrow().clone();
+        let Some(replica) = identity.seat else { return Ok(None) };
+        let groups = self.open_groups().await?;
+        if identity.seat_has_log && !groups.stored().contains(&(GROUP, replica)) {
+            tracing::warn!("the council's log is gone from this disk, so the rest is not trusted");
+            self.identity.replace(blank_identity(self.host(), identity.peers));
+        }
+        Ok(Some(groups))
+    }
+
+    pub(super) async fn keep_seat(&self, groups: Option<Groups<Council>>) -> Forever {
+        let groups = match groups {
+            Some(groups) => groups,
+            None => {
+                self.changed.until(|| self.due_seat().is_some()).await;
+                self.open_groups().await?
+            }
+        };
+        match race(groups.failed(), self.take_seats(&groups)).await {
+            Either::Left(error) => Err(error.into()),
+            Either::Right(outcome) => outcome,
+        }
+    }
+
+    async fn open_groups(&self) -> Result<Groups<Council>, Error> {
+        Ok(Groups::open(self.rpc.clone(), DIR, baton_consensus::Config::default()).await?)
+    }
+
+    async fn take_seats(&self, groups: &Groups<Council>) -> Forever {
+        self.changed.until(|| self.trusted.get()).await;
+        loop {
+            let due = self.due_seat();
+            // The identity goes first. If it named a replica that had been erased, a restart would
+            // bring that replica back without its votes.
+            if self.identity.borrow().seat != due {
+                self.amend(|identity| (identity.seat, identity.seat_has_log) = (due, false))
+                    .await?;
+            }
+            let is_over = self.changed.until(|| self.due_seat() != due);
+            match due {
+                Some(replica) => {
+                    race(is_over, self.sit(groups, replica)).await;
+                }
+                None => {
+                    groups.erase(GROUP);
+                    is_over.await;
+                }
+            }
+            self.seat.take();
+            self.changed.notify();
+        }
+    }
+
+    /// What the map says, or until there is one, what the disk says.
+    fn due_seat(&self) -> Option<ReplicaId> {
+        let history = self.history.borrow();
+        let (map, node) = (history.map(), self.host().node());
+        let Some(info) = map.nodes.get(&node) else { return self.identity.borrow().seat };
+        let mut named = map.council.members.iter().chain(&map.council.wanted).copied();
+        named.find(|replica| replica.node == node && replica.serial >= info.first_serial)
+    }
+
+    async fn sit(&self, groups: &Groups<Council>, replica: ReplicaId) {
+        let (council, founders) = (Rc::new(Council::default()), first_seats(&self.founders));
+        let group = groups.start(GROUP, replica, &founders, council.clone());
+        self.seat.replace(Some(Seat {
+            replica,
+            group: group.clone(),
+            council: council.clone(),
+            leader: None,
+        }));
+        let is_new = founders.first() == Some(&replica) && !self.identity.borrow().seat_has_log;
+        let campaign = async {
+            for _ in 0..if is_new { CAMPAIGNS } else { 0 } {
+                if group.leader().is_none() {
+                    group.campaign();
+                }
+                self.host().sleep(CAMPAIGN_EVERY).await;
+            }
+        };
+        let pass_on_news = async {
+            loop {
+                group.changed().wait().await;
+                self.introduce_seats(&council);
+                self.changed.notify();
+            }
+        };
+        self.introduce_seats(&council);
+        join(join(campaign, pass_on_news), self.lead_when_elected(&group, &council)).await;
+    }
+
+    /// The log may name seats that the identity does not, and they are needed for an election.
+    fn introduce_seats(&self, council: &Council) {
+        let state = council.state();
+        let map = state.map();
+        if self.version() == 0 {
+            let known = &self.identity.borrow().peers;
+            for seat in map.council.members.iter().chain(&map.council.wanted) {
+                if let Some(info) = map.nodes.get(&seat.node)
+                    && known.iter().all(|peer| peer.0 != seat.node)
+                {
+                    self.host().introduce(seat.node, &info.endpoint);
+                }
+            }
+        }
+    }
+
+    async fn lead_when_elected(&self, group: &Group<Council>, council: &Rc<Council>) {
+        loop {
+            group.changed().until(|| group.leading().is_some()).await;
+            let Some(term) = group.leading() else { continue };
+            tracing::info!(term, "leading the council");
+            let leader =
+                Rc::new(Leader::new(self.rpc.clone(), group.clone(), council.clone(), term));
+            let lead = async {
+                leader.found(&self.founders).await;
+                self.set_leader(Some(leader.clone()));
+                leader.carry_out_duties().await;
+            };
+            race(group.changed().until(|| group.leading() != Some(term)), lead).await;
+            self.set_leader(None);
+        }
+    }
+
+    fn set_leader(&self, leader: Option<Rc<Leader>>) {
+        if let Some(seat) = self.seat.borrow_mut().as_mut() {
+            seat.leader = leader;
+        }
+        self.changed.notify();
+    }
+}

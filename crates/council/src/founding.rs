@@ -1,0 +1,97 @@
+//! Marks the disks of a new cluster's first nodes.
+//!
+//! Every founder works out the same five council seats from the same list. Their first leader then
+//! logs the founders, and places the shards and trios.
+
+use std::{collections::BTreeMap, io};
+
+use baton_host::Disk;
+use baton_wire::{NodeId, ReplicaId, decode, encode, map::VOTERS};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    LABEL_MAX,
+    agent::identity::{Identity, IdentityFile},
+};
+
+const DIR: &str = "council";
+const FOUNDERS: &str = "council/founders";
+/// Far more than the list for the largest cluster.
+const FOUNDERS_BYTES_MAX: u64 = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founder {
+    pub node: NodeId,
+    pub endpoint: String,
+    pub rack: String,
+}
+
+/// Call this once on each founding node's fresh disk, with the same founders. Never call it on a
+/// disk that replaces a lost one, which would then pass for the original.
+pub fn found(disk: &dyn Disk, founders: &[Founder]) -> io::Result<()> {
+    let mut founders = founders.to_vec();
+    founders.sort_by_key(|founder| founder.node);
+    check(&founders).map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
+    let (mut file, existing) = IdentityFile::open(disk)?;
+    if existing.is_some() {
+        let reason = "this disk already belongs to a cluster";
+        return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
+    }
+    write_founders(disk, &founders)?;
+    file.write(&Identity::default())
+}
+
+fn check(founders: &[Founder]) -> Result<(), String> {
+    if founders.len() < VOTERS {
+        return Err(format!(
+            "a cluster needs at least {VOTERS} storage nodes to survive the loss of any two, and \
+             this one would have {}",
+            founders.len()
+        ));
+    }
+    if let Some(pair) = founders.windows(2).find(|pair| pair[0].node == pair[1].node) {
+        return Err(format!("node {} is named twice", pair[0].node));
+    }
+    if founders.iter().any(|founder| founder.endpoint.len().max(founder.rack.len()) > LABEL_MAX) {
+        return Err(crate::Error::LongLabel.to_string());
+    }
+    Ok(())
+}
+
+fn write_founders(disk: &dyn Disk, founders: &[Founder]) -> io::Result<()> {
+    let mut bytes = encode(founders);
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    disk.create_dir(DIR)?;
+    let file = disk.open(FOUNDERS, true)?;
+    file.set_size(0)?;
+    file.write_at(&bytes, 0)?;
+    file.sync()?;
+    disk.sync_dir(DIR)
+}
+
+/// Empty if this is not a founder's disk, or if the list has been damaged.
+pub(crate) fn read_founders(disk: &dyn Disk) -> io::Result<Vec<Founder>> {
+    let file = match disk.open(FOUNDERS, false) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        file => file?,
+    };
+    let mut bytes = vec![0; file.size()?.min(FOUNDERS_BYTES_MAX) as usize];
+    file.read_at(&mut bytes, 0)?;
+    let sound =
+        bytes.split_last_chunk().filter(|(list, sum)| crc32c::crc32c(list).to_le_bytes() == **sum);
+    Ok(sound.and_then(|(list, _)| decode(list).ok()).unwrap_or_default())
+}
+
+/// The first council: the lowest-numbered nodes, a rack at a time.
+pub(crate) fn first_seats(founders: &[Founder]) -> Vec<ReplicaId> {
+    let mut seen = BTreeMap::<&str, usize>::new();
+    let mut ranked = Vec::new();
+    for Founder { node, rack, .. } in founders {
+        let earlier = seen.entry(rack).or_default();
+        ranked.push((*earlier, *node));
+        *earlier += usize::from(!rack.is_empty());
+    }
+    ranked.sort();
+    let seats = ranked.into_iter().take(VOTERS).zip(1..);
+    seats.map(|((_, node), serial)| ReplicaId { node, serial }).collect()
+}

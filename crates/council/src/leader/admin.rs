@@ -1,0 +1,83 @@
+//! Answers operators.
+
+use std::rc::Rc;
+
+use baton_wire::{
+    NodeId,
+    admin::{Denied, Evict, GetMap, GetStatus, SetRebuildCap, SetStanding, Status},
+    map::{ClusterMap, Standing},
+};
+
+use super::{Answer, Leader, status::status};
+use crate::state::{Command, may_take_standing};
+
+impl Leader {
+    pub async fn get_status(self: Rc<Self>, _: NodeId, _: GetStatus) -> Answer<Status> {
+        self.confirm().await?;
+        Ok(status(&self.council.state(), &self.roster.borrow(), self.host().node()))
+    }
+
+    pub async fn get_map(self: Rc<Self>, _: NodeId, _: GetMap) -> Answer<Box<ClusterMap>> {
+        self.confirm().await?;
+        Ok(Box::new(self.council.state().map().clone()))
+    }
+
+    pub async fn set_standing(
+        self: Rc<Self>,
+        _: NodeId,
+        asked: SetStanding,
+    ) -> Answer<Result<(), Denied>> {
+        let SetStanding { node, standing } = asked;
+        self.confirm().await?;
+        let current = self.council.state().map().nodes.get(&node).map(|info| info.standing);
+        let allowed = may_take_standing(&self.council.state(), node, standing);
+        if allowed.is_err() || current == Some(standing) {
+            return Ok(allowed);
+        }
+        if standing == Standing::Draining && !self.others_have_room_for(node) {
+            return Ok(Err(Denied::TooLittleRoom));
+        }
+        tracing::info!(%node, ?standing, "an operator changed a node's standing");
+        self.log(Command::SetStanding(node, standing)).await
+    }
+
+    pub async fn evict(
+        self: Rc<Self>,
+        _: NodeId,
+        Evict { session }: Evict,
+    ) -> Answer<Result<(), Denied>> {
+        self.confirm().await?;
+        if self.council.state().is_live(session) {
+            self.leases.borrow_mut().condemn(session);
+        } else if !self.council.state().map().has_expired(session) {
+            return Ok(Err(Denied::Unknown));
+        }
+        let has_settled = |map: &ClusterMap| {
+            let number = map.sessions.get(&session.node).map_or(0, |info| info.expiry);
+            map.has_expired(session) && number <= map.expiry_settled
+        };
+        self.council.until(|state| has_settled(state.map())).await;
+        Ok(Ok(()))
+    }
+
+    pub async fn set_rebuild_cap(self: Rc<Self>, _: NodeId, asked: SetRebuildCap) -> Answer<()> {
+        self.confirm().await?;
+        if self.council.state().map().rebuild_cap != asked.bytes_per_second {
+            self.commit(Command::RebuildCap(asked.bytes_per_second)).await?;
+        }
+        Ok(())
+    }
+
+    fn others_have_room_for(&self, node: NodeId) -> bool {
+        let status = status(&self.council.state(), &self.roster.borrow(), self.host().node());
+        let (mut to_move, mut room) = (0_u64, 0_u64);
+        for other in status.nodes {
+            if other.node == node || other.info.standing == Standing::Draining {
+                to_move = to_move.saturating_add(other.stored);
+            } else if other.info.is_serving() && !other.info.full {
+                room = room.saturating_add(other.free);
+            }
+        }
+        to_move <= room
+    }
+}

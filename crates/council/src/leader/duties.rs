@@ -1,0 +1,222 @@
+//! What the leader does unasked.
+//!
+//! Each duty is a loop that compares the state with what it should be. A proposal that fails is
+//! therefore not an error: either the term is over, or the next turn makes it again.
+
+use std::time::Duration;
+
+use baton_wire::{
+    Address, Role,
+    council::Nudge,
+    map::Standing,
+    timing::{HOLD, LEASE},
+};
+use futures::{FutureExt, future::join_all};
+
+use super::Leader;
+use crate::{
+    Founder,
+    leases::live_sessions,
+    plan::{self, Planner},
+    state::{Command, GroupId, Seated},
+};
+
+const TICK: Duration = Duration::from_millis(100);
+/// A tick that took longer than this was a stall, in which we may have missed what was sent.
+const TICK_MAX: Duration = Duration::from_millis(200);
+const SETTLE_POLL: Duration = Duration::from_millis(5);
+/// The least time between rounds of nudges, for each node. Each round makes everyone call.
+const NUDGE_GAP_PER_NODE: Duration = Duration::from_micros(400);
+const PLAN_EVERY: Duration = Duration::from_secs(1);
+const LOG_STAMPS_EVERY: Duration = Duration::from_secs(2);
+/// Someone who has been silent for this long may have died.
+const MISSED_AFTER: Duration = Duration::from_millis(1200);
+/// Balancing waits until nobody has been missed for this long.
+const CALM_AFTER: Duration = Duration::from_secs(5);
+/// A leader hands over once this many commits in a row have each held up renewals.
+const SLOW_COMMITS_MAX: u32 = 3;
+/// If every disk is slow, handovers must still leave time for a lease to run out.
+const TENURE_MIN: Duration = LEASE.saturating_mul(2);
+
+impl Leader {
+    /// Starts the cluster, if no earlier leader has. No call is answered before that.
+    pub async fn found(&self, founders: &[Founder]) {
+        while self.council.state().map().version == 0 {
+            if founders.is_empty() {
+                tracing::warn!("this node's list of founders is damaged; another must lead");
+                self.group.transfer(None);
+            } else if self.commit(plan::founding(founders)).await.is_ok() {
+                return tracing::info!(nodes = founders.len(), "founded the cluster");
+            }
+            self.host().sleep(PLAN_EVERY).await;
+        }
+    }
+
+    /// Never finishes: drop it when the term ends.
+    pub async fn carry_out_duties(&self) {
+        join_all([
+            self.keep_time().boxed_local(),
+            self.expire_sessions().boxed_local(),
+            self.track_settling().boxed_local(),
+            self.settle_expiries().boxed_local(),
+            self.nudge().boxed_local(),
+            self.mark_nodes().boxed_local(),
+            self.log_stamps().boxed_local(),
+            self.steer_council().boxed_local(),
+            self.follow_plan().boxed_local(),
+        ])
+        .await;
+    }
+
+    async fn keep_time(&self) {
+        loop {
+            let before = self.host().now();
+            self.host().sleep(TICK).await;
+            let now = self.host().now();
+            let listened = if now - before > TICK_MAX { TICK } else { now - before };
+            let state = self.council.state();
+            let (mut leases, mut roster) = (self.leases.borrow_mut(), self.roster.borrow_mut());
+            leases.tick(state.map(), now, listened);
+            roster.tick(state.map(), listened);
+            self.revocations.borrow_mut().forget_old(now);
+            self.usage.set(roster.usage(state.map()));
+            let is_missed = |&node| (MISSED_AFTER..LEASE).contains(&roster.silence(node));
+            let is_calm =
+                leases.longest_silence() < MISSED_AFTER && !state.map().nodes.keys().any(is_missed);
+            self.calm_for.set(if is_calm {
+                self.calm_for.get() + listened
+            } else {
+                Duration::ZERO
+            });
+        }
+    }
+
+    async fn expire_sessions(&self) {
+        loop {
+            self.host().sleep(TICK).await;
+            let condemned = self.leases.borrow().condemned(self.council.state().map());
+            if !condemned.is_empty() {
+                condemned.iter().for_each(|session| tracing::warn!(%session, "expiring a session"));
+                let _ = self.commit(Command::Expire(condemned)).await;
+            }
+        }
+    }
+
+    async fn track_settling(&self) {
+        loop {
+            self.settling.until(|| self.awaited.get() > self.settled.get()).await;
+            let now = self.host().now();
+            let settled = self.leases.borrow().settled_through(self.council.state().map(), now);
+            if settled > self.settled.get() {
+                self.settled.set(settled);
+                self.settling.notify();
+            }
+            self.host().sleep(SETTLE_POLL).await;
+        }
+    }
+
+    async fn settle_expiries(&self) {
+        loop {
+            self.council.until(|state| state.map().expiry > state.map().expiry_settled).await;
+            let (number, version) = {
+                let state = self.council.state();
+                (state.map().expiry, state.map().version)
+            };
+            self.settle(version).await;
+            if self.commit(Command::SettleExpiry(number)).await.is_err() {
+                self.host().sleep(TICK).await;
+            }
+        }
+    }
+
+    /// The first round also tells everyone who leads.
+    async fn nudge(&self) {
+        let mut nudged = 0;
+        loop {
+            self.council.until(|state| state.map().version > nudged).await;
+            nudged = self.nudge_everyone();
+            self.host().sleep(self.per_node(NUDGE_GAP_PER_NODE)).await;
+        }
+    }
+
+    fn nudge_everyone(&self) -> u64 {
+        let state = self.council.state();
+        let (map, version) = (state.map(), state.map().version);
+        let mounts =
+            live_sessions(map).map(|session| Address { node: session.node, role: Role::Mount });
+        let agents = map.nodes.iter().filter(|(_, info)| info.stores && !info.silent);
+        let agents = agents.filter(|(_, info)| info.standing != Standing::Removed);
+        for to in mounts.chain(agents.map(|(&node, _)| Address { node, role: Role::Council })) {
+            self.rpc.cast(to, &Nudge { version });
+        }
+        version
+    }
+
+    async fn mark_nodes(&self) {
+        loop {
+            self.host().sleep(TICK).await;
+            let corrections = self.roster.borrow().corrections(self.council.state().map());
+            for (node, _) in corrections.iter().filter(|(_, condition)| condition.silent) {
+                tracing::warn!(%node, "a node has gone silent");
+            }
+            if !corrections.is_empty() {
+                let _ = self.commit(Command::Conditions(corrections)).await;
+            }
+        }
+    }
+
+    /// These commits also show whether our own disk is too slow for us to lead.
+    async fn log_stamps(&self) {
+        let (since, mut slow_commits) = (self.host().now(), 0);
+        loop {
+            self.host().sleep(LOG_STAMPS_EVERY).await;
+            let is_news = |(node, stamp): &_| self.council.state().disks.get(node) != Some(stamp);
+            let stamps = self.roster.borrow().stamps().filter(is_news).collect();
+            let proposed = self.host().now();
+            let _ = self.commit(Command::Stamps(stamps)).await;
+            let now = self.host().now();
+            slow_commits = if now - proposed > HOLD { slow_commits + 1 } else { 0 };
+            if slow_commits >= SLOW_COMMITS_MAX && now - since > TENURE_MIN {
+                tracing::warn!(took = ?(now - proposed), "commits are slow; handing the council over");
+                self.group.transfer(None);
+                slow_commits = 0;
+            }
+        }
+    }
+
+    async fn steer_council(&self) {
+        loop {
+            self.group.steer(&self.council.state().map().council.wanted);
+            let members = self.group.members();
+            let seated =
+                Seated { index: members.index, voters: members.voters, learners: members.learners };
+            let _ = self.seat(GroupId::Council, seated).await;
+            self.host().sleep(HOLD).await;
+            self.hand_over_if_set_aside();
+        }
+    }
+
+    fn hand_over_if_set_aside(&self) {
+        let state = self.council.state();
+        let nodes = &state.map().nodes;
+        if nodes.get(&self.host().node()).is_some_and(|me| me.standing != Standing::Active) {
+            let mut voters = state.working_voters(GroupId::Council);
+            let successor = voters.find(|node| nodes.get(node).is_some_and(|it| it.is_serving()));
+            successor.into_iter().for_each(|node| self.group.transfer(Some(node)));
+        }
+    }
+
+    async fn follow_plan(&self) {
+        let mut planner = Planner::default();
+        loop {
+            self.host().sleep(PLAN_EVERY).await;
+            let calm = self.calm_for.get() >= CALM_AFTER;
+            let steps = planner.plan(&self.council.state(), &self.roster.borrow(), calm);
+            if !steps.is_empty() {
+                tracing::info!(steps = steps.len(), "rearranging replicas, leaders or trios");
+                tracing::debug!(?steps);
+                let _ = self.commit(Command::Plan(steps)).await;
+            }
+        }
+    }
+}

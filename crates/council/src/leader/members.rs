@@ -1,0 +1,107 @@
+//! Answers what agents, shards and stores say about disks, seats and trios.
+
+use std::rc::Rc;
+
+use baton_consensus::NotLeader;
+use baton_wire::{
+    NodeId,
+    council::{NeedTrio, ReportComplete, ReportSeats},
+    map::MapUpdate,
+};
+
+use super::{Answer, Leader};
+use crate::{
+    messages::{Briefing, CheckIn, Register, Report, Stamp, Unwelcome},
+    plan,
+    state::{Command, GroupId, Seated},
+};
+
+impl Leader {
+    pub async fn check_in(self: Rc<Self>, node: NodeId, _: CheckIn) -> Answer<Option<Stamp>> {
+        self.confirm().await?;
+        Ok(self.latest_stamp(node))
+    }
+
+    pub async fn register(
+        self: Rc<Self>,
+        node: NodeId,
+        register: Register,
+    ) -> Answer<Result<(), Unwelcome>> {
+        if self.council.state().answer_register(node, &register).is_none() {
+            self.roster.borrow_mut().forget(node);
+            self.commit(Command::Register(node, register.clone())).await?;
+        }
+        self.council.state().answer_register(node, &register).ok_or(NotLeader)
+    }
+
+    pub async fn report(
+        self: Rc<Self>,
+        node: NodeId,
+        report: Report,
+    ) -> Answer<Result<Briefing, Unwelcome>> {
+        let (have, disk) = (report.have, report.stamp.disk);
+        if self.council.state().admits(node, disk).is_ok() {
+            self.roster.borrow_mut().hear(node, report);
+        }
+        self.confirm().await?;
+        let state = self.council.state();
+        Ok(state.admits(node, disk).map(|()| Briefing {
+            leader: self.host().node(),
+            update: state.history.since(have),
+            wants_trios: self.roster.borrow().trios(node).is_none(),
+            seat_counts: self.seat_counts_for(node),
+        }))
+    }
+
+    pub async fn report_seats(self: Rc<Self>, _: NodeId, report: ReportSeats) -> Answer<()> {
+        let ReportSeats { shard, index, voters, learners, .. } = report;
+        self.seat(GroupId::Shard(shard), Seated { index, voters, learners }).await
+    }
+
+    pub async fn report_complete(
+        self: Rc<Self>,
+        node: NodeId,
+        report: ReportComplete,
+    ) -> Answer<()> {
+        let is_known = self.council.state().map().trios.get(&report.trio).is_some_and(|trio| {
+            let is_complete = trio.members.iter().any(|it| it.node == node && it.complete);
+            trio.epoch > report.epoch || trio.epoch == report.epoch && is_complete
+        });
+        if is_known { Ok(()) } else { self.commit(Command::Complete(node, report)).await }
+    }
+
+    pub async fn need_trio(self: Rc<Self>, node: NodeId, need: NeedTrio) -> Answer<MapUpdate> {
+        self.confirm().await?;
+        let steps = plan::trio_without(&self.council.state(), &self.roster.borrow(), &need.avoid);
+        if !steps.is_empty() {
+            self.commit(Command::Plan(steps)).await?;
+        }
+        let update = self.council.state().history.since(need.have);
+        self.leases.borrow_mut().show(node, update.version());
+        Ok(update)
+    }
+
+    pub(super) async fn seat(&self, group: GroupId, seated: Seated) -> Answer<()> {
+        let known = self.council.state().seated.get(&group).map(|known| known.index);
+        if known.is_some_and(|known| known < seated.index) {
+            self.commit(Command::Seated(group, seated)).await?;
+        }
+        Ok(())
+    }
+
+    /// The stamp in the log, or a later one that is yet to be logged.
+    fn latest_stamp(&self, node: NodeId) -> Option<Stamp> {
+        let logged = *self.council.state().disks.get(&node)?;
+        let reported = self.roster.borrow().last_report(node).map(|report| report.stamp);
+        Some(reported.filter(|stamp| stamp.continues(logged)).unwrap_or(logged))
+    }
+
+    fn seat_counts_for(&self, node: NodeId) -> Vec<(NodeId, u64)> {
+        let state = self.council.state();
+        let seats = state.map().council.members.iter().map(|seat| seat.node);
+        if !seats.clone().any(|seat| seat == node) {
+            return Vec::new();
+        }
+        seats.filter_map(|seat| Some((seat, self.latest_stamp(seat)?.count))).collect()
+    }
+}

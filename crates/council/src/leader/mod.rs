@@ -1,0 +1,130 @@
+//! The council's leader, for the length of one term.
+//!
+//! Its handlers may be dropped at any await, since a caller is told after `timing::HOLD` to ask
+//! again. So each first looks whether an earlier copy of the request has done the work.
+
+mod admin;
+mod duties;
+mod members;
+mod sessions;
+mod status;
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_consensus::{Group, NotLeader};
+use baton_host::{Host, Signal};
+use baton_rpc::Rpc;
+use baton_wire::{admin::Denied, council::Usage};
+use futures::{
+    FutureExt,
+    future::{LocalBoxFuture, Shared},
+};
+use sessions::Revocations;
+
+use crate::{
+    leases::Leases,
+    roster::Roster,
+    state::{Command, Council},
+};
+
+/// How long, for each node in the cluster, requests gather before they share a read-index. It
+/// keeps the followers' work the same at any size.
+const GATHER_PER_NODE: Duration = Duration::from_micros(20);
+
+pub type Answer<T> = Result<T, NotLeader>;
+
+type ReadIndex = Shared<LocalBoxFuture<'static, Answer<()>>>;
+
+pub struct Leader {
+    rpc: Rpc,
+    group: Group<Council>,
+    council: Rc<Council>,
+    term: u64,
+    leases: RefCell<Leases>,
+    roster: RefCell<Roster>,
+    revocations: RefCell<Revocations>,
+    usage: Cell<Usage>,
+    /// The read-index that requests are gathering for, until it is taken.
+    gathering: Rc<Cell<Option<ReadIndex>>>,
+    /// Notices up to this version have settled for every session.
+    settled: Cell<u64>,
+    /// The latest version that anyone is waiting for to settle.
+    awaited: Cell<u64>,
+    /// Notified when either of those two rises.
+    settling: Signal,
+    /// How long it has been since anyone was missed.
+    calm_for: Cell<Duration>,
+}
+
+impl Leader {
+    /// The replica must have applied an entry of this term.
+    pub fn new(rpc: Rpc, group: Group<Council>, council: Rc<Council>, term: u64) -> Self {
+        let leases = RefCell::new(Leases::new(council.state().map(), rpc.host().now()));
+        let usage = Cell::new(Roster::default().usage(council.state().map()));
+        let (roster, revocations, gathering, settled, awaited, settling, calm_for) =
+            Default::default();
+        Self {
+            rpc,
+            group,
+            council,
+            term,
+            leases,
+            roster,
+            revocations,
+            usage,
+            gathering,
+            settled,
+            awaited,
+            settling,
+            calm_for,
+        }
+    }
+
+    fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    fn per_node(&self, time: Duration) -> Duration {
+        time * self.council.state().map().nodes.len() as u32
+    }
+
+    async fn log(&self, command: Command) -> Answer<Result<(), Denied>> {
+        self.group.propose(self.term, &command).await
+    }
+
+    /// For the commands that are never denied.
+    async fn commit(&self, command: Command) -> Answer<()> {
+        self.log(command).await.map(drop)
+    }
+
+    /// Finishes once the state is known to include all that was committed before this call.
+    async fn confirm(&self) -> Answer<()> {
+        let batch = self.gathering.take().unwrap_or_else(|| {
+            let pause = self.host().sleep(self.per_node(GATHER_PER_NODE));
+            let (gathering, group, term) =
+                (Rc::downgrade(&self.gathering), self.group.clone(), self.term);
+            let batch = async move {
+                pause.await;
+                // Whoever arrives from now on needs a later read-index than this one.
+                drop(gathering.upgrade().and_then(|gathering| gathering.take()));
+                group.confirm(term).await
+            };
+            batch.boxed_local().shared()
+        });
+        self.gathering.set(Some(batch.clone()));
+        batch.await
+    }
+
+    /// Finishes once the notices up to this version of the map have settled for every session.
+    async fn settle(&self, version: u64) {
+        if version > self.awaited.get() {
+            self.awaited.set(version);
+            self.settling.notify();
+        }
+        self.settling.until(|| self.settled.get() >= version).await;
+    }
+}

@@ -1,0 +1,140 @@
+//! Answers what mounts and shards ask about sessions and notices.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_consensus::NotLeader;
+use baton_host::{Map, Set, Time};
+use baton_wire::{
+    NodeId, SessionId,
+    council::{Announce, Join, Joined, Renew, Renewal, Revoke},
+    timing::LEASE,
+};
+
+use super::{Answer, Leader};
+use crate::state::{Command, State};
+
+/// How often a revocation looks whether it has settled.
+const REVOKE_POLL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Revocations {
+    /// By asker, nonce and session, so that a repeated request waits for the same notice.
+    requests: Map<(NodeId, u64, SessionId), Request>,
+    /// The sessions for which a notice is on its way through the log.
+    proposed: Set<SessionId>,
+}
+
+struct Request {
+    arrived: Time,
+    /// What the session had been shown by then.
+    shown: u64,
+    notice: Option<u64>,
+}
+
+impl Revocations {
+    /// A request that is repeated even later than this is merely served again.
+    pub fn forget_old(&mut self, now: Time) {
+        self.requests.retain(|_, request| now - request.arrived < LEASE);
+    }
+}
+
+impl Leader {
+    pub async fn join(self: Rc<Self>, node: NodeId, join: Join) -> Answer<Joined> {
+        if self.council.state().answer_join(node, &join).is_none() {
+            self.commit(Command::Join(node, join.clone())).await?;
+        }
+        let state = self.council.state();
+        // A notice for an earlier session must not be reused for this one.
+        self.leases.borrow_mut().show(node, state.map().version);
+        state.answer_join(node, &join).ok_or(NotLeader)
+    }
+
+    pub async fn renew(self: Rc<Self>, node: NodeId, renew: Renew) -> Answer<Renewal> {
+        let (session, arrived) = (renew.session, self.host().now());
+        if session.node != node {
+            tracing::warn!(%node, %session, "refused to renew another node's session");
+            return Err(NotLeader);
+        }
+        self.leases.borrow_mut().hear(session, renew.acknowledged);
+        self.confirm().await?;
+        let exists = |state: &State| state.is_live(session) || state.map().has_expired(session);
+        if !exists(&self.council.state()) {
+            tracing::warn!(%session, "refused to renew a session that was never started");
+            return Err(NotLeader);
+        }
+        // Nothing is applied between noting the window and reading the map that opens it.
+        self.council
+            .until(|state| self.leases.borrow_mut().renew(session, arrived, state.map()))
+            .await;
+        Ok(Renewal {
+            update: self.council.state().history.since(renew.have),
+            usage: self.usage.get(),
+        })
+    }
+
+    pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<bool> {
+        let Announce { shard, term } = announce;
+        let latest = || self.council.state().map().shards.get(&shard).map(|info| info.term);
+        if latest().is_some_and(|latest| latest < term) {
+            self.commit(Command::Announce(node, announce)).await?;
+        }
+        let notice = self.council.state().announced_at.get(&shard).copied();
+        if let Some(notice) = notice.filter(|_| latest() == Some(term)) {
+            self.settle(notice).await;
+        }
+        Ok(latest() == Some(term))
+    }
+
+    pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<()> {
+        let Revoke { session, nonce } = revoke;
+        let key = (node, nonce, session);
+        let (shown, notice) = {
+            let (arrived, shown) = (self.host().now(), self.leases.borrow().shown(session.node));
+            let requests = &mut self.revocations.borrow_mut().requests;
+            let request = requests.entry(key).or_insert(Request { arrived, shown, notice: None });
+            (request.shown, request.notice)
+        };
+        let notice = match notice {
+            Some(notice) => notice,
+            None => self.unseen_notice(session, shown).await?,
+        };
+        if let Some(request) = self.revocations.borrow_mut().requests.get_mut(&key) {
+            request.notice = Some(notice);
+        }
+        while !self.leases.borrow().has_settled_for(session, notice, self.host().now()) {
+            self.host().sleep(REVOKE_POLL).await;
+        }
+        Ok(())
+    }
+
+    /// A notice that voids the session's tokens and is later than `shown`. The session acts on it
+    /// after it got any token that the asker has in mind, so one will do for many askers.
+    async fn unseen_notice(self: &Rc<Self>, session: SessionId, shown: u64) -> Answer<u64> {
+        // A successor may have shown the session more than we know.
+        self.confirm().await?;
+        let usable = |state: &State| {
+            if state.is_live(session) {
+                state.revoked_at.get(&session.node).copied().filter(|&notice| notice > shown)
+            } else {
+                Some(state.map().version)
+            }
+        };
+        self.council
+            .until(|state| {
+                if usable(state).is_none() && self.revocations.borrow_mut().proposed.insert(session)
+                {
+                    self.host().spawn(self.clone().log_revocation(session));
+                }
+                usable(state).is_some()
+            })
+            .await;
+        usable(&self.council.state()).ok_or(NotLeader)
+    }
+
+    async fn log_revocation(self: Rc<Self>, session: SessionId) {
+        tracing::info!(%session, "revoking the read tokens of a session that missed a recall");
+        // If this fails, the askers are told to ask again.
+        let _ = self.commit(Command::Revoke(session)).await;
+        self.revocations.borrow_mut().proposed.remove(&session);
+    }
+}

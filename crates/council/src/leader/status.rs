@@ -1,0 +1,116 @@
+//! Sums up the cluster for an operator.
+
+use std::collections::BTreeMap;
+
+use baton_wire::{
+    NodeId, SessionId,
+    admin::{NodeStatus, Safety, Status},
+    map::{ShardInfo, Standing, VOTERS},
+};
+
+use crate::{
+    roster::Roster,
+    state::{GroupId, QUORUM, State, holders},
+};
+
+pub fn status(state: &State, roster: &Roster, council_leader: NodeId) -> Status {
+    let map = state.map();
+    let in_touch = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
+    let sizes = roster.trio_bytes();
+
+    let mut groups_by_voters = [0; VOTERS + 1];
+    for (group, _) in state.groups() {
+        groups_by_voters[state.working_voters(group).count().min(VOTERS)] += 1;
+    }
+    let (mut trios_by_copies, mut lost_trios, mut bytes_to_copy) = ([0; 4], Vec::new(), 0_u64);
+    for (&trio, info) in &map.trios {
+        trios_by_copies[holders(info).filter(in_touch).count().min(3)] += 1;
+        lost_trios.extend(holders(info).next().is_none().then_some(trio));
+        for member in info.members.iter().filter(|member| !member.complete) {
+            let copied =
+                roster.trios(member.node).unwrap_or_default().iter().find(|it| it.0 == trio);
+            let size = sizes.get(&trio).copied().unwrap_or(0);
+            let left = size.saturating_sub(copied.map_or(0, |it| it.1));
+            bytes_to_copy = bytes_to_copy.saturating_add(left);
+        }
+    }
+    let is_led = |shard: &&ShardInfo| shard.leader.as_ref().is_some_and(in_touch);
+    let leaderless_shards = map.shards.len() - map.shards.values().filter(is_led).count();
+    let steady = state.groups().all(|(group, seats)| state.is_steady(group, seats))
+        && map.trios.values().flat_map(|trio| &trio.members).all(|member| member.complete);
+    Status {
+        safety: if lost_trios.is_empty() {
+            safety(&groups_by_voters, &trios_by_copies)
+        } else {
+            Safety::Lost
+        },
+        ready: leaderless_shards == 0,
+        steady,
+        council_leader,
+        map_version: map.version,
+        usage: roster.usage(map),
+        shards: map.shards.len(),
+        leaderless_shards,
+        groups_by_voters,
+        trios_by_copies,
+        lost_trios,
+        bytes_to_copy,
+        rebuild_cap: map.rebuild_cap,
+        nodes: node_statuses(state, roster),
+    }
+}
+
+fn safety(groups_by_voters: &[usize], trios_by_copies: &[usize]) -> Safety {
+    let fewest =
+        |counts: &[usize]| counts.iter().position(|&count| count > 0).unwrap_or(usize::MAX);
+    let deaths_to_stop =
+        fewest(groups_by_voters).saturating_sub(QUORUM - 1).min(fewest(trios_by_copies));
+    match deaths_to_stop {
+        0 => Safety::Unavailable,
+        1 => Safety::AtRisk,
+        2 => Safety::Degraded,
+        _ => Safety::Safe,
+    }
+}
+
+fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
+    let map = state.map();
+    let mut rows = BTreeMap::new();
+    for (&node, info) in map.nodes.iter().filter(|(_, info)| info.standing != Standing::Removed) {
+        let session =
+            map.sessions.get(&node).map(|it| SessionId { node, incarnation: it.incarnation });
+        let stored = roster.trios(node).unwrap_or_default().iter().map(|it| it.1);
+        let row = NodeStatus {
+            node,
+            info: info.clone(),
+            silent_for: roster.silence(node),
+            session: session.filter(|&session| state.is_live(session)),
+            on_council: false,
+            shard_replicas: 0,
+            shards_led: 0,
+            trios: 0,
+            stored: stored.fold(0, u64::saturating_add),
+            free: roster.last_report(node).map_or(0, |report| report.free),
+        };
+        rows.insert(node, row);
+    }
+    let mut count = |node: NodeId, add: fn(&mut NodeStatus)| rows.get_mut(&node).map_or((), add);
+    for (group, seats) in state.groups() {
+        let arriving = seats.wanted.iter().filter(|replica| !seats.members.contains(replica));
+        for replica in seats.members.iter().chain(arriving) {
+            match group {
+                GroupId::Council => count(replica.node, |row| row.on_council = true),
+                GroupId::Shard(_) => count(replica.node, |row| row.shard_replicas += 1),
+            }
+        }
+    }
+    for leader in map.shards.values().filter_map(|shard| shard.leader) {
+        count(leader, |row| row.shards_led += 1);
+    }
+    for trio in map.trios.values() {
+        for node in trio.members.iter().map(|it| it.node).chain(trio.leaving.iter().copied()) {
+            count(node, |row| row.trios += 1);
+        }
+    }
+    rows.into_values().collect()
+}

@@ -1,0 +1,157 @@
+//! Leases, windows and the settling of notices, as one council leader sees them.
+//!
+//! This is a pure state machine, and none of it is logged. Two clocks drive it. Windows run on the
+//! real one, because mounts stop trusting their caches whether or not the leader is awake. Silence
+//! is counted only while the leader is listening, so that its own stall expires nobody.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use baton_host::Time;
+use baton_wire::{
+    NodeId, SessionId,
+    map::ClusterMap,
+    timing::{DRIFT_MARGIN, LEASE, WINDOW},
+};
+
+/// How long after a renewal's arrival its sender may still trust its caches.
+const TRUST: Duration = WINDOW.saturating_add(DRIFT_MARGIN);
+
+pub struct Leases {
+    /// The sessions that are live, or that have ended with a window still open.
+    sessions: BTreeMap<SessionId, Lease>,
+    /// The latest map version that each node's mount may have been shown.
+    shown: BTreeMap<NodeId, u64>,
+    /// The map version when this leader took office. Its predecessors may have shown anyone that.
+    inherited: u64,
+}
+
+#[derive(Default)]
+struct Lease {
+    silence: Duration,
+    expiring: bool,
+    acknowledged: u64,
+    /// In order of version.
+    windows: VecDeque<Window>,
+}
+
+/// The last renewal to be answered with one version of the map.
+#[derive(Clone, Copy)]
+struct Window {
+    version: u64,
+    closes: Time,
+}
+
+impl Leases {
+    /// Assumes the worst of earlier leaders: that they have just renewed everyone, with an
+    /// ancient map. That includes a replaced session, until its expiry has settled.
+    pub fn new(map: &ClusterMap, now: Time) -> Self {
+        let mut sessions = BTreeMap::new();
+        for (&node, info) in &map.sessions {
+            let live = (info.incarnation > info.expired_through).then_some(info.incarnation);
+            let ended = (info.expiry > map.expiry_settled).then_some(info.expired_through);
+            for incarnation in live.into_iter().chain(ended) {
+                let windows = VecDeque::from([Window { version: 0, closes: now + TRUST }]);
+                sessions
+                    .insert(SessionId { node, incarnation }, Lease { windows, ..Lease::default() });
+            }
+        }
+        Self { sessions, shown: BTreeMap::new(), inherited: map.version }
+    }
+
+    /// Notes a sign of life. It counts even if the renewal cannot be answered.
+    pub fn hear(&mut self, session: SessionId, acknowledged: u64) {
+        if let Some(lease) = self.sessions.get_mut(&session) {
+            lease.silence = Duration::ZERO;
+            lease.acknowledged = lease.acknowledged.max(acknowledged);
+        }
+    }
+
+    /// Notes that a renewal is about to be answered with this map. If it returns false, the answer
+    /// must wait until the map shows the session's expiry.
+    #[must_use]
+    pub fn renew(&mut self, session: SessionId, arrived: Time, map: &ClusterMap) -> bool {
+        if !map.has_expired(session) {
+            let lease = self.sessions.entry(session).or_default();
+            if lease.expiring {
+                return false;
+            }
+            let closes = arrived + TRUST;
+            match lease.windows.back_mut() {
+                Some(last) if last.version == map.version => last.closes = last.closes.max(closes),
+                _ => lease.windows.push_back(Window { version: map.version, closes }),
+            }
+        }
+        self.show(session.node, map.version);
+        true
+    }
+
+    pub fn show(&mut self, node: NodeId, version: u64) {
+        self.shown.insert(node, version.max(self.shown(node)));
+    }
+
+    pub fn shown(&self, node: NodeId) -> u64 {
+        self.shown.get(&node).copied().unwrap_or(self.inherited)
+    }
+
+    /// Stops renewing a session, because its expiry is about to be proposed.
+    pub fn condemn(&mut self, session: SessionId) {
+        self.sessions.entry(session).or_default().expiring = true;
+    }
+
+    /// Counts time spent listening, and condemns the sessions whose leases ran out in it.
+    pub fn tick(&mut self, map: &ClusterMap, now: Time, listened: Duration) {
+        for session in live_sessions(map) {
+            self.sessions.entry(session).or_default();
+        }
+        self.sessions.retain(|&session, lease| {
+            lease.windows.retain(|window| window.closes > now);
+            if map.has_expired(session) {
+                return !lease.windows.is_empty();
+            }
+            lease.silence += listened;
+            lease.expiring |= lease.silence >= LEASE;
+            true
+        });
+    }
+
+    /// The sessions whose expiry is yet to be logged.
+    pub fn condemned(&self, map: &ClusterMap) -> Vec<SessionId> {
+        let expiring = self.sessions.iter().filter(|(_, lease)| lease.expiring);
+        expiring.map(|(&session, _)| session).filter(|&it| !map.has_expired(it)).collect()
+    }
+
+    pub fn longest_silence(&self) -> Duration {
+        self.sessions.values().map(|lease| lease.silence).max().unwrap_or_default()
+    }
+
+    /// Whether a notice that the map already shows has settled for this session.
+    pub fn has_settled_for(&self, session: SessionId, version: u64, now: Time) -> bool {
+        self.sessions.get(&session).is_none_or(|lease| version <= lease.settled_through(now))
+    }
+
+    /// The latest version whose notices have settled for every session.
+    pub fn settled_through(&self, map: &ClusterMap, now: Time) -> u64 {
+        self.sessions.values().map(|lease| lease.settled_through(now)).fold(map.version, u64::min)
+    }
+}
+
+impl Lease {
+    /// A window opened with an older map than the notice is the only thing that can hold it up:
+    /// a mount that has seen the notice gives its kernel nothing that the notice forbids.
+    fn settled_through(&self, now: Time) -> u64 {
+        let oldest_open = self.windows.iter().find(|window| window.closes > now);
+        oldest_open.map_or(u64::MAX, |window| window.version.max(self.acknowledged))
+    }
+}
+
+pub fn live_sessions(map: &ClusterMap) -> impl Iterator<Item = SessionId> {
+    let latest = map.sessions.iter();
+    let live = latest.filter(|(_, info)| info.incarnation > info.expired_through);
+    live.map(|(&node, info)| SessionId { node, incarnation: info.incarnation })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,65 @@
+//! The council, and the agent that speaks to it for each storage node.
+//!
+//! The council is one Raft group whose state is the cluster map and a record of each node's disk
+//! (`state`). Its `leader` renews sessions and settles notices (`leases`), watches the agents
+//! (`roster`) and decides where replicas and trios belong (`plan`). It only ever says what is
+//! wanted: shards steer their own groups and stores copy their own chunks.
+//!
+//! The `agent` proves that the node's disk is the one that the council remembers, keeps the node's
+//! other roles supplied with the map, and runs the council's replica if the node has a seat.
+
+mod agent;
+mod founding;
+mod history;
+mod leader;
+mod leases;
+mod messages;
+mod plan;
+mod roster;
+mod state;
+
+use std::io;
+
+pub use agent::run;
+use baton_rpc::Seed;
+use baton_wire::NodeId;
+pub use founding::{Founder, found};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub seeds: Vec<Seed>,
+    /// Where this node listens, as `host:port`.
+    pub endpoint: String,
+    /// Nodes with the same label may fail together. An empty one is shared with no other node.
+    pub rack: String,
+}
+
+/// Why a node must stop serving.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the disk is out of service: {0}; replace or empty it, then start the node again")]
+    Disk(String),
+    #[error("this data directory belongs to node {0}")]
+    ForeignDisk(NodeId),
+    #[error("this node has been removed from the cluster, and cannot come back")]
+    Removed,
+    #[error("another disk has been registered under this node's name")]
+    Superseded,
+    #[error("the endpoint and the rack label must each be at most {LABEL_MAX} bytes long")]
+    LongLabel,
+}
+
+/// The most bytes in an endpoint or a rack label.
+const LABEL_MAX: usize = 255;
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}
+
+impl From<baton_consensus::Error> for Error {
+    fn from(error: baton_consensus::Error) -> Self {
+        Self::Disk(format!("the council's log: {error}"))
+    }
+}

@@ -1,0 +1,101 @@
+//! What agents say to the council and to each other. No other role sends these.
+
+use baton_wire::{
+    Address, NodeId, TrioId, call,
+    council::{Led, Relay},
+    map::MapUpdate,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Which disk, and how far through its life. A count is synced before it is reported, so a disk
+/// that shows less than the council has heard is an older copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Zero at founding, and drawn afresh whenever the node has lost its past.
+    pub disk: u64,
+    /// It only rises, even from one of a node's disks to the next.
+    pub count: u64,
+}
+
+impl Stamp {
+    pub fn continues(self, recorded: Self) -> bool {
+        self.disk == recorded.disk && self.count >= recorded.count
+    }
+}
+
+/// Asks what the council knows of the sender's disk. It changes nothing, so that a stray copy
+/// from an earlier start cannot condemn a good disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckIn {
+    pub endpoint: String,
+}
+call!(120, Council, CheckIn => Led<Option<Stamp>>);
+
+/// Records the sender's disk. A disk other than the recorded one voids all that the node held.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Register {
+    /// The disk that [`CheckIn`] named. Only that one can be replaced.
+    pub recorded: Option<u64>,
+    pub stamp: Stamp,
+    pub endpoint: String,
+    pub rack: String,
+    pub capacity: u64,
+}
+call!(121, Council, Register => Led<Result<(), Unwelcome>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unwelcome {
+    Removed,
+    OtherDisk,
+}
+
+/// An agent's sign of life. It is answered from a read-index taken after it arrived.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub stamp: Stamp,
+    /// The version of the sender's map.
+    pub have: u64,
+    pub capacity: u64,
+    pub free: u64,
+    pub full: bool,
+    /// The bytes stored for each trio, if this leader may not know them.
+    pub trios: Option<Vec<(TrioId, u64)>>,
+}
+call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Briefing {
+    pub leader: NodeId,
+    pub update: MapUpdate,
+    pub wants_trios: bool,
+    /// For a seat: the other seats' stamp counts, so that it can answer [`Vouch`].
+    pub seat_counts: Vec<(NodeId, u64)>,
+}
+
+/// A seat that finds no council asks another whether it may help to elect one unchecked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vouch {
+    pub count: u64,
+    pub endpoint: String,
+}
+call!(123, Council, Vouch => Testimony);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Testimony {
+    NoObjection,
+    /// The witness has no seat, so its silence on the matter proves nothing.
+    NotSeated,
+    /// There is a leader, which can check the disk properly.
+    CouncilSits,
+    /// The witness has heard of a later stamp.
+    RolledBack,
+}
+
+/// A seat passes a [`Relay`] on to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub from: Address,
+    pub relay: Relay,
+}
+call!(124, Council, Forward => Option<Bytes>);

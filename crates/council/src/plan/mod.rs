@@ -1,0 +1,77 @@
+//! Decides where shard replicas, council seats, leaders and trios belong.
+//!
+//! Planning is pure, and keeps no list of work: each round compares the map with what it should
+//! be, and proposes a bounded number of steps. So a new leader carries on where the last left off.
+
+mod groups;
+mod layout;
+mod spread;
+#[cfg(test)]
+mod tests;
+mod trios;
+
+use std::time::Duration;
+
+use baton_consensus::{Machine, Table};
+use baton_wire::NodeId;
+use layout::Layout;
+use spread::Evening;
+
+use crate::{
+    Founder,
+    roster::Roster,
+    state::{Command, Council, State, Step},
+};
+
+/// A node that is back within this time costs no copying.
+const REPLACE_AFTER: Duration = Duration::from_secs(60);
+
+/// What one leader remembers from round to round. Losing it only delays some balancing.
+#[derive(Default)]
+pub struct Planner {
+    evening: Evening,
+}
+
+impl Planner {
+    /// Repairs and grows. It also balances if the cluster is `calm`: moving a leader stalls its
+    /// shard until the window of any mount that has just died runs out.
+    pub fn plan(&mut self, state: &State, roster: &Roster, calm: bool) -> Vec<Step> {
+        let mut layout = Layout::survey(state, roster);
+        layout.repair_trios();
+        layout.repair_groups();
+        layout.replace_unfit_leaders();
+        layout.add_shards();
+        layout.add_trios();
+        if calm {
+            layout.spread_groups_over_racks();
+            layout.spread_trios_over_racks();
+            layout.even_out_replicas();
+            layout.even_out_leaders();
+            self.evening.even_out_trios(&mut layout);
+        }
+        layout.steps
+    }
+}
+
+/// The command that starts a cluster.
+pub fn founding(founders: &[Founder]) -> Command {
+    let draft = Council::default();
+    let _ = draft.apply(&Table::in_memory(), 0, Command::Found(founders.to_vec(), Vec::new()));
+    let steps = Planner::default().plan(&draft.state(), &Roster::default(), false);
+    Command::Found(founders.to_vec(), steps)
+}
+
+/// A new trio that takes writes without these nodes, unless there is one already or none can be.
+pub fn trio_without(state: &State, roster: &Roster, avoid: &[NodeId]) -> Vec<Step> {
+    let takes_writes = |node| {
+        let info = state.map().nodes.get(&node);
+        info.is_some_and(|info| info.is_serving() && !info.full) && !avoid.contains(&node)
+    };
+    let mut open = state.map().trios.values().filter(|trio| !trio.closed);
+    if open.any(|trio| trio.members.iter().all(|member| takes_writes(member.node))) {
+        return Vec::new();
+    }
+    let mut layout = Layout::survey(state, roster);
+    layout.add_spare_trio(avoid);
+    layout.steps
+}

@@ -1,0 +1,133 @@
+//! Moves sound trios, so that racks are honoured and disks fill evenly.
+//!
+//! Two things are evened out, both in proportion to capacity: the bytes that a node holds, and the
+//! number of its trios, which decides its share of the bytes to come.
+
+use baton_wire::TrioId;
+
+use super::{
+    layout::{At, Layout, Site, without},
+    trios::PER_RACK,
+};
+
+/// Data is moved once some node is this far from the mean, and until all are within `CLOSE_ENOUGH`.
+const TOO_FAR: f64 = 0.08;
+const CLOSE_ENOUGH: f64 = 0.04;
+/// Writers favour their own trios, so skew comes and goes. Unless a node has just arrived, it must
+/// last this many rounds to be worth any copying.
+const SKEW_ROUNDS: u32 = 120;
+/// With fewer bytes than this on the average node, there is nothing to even out.
+const FILL_MIN: f64 = (1 << 20) as f64;
+/// No node is given more trios than this for the sake of balance.
+const TRIOS_MAX: usize = 64;
+
+/// Remembers whether data is being evened out.
+#[derive(Default)]
+pub struct Evening {
+    is_under_way: bool,
+    skewed_rounds: u32,
+    serving: Option<usize>,
+}
+
+impl Evening {
+    pub fn even_out_trios(&mut self, layout: &mut Layout) {
+        let serving = layout.serving().count();
+        let mean = layout.mean_fill();
+        let is_off = |at: At| (layout.sites[at].fill() - mean).abs() > mean * TOO_FAR;
+        let is_skewed = mean >= FILL_MIN && layout.serving().any(is_off);
+        // A new leader takes moves in progress as a sign that its predecessor was at it.
+        let has_grown =
+            self.serving.replace(serving).map_or(layout.closed_trios > 0, |was| was < serving);
+        self.skewed_rounds = if is_skewed { self.skewed_rounds + 1 } else { 0 };
+        if is_skewed && (has_grown || self.skewed_rounds >= SKEW_ROUNDS) {
+            (self.is_under_way, self.skewed_rounds) = (true, 0);
+        }
+        if self.is_under_way {
+            layout.even_out(
+                |site| site.fill(),
+                |layout, from, to| layout.shift_bytes(from, to, mean),
+            );
+            self.is_under_way = layout.closed_trios > 0;
+        } else {
+            layout.even_out(
+                |site| site.trio_load(),
+                |layout, from, to| layout.shift_trio(from, to, mean),
+            );
+        }
+    }
+}
+
+impl Layout<'_> {
+    pub(super) fn spread_trios_over_racks(&mut self) {
+        for &trio in self.state.map().trios.keys() {
+            if let Some((from, others)) = self.misplaced(&self.members_of(trio), PER_RACK)
+                && self.may_close_another()
+                && let Some(to) = self.pick_member(&others, |at, _| at != from)
+                && self.crowding(to, &others, PER_RACK) < self.crowding(from, &others, PER_RACK)
+                && self.may_receive(to)
+                && self.can_move(trio, from, to)
+            {
+                self.move_copy(trio, from, to);
+            }
+        }
+    }
+
+    fn mean_fill(&self) -> f64 {
+        let sum = |of: fn(&Site) -> f64| self.serving().map(|at| of(&self.sites[at])).sum::<f64>();
+        sum(|site| site.bytes as f64) / sum(|site| site.weight).max(f64::MIN_POSITIVE)
+    }
+
+    /// Moves the trio that comes nearest to bringing one of the two nodes to the mean. Each move
+    /// leaves the receiver emptier than the donor was, so the moves come to an end.
+    fn shift_bytes(&mut self, from: At, to: At, mean: f64) -> bool {
+        let (donor, receiver) = (&self.sites[from], &self.sites[to]);
+        let (excess, deficit) = (donor.fill() - mean, mean - receiver.fill());
+        if excess.max(deficit) <= mean * CLOSE_ENOUGH || !self.may_receive(to) {
+            return false;
+        }
+        let ideal = (excess * donor.weight).min(deficit * receiver.weight).max(0.0) as u64;
+        let gap = donor.fill() - receiver.fill() - mean * CLOSE_ENOUGH / 4.0;
+        let helpful = 1..(gap * receiver.weight.min(donor.weight)).max(0.0) as u64;
+        self.shift_best(from, to, |bytes| helpful.contains(&bytes).then(|| bytes.abs_diff(ideal)))
+    }
+
+    /// Moves the smallest trio, if that evens out the counts and leaves the bytes even.
+    fn shift_trio(&mut self, from: At, to: At, mean: f64) -> bool {
+        let (donor, receiver) = (&self.sites[from], &self.sites[to]);
+        // The margin keeps rounding from passing a trio back and forth between equal nodes.
+        let after = receiver.trio_load() + 1.25 / receiver.weight;
+        if after >= donor.trio_load() || !self.may_receive(to) {
+            return false;
+        }
+        let spare = (donor.fill() - mean * (1.0 - CLOSE_ENOUGH)) * donor.weight;
+        let room = (mean * (1.0 + CLOSE_ENOUGH) - receiver.fill()) * receiver.weight;
+        let limit = if mean < FILL_MIN { u64::MAX } else { spare.min(room).max(0.0) as u64 };
+        self.shift_best(from, to, |bytes| (bytes <= limit).then_some(bytes))
+    }
+
+    fn shift_best(&mut self, from: At, to: At, cost: impl Fn(u64) -> Option<u64>) -> bool {
+        let trios = self.sites[from].trios.iter();
+        let costed = trios.filter_map(|&trio| Some((cost(self.bytes_of(trio))?, trio)));
+        let best = costed.filter(|&(_, trio)| self.can_move(trio, from, to)).min();
+        best.inspect(|&(_, trio)| self.move_copy(trio, from, to)).is_some()
+    }
+
+    fn may_receive(&self, at: At) -> bool {
+        let site = &self.sites[at];
+        site.takes_chunks()
+            && site.trios.len() < TRIOS_MAX
+            && self.has_time_to_copy(at)
+            && self.may_close_another()
+    }
+
+    /// A trio is moved for the sake of balance only when all is well with it.
+    fn can_move(&self, trio: TrioId, from: At, to: At) -> bool {
+        let Some(info) = self.state.map().trios.get(&trio) else { return false };
+        let members = self.members_of(trio);
+        let others = without(&members, from);
+        !self.moved_trios.contains(&trio)
+            && info.members.iter().all(|member| member.complete)
+            && members.iter().all(|&at| at != to && self.sites[at].is_serving())
+            && self.crowding(to, &others, PER_RACK) <= self.crowding(from, &others, PER_RACK)
+    }
+}

@@ -1,0 +1,132 @@
+//! Makes trios, and replaces their lost members.
+
+use std::time::Duration;
+
+use baton_wire::{
+    NodeId, TrioId,
+    map::{TrioInfo, VOTERS},
+};
+
+use super::layout::{At, Layout, Site, without};
+use crate::state::{QUORUM, Step, holders};
+
+pub(super) const PER_RACK: usize = 1;
+/// How many trios each node is in, on average. See `journal/trios-per-node.md`.
+const TRIOS_PER_NODE: usize = 24;
+/// A trio cannot be split, so even a small cluster has enough to share out when it grows.
+const TRIOS_MIN: usize = 60;
+/// Writers may ask for more trios until there are this many times the usual number.
+const SPARE_FACTOR: usize = 4;
+/// A trio with one copy left is repaired after this much silence: just enough for a restart.
+const LAST_COPY_AFTER: Duration = Duration::from_secs(4);
+/// A node that is copying this many trios is given no more, except to repair them.
+const INCOMING_MAX: usize = 4;
+/// At most one trio in this many is closed to writers for a move that could wait.
+const CLOSED_SHARE: usize = 4;
+
+impl Layout<'_> {
+    pub(super) fn add_trios(&mut self) {
+        while self.trio_count < usual_count(self.serving().count()) && self.add_trio(&[]) {}
+    }
+
+    pub(super) fn add_spare_trio(&mut self, avoid: &[NodeId]) {
+        if self.trio_count < usual_count(self.sites.len()) * SPARE_FACTOR {
+            self.add_trio(avoid);
+        }
+    }
+
+    pub(super) fn repair_trios(&mut self) {
+        // When much of the cluster is silent, it is starting or partitioned rather than dead.
+        let silent = self.sites.iter().filter(|site| site.info.silent && !site.is_dead()).count();
+        let is_outage = silent > (VOTERS - QUORUM).max(self.sites.len() / 3);
+        for (&trio, info) in &self.state.map().trios {
+            let in_touch =
+                |node: &NodeId| self.at(*node).is_some_and(|at| !self.sites[at].info.silent);
+            let copies = holders(info).filter(in_touch).count();
+            if copies > 0 {
+                self.repair_trio(trio, info, copies == 1 && !is_outage);
+            }
+        }
+    }
+
+    fn repair_trio(&mut self, trio: TrioId, info: &TrioInfo, is_urgent: bool) {
+        let mut members = self.members_of(trio);
+        for (place, member) in info.members.iter().enumerate() {
+            let Some(from) = self.at(member.node) else { return };
+            let site = &self.sites[from];
+            let is_lost = site.is_dead()
+                || site.is_missing_for(LAST_COPY_AFTER) && (is_urgent || site.is_draining())
+                || site.info.full && !member.complete;
+            let is_retiring = site.is_draining() && self.may_close_another();
+            if !is_lost && !is_retiring {
+                continue;
+            }
+            let others = without(&members, from);
+            let mut former = self.locate(info.leaving.iter().copied()).into_iter();
+            let former = former.find(|at| self.sites[*at].is_serving() && !members.contains(at));
+            let to = former.or_else(|| self.pick_member(&others, |at, _| at != from));
+            if let Some(to) = to.filter(|&to| is_lost || self.has_time_to_copy(to)) {
+                self.move_copy(trio, from, to);
+                members[place] = to;
+            }
+        }
+    }
+
+    fn add_trio(&mut self, avoid: &[NodeId]) -> bool {
+        let mut members = Vec::new();
+        while members.len() < 3 {
+            let Some(next) = self.pick_member(&members, |_, site| !avoid.contains(&site.node))
+            else {
+                return false;
+            };
+            members.push(next);
+        }
+        let trio = TrioId(self.trio_count as u32);
+        self.trio_count += 1;
+        self.count_trio(trio, &members);
+        self.steps.push(Step::AddTrio(trio, [0, 1, 2].map(|i| self.sites[members[i]].node)));
+        true
+    }
+
+    /// Among the nodes in the fewest trios for their size, the one that shares least with the
+    /// others: the more partners a node has, the more disks take part in its rebuild.
+    pub(super) fn pick_member(
+        &self,
+        others: &[At],
+        allow: impl Fn(At, &Site) -> bool,
+    ) -> Option<At> {
+        let mut shared = vec![0_usize; self.sites.len()];
+        for &partner in others.iter().flat_map(|&at| &self.sites[at].partners) {
+            shared[partner] += 1;
+        }
+        self.pick(others, PER_RACK, |at, site| {
+            (site.takes_chunks() && allow(at, site)).then(|| (site.trio_load().floor(), shared[at]))
+        })
+    }
+
+    pub(super) fn may_close_another(&self) -> bool {
+        self.closed_trios < self.trio_count / CLOSED_SHARE
+    }
+
+    pub(super) fn has_time_to_copy(&self, at: At) -> bool {
+        self.sites[at].incoming < INCOMING_MAX
+    }
+
+    pub(super) fn move_copy(&mut self, trio: TrioId, from: At, to: At) {
+        let bytes = self.bytes_of(trio);
+        let source = &mut self.sites[from];
+        source.trios.retain(|&other| other != trio);
+        source.bytes = source.bytes.saturating_sub(bytes);
+        let target = &mut self.sites[to];
+        target.trios.push(trio);
+        target.bytes = target.bytes.saturating_add(bytes);
+        target.incoming += 1;
+        self.closed_trios += usize::from(self.moved_trios.insert(trio));
+        let (from, to) = (self.sites[from].node, self.sites[to].node);
+        self.steps.push(Step::MoveCopy { trio, from, to });
+    }
+}
+
+fn usual_count(nodes: usize) -> usize {
+    (nodes * TRIOS_PER_NODE / 3).max(TRIOS_MIN)
+}

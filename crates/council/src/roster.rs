@@ -1,0 +1,133 @@
+//! What one council leader has heard from the agents. It is a pure state machine, and a new leader
+//! starts it afresh.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_wire::{
+    NodeId, TrioId,
+    council::Usage,
+    map::{ClusterMap, Standing},
+};
+
+use crate::{
+    messages::{Report, Stamp},
+    state::Condition,
+};
+
+/// A node is marked silent after this long without a report, so that writers avoid it.
+const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// A capacity is logged again when it differs by more than one part in this many.
+const CAPACITY_TOLERANCE: u64 = 50;
+const COPIES: u64 = 3;
+
+#[derive(Default)]
+pub struct Roster {
+    agents: BTreeMap<NodeId, Heard>,
+}
+
+#[derive(Default)]
+struct Heard {
+    silence: Duration,
+    last: Option<Report>,
+    trios: Option<Vec<(TrioId, u64)>>,
+}
+
+impl Roster {
+    pub fn hear(&mut self, node: NodeId, mut report: Report) {
+        let heard = self.agents.entry(node).or_default();
+        heard.silence = Duration::ZERO;
+        if let Some(trios) = report.trios.take() {
+            heard.trios = Some(trios);
+        }
+        if let Some(last) = heard.last.as_ref().filter(|last| last.stamp.continues(report.stamp)) {
+            report.stamp = last.stamp;
+        }
+        heard.last = Some(report);
+    }
+
+    /// The node has started again, so what it reported before may no longer be so.
+    pub fn forget(&mut self, node: NodeId) {
+        self.agents.remove(&node);
+    }
+
+    /// Counts time spent listening.
+    pub fn tick(&mut self, map: &ClusterMap, listened: Duration) {
+        for (&node, info) in &map.nodes {
+            if info.standing == Standing::Removed {
+                self.agents.remove(&node);
+            } else if info.stores {
+                self.agents.entry(node).or_default().silence += listened;
+            }
+        }
+    }
+
+    /// The nodes that the map describes wrongly. One that is marked silent stays so until it is
+    /// heard from.
+    pub fn corrections(&self, map: &ClusterMap) -> Vec<(NodeId, Condition)> {
+        let mut stale = Vec::new();
+        for (&node, heard) in &self.agents {
+            let Some(info) = map.nodes.get(&node) else { continue };
+            let logged =
+                Condition { silent: info.silent, full: info.full, capacity: info.capacity };
+            let mut actual = logged;
+            if let Some(report) = &heard.last {
+                (actual.silent, actual.full) = (false, report.full);
+                if report.capacity.abs_diff(info.capacity) > info.capacity / CAPACITY_TOLERANCE {
+                    actual.capacity = report.capacity;
+                }
+            }
+            actual.silent |= heard.silence >= SILENT_AFTER;
+            if actual != logged {
+                stale.push((node, actual));
+            }
+        }
+        stale
+    }
+
+    pub fn silence(&self, node: NodeId) -> Duration {
+        self.agents.get(&node).map_or(Duration::ZERO, |heard| heard.silence)
+    }
+
+    pub fn last_report(&self, node: NodeId) -> Option<&Report> {
+        self.agents.get(&node)?.last.as_ref()
+    }
+
+    pub fn stamps(&self) -> impl Iterator<Item = (NodeId, Stamp)> {
+        self.agents.iter().filter_map(|(&node, heard)| Some((node, heard.last.as_ref()?.stamp)))
+    }
+
+    /// The bytes that the node holds for each trio, if it has said.
+    pub fn trios(&self, node: NodeId) -> Option<&[(TrioId, u64)]> {
+        self.agents.get(&node)?.trios.as_deref()
+    }
+
+    /// The size of each trio, going by its fullest copy.
+    pub fn trio_bytes(&self) -> BTreeMap<TrioId, u64> {
+        let mut sizes = BTreeMap::<TrioId, u64>::new();
+        for &(trio, bytes) in
+            self.agents.values().filter_map(|heard| heard.trios.as_ref()).flatten()
+        {
+            let size = sizes.entry(trio).or_default();
+            *size = bytes.max(*size);
+        }
+        sizes
+    }
+
+    /// Counts the nodes that are staying. One that has yet to report to this leader is taken to
+    /// be as full as the rest.
+    pub fn usage(&self, map: &ClusterMap) -> Usage {
+        let (mut total, mut reported, mut free) = (0_u128, 0_u128, 0_u128);
+        for (&node, info) in &map.nodes {
+            if matches!(info.standing, Standing::Active | Standing::Maintenance) {
+                total += u128::from(info.capacity);
+                if let Some(report) = self.last_report(node) {
+                    reported += u128::from(report.capacity);
+                    free += u128::from(if report.full { 0 } else { report.free });
+                }
+            }
+        }
+        let free = free.saturating_mul(total).checked_div(reported).unwrap_or(total);
+        let usable = |bytes: u128| u64::try_from(bytes / u128::from(COPIES)).unwrap_or(u64::MAX);
+        Usage { total: usable(total), free: usable(free.min(total)) }
+    }
+}

@@ -1,0 +1,203 @@
+//! Keeps the state in memory, and each of its parts in a row of the replica's table.
+
+use std::{collections::BTreeMap, ops::Deref};
+
+use baton_consensus::Table;
+use baton_wire::{
+    DecodeError, NodeId, ReplicaId, SessionId, ShardId, TrioId, decode, encode,
+    map::{ClusterMap, MapChange, Seats},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{GroupId, Seated};
+use crate::{history::History, messages::Stamp};
+
+/// Enough for every node of a large cluster to join and every shard to elect, between two renewals.
+const HISTORY_DEPTH: usize = 8192;
+
+pub struct State {
+    pub history: History,
+    pub disks: BTreeMap<NodeId, Stamp>,
+    /// The nonce that started each node's latest session.
+    pub nonces: BTreeMap<NodeId, u64>,
+    /// The version of the notice that last revoked each node's tokens.
+    pub revoked_at: BTreeMap<NodeId, u64>,
+    /// The version of the notice of each shard's term.
+    pub announced_at: BTreeMap<ShardId, u64>,
+    pub seated: BTreeMap<GroupId, Seated>,
+    pub last_serial: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Row {
+    Counters { version: u64, last_serial: u32 },
+    Map(MapChange),
+    Disk(NodeId, Stamp),
+    Nonce(NodeId, u64),
+    RevokedAt(NodeId, u64),
+    AnnouncedAt(ShardId, u64),
+    Seated(GroupId, Seated),
+}
+
+impl Row {
+    /// The counters sort last, so that loading them undoes the counting of the other rows.
+    fn key(&self) -> [u8; 5] {
+        let (kind, number) = match self {
+            Self::Map(MapChange::Node(NodeId(node), _)) => (b'n', *node),
+            Self::Map(MapChange::Session(NodeId(node), _)) => (b's', *node),
+            Self::Map(MapChange::Council(_)) => (b'c', 0),
+            Self::Map(MapChange::Shard(ShardId(shard), _)) => (b'h', *shard),
+            Self::Map(MapChange::Trio(TrioId(trio), _)) => (b't', *trio),
+            Self::Map(MapChange::ExpirySettled(_)) => (b'e', 0),
+            Self::Map(MapChange::RebuildCap(_)) => (b'b', 0),
+            Self::Disk(NodeId(node), _) => (b'd', *node),
+            Self::Nonce(NodeId(node), _) => (b'j', *node),
+            Self::RevokedAt(NodeId(node), _) => (b'r', *node),
+            Self::AnnouncedAt(ShardId(shard), _) => (b'a', *shard),
+            Self::Seated(GroupId::Council, _) => (b'g', 0),
+            Self::Seated(GroupId::Shard(ShardId(shard)), _) => (b'm', *shard),
+            Self::Counters { .. } => (b'z', 0),
+        };
+        let [a, b, c, d] = number.to_be_bytes();
+        [kind, a, b, c, d]
+    }
+}
+
+impl Default for State {
+    fn default() -> Self {
+        let history = History::new(ClusterMap::default(), HISTORY_DEPTH);
+        let (disks, nonces, revoked_at, announced_at, seated) = Default::default();
+        Self { history, disks, nonces, revoked_at, announced_at, seated, last_serial: 0 }
+    }
+}
+
+impl State {
+    pub fn load(table: &Table) -> Result<Self, DecodeError> {
+        let mut state = Self::default();
+        for (_, value) in table.range(b"", &[u8::MAX], usize::MAX) {
+            state.take(decode(&value)?);
+        }
+        Ok(state)
+    }
+
+    fn take(&mut self, row: Row) {
+        match row {
+            Row::Counters { version, last_serial } => {
+                let map = ClusterMap { version, ..self.map().clone() };
+                self.history = History::new(map, HISTORY_DEPTH);
+                self.last_serial = last_serial;
+            }
+            Row::Map(change) => self.history.apply(change),
+            Row::Disk(node, stamp) => drop(self.disks.insert(node, stamp)),
+            Row::Nonce(node, nonce) => drop(self.nonces.insert(node, nonce)),
+            Row::RevokedAt(node, version) => drop(self.revoked_at.insert(node, version)),
+            Row::AnnouncedAt(shard, version) => drop(self.announced_at.insert(shard, version)),
+            Row::Seated(group, seated) => drop(self.seated.insert(group, seated)),
+        }
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        self.history.map()
+    }
+
+    pub fn is_live(&self, session: SessionId) -> bool {
+        let latest = self.map().sessions.get(&session.node);
+        latest.is_some_and(|info| info.incarnation == session.incarnation)
+            && !self.map().has_expired(session)
+    }
+
+    pub fn seats(&self, group: GroupId) -> Option<&Seats> {
+        match group {
+            GroupId::Council => Some(&self.map().council),
+            GroupId::Shard(shard) => self.map().shards.get(&shard).map(|info| &info.seats),
+        }
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = (GroupId, &Seats)> {
+        let shards = self.map().shards.iter().map(|(&id, info)| (GroupId::Shard(id), &info.seats));
+        [(GroupId::Council, &self.map().council)].into_iter().chain(shards)
+    }
+
+    pub fn voters(&self, group: GroupId) -> &[ReplicaId] {
+        self.seated.get(&group).map_or(&[], |seated| &seated.voters)
+    }
+
+    /// The voters whose disks are intact and whose nodes are in touch.
+    pub fn working_voters(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        let works = |voter: &&ReplicaId| {
+            let info = self.map().nodes.get(&voter.node);
+            info.is_some_and(|info| !info.silent && voter.serial >= info.first_serial)
+        };
+        self.voters(group).iter().filter(works).map(|voter| voter.node)
+    }
+
+    /// Whether the group has exactly the voters that it should.
+    pub fn is_steady(&self, group: GroupId, seats: &Seats) -> bool {
+        seats.members.len() == seats.wanted.len()
+            && seats.wanted.iter().all(|wanted| self.voters(group).contains(wanted))
+    }
+}
+
+/// Changes the state and the table together, for the length of one command.
+pub struct Writer<'a> {
+    state: &'a mut State,
+    table: &'a Table,
+    version_before: u64,
+}
+
+impl Deref for Writer<'_> {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        self.state
+    }
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(state: &'a mut State, table: &'a Table) -> Self {
+        Self { version_before: state.map().version, state, table }
+    }
+
+    pub fn change(&mut self, change: MapChange) {
+        self.write(Row::Map(change));
+    }
+
+    pub fn set_disk(&mut self, node: NodeId, stamp: Stamp) {
+        self.write(Row::Disk(node, stamp));
+    }
+
+    pub fn set_nonce(&mut self, node: NodeId, nonce: u64) {
+        self.write(Row::Nonce(node, nonce));
+    }
+
+    pub fn mark_revoked(&mut self, node: NodeId) {
+        self.write(Row::RevokedAt(node, self.map().version));
+    }
+
+    pub fn mark_announced(&mut self, shard: ShardId) {
+        self.write(Row::AnnouncedAt(shard, self.map().version));
+    }
+
+    pub fn set_seated(&mut self, group: GroupId, seated: Seated) {
+        self.write(Row::Seated(group, seated));
+    }
+
+    /// The replica must go into the map within the same command.
+    pub fn new_replica(&mut self, node: NodeId) -> ReplicaId {
+        self.state.last_serial += 1;
+        ReplicaId { node, serial: self.last_serial }
+    }
+
+    pub fn finish(self) {
+        let version = self.map().version;
+        if version != self.version_before {
+            let row = Row::Counters { version, last_serial: self.last_serial };
+            self.table.put(&row.key(), encode(&row));
+        }
+    }
+
+    fn write(&mut self, row: Row) {
+        self.table.put(&row.key(), encode(&row));
+        self.state.take(row);
+    }
+}

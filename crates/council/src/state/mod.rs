@@ -1,0 +1,159 @@
+//! The council's replicated state, and the commands that change it.
+//!
+//! Applying a command is deterministic, and checks again whatever must be so for it to be safe:
+//! the leader may have proposed it on the strength of an older map, or proposed it twice.
+
+mod ledger;
+mod nodes;
+mod placement;
+mod sessions;
+
+use std::cell::{Ref, RefCell};
+
+use baton_consensus::{Machine, Table};
+use baton_host::Signal;
+use baton_wire::{
+    NodeId, ReplicaId, SessionId, ShardId, TrioId,
+    admin::Denied,
+    council::{Announce, Join, ReportComplete},
+    map::{MapChange, Standing, VOTERS},
+};
+pub use ledger::State;
+use ledger::Writer;
+pub use nodes::may_take_standing;
+pub use placement::holders;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Founder,
+    messages::{Register, Stamp},
+};
+
+pub const QUORUM: usize = VOTERS / 2 + 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// With the first shards and trios, so that no map is ever without them.
+    Found(Vec<Founder>, Vec<Step>),
+    Register(NodeId, Register),
+    Stamps(Vec<(NodeId, Stamp)>),
+    Conditions(Vec<(NodeId, Condition)>),
+    SetStanding(NodeId, Standing),
+    Join(NodeId, Join),
+    Expire(Vec<SessionId>),
+    SettleExpiry(u64),
+    Revoke(SessionId),
+    Announce(NodeId, Announce),
+    Seated(GroupId, Seated),
+    Complete(NodeId, ReportComplete),
+    Plan(Vec<Step>),
+    RebuildCap(Option<u64>),
+}
+
+/// One decision of the planner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// The first voter is to lead it.
+    AddShard(ShardId, Vec<NodeId>),
+    AddTrio(TrioId, [NodeId; 3]),
+    MoveSeat {
+        group: GroupId,
+        from: NodeId,
+        to: NodeId,
+    },
+    MoveCopy {
+        trio: TrioId,
+        from: NodeId,
+        to: NodeId,
+    },
+    Prefer(ShardId, NodeId),
+}
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    Council,
+    Shard(ShardId),
+}
+
+/// A group's members, as its leader reported them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seated {
+    /// The index in the group's own log, which orders reports.
+    pub index: u64,
+    pub voters: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    pub silent: bool,
+    pub full: bool,
+    pub capacity: u64,
+}
+
+/// The state machine of one council replica.
+#[derive(Default)]
+pub struct Council {
+    state: RefCell<State>,
+    applied: Signal,
+}
+
+impl Council {
+    /// Do not hold this across an await.
+    pub fn state(&self) -> Ref<'_, State> {
+        self.state.borrow()
+    }
+
+    /// Checks the condition now, and again after each command.
+    pub async fn until(&self, mut condition: impl FnMut(&State) -> bool) {
+        self.applied.until(|| condition(&self.state())).await;
+    }
+}
+
+impl Machine for Council {
+    type Command = Command;
+    type Outcome = Result<(), Denied>;
+
+    fn apply(&self, table: &Table, _index: u64, command: Command) -> Self::Outcome {
+        let mut state = self.state.borrow_mut();
+        let mut writer = Writer::new(&mut state, table);
+        let outcome = writer.execute(command);
+        writer.finish();
+        self.applied.notify();
+        outcome
+    }
+
+    fn restored(&self, table: &Table) {
+        match State::load(table) {
+            Ok(state) => drop(self.state.replace(state)),
+            Err(error) => table.poison(&format!("the council's state: {error}")),
+        }
+    }
+}
+
+impl Writer<'_> {
+    fn execute(&mut self, command: Command) -> Result<(), Denied> {
+        match command {
+            Command::Found(founders, steps) => self.found(founders, steps),
+            Command::Register(node, register) => self.register(node, register),
+            Command::Stamps(stamps) => {
+                stamps.into_iter().for_each(|(node, stamp)| self.raise_stamp(node, stamp));
+            }
+            Command::Conditions(conditions) => {
+                conditions.into_iter().for_each(|(node, now)| self.set_condition(node, now));
+            }
+            Command::SetStanding(node, standing) => return self.set_standing(node, standing),
+            Command::Join(node, join) => self.join(node, join),
+            Command::Expire(sessions) => sessions.into_iter().for_each(|each| self.expire(each)),
+            Command::SettleExpiry(number) => self.settle_expiry(number),
+            Command::Revoke(session) => self.revoke(session),
+            Command::Announce(leader, announce) => self.announce(leader, announce),
+            Command::Seated(group, seated) => self.seat(group, seated),
+            Command::Complete(node, report) => self.complete(node, report),
+            Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
+            Command::RebuildCap(cap) => self.change(MapChange::RebuildCap(cap)),
+        }
+        Ok(())
+    }
+}

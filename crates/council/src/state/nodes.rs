@@ -1,0 +1,141 @@
+//! Storage nodes and their disks in the log.
+
+use baton_wire::{
+    NodeId,
+    admin::Denied,
+    map::{MapChange, NodeInfo, Standing, VOTERS},
+};
+
+use super::{Condition, GroupId, QUORUM, State, Step, Writer, holders};
+use crate::{
+    Founder,
+    founding::first_seats,
+    messages::{Register, Stamp, Unwelcome},
+};
+
+impl State {
+    /// Whether the node is welcome with this disk.
+    pub fn admits(&self, node: NodeId, disk: u64) -> Result<(), Unwelcome> {
+        if self.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed) {
+            return Err(Unwelcome::Removed);
+        }
+        let is_recorded = self.disks.get(&node).is_some_and(|stamp| stamp.disk == disk);
+        is_recorded.then_some(()).ok_or(Unwelcome::OtherDisk)
+    }
+
+    /// The answer to a registration, unless it is yet to be logged.
+    pub fn answer_register(&self, node: NodeId, asked: &Register) -> Option<Result<(), Unwelcome>> {
+        let recorded = self.disks.get(&node);
+        match self.admits(node, asked.stamp.disk) {
+            Ok(()) if recorded.is_some_and(|stamp| stamp.count < asked.stamp.count) => None,
+            Err(Unwelcome::OtherDisk) if recorded.map(|stamp| stamp.disk) == asked.recorded => None,
+            answer => Some(answer),
+        }
+    }
+
+    fn holds_anything(&self, node: NodeId) -> bool {
+        let mut replicas = self.groups().flat_map(|(_, it)| it.members.iter().chain(&it.wanted));
+        replicas.any(|replica| replica.node == node)
+            || self.map().trios.values().any(|trio| {
+                trio.leaving.contains(&node) || trio.members.iter().any(|it| it.node == node)
+            })
+    }
+
+    /// Whether some group or trio works now, but would not without this node and all the others
+    /// that are in maintenance.
+    fn needs(&self, node: NodeId) -> bool {
+        let stays = |other: &NodeId| {
+            let info = self.map().nodes.get(other).filter(|_| *other != node);
+            info.is_some_and(|info| !info.silent && info.standing != Standing::Maintenance)
+        };
+        let starves = |group: GroupId| {
+            self.working_voters(group).any(|voter| voter == node)
+                && self.working_voters(group).filter(stays).count() < QUORUM
+        };
+        self.groups().any(|(group, _)| starves(group))
+            || self.map().trios.values().any(|trio| {
+                holders(trio).any(|it| it == node) && !holders(trio).any(|it| stays(&it))
+            })
+    }
+}
+
+/// Refuses a standing that would break the promises.
+pub fn may_take_standing(state: &State, node: NodeId, standing: Standing) -> Result<(), Denied> {
+    let nodes = &state.map().nodes;
+    let info = nodes.get(&node).ok_or(Denied::Unknown)?;
+    let others = nodes.iter().filter(|(other, info)| **other != node && info.is_serving());
+    match standing {
+        _ if info.standing == standing => Ok(()),
+        _ if info.standing == Standing::Removed => Err(Denied::Removed),
+        Standing::Draining if info.stores && others.count() < VOTERS => Err(Denied::TooFewNodes),
+        Standing::Maintenance if state.needs(node) => Err(Denied::Needed),
+        Standing::Removed if state.holds_anything(node) => Err(Denied::NotDrained),
+        _ => Ok(()),
+    }
+}
+
+impl Writer<'_> {
+    pub(super) fn found(&mut self, founders: Vec<Founder>, steps: Vec<Step>) {
+        if self.map().version > 0 {
+            return;
+        }
+        let seats = first_seats(&founders).iter().map(|seat| seat.node).collect::<Vec<_>>();
+        for Founder { node, endpoint, rack } in founders {
+            let info = NodeInfo { endpoint, rack, stores: true, ..NodeInfo::default() };
+            self.change(MapChange::Node(node, info));
+            self.set_disk(node, Stamp::default());
+        }
+        // These are the first serials to be drawn, so they are the ones that the seats assumed.
+        let seats = self.found_group(GroupId::Council, &seats);
+        self.change(MapChange::Council(seats));
+        steps.into_iter().for_each(|step| self.take_step(step));
+    }
+
+    pub(super) fn register(&mut self, node: NodeId, register: Register) {
+        if self.answer_register(node, &register).is_some() {
+            return;
+        }
+        let Register { stamp, endpoint, rack, capacity, .. } = register;
+        let is_lost = self.disks.get(&node).is_some_and(|recorded| recorded.disk != stamp.disk);
+        self.set_disk(node, stamp);
+        let old = self.map().nodes.get(&node).cloned().unwrap_or_default();
+        let first_serial = if is_lost { self.last_serial + 1 } else { old.first_serial };
+        let (stores, silent) = (true, false);
+        self.set_node(
+            node,
+            NodeInfo { endpoint, rack, capacity, first_serial, stores, silent, ..old },
+        );
+        if is_lost {
+            self.void_holdings(node);
+        }
+    }
+
+    pub(super) fn raise_stamp(&mut self, node: NodeId, stamp: Stamp) {
+        if self.disks.get(&node).is_some_and(|recorded| stamp.continues(*recorded)) {
+            self.set_disk(node, stamp);
+        }
+    }
+
+    pub(super) fn set_condition(&mut self, node: NodeId, condition: Condition) {
+        if let Some(info) = self.map().nodes.get(&node).cloned() {
+            let Condition { silent, full, capacity } = condition;
+            self.set_node(node, NodeInfo { silent, full, capacity, ..info });
+        }
+    }
+
+    pub(super) fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), Denied> {
+        may_take_standing(self, node, standing)?;
+        let info = self.map().nodes.get(&node).cloned().ok_or(Denied::Unknown)?;
+        self.set_node(node, NodeInfo { standing, ..info });
+        if standing == Standing::Removed {
+            self.expire_latest(node);
+        }
+        Ok(())
+    }
+
+    fn set_node(&mut self, node: NodeId, info: NodeInfo) {
+        if self.map().nodes.get(&node) != Some(&info) {
+            self.change(MapChange::Node(node, info));
+        }
+    }
+}

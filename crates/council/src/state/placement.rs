@@ -1,0 +1,150 @@
+//! Seats and trios in the log.
+
+use baton_wire::{
+    NodeId, ShardId, TrioId,
+    council::ReportComplete,
+    map::{MapChange, Seats, ShardInfo, Standing, TrioInfo, TrioMember},
+};
+
+use super::{GroupId, Seated, Step, Writer};
+
+/// The nodes that have every chunk of a trio.
+pub fn holders(trio: &TrioInfo) -> impl Iterator<Item = NodeId> {
+    let complete = trio.members.iter().filter(|member| member.complete);
+    complete.map(|member| member.node).chain(trio.leaving.iter().copied())
+}
+
+impl Writer<'_> {
+    pub(super) fn take_step(&mut self, step: Step) {
+        match step {
+            Step::AddShard(shard, voters) => self.add_shard(shard, &voters),
+            Step::AddTrio(trio, nodes) => self.add_trio(trio, nodes),
+            Step::MoveSeat { group, from, to } => self.move_seat(group, from, to),
+            Step::MoveCopy { trio, from, to } => self.move_copy(trio, from, to),
+            Step::Prefer(shard, node) => {
+                let preferred = Some(node);
+                if let Some(info) = self.map().shards.get(&shard) {
+                    self.change(MapChange::Shard(shard, ShardInfo { preferred, ..info.clone() }));
+                }
+            }
+        }
+    }
+
+    pub(super) fn found_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Seats {
+        let voters: Vec<_> = nodes.iter().map(|&node| self.new_replica(node)).collect();
+        self.set_seated(group, Seated { voters: voters.clone(), ..Seated::default() });
+        Seats { founders: voters.clone(), members: voters.clone(), wanted: voters }
+    }
+
+    pub(super) fn seat(&mut self, group: GroupId, seated: Seated) {
+        let is_news = self.seated.get(&group).is_some_and(|known| known.index < seated.index);
+        if let Some(seats) = self.seats(group).filter(|_| is_news) {
+            let members = [seated.voters.as_slice(), &seated.learners].concat();
+            self.set_seats(group, Seats { members, ..seats.clone() });
+            self.set_seated(group, seated);
+        }
+    }
+
+    pub(super) fn complete(&mut self, node: NodeId, report: ReportComplete) {
+        let current = self.map().trios.get(&report.trio).filter(|it| it.epoch == report.epoch);
+        if let Some(mut info) = current.cloned()
+            && let Some(member) = info.members.iter_mut().find(|it| it.node == node && !it.complete)
+        {
+            member.complete = true;
+            self.set_trio(report.trio, info);
+        }
+    }
+
+    /// The node has lost its past. It keeps its places, but as a newcomer to each (I8).
+    pub(super) fn void_holdings(&mut self, node: NodeId) {
+        let groups =
+            self.groups().filter(|(_, seats)| seats.wanted.iter().any(|it| it.node == node));
+        for (group, mut seats) in groups.map(|(id, seats)| (id, seats.clone())).collect::<Vec<_>>()
+        {
+            seats.wanted.retain(|replica| replica.node != node);
+            seats.wanted.push(self.new_replica(node));
+            self.set_seats(group, seats);
+        }
+        let trios = self.map().trios.iter().filter(|(_, info)| {
+            info.leaving.contains(&node) || info.members.iter().any(|it| it.node == node)
+        });
+        for (trio, mut info) in trios.map(|(id, info)| (*id, info.clone())).collect::<Vec<_>>() {
+            // The new epoch also voids any report of completion that is still on its way.
+            info.epoch += 1;
+            info.leaving.retain(|former| *former != node);
+            info.members.iter_mut().for_each(|member| member.complete &= member.node != node);
+            self.set_trio(trio, info);
+        }
+    }
+
+    fn add_shard(&mut self, shard: ShardId, voters: &[NodeId]) {
+        if shard.0 as usize == self.map().shards.len() && self.all_accept(voters) {
+            let seats = self.found_group(GroupId::Shard(shard), voters);
+            let info =
+                ShardInfo { seats, preferred: voters.first().copied(), ..Default::default() };
+            self.change(MapChange::Shard(shard, info));
+        }
+    }
+
+    fn add_trio(&mut self, trio: TrioId, nodes: [NodeId; 3]) {
+        if trio.0 as usize == self.map().trios.len() && self.all_accept(&nodes) {
+            let members = nodes.map(|node| TrioMember { node, complete: true }).to_vec();
+            self.set_trio(trio, TrioInfo { epoch: 1, members, ..TrioInfo::default() });
+        }
+    }
+
+    fn move_seat(&mut self, group: GroupId, from: NodeId, to: NodeId) {
+        if let Some(mut seats) = self.seats(group).cloned()
+            && let Some(place) = seats.wanted.iter().position(|replica| replica.node == from)
+            && seats.wanted.iter().chain(&seats.members).all(|replica| replica.node != to)
+            && self.all_accept(&[to])
+        {
+            seats.wanted[place] = self.new_replica(to);
+            self.set_seats(group, seats);
+        }
+    }
+
+    /// A complete member stays on as `leaving` even if it seems dead, so a move never lowers the
+    /// number of copies. It misses nothing meanwhile, since the trio is closed, and so it can be
+    /// taken back as complete.
+    fn move_copy(&mut self, trio: TrioId, from: NodeId, to: NodeId) {
+        if let Some(mut info) = self.map().trios.get(&trio).cloned()
+            && let Some(place) = info.members.iter().position(|member| member.node == from)
+            && info.members.iter().all(|member| member.node != to)
+            && self.all_accept(&[to])
+        {
+            let complete = info.leaving.contains(&to);
+            info.leaving.retain(|former| *former != to);
+            info.leaving.extend(info.members[place].complete.then_some(from));
+            info.members[place] = TrioMember { node: to, complete };
+            info.epoch += 1;
+            self.set_trio(trio, info);
+        }
+    }
+
+    fn all_accept(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|node| {
+            let info = self.map().nodes.get(node);
+            info.is_some_and(|info| info.stores && info.standing == Standing::Active)
+        })
+    }
+
+    fn set_seats(&mut self, group: GroupId, seats: Seats) {
+        match group {
+            GroupId::Council => self.change(MapChange::Council(seats)),
+            GroupId::Shard(shard) => {
+                if let Some(info) = self.map().shards.get(&shard) {
+                    self.change(MapChange::Shard(shard, ShardInfo { seats, ..info.clone() }));
+                }
+            }
+        }
+    }
+
+    fn set_trio(&mut self, trio: TrioId, mut info: TrioInfo) {
+        if info.members.iter().all(|member| member.complete) {
+            info.leaving.clear();
+        }
+        info.closed = !info.leaving.is_empty() || holders(&info).next().is_none();
+        self.change(MapChange::Trio(trio, info));
+    }
+}

@@ -1,0 +1,80 @@
+//! Sessions and notices in the log.
+
+use baton_wire::{
+    NodeId, SessionId,
+    council::{Announce, Join, Joined},
+    map::{MapChange, NodeInfo, SessionInfo, ShardInfo, Standing},
+};
+
+use super::{State, Writer};
+
+impl State {
+    /// The answer to a request to join, unless it is yet to be logged.
+    pub fn answer_join(&self, node: NodeId, join: &Join) -> Option<Joined> {
+        let incarnation = self.session_info(node).incarnation;
+        if self.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed) {
+            Some(Joined::Removed)
+        } else if self.nonces.get(&node) == Some(&join.nonce) {
+            Some(Joined::Session(SessionId { node, incarnation }))
+        } else {
+            (join.after != incarnation).then_some(Joined::Behind(incarnation))
+        }
+    }
+
+    fn session_info(&self, node: NodeId) -> SessionInfo {
+        self.map().sessions.get(&node).copied().unwrap_or_default()
+    }
+}
+
+impl Writer<'_> {
+    pub(super) fn join(&mut self, node: NodeId, join: Join) {
+        if self.answer_join(node, &join).is_some() {
+            return;
+        }
+        let known = self.map().nodes.get(&node);
+        if known.is_none_or(|info| !info.stores && info.endpoint != join.endpoint) {
+            let info = NodeInfo { endpoint: join.endpoint, ..known.cloned().unwrap_or_default() };
+            self.change(MapChange::Node(node, info));
+        }
+        self.expire_latest(node);
+        let info = self.session_info(node);
+        let incarnation = info.incarnation + 1;
+        self.change(MapChange::Session(node, SessionInfo { incarnation, ..info }));
+        self.set_nonce(node, join.nonce);
+    }
+
+    pub(super) fn expire_latest(&mut self, node: NodeId) {
+        self.expire(SessionId { node, incarnation: self.session_info(node).incarnation });
+    }
+
+    pub(super) fn expire(&mut self, session: SessionId) {
+        if self.is_live(session) {
+            let (expired_through, expiry) = (session.incarnation, self.map().expiry + 1);
+            let info = SessionInfo { expired_through, expiry, ..self.session_info(session.node) };
+            self.change(MapChange::Session(session.node, info));
+        }
+    }
+
+    pub(super) fn settle_expiry(&mut self, number: u64) {
+        if number > self.map().expiry_settled {
+            self.change(MapChange::ExpirySettled(number));
+        }
+    }
+
+    pub(super) fn revoke(&mut self, session: SessionId) {
+        if self.is_live(session) {
+            let mut info = self.session_info(session.node);
+            info.revocations += 1;
+            self.change(MapChange::Session(session.node, info));
+            self.mark_revoked(session.node);
+        }
+    }
+
+    pub(super) fn announce(&mut self, leader: NodeId, Announce { shard, term }: Announce) {
+        if let Some(info) = self.map().shards.get(&shard).filter(|info| info.term < term) {
+            let info = ShardInfo { term, leader: Some(leader), ..info.clone() };
+            self.change(MapChange::Shard(shard, info));
+            self.mark_announced(shard);
+        }
+    }
+}
