@@ -25,7 +25,7 @@ pub struct Hedger {
 impl Hedger {
     /// `floor` is the shortest delay, however quick requests have been.
     pub fn new(floor: Duration) -> Self {
-        let (mean, deviation) = (Cell::new(floor), Cell::new(floor / 4));
+        let (mean, deviation) = (Cell::new(floor / 4), Cell::new(floor / 8));
         Self { floor, mean, deviation, budget: Cell::new(BUDGET_MAX) }
     }
 

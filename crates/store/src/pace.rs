@@ -1,7 +1,7 @@
 //! How fast chunks are copied for a repair.
 //!
-//! With nobody else about, many at once. While programs are using this store or a source, one at a
-//! time, with a rest after each that is a multiple of the time it took. A copy takes longer when
+//! With nobody else about, many at once. While programs are using this store or a source, in short
+//! bursts, with a rest after each that is a multiple of the time it took. A burst takes longer when
 //! the disk, the network or the processors are busy, so the rest grows just when it should, and
 //! there is nothing to tune. Last copies go first and never rest. An operator's cap holds for all.
 
@@ -12,7 +12,9 @@ use baton_rpc::MapWatch;
 
 /// The bytes being copied at once at full speed, and the least that one chunk counts for.
 const IN_FLIGHT_MAX: u64 = 32 << 20;
-const CHUNK_COST_MIN: u64 = 1 << 20;
+const CHUNK_COST_MIN: u64 = 64 << 10;
+/// In use, a burst takes no more chunks once it has this many bytes.
+const BURST_GOAL: u64 = 1 << 20;
 /// A store counts as in use for this long after a program's request.
 const IN_USE_FOR: Duration = Duration::from_secs(3);
 /// In use, a store rests this many times as long as it copied, but no more than `REST_MAX`.
@@ -36,6 +38,8 @@ pub struct Pacer {
     /// Routine copies queue here first, so at most one of them is ever ahead of an urgent one.
     routine: Gate,
     urgent: Cell<usize>,
+    /// When the copies in flight began, and the bytes let in since then.
+    burst: Cell<(Time, u64)>,
     rested_at: Cell<Time>,
     within_cap_at: Cell<Time>,
     ended: Signal,
@@ -45,7 +49,7 @@ pub struct Pacer {
 pub struct Turn<'a> {
     pacer: &'a Pacer,
     urgency: Urgency,
-    started: Option<(Time, Permit)>,
+    permit: Option<Permit>,
 }
 
 impl Pacer {
@@ -58,6 +62,7 @@ impl Pacer {
             in_flight: Gate::new(IN_FLIGHT_MAX),
             routine: Gate::new(1),
             urgent: Cell::new(0),
+            burst: Cell::default(),
             rested_at: Cell::default(),
             within_cap_at: Cell::default(),
             ended: Signal::default(),
@@ -77,7 +82,7 @@ impl Pacer {
     }
 
     pub async fn turn(&self, urgency: Urgency, bytes: u64) -> Turn<'_> {
-        let mut turn = Turn { pacer: self, urgency, started: None };
+        let mut turn = Turn { pacer: self, urgency, permit: None };
         let _first_in_line = match urgency {
             Urgency::Routine => Some(self.await_routine_turn().await),
             Urgency::LastCopy => {
@@ -85,16 +90,18 @@ impl Pacer {
                 None
             }
         };
-        let permit = self.in_flight.enter(bytes.max(CHUNK_COST_MIN)).await;
         self.obey_cap(bytes).await;
-        turn.started = Some((self.host.now(), permit));
+        let cost = bytes.max(CHUNK_COST_MIN);
+        turn.permit = Some(self.in_flight.enter(cost).await);
+        let (began, so_far) = self.burst.get();
+        self.burst.set((if so_far == 0 { self.host.now() } else { began }, so_far + cost));
         turn
     }
 
     async fn await_routine_turn(&self) -> Permit {
         let first_in_line = self.routine.enter(1).await;
         loop {
-            if self.urgent.get() > 0 || (self.should_yield() && self.in_flight.taken() > 0) {
+            if self.urgent.get() > 0 || (self.should_yield() && self.burst.get().1 >= BURST_GOAL) {
                 self.ended.wait().await;
             } else if self.should_yield() && self.host.now() < self.rested_at.get() {
                 self.host.sleep_until(self.rested_at.get()).await;
@@ -129,9 +136,9 @@ impl Pacer {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let pacer = self.pacer;
-        if let Some((started, _permit)) = self.started.take() {
-            let now = pacer.host.now();
-            pacer.rested_at.set(now + REST_MAX.min((now - started) * REST_FACTOR));
+        if self.permit.take().is_some() && pacer.in_flight.taken() == 0 {
+            let (now, (began, _)) = (pacer.host.now(), pacer.burst.take());
+            pacer.rested_at.set(now + REST_MAX.min((now - began) * REST_FACTOR));
         }
         if self.urgency == Urgency::LastCopy {
             pacer.urgent.set(pacer.urgent.get() - 1);

@@ -6,8 +6,9 @@
 //!
 //! Images are only ever appended, each on a page boundary. A batch's images and slots share one
 //! sync, so after a power cut a slot may describe a torn image. Such a chunk was never
-//! acknowledged, and it can only be in a segment without the closed mark, so only those few are
-//! verified at start. Deleting clears the slot and punches a hole, so nothing is ever compacted.
+//! acknowledged, and it can only be in the last batch of a segment without the closed mark, so only
+//! those few are verified at start. Deleting clears the slot and punches a hole, so nothing is ever
+//! compacted.
 
 use std::{
     io::{self, ErrorKind},
@@ -41,12 +42,10 @@ pub struct Place {
     offset: u32,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Slot {
-    Chunk {
-        chunk: ChunkRef,
-        offset: u32,
-    },
+    /// The chunks in the slots below `synced` had been synced before this was written.
+    Chunk { chunk: ChunkRef, offset: u32, synced: u8 },
     /// Every image that the table describes had been synced before this was written.
     Closed,
 }
@@ -107,7 +106,7 @@ pub fn append(file: &dyn File, first: Place, chunks: &[(ChunkRef, Bytes)]) -> io
     let (mut place, mut slots) = (first, Vec::new());
     for (chunk, image) in chunks {
         file.write_at(image, place.offset.into())?;
-        let slot = Slot::Chunk { chunk: *chunk, offset: place.offset };
+        let slot = Slot::Chunk { chunk: *chunk, offset: place.offset, synced: first.slot };
         slots.extend(place.segment.pack(place.slot, &slot));
         place = place.after(*chunk);
     }
@@ -138,7 +137,8 @@ pub fn read(file: &dyn File, place: Place, blocks: Blocks) -> io::Result<Bytes> 
 pub fn verify(disk: &dyn Disk, place: Place, chunk: ChunkRef) -> io::Result<()> {
     let (file, mut slot) = (disk.open(&place.segment.path(), false)?, [0; RECORD]);
     file.read_at(&mut slot, place.slot_position())?;
-    if place.segment.unpack(place.slot, &slot) != Some(Slot::Chunk { chunk, offset: place.offset })
+    let slot = place.segment.unpack(place.slot, &slot);
+    if !matches!(slot, Some(Slot::Chunk { chunk: c, offset, .. }) if (c, offset) == (chunk, place.offset))
     {
         return Err(io::Error::new(ErrorKind::InvalidData, "bad slot"));
     }
@@ -166,10 +166,11 @@ pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<(ChunkRef,
     let mut table = vec![0; file.size()?.min(TABLE.into()) as usize];
     file.read_at(&mut table, 0)?;
 
-    let (mut chunks, mut is_closed) = (Vec::new(), false);
+    let (mut chunks, mut synced_below, mut is_closed) = (Vec::new(), 0, false);
     for (bytes, slot) in table.chunks_exact(RECORD).zip(0..=MARK) {
         match segment.unpack(slot, bytes) {
-            Some(Slot::Chunk { chunk, offset }) if Blocks::all(chunk).is_valid() => {
+            Some(Slot::Chunk { chunk, offset, synced }) if Blocks::all(chunk).is_valid() => {
+                synced_below = synced_below.max(synced);
                 chunks.push((chunk, Place { segment, slot, offset }));
             }
             Some(Slot::Closed) => is_closed = true,
@@ -179,18 +180,13 @@ pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<(ChunkRef,
     if is_closed {
         return Ok(chunks);
     }
-    let (mut whole, mut torn) = (Vec::new(), Vec::new());
-    for (chunk, place) in chunks {
-        match read(&*file, place, Blocks::all(chunk)) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) =>
-            {
-                torn.push((chunk, place));
-            }
-            // A device error does not show that the chunk is torn. The scrub will try again.
-            _ => whole.push((chunk, place)),
-        }
-    }
+    // Rot in an earlier batch, or a device error, is no tear: that is left for a repair to mend.
+    let is_tear = |error: io::Error| {
+        matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+    };
+    let (mut torn, whole): (Vec<_>, Vec<_>) = chunks.into_iter().partition(|(chunk, place)| {
+        place.slot >= synced_below && read(&*file, *place, Blocks::all(*chunk)).is_err_and(is_tear)
+    });
     clear(&*file, &torn)?;
     file.sync()?;
     punch(&*file, &mut torn)?;

@@ -1,0 +1,81 @@
+//! I9: bad bytes are never returned, and damage is mended whether or not anybody reads it.
+
+use baton_chunks::ReadError;
+use baton_wire::{NodeId, block::BLOCK};
+
+use crate::farm::*;
+
+/// Where the first chunk's image starts in a segment, and a little more.
+const FIRST_IMAGE: u64 = 16 * 1024 + 100;
+
+fn flip_block(farm: &Farm, node: u32, block: u64) {
+    let offset = FIRST_IMAGE + block * BLOCK as u64;
+    assert!(farm.world.flip_byte(NodeId(node), &farm.segments(node)[0], offset));
+}
+
+#[test]
+fn a_bad_block_is_served_from_another_copy_and_mended() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let mount = farm.mount(NodeId(0));
+    let written = mount.write(1, 3 * BLOCK);
+    flip_block(&farm, 0, 1);
+    mount.assert_reads(&written);
+    farm.world.run_for(ms(100));
+    farm.assert_three_copies(&written);
+}
+
+#[test]
+fn three_copies_that_are_bad_in_different_blocks_make_a_good_one() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let mount = farm.mount(NodeId(0));
+    let written = mount.write(1, 3 * BLOCK);
+    (0..3).for_each(|node| flip_block(&farm, node, node.into()));
+    mount.assert_reads(&written);
+    farm.world.run_for(ms(100));
+    farm.assert_three_copies(&written);
+}
+
+#[test]
+fn a_block_that_is_bad_everywhere_is_an_error_and_spares_the_rest() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let mount = farm.mount(NodeId(0));
+    let mut written = mount.write(3, 3 * BLOCK);
+    let (ruined, data) = written.remove(0);
+    (0..3).for_each(|node| flip_block(&farm, node, 1));
+    assert_eq!(mount.read(ruined), Err(ReadError::Unavailable));
+    let first = farm.world.block_on(mount.chunks.get(ruined, 0, BLOCK as u32));
+    assert!(first.unwrap().concat() == data[..BLOCK]);
+    farm.replace(ruined.trio, 2, 3);
+    farm.await_whole();
+    farm.assert_three_copies(&written);
+}
+
+#[test]
+fn unread_files_that_are_flipped_truncated_or_deleted_are_mended() {
+    let harms: [fn(&Farm, &str); 5] = [
+        |farm, _| flip_block(farm, 0, 0),
+        |farm, path| assert!(farm.world.flip_byte(NodeId(0), path, 70)),
+        |farm, path| {
+            farm.world.disk(NodeId(0)).open(path, false).unwrap().set_size(50_000).unwrap()
+        },
+        |farm, path| farm.world.disk(NodeId(0)).open(path, false).unwrap().set_size(0).unwrap(),
+        |farm, path| farm.world.disk(NodeId(0)).remove(path).unwrap(),
+    ];
+    for (harm, while_stopped) in harms.iter().flat_map(|harm| [(harm, false), (harm, true)]) {
+        let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+        let mount = farm.mount(HEAD);
+        let mut written = mount.write(10, 40 * KIB);
+        harm(&farm, &farm.segments(0)[0]);
+        if while_stopped {
+            farm.world.kill(NodeId(0));
+            farm.start(0);
+        }
+        written.extend(mount.write(2, 40 * KIB));
+        farm.world.run_for(secs(60));
+        // Only what is really on the disk survives this.
+        farm.world.power_cut(NodeId(0));
+        farm.start(0);
+        farm.world.run_for(secs(1));
+        farm.assert_three_copies(&written);
+    }
+}

@@ -1,0 +1,8 @@
+//! Real stores and real mounts' data paths on simulated machines, under a scripted council.
+
+mod farm;
+mod integrity;
+mod reads;
+mod rebuild;
+mod space;
+mod writes;

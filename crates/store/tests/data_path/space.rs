@@ -1,0 +1,66 @@
+//! Space comes back, and running out of it loses nothing.
+
+use baton_wire::{Errno, NodeId, TrioId, store::DeleteChunks};
+use baton_world::DiskFaults;
+
+use crate::farm::*;
+
+fn delete(farm: &Farm, nodes: &[u32], written: &[Written]) {
+    let request = DeleteChunks { chunks: written.iter().map(|(c, _)| (c.trio, c.id)).collect() };
+    nodes.iter().for_each(|node| farm.call(*node, &request));
+}
+
+#[test]
+fn deleting_gives_space_back_and_spares_the_neighbours() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(600, 20 * KIB);
+    let (kept, deleted): (Vec<_>, Vec<_>) =
+        written.into_iter().partition(|(c, _)| c.id.seq % 10 == 0);
+    delete(&farm, &[0, 1, 2], &deleted);
+    farm.world.run_for(secs(2));
+    assert!(farm.used(0) < kept.len() * 26 * KIB, "{}", farm.used(0));
+    farm.world.power_cut(NodeId(0));
+    farm.start(0);
+    farm.world.run_for(secs(1));
+    assert_eq!(farm.listed(0, TrioId(0)).len(), kept.len());
+    farm.assert_three_copies(&kept);
+    delete(&farm, &[0], &kept);
+    farm.world.run_for(secs(2));
+    assert_eq!(farm.segments(0), [""; 0]);
+}
+
+#[test]
+fn the_sweep_removes_what_the_shard_condemns_once_it_is_old() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(6, KIB);
+    farm.script.garbage.borrow_mut().extend(written[..4].iter().map(|(chunk, _)| chunk.id));
+    // Node 2 misses a deletion. Comparing lists must not bring that chunk back to the others.
+    delete(&farm, &[0, 1], &written[..1]);
+    farm.world.run_for(secs(290));
+    assert_eq!([0, 1, 2].map(|node| farm.listed(node, TrioId(0)).len()), [5, 5, 6]);
+    farm.world.run_for(secs(100));
+    assert_eq!([0, 1, 2].map(|node| farm.listed(node, TrioId(0)).len()), [2, 2, 2]);
+    farm.assert_three_copies(&written[4..]);
+}
+
+#[test]
+fn writes_avoid_a_full_disk_and_a_full_cluster_recovers() {
+    let farm = Farm::new(1, 5, &all_trios(5));
+    for node in 0..5 {
+        let capacity = if node == 0 { MIB } else { 4 * MIB } as u64;
+        farm.world.set_disk_faults(NodeId(node), DiskFaults { capacity, ..DiskFaults::default() });
+    }
+    let (mount, mut written) = (farm.mount(NodeId(0)), Vec::new());
+    let error = loop {
+        match farm.world.block_on(mount.put(60 * KIB)) {
+            Ok(chunk) => written.push(chunk),
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(error, Errno::NOSPC);
+    assert!(written.len() > 70 && farm.world.now() < secs(5), "{}", written.len());
+    farm.assert_three_copies(&written);
+    delete(&farm, &[0, 1, 2, 3, 4], &written);
+    farm.world.run_for(secs(3));
+    mount.assert_reads(&mount.write(50, 60 * KIB));
+}
