@@ -27,6 +27,8 @@ mod replica;
 mod snapshot;
 mod store;
 mod table;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use serde::{Serialize, de::DeserializeOwned};

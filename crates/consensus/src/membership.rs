@@ -54,10 +54,11 @@ impl Membership {
         Members { index: self.index, voters, learners: self.learners.iter().copied().collect() }
     }
 
-    /// Whether raft-rs can take this from a snapshot.
+    /// Whether raft-rs can take this. A lone voter would elect itself before its log was synced,
+    /// which raft-rs asserts never happens.
     pub fn is_sound(&self) -> bool {
         let mut everyone = self.voters.iter().chain(&self.outgoing).chain(&self.learners);
-        !self.voters.is_empty()
+        self.voters.len() > 1
             && self.learners.is_disjoint(&self.voters)
             && self.learners.is_disjoint(&self.outgoing)
             && everyone.all(|replica| raft_id(*replica) != raft::INVALID_ID)

@@ -1,0 +1,63 @@
+//! A machine that shows any divergence, and the record against which all replicas are checked.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use baton_consensus::{Machine, Table};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const COUNT: &[u8] = b"count";
+const KEYS: u64 = 600;
+
+#[derive(Serialize, Deserialize)]
+pub struct Write {
+    pub id: u64,
+    pub padding: Vec<u8>,
+}
+
+/// The id of what was applied at each group and index, and a hash of what it read.
+pub type Ledger = Rc<RefCell<BTreeMap<(u32, u64), (u64, u64)>>>;
+
+pub struct Checked {
+    pub group: u32,
+    pub ledger: Ledger,
+}
+
+/// How many commands the table has seen.
+pub fn count(table: &Table) -> u64 {
+    table.get(COUNT).map_or(0, |bytes| u64::from_le_bytes(bytes[..].try_into().unwrap()))
+}
+
+fn key(number: u64) -> Vec<u8> {
+    format!("key{:04}", number % KEYS).into_bytes()
+}
+
+impl Machine for Checked {
+    type Command = Write;
+    /// The count, with this command.
+    type Outcome = u64;
+
+    fn apply(&self, table: &Table, index: u64, write: Write) -> u64 {
+        let count = count(table) + 1;
+        let own = key(write.id.wrapping_mul(7919));
+        let neighbours =
+            table.range(&own, b"kez", 2).into_iter().chain(table.last_in(b"key", &own));
+        let seen = neighbours.fold(count, |hash, (key, value)| {
+            xxh3_64_with_seed(&value, xxh3_64_with_seed(&key, hash))
+        });
+        table.put(COUNT, count.to_le_bytes().to_vec());
+        table.put(
+            &own,
+            seen.to_le_bytes().into_iter().cycle().take(write.padding.len()).collect::<Vec<_>>(),
+        );
+        if seen.is_multiple_of(2) {
+            table.delete(&key(seen >> 1));
+        }
+        if !table.is_poisoned() {
+            let first =
+                *self.ledger.borrow_mut().entry((self.group, index)).or_insert((write.id, seen));
+            assert_eq!(first, (write.id, seen), "group {} diverged at {index}", self.group);
+        }
+        count
+    }
+}

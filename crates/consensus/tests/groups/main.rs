@@ -1,0 +1,8 @@
+//! Whole groups in the simulator.
+
+mod chaos;
+mod cluster;
+mod disks;
+mod leaders;
+mod ledger;
+mod members;
