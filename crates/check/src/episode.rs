@@ -1,0 +1,85 @@
+//! What was done to the cluster, and when. Only the availability and fencing checks need to know.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, bail};
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+use crate::history::{SECOND, Time};
+
+/// The cluster promises to go on with this many nodes gone.
+pub const TOLERATED: usize = 2;
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    /// Killed, or its power cut, and later restarted.
+    Kill,
+    /// Cut off from the others, with its programs still running.
+    Isolate,
+    /// The daemon stopped for longer than its lease, with its programs still running.
+    Pause,
+    /// The same for five seconds at most, which may not cost even that node an error.
+    Blink,
+    /// Killed, and restarted with an empty disk.
+    Wipe,
+    /// Killed, and restarted with an older copy of its disk.
+    RollBack,
+    /// Every core kept busy by other programs. It has no victims.
+    Saturate,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Episode {
+    pub fault: Fault,
+    pub victims: Vec<u32>,
+    pub from: Time,
+    /// When the fault was lifted.
+    pub lifted: Time,
+    /// When the victims were serving again.
+    pub until: Time,
+}
+
+impl Episode {
+    pub fn overlaps(&self, from: Time, until: Time) -> bool {
+        self.from <= until && from <= self.until
+    }
+
+    /// Whether calls on `node` may fail or hang during this episode.
+    pub fn excuses(&self, node: u32) -> bool {
+        self.fault != Fault::Blink
+            && (self.victims.contains(&node) || self.victims.len() > TOLERATED)
+    }
+}
+
+impl fmt::Display for Episode {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let seconds = (self.lifted - self.from) as f64 / SECOND as f64;
+        write!(f, "{:?} {:?} for {seconds:.0} s", self.fault, self.victims)
+    }
+}
+
+/// `FAULT:NODE,NODE:FROM:UNTIL`, with Unix times in seconds.
+impl FromStr for Episode {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let [fault, victims, from, until] = text.split(':').collect::<Vec<_>>()[..] else {
+            bail!("expected FAULT:NODE,NODE:FROM:UNTIL");
+        };
+        let time =
+            |text: &str| text.parse::<f64>().map(|seconds| (seconds * SECOND as f64) as Time);
+        let (from, until) = (time(from)?, time(until)?);
+        anyhow::ensure!(from <= until, "it ends before it starts");
+        let victims = victims.split_terminator(',').map(str::parse).collect::<Result<_, _>>();
+        let fault = Fault::from_str(fault, true).map_err(anyhow::Error::msg)?;
+        Ok(Self {
+            fault,
+            victims: victims.context("reading the nodes")?,
+            from,
+            lifted: until,
+            until,
+        })
+    }
+}

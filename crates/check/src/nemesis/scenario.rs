@@ -1,0 +1,126 @@
+//! Scenarios: which faults strike which nodes, and for how long.
+
+use std::time::Duration;
+
+use crate::episode::{Fault, TOLERATED};
+
+/// A death outlasts the promised 30 s, so that only a takeover can end the others' wait in time.
+const DEATH: u64 = 33;
+const STALL: u64 = 15;
+const BLINK: u64 = 5;
+const BRIEFLY: u64 = 2;
+/// The quiet time before, between and after the blows.
+pub const CALM: Duration = Duration::from_secs(5);
+
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Scenario {
+    /// No fault at all.
+    Calm,
+    KillOne,
+    KillTwo,
+    IsolateOne,
+    /// Two nodes are cut off together, and still reach each other.
+    IsolateTwo,
+    /// A daemon stops for longer than its lease while its programs run on.
+    Pause,
+    /// A node with 20,000 dirty files pauses for 15 s while the others rewrite them.
+    StalledHolder,
+    /// The same for 5 s, which must cost it no error.
+    BlinkingHolder,
+    /// Two nodes lose their disks at once.
+    Wipe,
+    /// Two nodes come back with older copies of their disks.
+    RollBack,
+    /// A majority is killed, and later every node.
+    Blackout,
+    /// Other programs keep every core busy.
+    Saturate,
+    /// Faults of every kind and length, one after another.
+    Random,
+}
+
+#[derive(Clone, Debug)]
+pub struct Blow {
+    pub fault: Fault,
+    pub victims: Vec<u32>,
+    pub length: Duration,
+    /// The victim holds 20,000 dirty files, and the others rewrite them.
+    pub hoard: bool,
+    /// Copy the victims' disks while they are down, for a later roll-back.
+    pub copy_disks: bool,
+}
+
+impl Blow {
+    fn new(fault: Fault, victims: &[u32], seconds: u64) -> Self {
+        Self {
+            fault,
+            victims: victims.into(),
+            length: Duration::from_secs(seconds),
+            hoard: false,
+            copy_disks: false,
+        }
+    }
+}
+
+impl Scenario {
+    /// `targets` is every node, the most wanted victim first. Only a blackout strikes the last.
+    pub fn plan(self, targets: &[u32], seconds: u64, rng: &mut fastrand::Rng) -> Vec<Blow> {
+        let (one, two) = (&targets[..1], &targets[..TOLERATED]);
+        match self {
+            Self::Calm => Vec::new(),
+            Self::KillOne => vec![Blow::new(Fault::Kill, one, DEATH)],
+            Self::KillTwo => vec![Blow::new(Fault::Kill, two, DEATH)],
+            Self::IsolateOne => vec![Blow::new(Fault::Isolate, one, DEATH)],
+            Self::IsolateTwo => vec![Blow::new(Fault::Isolate, two, DEATH)],
+            Self::Pause => vec![Blow::new(Fault::Pause, one, DEATH)],
+            Self::StalledHolder => {
+                vec![Blow { hoard: true, ..Blow::new(Fault::Pause, one, STALL) }]
+            }
+            Self::BlinkingHolder => {
+                vec![Blow { hoard: true, ..Blow::new(Fault::Blink, one, BLINK) }]
+            }
+            Self::Wipe => vec![Blow::new(Fault::Wipe, two, BRIEFLY)],
+            Self::RollBack => roll_back(two),
+            Self::Blackout => vec![
+                Blow::new(Fault::Kill, &targets[..targets.len() - TOLERATED], STALL),
+                Blow::new(Fault::Kill, targets, BRIEFLY),
+            ],
+            Self::Saturate => vec![Blow::new(Fault::Saturate, &[], seconds)],
+            Self::Random => random(targets, Duration::from_secs(seconds), rng),
+        }
+    }
+}
+
+fn roll_back(victims: &[u32]) -> Vec<Blow> {
+    vec![
+        Blow { copy_disks: true, ..Blow::new(Fault::Kill, victims, 0) },
+        Blow::new(Fault::RollBack, victims, BRIEFLY),
+    ]
+}
+
+/// Lengths fall on both sides of the cache window and of the lease. Disks are lost only in the last
+/// blow, since a further fault before the rebuild would be more than the cluster promises to survive.
+fn random(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Blow> {
+    let some_victims = |rng: &mut fastrand::Rng| {
+        let mut pool = targets[..targets.len() - 1].to_vec();
+        rng.shuffle(&mut pool);
+        pool[..rng.usize(1..=TOLERATED)].to_vec()
+    };
+    let mut plan: Vec<Blow> = Vec::new();
+    while plan.iter().map(|blow| blow.length + CALM).sum::<Duration>() < length {
+        let (victims, seconds) = (some_victims(rng), rng.u64(0..=STALL));
+        plan.push(match rng.u8(..13) {
+            0..3 => Blow::new(Fault::Kill, &victims, seconds),
+            3..7 => Blow::new(Fault::Isolate, &victims, seconds + 1),
+            7..10 => Blow::new(Fault::Pause, &victims, rng.u64(BLINK + 1..=STALL)),
+            10..12 => Blow::new(Fault::Blink, &victims[..1], rng.u64(1..=BLINK)),
+            _ => Blow::new(Fault::Kill, targets, BRIEFLY),
+        });
+    }
+    match rng.u8(..3) {
+        0 => plan.push(Blow::new(Fault::Wipe, &some_victims(rng), BRIEFLY)),
+        1 => plan.extend(roll_back(&some_victims(rng))),
+        _ => {}
+    }
+    plan
+}

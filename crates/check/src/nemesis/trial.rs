@@ -1,0 +1,259 @@
+//! One trial, from an empty directory to a verdict.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, ensure};
+
+use super::cluster::Cluster;
+use super::process::Process;
+use super::scenario::{Blow, CALM};
+use super::{Args, Scenario};
+use crate::episode::{Episode, Fault, TOLERATED};
+use crate::history::{Clock, History, Line, Writer};
+use crate::verify::{self, Finding, Verdict};
+
+/// How long a job may take to start or to end. It only keeps a hang from lasting for ever.
+const PATIENCE: Duration = Duration::from_secs(180);
+/// How long a node may take to serve again once its fault has been lifted.
+const REJOIN: Duration = Duration::from_secs(30);
+const REJOIN_POLL: Duration = Duration::from_millis(100);
+/// Jobs end when their marker is removed. This ends them if the nemesis itself is killed.
+const JOB_MARGIN_SECONDS: u64 = 600;
+
+pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
+    let cluster = Cluster::up(&args.dir, args.nodes)?;
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut targets: Vec<_> = (0..args.nodes).collect();
+    rng.shuffle(&mut targets);
+    let plan = args.scenario.plan(&targets, args.seconds.into(), &mut rng);
+    let episodes = Writer::create(&cluster.path("history"), "nemesis")?;
+    let trial = Trial { args, seed, cluster, episodes };
+
+    // Even a trial that was cut short has a history worth judging.
+    let conducted = trial.conduct(&plan);
+    let history = trial.cluster.path("history");
+    drop(trial);
+    let mut verdict = verify::judge(&History::load(&[history])?);
+    verdict.findings.extend(
+        conducted.unwrap_or_else(|error| vec![finding("the trial ran to its end", Err(error))]),
+    );
+    Ok(verdict)
+}
+
+fn finding(promise: &'static str, result: anyhow::Result<()>) -> Finding {
+    let evidence: Vec<_> = result.err().map(|error| format!("{error:#}")).into_iter().collect();
+    Finding { promise, checked: 1, breaches: evidence.len(), evidence }
+}
+
+struct Trial<'a> {
+    args: &'a Args,
+    seed: u64,
+    cluster: Cluster,
+    episodes: Writer,
+}
+
+/// A process that runs until its marker file is removed.
+struct Job {
+    process: Process,
+    marker: std::path::PathBuf,
+}
+
+impl Job {
+    fn under_way(mut self) -> anyhow::Result<Self> {
+        self.process.await_marker(&self.marker, PATIENCE).map(|()| self)
+    }
+
+    fn stop(self) -> anyhow::Result<Process> {
+        fs::remove_file(&self.marker)?;
+        Ok(self.process)
+    }
+}
+
+fn finish_all(processes: Vec<Process>) -> anyhow::Result<()> {
+    let results: Vec<_> =
+        processes.into_iter().map(|process| process.finish(PATIENCE).map(drop)).collect();
+    results.into_iter().collect()
+}
+
+impl Trial<'_> {
+    fn conduct(&self, plan: &[Blow]) -> anyhow::Result<Vec<Finding>> {
+        let render = self.start_render(plan)?.under_way()?;
+        let recorders = self.on_every_node(|node| self.start_job("mix", node))?;
+        let recorders =
+            recorders.into_iter().map(Job::under_way).collect::<anyhow::Result<Vec<_>>>()?;
+        thread::sleep(if self.args.scenario == Scenario::Calm {
+            Duration::from_secs(self.args.seconds.into())
+        } else {
+            CALM
+        });
+        for blow in plan {
+            println!("  {:?} {:?} for {:?}", blow.fault, blow.victims, blow.length);
+            self.strike(blow)?;
+            thread::sleep(CALM);
+        }
+        let render = render.stop()?;
+        finish_all(recorders.into_iter().map(Job::stop).collect::<anyhow::Result<_>>()?)?;
+        let outage = plan.iter().any(|blow| blow.victims.len() > TOLERATED);
+        let rendered = finding(
+            "the render job got no wrong answer, and no error on a healthy node",
+            judge_render(render, outage),
+        );
+        let audited =
+            finish_all(self.on_every_node(|node| self.record("audit", node, |baton| baton))?);
+        Ok(vec![rendered, finding("every node can read everything afterwards", audited)])
+    }
+
+    fn on_every_node<T>(&self, start: impl Fn(u32) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {
+        (0..self.cluster.nodes).map(start).collect()
+    }
+
+    fn record(
+        &self,
+        job: &str,
+        node: u32,
+        more: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> anyhow::Result<Process> {
+        self.cluster.start(&format!("{job}-{node}"), |baton| {
+            baton
+                .args(["check", "record", "--job", job])
+                .arg(self.cluster.mount(node).join("check"));
+            baton.args([
+                format!("--node={node}"),
+                format!("--nodes={}", self.cluster.nodes),
+                format!("--seed={}", self.seed),
+            ]);
+            more(baton.arg("--history").arg(self.cluster.path("history")))
+        })
+    }
+
+    fn longest_job(&self) -> String {
+        format!("--seconds={}", 2 * u64::from(self.args.seconds) + JOB_MARGIN_SECONDS)
+    }
+
+    fn start_job(&self, job: &str, node: u32) -> anyhow::Result<Job> {
+        let marker = self.cluster.path(&format!("{job}-{node}.running"));
+        let process = self.record(job, node, |baton| {
+            baton.arg(self.longest_job()).arg("--while-exists").arg(&marker)
+        })?;
+        Ok(Job { process, marker })
+    }
+
+    fn start_render(&self, plan: &[Blow]) -> anyhow::Result<Job> {
+        let marker = self.cluster.path("render.running");
+        let victims = plan
+            .iter()
+            .filter(|blow| blow.victims.len() <= TOLERATED)
+            .flat_map(|blow| &blow.victims);
+        let process = self.cluster.start("render", |baton| {
+            baton.args(["bench", "render", "--quick", "--keep", "--json"]).arg(self.longest_job());
+            baton
+                .arg(format!("--rate={}", self.args.load))
+                .args(victims.map(|node| format!("--victim={node}")));
+            baton
+                .arg("--while-exists")
+                .arg(&marker)
+                .args((0..self.cluster.nodes).map(|node| self.cluster.mount(node)))
+        })?;
+        Ok(Job { process, marker })
+    }
+
+    fn strike(&self, blow: &Blow) -> anyhow::Result<()> {
+        let hoarder = blow
+            .hoard
+            .then(|| self.start_job("hoard", blow.victims[0])?.under_way())
+            .transpose()?;
+        let from = Clock::Shared.now();
+        let mut episode = Episode {
+            fault: blow.fault,
+            victims: blow.victims.clone(),
+            from,
+            lifted: from,
+            until: from,
+        };
+        let raiders = self
+            .inflict_and_lift(blow, &mut episode)
+            .and_then(|raiders| self.await_rejoin(blow).map(|()| raiders));
+        episode.until = Clock::Shared.now();
+        self.episodes.write(&Line::Episode(episode))?;
+        finish_all(raiders?)?;
+        finish_all(hoarder.map(Job::stop).into_iter().collect::<anyhow::Result<_>>()?)
+    }
+
+    /// Returns the processes that are rewriting the hoard, if there is one.
+    fn inflict_and_lift(&self, blow: &Blow, episode: &mut Episode) -> anyhow::Result<Vec<Process>> {
+        let (inflict, lift) = match blow.fault {
+            Fault::Kill | Fault::Wipe | Fault::RollBack => ("kill", "restart"),
+            Fault::Isolate => ("isolate", "heal"),
+            Fault::Pause | Fault::Blink => ("pause", "resume"),
+            Fault::Saturate => {
+                saturate(blow.length);
+                episode.lifted = Clock::Shared.now();
+                return Ok(Vec::new());
+            }
+        };
+        self.cluster.act(inflict, &blow.victims)?;
+        let until = Instant::now() + blow.length;
+        let raiders = if blow.hoard { self.start_raid(blow.victims[0])? } else { Vec::new() };
+        for &node in &blow.victims {
+            match blow.fault {
+                Fault::Wipe => self.cluster.act("wipe", &[node])?,
+                Fault::RollBack => self.cluster.restore_disk(node)?,
+                _ if blow.copy_disks => self.cluster.copy_disk(node)?,
+                _ => {}
+            }
+        }
+        thread::sleep(until.saturating_duration_since(Instant::now()));
+        episode.lifted = Clock::Shared.now();
+        self.cluster.act(lift, &blow.victims).map(|()| raiders)
+    }
+
+    fn start_raid(&self, hoarder: u32) -> anyhow::Result<Vec<Process>> {
+        let parts = format!("--parts={}", self.cluster.nodes - 1);
+        let raid = |(part, node)| {
+            self.record("raid", node, |baton| baton.arg(format!("--part={part}")).arg(&parts))
+        };
+        (0..self.cluster.nodes).filter(|&node| node != hoarder).enumerate().map(raid).collect()
+    }
+
+    /// Nobody helps: a node must save a file again by itself, and after an outage so must all the others.
+    fn await_rejoin(&self, blow: &Blow) -> anyhow::Result<()> {
+        let deadline = Instant::now() + REJOIN;
+        let struck = |node: &u32| blow.victims.contains(node) || blow.victims.len() > TOLERATED;
+        for node in (0..self.cluster.nodes).filter(struck) {
+            while let Err(error) = self.record("probe", node, |baton| baton)?.finish(REJOIN) {
+                ensure!(
+                    Instant::now() < deadline,
+                    "node {node} was not serving {REJOIN:?} after the fault was lifted: {error}"
+                );
+                thread::sleep(REJOIN_POLL);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn saturate(length: Duration) {
+    let until = Instant::now() + length;
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        for _ in 0..cores {
+            scope.spawn(|| while Instant::now() < until {});
+        }
+    });
+}
+
+/// During an outage every node's calls may fail, so only wrong answers count.
+fn judge_render(mut render: Process, outage: bool) -> anyhow::Result<()> {
+    render.wait(PATIENCE)?;
+    let report: serde_json::Value =
+        serde_json::from_str(&render.output()).context("the render job gave no report")?;
+    println!(
+        "  render: {} tasks on healthy nodes, p99 {} ms, longest {} ms",
+        report["tasks"], report["p99_ms"], report["max_ms"]
+    );
+    ensure!(report["wrong"] == 0, "wrong answers: {}", report["wrong_by_kind"]);
+    ensure!(outage || report["errors"] == 0, "failed calls: {}", report["errors_by_kind"]);
+    Ok(())
+}

@@ -1,0 +1,259 @@
+//! The calls that test programs make, the files that they make them on, and the answers.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::content::{Seen, Version};
+
+/// The length of a record in a log.
+pub const RECORD: usize = 104;
+/// The length of a locked range. Neighbours share pages, and one straddles two.
+pub const RANGE: usize = 1496;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Makes sure that some directories or empty files exist.
+    Prepare,
+    /// Opens a descriptor that later calls will use.
+    Open(Holder),
+    Name(Arena, NameOp),
+
+    Lock(Range),
+    Unlock(Range),
+    ReadRange(Range),
+    /// Writes `new` under an exclusive lock, having read `old` under the same lock.
+    WriteRange {
+        range: Range,
+        old: Version,
+        new: Version,
+    },
+
+    /// Makes the whole file `size` bytes of `version`.
+    Write {
+        file: File,
+        version: Version,
+        size: u64,
+    },
+    /// The `close` or `fsync` after that write.
+    Seal {
+        file: File,
+        version: Version,
+    },
+    Stat(File),
+    Read(File),
+    /// Reads again through a descriptor that gave `before`. The file has perhaps been replaced since.
+    Reread {
+        file: File,
+        before: Seen,
+    },
+
+    /// Writes one record with `O_APPEND`, then calls `close` or `fsync`.
+    Append {
+        log: u8,
+        record: Version,
+    },
+    /// Reads from record number `from` to the end.
+    ReadLog {
+        log: u8,
+        from: usize,
+    },
+
+    /// Creates a file that nobody will change, writes it, and calls `close` or `fsync`.
+    Save(Saved),
+    Load(Saved),
+    /// Lists the files that one node has saved.
+    Inventory {
+        node: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Inode(u64),
+    /// Names in order, with their inode numbers.
+    Listing(Vec<(char, u64)>),
+    Size(u64),
+    Data(Seen),
+    /// `None` is a torn record.
+    Records(Vec<Option<Version>>),
+    Inventory(Vec<Saved>),
+}
+
+/// An answer, or an errno.
+pub type Outcome = Result<Answer, i32>;
+
+/// Who may be writing, or have locked, what a call needs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Holder {
+    Nobody,
+    Node(u32),
+    Anyone,
+}
+
+impl Op {
+    pub fn holder(&self) -> Holder {
+        match self {
+            Self::Prepare | Self::Name(..) | Self::Inventory { .. } | Self::Reread { .. } => {
+                Holder::Nobody
+            }
+            Self::Open(holder) => *holder,
+            Self::Lock(_) | Self::Unlock(_) | Self::ReadRange(_) | Self::WriteRange { .. } => {
+                Holder::Anyone
+            }
+            Self::Append { .. } | Self::ReadLog { .. } => Holder::Anyone,
+            Self::Write { file, .. }
+            | Self::Seal { file, .. }
+            | Self::Stat(file)
+            | Self::Read(file) => file.holder(),
+            Self::Save(saved) | Self::Load(saved) => Holder::Node(saved.node),
+        }
+    }
+}
+
+/// A file that is rewritten over and over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum File {
+    /// Written by one node, at a new size each time.
+    Own(u32, Style),
+    /// Overwritten in place by every node, always at one size.
+    Shared(u8),
+    /// One of the many that a stalled holder has open. Always one size.
+    Hoarded(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Style {
+    /// Overwritten and cut to size through a descriptor that stays open, then synced.
+    Synced,
+    /// Opened, overwritten, cut to size and closed.
+    Closed,
+    /// Opened with `O_TRUNC`, written and closed.
+    Truncated,
+    /// Written under another name, closed and renamed. [`Op::Write`] does it all, and no seal follows.
+    Replaced,
+}
+
+impl Style {
+    pub const ALL: [Self; 4] = [Self::Synced, Self::Closed, Self::Truncated, Self::Replaced];
+}
+
+impl File {
+    pub fn path(self) -> String {
+        match self {
+            Self::Own(node, style) => format!("files/{node}-{style:?}"),
+            Self::Shared(index) => format!("files/shared-{index}"),
+            Self::Hoarded(index) => format!("hoard/{index}"),
+        }
+    }
+
+    pub fn style(self) -> Style {
+        if let Self::Own(_, style) = self { style } else { Style::Closed }
+    }
+
+    pub fn holder(self) -> Holder {
+        if let Self::Own(node, _) = self { Holder::Node(node) } else { Holder::Anyone }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Range(pub LockFile, pub u8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockFile {
+    Ofd,
+    Posix,
+    Flock,
+    /// This node holds an OFD lock here nearly all the time, and the next node waits for it.
+    Squatted(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Saved {
+    pub node: u32,
+    pub version: Version,
+    pub size: u64,
+}
+
+/// Two directories and a few names, in use for a short time. Each is searched on its own, which
+/// bounds the number of unanswered calls that a search must try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Arena {
+    /// A hot arena changes too fast to be cached. A cool one is cached between changes.
+    pub hot: bool,
+    pub lane: u32,
+    pub period: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Dir {
+    /// One of the arena's two, reached by path.
+    Fixed(u8),
+    /// A directory that comes and goes, reached through a descriptor.
+    Inode(u64),
+}
+
+/// A name in a directory. [`Place::SUBDIR`] is always a directory, and the others never are.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place(pub Dir, pub char);
+
+impl Place {
+    pub const SUBDIR: char = 'd';
+    pub const FILES: [char; 2] = ['a', 'b'];
+}
+
+impl fmt::Debug for Place {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.0 {
+            Dir::Fixed(dir) => write!(f, "{dir}/{}", self.1),
+            Dir::Inode(inode) => write!(f, "#{inode}/{}", self.1),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum NameOp {
+    /// `open` with `O_EXCL`, or `mkdir`.
+    Create(Place),
+    /// `unlink` or `rmdir`.
+    Remove(Place),
+    Link {
+        inode: u64,
+        to: Place,
+    },
+    Rename {
+        from: Place,
+        to: Place,
+        mode: RenameMode,
+    },
+    Lookup(Place),
+    /// One `getdents` call. POSIX does not make a longer listing atomic.
+    List(Dir),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+impl NameOp {
+    /// The errno as an answer about names, or `None` if it means that the call failed.
+    pub fn refusal(self, errno: i32) -> Option<i32> {
+        let by_descriptor = |dir| matches!(dir, Dir::Inode(_));
+        let uses_descriptor = match self {
+            Self::Create(at) | Self::Remove(at) | Self::Lookup(at) => by_descriptor(at.0),
+            Self::Rename { from, to, .. } => by_descriptor(from.0) || by_descriptor(to.0),
+            Self::List(dir) => by_descriptor(dir),
+            Self::Link { .. } => true,
+        };
+        match errno {
+            libc::ENOENT | libc::EEXIST | libc::ENOTEMPTY | libc::EINVAL => Some(errno),
+            // As on NFS: what the descriptor named has been removed by another node.
+            libc::ESTALE if uses_descriptor => Some(libc::ENOENT),
+            _ => None,
+        }
+    }
+}

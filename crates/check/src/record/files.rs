@@ -1,0 +1,156 @@
+//! Programs that keep rewriting files, in each style, and programs that keep looking at them.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{AtFlags, OFlags};
+
+use super::site::{Site, Step, close, read_whole};
+use super::{Program, program};
+use crate::content::{Version, encode, fresh_version};
+use crate::history::{SECOND, Time};
+use crate::op::{Answer, File, Op, Style};
+
+const LARGEST: usize = 600 << 10;
+const SHARED_SIZE: u64 = 70_000;
+/// The first is contended. The second passes from node to node with its write token.
+const SHARED: [File; 2] = [File::Shared(0), File::Shared(1)];
+const WATCHERS: usize = 8;
+/// Long enough that most watchers of a paused node have their answer cached when it stops.
+const STINT: Time = 12 * SECOND;
+
+pub fn programs() -> Vec<Program> {
+    let owners = Style::ALL
+        .map(|style| program(move |site| rewrite(site, File::Own(site.node, style), 2.0, 4000.0)));
+    let sharers = [
+        program(|site| rewrite(site, SHARED[0], 5.0, 500.0)),
+        program(|site| rewrite(site, SHARED[1], 1000.0, 8000.0)),
+    ];
+    let watchers = (0..WATCHERS).map(|_| program(watch));
+    owners
+        .into_iter()
+        .chain(sharers)
+        .chain(watchers)
+        .chain([program(outlive_replacement)])
+        .collect()
+}
+
+/// A node's own files, the previous two nodes', and the shared ones.
+fn files_in_view(site: &Site) -> Vec<File> {
+    let owners = (0..3).map(|back| (site.node + 2 * site.nodes - back) % site.nodes);
+    owners.flat_map(|node| Style::ALL.map(|style| File::Own(node, style))).chain(SHARED).collect()
+}
+
+pub fn prepare(site: &mut Site) -> Step {
+    site.prepare(
+        &["files".into()],
+        &files_in_view(site).into_iter().map(File::path).collect::<Vec<_>>(),
+    )
+}
+
+fn rewrite(site: &mut Site, file: File, least_rest_ms: f64, most_rest_ms: f64) -> Step {
+    let (mut kept, until) = (None, site.now() + STINT);
+    while site.now() < until && !site.stopping() {
+        let version = fresh_version();
+        let size = if SHARED.contains(&file) { SHARED_SIZE } else { site.some_size(LARGEST) };
+        let write = Op::Write { file, version, size };
+        if file.style() == Style::Replaced {
+            site.act(write, || replace(site, file, version, size))?;
+        } else {
+            let opened = site.act(write, || overwrite(site, kept.take(), file, version, size))?;
+            if site.rng.u8(..4) == 0 {
+                // Give a fault the chance to find unsynced data.
+                site.rest(least_rest_ms / 4.0, most_rest_ms / 4.0);
+            }
+            kept = site.act(Op::Seal { file, version }, || match file.style() {
+                Style::Synced => opened.sync_all().map(|()| Some(opened)),
+                _ => close(opened).map(|()| None),
+            })?;
+        }
+        site.rest(least_rest_ms, most_rest_ms);
+    }
+    Ok(())
+}
+
+/// Leaves no hole at any moment, so a reader has no excuse for zeros.
+pub fn overwrite(
+    site: &Site,
+    kept: Option<fs::File>,
+    file: File,
+    version: Version,
+    size: u64,
+) -> io::Result<fs::File> {
+    let flags = if file.style() == Style::Truncated {
+        OFlags::WRONLY | OFlags::TRUNC
+    } else {
+        OFlags::WRONLY
+    };
+    let opened = kept.map_or_else(|| site.open_file(&file.path(), flags), Ok)?;
+    if matches!(file, File::Own(..)) && opened.metadata()?.len() > size {
+        opened.set_len(size)?;
+    }
+    opened.write_all_at(&encode(version, size as usize), 0)?;
+    Ok(opened)
+}
+
+fn replace(site: &Site, file: File, version: Version, size: u64) -> io::Result<()> {
+    let draft = format!("files/draft-{version}");
+    let opened = site.open_file(&draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+    opened.write_all_at(&encode(version, size as usize), 0)?;
+    close(opened)?;
+    Ok(rustix::fs::renameat(&site.root, draft, &site.root, file.path())?)
+}
+
+fn open(site: &Site, file: File) -> io::Result<fs::File> {
+    site.open_file(&file.path(), OFlags::RDONLY)
+}
+
+pub fn read(site: &Site, file: File) -> io::Result<Answer> {
+    read_whole(&open(site, file)?)
+}
+
+fn stat(site: &Site, file: File) -> io::Result<Answer> {
+    Ok(Answer::Size(rustix::fs::statat(&site.root, file.path(), AtFlags::empty())?.st_size as u64))
+}
+
+/// Looks at one file in one way: by path, or through a descriptor that stays open.
+fn watch(site: &mut Site) -> Step {
+    let file = site.rng.choice(files_in_view(site)).expect("there are files");
+    let (by_stat, by_path) =
+        (site.rng.u8(..3) == 0, site.rng.bool() || file.style() == Style::Replaced);
+    let until = site.now() + site.rng.u64(STINT / 2..STINT);
+    let kept =
+        if by_path { None } else { Some(site.act(Op::Open(file.holder()), || open(site, file))?) };
+    let op = if by_stat { Op::Stat(file) } else { Op::Read(file) };
+    site.watch(
+        &op,
+        until,
+        |_| false,
+        || match (&kept, by_stat) {
+            (None, true) => stat(site, file),
+            (None, false) => read(site, file),
+            (Some(kept), true) => Ok(Answer::Size(kept.metadata()?.len())),
+            (Some(kept), false) => read_whole(kept),
+        },
+    )
+}
+
+/// An open file stays readable after another node has renamed over it.
+fn outlive_replacement(site: &mut Site) -> Step {
+    let (file, mut kept) =
+        (File::Own((site.node + site.nodes - 1) % site.nodes, Style::Replaced), None);
+    let first = site.call(Op::Read(file), || read_whole(kept.insert(open(site, file)?)))?;
+    site.rest(10.0, 5000.0);
+    if let (Answer::Data(before), Some(kept)) = (first, kept) {
+        site.call(Op::Reread { file, before }, || read_whole(&kept))?;
+    }
+    Ok(())
+}
+
+pub fn audit(site: &mut Site) -> Step {
+    files_in_view(site).into_iter().try_for_each(|file| {
+        site.call(Op::Stat(file), || stat(site, file))?;
+        site.call(Op::Read(file), || read(site, file)).map(drop)
+    })
+}

@@ -1,0 +1,129 @@
+//! Programs that read and write ranges under each kind of lock, and never call `fsync`.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{FlockOperation, OFlags};
+
+use super::site::{Site, Step};
+use super::{Program, program};
+use crate::content::{Seen, encode, fresh_version};
+use crate::history::{SECOND, Time};
+use crate::op::{Answer, Holder, LockFile, Op, RANGE, Range};
+
+const RANGES: u8 = 4;
+const DESCRIPTOR_LIFE: Time = 10 * SECOND;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    Shared,
+    Exclusive,
+    Unlocked,
+}
+
+pub fn programs() -> Vec<Program> {
+    // A POSIX lock belongs to the process, so only one thread may use that file.
+    let contended = [LockFile::Ofd, LockFile::Ofd, LockFile::Posix, LockFile::Flock];
+    let mut programs: Vec<_> =
+        contended.map(|file| program(move |site| contend(site, file, 0.1))).into();
+    programs.push(program(|site| contend(site, LockFile::Squatted(site.node), 500.0)));
+    programs.push(program(|site| contend(site, LockFile::Squatted(site.next_node()), 0.1)));
+    programs
+}
+
+fn path(file: LockFile) -> String {
+    format!("locks/{file:?}")
+}
+
+fn files_in_use(site: &Site) -> [LockFile; 5] {
+    use LockFile::{Flock, Ofd, Posix, Squatted};
+    [Ofd, Posix, Flock, Squatted(site.node), Squatted(site.next_node())]
+}
+
+fn ranges(file: LockFile) -> u8 {
+    if matches!(file, LockFile::Squatted(_)) { 1 } else { RANGES }
+}
+
+pub fn prepare(site: &mut Site) -> Step {
+    site.prepare(&["locks".into()], &files_in_use(site).map(path))
+}
+
+fn open(site: &Site, file: LockFile) -> Step<File> {
+    site.act(Op::Open(Holder::Anyone), || site.open_file(&path(file), OFlags::RDWR))
+}
+
+/// Holds each lock for about `hold_ms` before writing, and again after.
+fn contend(site: &mut Site, name: LockFile, hold_ms: f64) -> Step {
+    let (file, until) = (open(site, name)?, site.now() + DESCRIPTOR_LIFE);
+    while site.now() < until && !site.stopping() {
+        let range = Range(name, site.rng.u8(..ranges(name)));
+        let mode = if site.rng.u8(..4) == 0 { Mode::Shared } else { Mode::Exclusive };
+        site.act(Op::Lock(range), || lock(&file, range, mode))?;
+        let old = read(site, &file, range)?.only().unwrap_or(0);
+        site.rest(hold_ms / 2.0, hold_ms);
+        if mode == Mode::Exclusive {
+            let new = fresh_version();
+            site.act(Op::WriteRange { range, old, new }, || {
+                file.write_all_at(&encode(new, RANGE), offset(range))
+            })?;
+            site.rest(hold_ms / 2.0, hold_ms);
+        }
+        if site.rng.bool() {
+            read(site, &file, range)?;
+        }
+        site.act(Op::Unlock(range), || lock(&file, range, Mode::Unlocked))?;
+        site.rest(1.0, 200.0);
+    }
+    Ok(())
+}
+
+pub fn audit(site: &mut Site) -> Step {
+    for name in files_in_use(site) {
+        let file = open(site, name)?;
+        for range in (0..ranges(name)).map(|index| Range(name, index)) {
+            site.act(Op::Lock(range), || lock(&file, range, Mode::Shared))?;
+            read(site, &file, range)?;
+        }
+    }
+    Ok(())
+}
+
+fn offset(range: Range) -> u64 {
+    u64::from(range.1) * RANGE as u64
+}
+
+fn read(site: &Site, file: &File, range: Range) -> Step<Seen> {
+    let mut seen = Seen::default();
+    site.call(Op::ReadRange(range), || {
+        let mut bytes = [0; RANGE];
+        let count = file.read_at(&mut bytes, offset(range))?;
+        seen = Seen::decode(&bytes[..count]);
+        Ok(Answer::Data(seen.clone()))
+    })?;
+    Ok(seen)
+}
+
+fn lock(file: &File, range: Range, mode: Mode) -> io::Result<()> {
+    let (kind, flock) = match mode {
+        Mode::Shared => (libc::F_RDLCK, FlockOperation::LockShared),
+        Mode::Exclusive => (libc::F_WRLCK, FlockOperation::LockExclusive),
+        Mode::Unlocked => (libc::F_UNLCK, FlockOperation::Unlock),
+    };
+    let command = match range.0 {
+        LockFile::Flock => return Ok(rustix::fs::flock(file, flock)?),
+        LockFile::Posix => libc::F_SETLKW,
+        LockFile::Ofd | LockFile::Squatted(_) => libc::F_OFD_SETLKW,
+    };
+    let request = libc::flock {
+        l_type: kind as libc::c_short,
+        l_whence: libc::SEEK_SET as libc::c_short,
+        l_start: offset(range) as libc::off_t,
+        l_len: RANGE as libc::off_t,
+        l_pid: 0,
+    };
+    // SAFETY: both commands only read the `flock`, which outlives the call.
+    let locked = unsafe { libc::fcntl(file.as_raw_fd(), command, &request) } == 0;
+    if locked { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

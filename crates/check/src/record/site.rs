@@ -1,0 +1,247 @@
+//! What a program has to work with: the test directory, random choices, and a way to note its calls.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::{IntoRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{Mode, OFlags};
+
+use super::{Args, TICK};
+use crate::content::{Seen, WORD};
+use crate::history::{Clock, Line, SECOND, Time, Writer};
+use crate::op::{Answer, Op, Outcome};
+
+pub type Step<T = ()> = io::Result<T>;
+
+/// A watch notes every call that takes this long, and one call in each such span.
+const NOTABLE: Time = SECOND / 4;
+const READ_SIZE: usize = 256 << 10;
+
+pub struct Recorder {
+    pub args: Args,
+    pub stopping: AtomicBool,
+    clock: Clock,
+    writer: Writer,
+    next_id: AtomicU64,
+    deadline: Instant,
+}
+
+impl Recorder {
+    pub fn new(args: Args, clock: Clock, writer: Writer) -> Self {
+        let deadline = Instant::now() + Duration::from_secs(args.seconds.into());
+        Self {
+            args,
+            stopping: AtomicBool::new(false),
+            clock,
+            writer,
+            next_id: AtomicU64::new(0),
+            deadline,
+        }
+    }
+
+    /// Tells whoever started us that the job is under way.
+    pub fn announce(&self) -> io::Result<()> {
+        self.args.while_exists.as_ref().map_or(Ok(()), |marker| fs::write(marker, ""))
+    }
+
+    pub fn wanted(&self) -> bool {
+        Instant::now() < self.deadline
+            && self.args.while_exists.as_ref().is_none_or(|marker| marker.exists())
+    }
+
+    fn begin(&self, at: Time, since: Time, op: Op) -> u64 {
+        let id = self.next_id.fetch_add(1, Relaxed);
+        self.write(&Line::Begin { id, at, since, op });
+        id
+    }
+
+    /// A history with a gap could blame the file system for what a program did, so stop at once.
+    fn write(&self, line: &Line) {
+        if let Err(error) = self.writer.write(line) {
+            eprintln!("cannot write the history: {error}");
+            std::process::exit(1);
+        }
+    }
+}
+
+pub struct Site<'a> {
+    pub recorder: &'a Recorder,
+    /// Every path is relative to this, so no call can reach the bare mount point during a remount.
+    pub root: OwnedFd,
+    pub rng: fastrand::Rng,
+    pub node: u32,
+    pub nodes: u32,
+    /// No descriptor of this program is older. One from before a fault may fail for good after it.
+    opened: Time,
+}
+
+impl<'a> Site<'a> {
+    pub fn open(recorder: &'a Recorder, seed: u64) -> Step<Self> {
+        let opened = recorder.clock.now();
+        let root =
+            rustix::fs::open(&recorder.args.dir, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
+        let Args { node, nodes, .. } = recorder.args;
+        Ok(Self { recorder, root, rng: fastrand::Rng::with_seed(seed), node, nodes, opened })
+    }
+
+    pub fn now(&self) -> Time {
+        self.recorder.clock.now()
+    }
+
+    pub fn stopping(&self) -> bool {
+        self.recorder.stopping.load(SeqCst)
+    }
+
+    pub fn next_node(&self) -> u32 {
+        (self.node + 1) % self.nodes
+    }
+
+    /// Makes a call and notes it.
+    pub fn call(&self, op: Op, call: impl FnOnce() -> io::Result<Answer>) -> Step<Answer> {
+        let start = self.now();
+        let id = self.recorder.begin(start, self.opened, op);
+        let outcome = outcome(call());
+        self.recorder.write(&Line::End { id, at: self.now(), outcome: outcome.clone() });
+        self.keep_order();
+        outcome.map_err(io::Error::from_raw_os_error)
+    }
+
+    /// Makes a call that answers nothing but success.
+    pub fn act<T>(&self, op: Op, call: impl FnOnce() -> io::Result<T>) -> Step<T> {
+        let mut value = None;
+        self.call(op, || call().map(|made| value = Some(made)).map(|()| Answer::Done))?;
+        Ok(value.expect("the call succeeded"))
+    }
+
+    /// Repeats a call that changes nothing, quickly, until `until` or an error that is not `expected`.
+    ///
+    /// Of a run of equal answers, the last is the likeliest to be stale and the first the likeliest to
+    /// be early. Noting little more than those keeps the history small, and can only hide a breach.
+    pub fn watch(
+        &self,
+        op: &Op,
+        until: Time,
+        expected: impl Fn(i32) -> bool,
+        call: impl Fn() -> io::Result<Answer>,
+    ) -> Step {
+        let note = |(start, end, outcome): &(Time, Time, Outcome)| {
+            let id = self.recorder.begin(*start, self.opened, op.clone());
+            self.recorder.write(&Line::End { id, at: *end, outcome: outcome.clone() });
+        };
+        let (mut noted, mut unnoted): (Option<(Time, Outcome)>, _) = (None, None);
+        loop {
+            let (start, outcome, end) = (self.now(), outcome(call()), self.now());
+            let failure = outcome.as_ref().err().copied().filter(|&errno| !expected(errno));
+            let last = failure.is_some() || end >= until || self.stopping();
+            let this = (start, end, outcome);
+            if last
+                || noted
+                    .as_ref()
+                    .is_none_or(|(at, answer)| *answer != this.2 || end >= at + NOTABLE)
+            {
+                unnoted.take().iter().chain([&this]).for_each(note);
+                noted = Some((end, this.2));
+            } else {
+                unnoted = Some(this);
+            }
+            if last {
+                return failure.map_or(Ok(()), |errno| Err(io::Error::from_raw_os_error(errno)));
+            }
+            let took = Duration::from_nanos(end.saturating_sub(start));
+            thread::sleep((10 * took).clamp(Duration::from_millis(1), Duration::from_millis(20)));
+        }
+    }
+
+    /// Waits until this thread's next call cannot be taken to overlap its last.
+    fn keep_order(&self) {
+        thread::sleep(Duration::from_nanos(2 * self.recorder.clock.error()));
+    }
+
+    /// Sleeps for a log-uniform time, so that bursts and lulls both happen.
+    pub fn rest(&mut self, least_ms: f64, most_ms: f64) {
+        let millis = self.log_uniform(least_ms, most_ms);
+        self.sleep_until(self.now() + (millis * 1e6) as Time);
+    }
+
+    pub fn sleep_until(&self, until: Time) {
+        while let Some(left) = until.checked_sub(self.now()).filter(|_| !self.stopping()) {
+            thread::sleep(Duration::from_nanos(left).min(TICK));
+        }
+    }
+
+    /// A file size: as often inline as a page, as often a page as many, and seldom aligned.
+    pub fn some_size(&mut self, most: usize) -> u64 {
+        (self.log_uniform(1.0, (most / WORD) as f64) as usize * WORD) as u64
+    }
+
+    fn log_uniform(&mut self, least: f64, most: f64) -> f64 {
+        least * (most / least).powf(self.rng.f64())
+    }
+
+    pub fn open_file(&self, path: &str, flags: OFlags) -> io::Result<File> {
+        Ok(rustix::fs::openat(&self.root, path, flags, Mode::from_raw_mode(0o644))?.into())
+    }
+
+    /// Makes whichever of these directories and empty files are missing.
+    pub fn prepare(&self, dirs: &[String], files: &[String]) -> Step {
+        let unless_there = |made: io::Result<()>| {
+            made.or_else(|e| if e.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(e) })
+        };
+        for dir in dirs {
+            let make = || Ok(rustix::fs::mkdirat(&self.root, dir, Mode::from_raw_mode(0o755))?);
+            self.act(Op::Prepare, || unless_there(make()))?;
+        }
+        for file in files {
+            let make =
+                || close(self.open_file(file, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?);
+            self.act(Op::Prepare, || unless_there(make()))?;
+        }
+        Ok(())
+    }
+
+    /// The names in a directory, or none if it does not exist.
+    pub fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let dir = match self.open_file(dir, OFlags::DIRECTORY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            opened => rustix::fs::Dir::new(opened?)?,
+        };
+        let names = dir.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        names.filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with('.'))).collect()
+    }
+}
+
+fn outcome(result: io::Result<Answer>) -> Outcome {
+    result.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO))
+}
+
+/// Dropping a file would throw away the answer that matters most.
+pub fn close(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is ours, and `into_raw_fd` keeps it from being closed twice.
+    if unsafe { libc::close(file.into_raw_fd()) } == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::last_os_error())
+    }
+}
+
+/// Reads to the end of the file without asking for its size, which would refresh the attributes.
+pub fn read_from(file: &File, offset: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    loop {
+        let filled = bytes.len();
+        bytes.resize(filled + READ_SIZE, 0);
+        let count = file.read_at(&mut bytes[filled..], (offset + filled) as u64)?;
+        bytes.truncate(filled + count);
+        if count == 0 {
+            return Ok(bytes);
+        }
+    }
+}
+
+pub fn read_whole(file: &File) -> io::Result<Answer> {
+    Ok(Answer::Data(Seen::decode(&read_from(file, 0)?)))
+}

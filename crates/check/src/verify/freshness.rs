@@ -1,0 +1,166 @@
+//! Promises 2 and 4: an open, read or stat that starts after a close or fsync returns sees that data.
+//!
+//! A rewrite is *superseded* once a later one, begun after its `write` returned, has been sealed. A
+//! look may show only rewrites that were not superseded when it began. That includes the unsealed
+//! data of a node that lost its lease: if it ever lands on top of its successor's, it shows up here.
+
+use std::collections::HashMap;
+
+use super::{Finding, grouped};
+use crate::content::{Seen, Version};
+use crate::history::{Call, History, SECOND, Time};
+use crate::op::{Answer, File, Op, Style};
+
+/// A failed write may still be on its way, and overtake another node's, until its lease has run out.
+const IN_FLIGHT: Time = 30 * SECOND;
+
+pub fn check(history: &History) -> Finding {
+    let mut finding = Finding::new("reads and stats see all that was closed or synced");
+    let files = grouped(history, |call| match call.op {
+        Op::Write { file, .. }
+        | Op::Seal { file, .. }
+        | Op::Stat(file)
+        | Op::Read(file)
+        | Op::Reread { file, .. } => Some(file),
+        _ => None,
+    });
+    for (&file, calls) in &files {
+        check_file(history, file, calls, &mut finding);
+        check_agreement(history, calls, &mut finding);
+    }
+    finding
+}
+
+struct Rewrite<'a> {
+    /// `None` for the empty file that was there at first.
+    write: Option<&'a Call>,
+    seal: Option<&'a Call>,
+    version: Version,
+    size: u64,
+    start: Time,
+    /// Any write that starts later must be ordered after this one.
+    ordered: Time,
+    /// When it was acknowledged as saved, if ever.
+    sealed: Time,
+}
+
+fn rewrites<'a>(file: File, calls: &[&'a Call]) -> Vec<Rewrite<'a>> {
+    let seal_of = |call: &&'a Call| {
+        if let Op::Seal { version, .. } = call.op { Some((version, *call)) } else { None }
+    };
+    let seals: HashMap<_, _> = calls.iter().filter_map(seal_of).collect();
+    let written = calls.iter().filter_map(|&write| {
+        let Op::Write { version, size, .. } = write.op else { return None };
+        let seal = if file.style() == Style::Replaced {
+            Some(write)
+        } else {
+            seals.get(&version).copied()
+        };
+        let may_overtake = write.answer().is_none() && !matches!(file, File::Own(..));
+        Some(Rewrite {
+            write: Some(write),
+            seal,
+            version,
+            size,
+            start: write.start,
+            ordered: write.end.saturating_add(if may_overtake { IN_FLIGHT } else { 0 }),
+            sealed: seal
+                .filter(|seal| write.answer().is_some() && seal.answer().is_some())
+                .map_or(Time::MAX, |seal| seal.end),
+        })
+    });
+    let empty =
+        Rewrite { write: None, seal: None, version: 0, size: 0, start: 0, ordered: 0, sealed: 0 };
+    [empty].into_iter().chain(written).collect()
+}
+
+fn check_file(history: &History, file: File, calls: &[&Call], finding: &mut Finding) {
+    let all = rewrites(file, calls);
+    let mut by_seal: Vec<_> = all.iter().collect();
+    by_seal.sort_by_key(|rewrite| rewrite.sealed);
+    let (mut unsealed, mut unbegun) = (by_seal.into_iter().peekable(), all.iter().peekable());
+    let (mut newest, mut live) = (&all[0], Vec::new());
+
+    for &look in calls.iter().filter(|call| !matches!(call.op, Op::Write { .. } | Op::Seal { .. }))
+    {
+        while let Some(sealed) = unsealed.next_if(|rewrite| rewrite.sealed < look.start) {
+            newest = if sealed.start > newest.start { sealed } else { newest };
+        }
+        let Some(outcome) = &look.outcome else { continue };
+        live.extend(std::iter::from_fn(|| unbegun.next_if(|rewrite| rewrite.start <= look.end)));
+        live.retain(|rewrite| rewrite.ordered >= newest.start);
+        let in_play: Vec<_> =
+            live.iter().copied().filter(|rewrite| rewrite.start <= look.end).collect();
+
+        let flaw = match (&look.op, outcome) {
+            (_, Err(libc::ENOENT)) => Some("a file that always exists was not found"),
+            (_, Err(_)) => continue,
+            (Op::Reread { before, .. }, Ok(now)) => (*now != Answer::Data(before.clone()))
+                .then_some("a replaced file changed under its reader"),
+            (_, Ok(Answer::Size(size))) => size_flaw(file, look, *size, &in_play),
+            (_, Ok(Answer::Data(seen))) => data_flaw(file, seen, &in_play)
+                .or_else(|| size_flaw(file, look, seen.len, &in_play)),
+            (_, Ok(_)) => continue,
+        };
+        finding.checked += 1;
+        if let Some(flaw) = flaw {
+            let shown = |rewrite: &&Rewrite| matches!(outcome, Ok(Answer::Data(seen)) if seen.versions.contains(&rewrite.version));
+            let relevant = all
+                .iter()
+                .filter(|rewrite| shown(rewrite) && rewrite.ordered < newest.start)
+                .chain(in_play);
+            finding.breach(
+                history,
+                flaw,
+                [look].into_iter().chain(relevant.flat_map(|r| [r.write, r.seal]).flatten()),
+            );
+        }
+    }
+}
+
+fn size_flaw(file: File, look: &Call, size: u64, in_play: &[&Rewrite]) -> Option<&'static str> {
+    let mut sizes = in_play.iter().map(|rewrite| rewrite.size);
+    let possible = if file.style() == Style::Replaced {
+        sizes.any(|possible| possible == size)
+    } else {
+        let emptied = file.style() == Style::Truncated
+            && in_play.iter().any(|rewrite| rewrite.sealed >= look.start);
+        (emptied || sizes.clone().any(|least| least <= size)) && sizes.any(|most| most >= size)
+    };
+    (!possible).then_some("a stale or impossible size")
+}
+
+fn data_flaw(file: File, seen: &Seen, in_play: &[&Rewrite]) -> Option<&'static str> {
+    let is_whole = |rewrite: &&Rewrite| *seen == Seen::whole(rewrite.version, rewrite.size);
+    if seen.garbage {
+        Some("bytes that nobody wrote there")
+    } else if !seen
+        .versions
+        .iter()
+        .all(|&version| in_play.iter().any(|rewrite| rewrite.version == version))
+    {
+        Some("stale data")
+    } else if file.style() == Style::Replaced && seen.len > 0 && !in_play.iter().any(is_whole) {
+        Some("a file that is only ever replaced was not all one version")
+    } else if seen.zeros && in_play.iter().all(|rewrite| rewrite.sealed != Time::MAX) {
+        // Only a rewrite that was cut short by a fault can leave a hole.
+        Some("zeros that nobody wrote")
+    } else {
+        None
+    }
+}
+
+/// Whatever became of rival and failed writes, every node must see the same in the end.
+fn check_agreement(history: &History, calls: &[&Call], finding: &mut Finding) {
+    let last_reads: Vec<_> = calls
+        .iter()
+        .filter(|call| call.audit && matches!(call.answer(), Some(Answer::Data(_))))
+        .collect();
+    if let Some(pair) = last_reads.windows(2).find(|pair| pair[0].outcome != pair[1].outcome) {
+        finding.breach(
+            history,
+            "two nodes disagree after all writing has ended",
+            pair.iter().map(|call| **call),
+        );
+    }
+}

@@ -1,0 +1,266 @@
+//! Each checker must catch known breaches, and pass the lawful history that is closest to each.
+
+use baton_check::content::{Seen, Version};
+use baton_check::episode::{Episode, Fault};
+use baton_check::history::{Call, History, SECOND};
+use baton_check::op::{
+    Answer, Arena, Dir, File, LockFile, NameOp, Op, Outcome, Place, RANGE, Range, RenameMode,
+    Saved, Style,
+};
+use baton_check::verify::judge;
+use libc::{EEXIST, EIO, ENOENT};
+
+const DONE: Outcome = Ok(Answer::Done);
+
+/// Times are in seconds.
+fn call(node: u32, start: u64, end: u64, op: Op, outcome: Outcome) -> Call {
+    let (start, end) = (start * SECOND, end * SECOND);
+    Call { node, audit: false, since: start, start, end, op, outcome: Some(outcome) }
+}
+
+fn audit(op: Op, outcome: Outcome) -> Call {
+    Call { audit: true, ..call(0, 900, 901, op, outcome) }
+}
+
+fn episode(fault: Fault, victims: &[u32], from: u64, until: u64) -> Episode {
+    Episode {
+        fault,
+        victims: victims.into(),
+        from: from * SECOND,
+        lifted: until * SECOND,
+        until: until * SECOND,
+    }
+}
+
+/// Whether the promise whose wording contains `word` was kept.
+fn keeps_under(episodes: &[Episode], word: &str, calls: &[&[Call]]) -> bool {
+    let mut history = History { calls: calls.concat(), episodes: episodes.into() };
+    history.calls.sort_by_key(|call| call.start);
+    judge(&history).findings.iter().find(|finding| finding.promise.contains(word)).unwrap().breaches
+        == 0
+}
+
+fn keeps(word: &str, calls: &[&[Call]]) -> bool {
+    keeps_under(&[], word, calls)
+}
+
+fn data(version: Version, size: u64) -> Outcome {
+    Ok(Answer::Data(Seen::whole(version, size)))
+}
+
+mod names {
+    use super::*;
+
+    const A: Place = Place(Dir::Fixed(0), 'a');
+    const B: Place = Place(Dir::Fixed(1), 'b');
+    const FILE: Outcome = Ok(Answer::Inode(7));
+
+    fn name(node: u32, start: u64, end: u64, op: NameOp, outcome: Outcome) -> Call {
+        call(node, start, end, Op::Name(Arena { hot: true, lane: 0, period: 0 }, op), outcome)
+    }
+
+    fn rename(from: Place, to: Place) -> NameOp {
+        NameOp::Rename { from, to, mode: RenameMode::Replace }
+    }
+
+    #[test]
+    fn only_one_exclusive_create_wins() {
+        let with = |second| {
+            keeps(
+                "names",
+                &[&[
+                    name(0, 1, 5, NameOp::Create(A), FILE),
+                    name(1, 1, 5, NameOp::Create(A), second),
+                ]],
+            )
+        };
+        assert!(with(Err(EEXIST)));
+        assert!(!with(Ok(Answer::Inode(8))));
+    }
+
+    #[test]
+    fn a_rename_is_never_half_done() {
+        let moving = [name(0, 1, 2, NameOp::Create(A), FILE), name(0, 3, 20, rename(A, B), DONE)];
+        let looks = |first, saw, second, then_saw| {
+            let looks = [
+                name(1, 5, 6, NameOp::Lookup(first), saw),
+                name(2, 7, 8, NameOp::Lookup(second), then_saw),
+            ];
+            keeps("names", &[&moving, &looks])
+        };
+        assert!(looks(A, FILE, B, FILE));
+        assert!(!looks(B, FILE, A, FILE), "in both places");
+        assert!(!looks(A, Err(ENOENT), B, Err(ENOENT)), "in neither");
+    }
+
+    #[test]
+    fn a_failed_call_happens_once_or_never() {
+        let listed = |at, names: &[_]| {
+            name(1, at, at + 1, NameOp::List(A.0), Ok(Answer::Listing(names.into())))
+        };
+        let failed = [name(0, 1, 2, NameOp::Create(A), Err(EIO))];
+        assert!(keeps("names", &[&failed, &[listed(3, &[]), listed(5, &[('a', 7)])]]));
+        assert!(!keeps("names", &[&failed, &[listed(3, &[('a', 7)]), listed(5, &[])]]));
+        assert!(!keeps("names", &[&failed, &[listed(3, &[('a', 7)]), listed(5, &[('a', 8)])]]));
+    }
+
+    #[test]
+    fn a_retried_unlink_may_not_deny_its_own_work() {
+        let calls =
+            [name(0, 1, 2, NameOp::Create(A), FILE), name(0, 3, 4, NameOp::Remove(A), Err(ENOENT))];
+        assert!(!keeps("names", &[&calls]));
+    }
+
+    #[test]
+    fn directories_are_neither_detached_nor_removed_while_in_use() {
+        let (one, two) = (Place(Dir::Fixed(0), 'd'), Place(Dir::Fixed(1), 'd'));
+        let made = |at, inode| {
+            [
+                name(0, 1, 2, NameOp::Create(at), DONE),
+                name(0, 3, 4, NameOp::Lookup(at), Ok(Answer::Inode(inode))),
+            ]
+        };
+        let race = |a, b| {
+            keeps(
+                "names",
+                &[&made(one, 1), &made(two, 2), &[name(0, 5, 9, a, DONE), name(1, 5, 9, b, DONE)]],
+            )
+        };
+        let inside = |inode, name| Place(Dir::Inode(inode), name);
+        assert!(race(rename(one, inside(2, 'd')), NameOp::Create(inside(1, 'a'))));
+        assert!(!race(rename(one, inside(2, 'd')), rename(two, inside(1, 'd'))));
+        assert!(!race(NameOp::Remove(one), NameOp::Create(inside(1, 'a'))));
+    }
+}
+
+#[test]
+fn locked_ranges_lose_no_update_and_take_no_late_write() {
+    let range = Range(LockFile::Ofd, 0);
+    let write = |node, at, old, new, outcome| {
+        call(node, at, at + 1, Op::WriteRange { range, old, new }, outcome)
+    };
+    let read = |at, version| call(2, at, at + 1, Op::ReadRange(range), data(version, RANGE as u64));
+    assert!(keeps("locked", &[&[write(0, 1, 0, 1, DONE), write(1, 3, 1, 2, DONE), read(5, 2)]]));
+    assert!(
+        !keeps("locked", &[&[write(0, 1, 0, 1, DONE), write(1, 3, 0, 2, DONE)]]),
+        "two holders"
+    );
+    assert!(
+        !keeps("locked", &[&[write(0, 1, 0, 1, DONE), write(1, 3, 1, 2, DONE), read(5, 1)]]),
+        "stale"
+    );
+    assert!(keeps("locked", &[&[write(0, 1, 0, 1, Err(EIO)), read(5, 1)]]));
+    assert!(
+        !keeps("locked", &[&[write(0, 1, 0, 1, Err(EIO)), write(1, 3, 0, 2, DONE), read(5, 1)]]),
+        "late"
+    );
+}
+
+fn rewrite(
+    file: File,
+    node: u32,
+    at: u64,
+    version: Version,
+    size: u64,
+    sealed: Outcome,
+) -> [Call; 2] {
+    [
+        call(node, at, at + 1, Op::Write { file, version, size }, DONE),
+        call(node, at + 2, at + 3, Op::Seal { file, version }, sealed),
+    ]
+}
+
+#[test]
+fn looks_after_a_close_are_fresh() {
+    let file = File::Own(0, Style::Closed);
+    let shrunk = [rewrite(file, 0, 1, 1, 800, DONE), rewrite(file, 0, 10, 2, 80, DONE)].concat();
+    let look = |at, op, outcome| {
+        keeps("closed or synced", &[&shrunk, &[call(1, at, at + 1, op, outcome)]])
+    };
+    assert!(look(12, Op::Read(file), data(1, 800)) && look(12, Op::Read(file), data(2, 80)));
+    assert!(
+        look(14, Op::Read(file), data(2, 80)) && look(14, Op::Stat(file), Ok(Answer::Size(80)))
+    );
+    assert!(!look(14, Op::Read(file), data(1, 80)), "old pages");
+    assert!(!look(14, Op::Stat(file), Ok(Answer::Size(800))), "old size");
+    assert!(!look(14, Op::Read(file), data(2, 40)), "short");
+    assert!(!look(5, Op::Read(file), data(2, 800)), "from the future");
+    assert!(!look(14, Op::Read(file), Err(ENOENT)));
+    assert!(!look(
+        12,
+        Op::Read(file),
+        Ok(Answer::Data(Seen { zeros: true, ..Seen::whole(1, 800) }))
+    ));
+}
+
+#[test]
+fn a_fenced_write_never_lands_on_its_successor() {
+    let file = File::Shared(0);
+    let (fenced, successor) =
+        (rewrite(file, 0, 1, 1, 80, Err(EIO)), rewrite(file, 1, 10, 2, 80, DONE));
+    let late = [call(2, 20, 21, Op::Read(file), data(1, 80))];
+    assert!(keeps("closed or synced", &[&fenced, &late]));
+    assert!(!keeps("closed or synced", &[&fenced, &successor, &late]));
+}
+
+#[test]
+fn a_stalled_holder_is_told() {
+    let stall = [episode(Fault::Pause, &[0], 2, 17)];
+    let closing = |outcome| {
+        keeps_under(&stall, "stalled", &[&rewrite(File::Hoarded(0), 0, 1, 1, 80, outcome)])
+    };
+    assert!(closing(Err(EIO)));
+    assert!(!closing(DONE));
+}
+
+#[test]
+fn records_are_appended_exactly_once() {
+    let append = |at, record, outcome| call(0, at, at + 1, Op::Append { log: 0, record }, outcome);
+    let appends = [append(1, 1, DONE), append(3, 2, Err(EIO)), append(5, 3, DONE)];
+    let records = |records: &[Version]| {
+        Ok(Answer::Records(records.iter().map(|&record| Some(record)).collect()))
+    };
+    let whole = Op::ReadLog { log: 0, from: 0 };
+    let ends_as =
+        |last: &[Version]| keeps("appended", &[&appends, &[audit(whole.clone(), records(last))]]);
+    assert!(ends_as(&[1, 3]) && ends_as(&[1, 2, 3]) && ends_as(&[1, 3, 2]));
+    for wrong in [&[1][..], &[1, 3, 3], &[1, 2, 2, 3], &[3, 1], &[1, 3, 4]] {
+        assert!(!ends_as(wrong), "{wrong:?}");
+    }
+    let short_read =
+        [call(1, 7, 8, whole.clone(), records(&[1])), audit(whole.clone(), records(&[1, 3]))];
+    assert!(!keeps("appended", &[&appends, &short_read]));
+}
+
+#[test]
+fn saved_files_survive() {
+    let saved = Saved { node: 0, version: 1, size: 80 };
+    let found = |save, load| {
+        keeps(
+            "never lost",
+            &[&[call(0, 1, 2, Op::Save(saved), save), audit(Op::Load(saved), load)]],
+        )
+    };
+    assert!(found(DONE, data(1, 80)) && found(Err(EIO), data(1, 40)));
+    assert!(!found(DONE, data(1, 40)) && !found(DONE, Err(ENOENT)) && !found(DONE, Err(EIO)));
+    let unlisted = audit(Op::Inventory { node: 0 }, Ok(Answer::Inventory(Vec::new())));
+    assert!(!keeps(
+        "never lost",
+        &[&[call(0, 1, 2, Op::Save(saved), DONE), audit(Op::Load(saved), data(1, 80)), unlisted]]
+    ));
+}
+
+#[test]
+fn only_victims_may_fail_or_hang() {
+    let under = |fault, victims: &[u32], node, end, outcome| {
+        keeps_under(
+            &[episode(fault, victims, 10, 60)],
+            "healthy",
+            &[&[call(node, 11, end, Op::Prepare, outcome)]],
+        )
+    };
+    assert!(under(Fault::Kill, &[0], 0, 59, Err(EIO)) && under(Fault::Kill, &[0], 1, 40, DONE));
+    assert!(!under(Fault::Kill, &[0], 1, 12, Err(EIO)) && !under(Fault::Kill, &[0], 1, 42, DONE));
+    assert!(under(Fault::Kill, &[0, 1, 2], 4, 12, Err(EIO)));
+    assert!(!under(Fault::Blink, &[0], 0, 12, Err(EIO)));
+}
