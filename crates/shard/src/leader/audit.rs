@@ -1,0 +1,62 @@
+//! Shows an operator's tools what the shard holds.
+
+use std::rc::Rc;
+
+use baton_wire::{
+    Ino,
+    audit::{Record, Scan, Scanned},
+    fs::{Data, Entry, Name},
+    shard::Refusal,
+};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use super::Leader;
+use crate::state::{
+    inode::Inode,
+    records::{Key, Space},
+};
+
+/// The most stored records that one page is made from.
+const PAGE_RECORDS: usize = 1024;
+
+impl Leader {
+    /// Goes through the inodes, then the names, then the extents. The cursor is the last key read.
+    pub async fn scan(self: Rc<Self>, scan: Scan) -> Result<Scanned, Refusal> {
+        self.confirm().await?;
+        let after = if scan.from.is_empty() { Space::Inode.key() } else { Key::stored(&scan.from) };
+        Ok(if Space::Inode.contains(after) {
+            self.page(Space::Inode, after, Some(Space::Entry), |_, inode: Inode| {
+                Some(Record::Inode(inode.attr))
+            })
+        } else if Space::Entry.contains(after) {
+            self.page(Space::Entry, after, Some(Space::Extent), |dir, named: (Name, Entry)| {
+                Some(Record::Name { dir, name: named.0, entry: named.1 })
+            })
+        } else if Space::Extent.contains(after) {
+            self.page(Space::Extent, after, None, |ino, data: Data| match data {
+                Data::Chunk { chunk, .. } => Some(Record::Chunk { ino, chunk }),
+                Data::Inline(_) => None,
+            })
+        } else {
+            Scanned::default()
+        })
+    }
+
+    fn page<T: DeserializeOwned>(
+        &self,
+        space: Space,
+        after: Key,
+        following: Option<Space>,
+        describe: impl Fn(Ino, T) -> Option<Record>,
+    ) -> Scanned {
+        let found = self.records().scan(after.next(), space.key().end(), PAGE_RECORDS);
+        let next = match found.last() {
+            Some((last, _)) if found.len() == PAGE_RECORDS => Some(*last),
+            _ => following.map(Space::key),
+        };
+        let records = found.into_iter().filter_map(|(key, it)| describe(Ino(key.number(0)), it));
+        let next = next.map(|key| Bytes::copy_from_slice(key.as_slice()));
+        Scanned { records: records.collect(), next }
+    }
+}

@@ -1,0 +1,296 @@
+//! Gets from other shards what a change needs, and tells them its outcome.
+//!
+//! Nothing waits for a claim while it holds one: it aborts and tries again. The lock on directory
+//! moves is the exception, and is safe because it is always taken first.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Map, Time};
+use baton_wire::{
+    Call, Ino, NodeId, ShardId,
+    map::ShardInfo,
+    shard::{Change, Refusal},
+    timing::HOLD,
+};
+use futures::future::join_all;
+
+use super::Leader;
+use crate::{
+    peer::{Ballot, Fate, Finish, Propose, Resolve, Sight},
+    state::{
+        change::{Ancestry, Order},
+        draft::Stall,
+        intents::{Decision, Prepared, TxnId},
+        steps::Step,
+    },
+};
+
+/// A leader answers within [`HOLD`], so silence for this long means that it is not there.
+const ATTEMPT: Duration = HOLD.saturating_mul(2);
+const RETRY: Duration = Duration::from_millis(25);
+/// How long to keep asking another shard. Claims elsewhere are held meanwhile, so it is only long
+/// enough for a recall from a dead node.
+pub const PEER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a new directory waits for another shard before it stays on its parent's.
+const HOME_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a shard that kept a new directory waiting is given no others.
+const HOME_SHUNNED: Duration = Duration::from_secs(5);
+/// The bounds of the random pause after meeting another transaction. It doubles each time.
+const BACKOFF_MIN: Duration = Duration::from_millis(2);
+const BACKOFF_MAX: Duration = Duration::from_millis(100);
+/// A chain of parents longer than this can only be a loop in damaged data.
+const DEPTH_MAX: usize = 1 << 16;
+
+/// What a leader remembers as a coordinator.
+#[derive(Default)]
+pub struct Transactions {
+    last_number: Cell<u64>,
+    /// These may yet commit.
+    undecided: RefCell<BTreeSet<TxnId>>,
+    /// These are committed, and all their participants know.
+    pub finished: RefCell<Vec<TxnId>>,
+    shunned_until: RefCell<Map<ShardId, Time>>,
+}
+
+/// One attempt. When it is dropped its participants are told to commit if the log says so, and to
+/// abort if not. So it must outlive any proposal that names it, or else the term.
+struct Transaction {
+    leader: Rc<Leader>,
+    id: TxnId,
+    participants: Vec<ShardId>,
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        let (leader, txn) = (&self.leader, self.id);
+        // Once the term is over a proposal's fate is unknown here. The participants will ask.
+        if leader.check().is_err() {
+            return;
+        }
+        leader.transactions.undecided.borrow_mut().remove(&txn);
+        if let Some(decision) = leader.records().decision(txn) {
+            return leader.spread(txn, decision);
+        }
+        for &shard in &self.participants {
+            let (leader, abort) = (leader.clone(), Finish { shard, txn, commit: None });
+            self.leader.spawn(async move { leader.call_shard(shard, &abort, PEER_PATIENCE).await });
+        }
+    }
+}
+
+/// The transactions of one change.
+pub struct Coordinator<'a> {
+    leader: &'a Rc<Leader>,
+    prepared: Option<Transaction>,
+    move_lock: Option<Transaction>,
+    backoff: Duration,
+}
+
+impl<'a> Coordinator<'a> {
+    pub fn new(leader: &'a Rc<Leader>) -> Self {
+        Self { leader, prepared: None, move_lock: None, backoff: BACKOFF_MIN }
+    }
+
+    /// Does something about a stall, after which the order is worth rehearsing again.
+    pub async fn overcome(&mut self, stall: Stall, order: &mut Order) -> Result<(), Refusal> {
+        let had_claims = self.prepared.take().is_some();
+        order.evidence.prepared = None;
+        match stall {
+            Stall::Claimed(ino) => {
+                self.leader.await_claims(ino).await;
+                if had_claims {
+                    self.back_off().await;
+                }
+            }
+            Stall::Sighting(ino, name) => {
+                let sight = Sight { ino, name };
+                let sighting = self.leader.call_shard(ino.shard(), &sight, PEER_PATIENCE).await?;
+                order.evidence.sighting = Some(sighting);
+            }
+            Stall::Ancestry(from, to) => self.lock_moves(from, to, order).await?,
+            Stall::Prepare(steps) => self.prepare(steps, order).await?,
+            _ => return Err(Refusal::Unavailable),
+        }
+        Ok(())
+    }
+
+    async fn lock_moves(&mut self, from: Ino, to: Ino, order: &mut Order) -> Result<(), Refusal> {
+        self.move_lock = self.gather(vec![Step::LockMoves], order).await?.map(|(txn, _)| txn);
+        if self.move_lock.is_some() {
+            let (from, to) = futures::future::join(self.lineage(from), self.lineage(to)).await;
+            order.evidence.ancestry = Some(Ancestry { from: from?, to: to? });
+        }
+        Ok(())
+    }
+
+    /// A directory and its ancestors. A removed one may have lost some, but takes no new names.
+    async fn lineage(&self, dir: Ino) -> Result<Vec<Ino>, Refusal> {
+        let (mut lineage, mut ino) = (vec![dir], dir);
+        while ino != Ino::ROOT {
+            let sight = Sight { ino, name: None };
+            match self.leader.call_shard(ino.shard(), &sight, PEER_PATIENCE).await?.attr {
+                Some(attr) if attr.nlink > 0 && attr.parent != ino => ino = attr.parent,
+                _ => break,
+            }
+            lineage.push(ino);
+            if lineage.len() > DEPTH_MAX {
+                tracing::error!(%dir, "a directory's parents do not lead to the root");
+                return Err(Refusal::Unavailable);
+            }
+        }
+        Ok(lineage)
+    }
+
+    async fn prepare(&mut self, steps: Vec<Step>, order: &mut Order) -> Result<(), Refusal> {
+        match (self.gather(steps, order).await, order.evidence.home) {
+            (Ok(gathered), _) => (self.prepared, order.evidence.prepared) = gathered.unzip(),
+            (Err(Refusal::Unavailable), Some(home)) => {
+                let until = self.leader.host().now() + HOME_SHUNNED;
+                self.leader.transactions.shunned_until.borrow_mut().insert(home, until);
+                order.evidence.home = None;
+            }
+            (Err(refusal), _) => return Err(refusal),
+        }
+        Ok(())
+    }
+
+    /// Has every shard prepare its steps, all at once. Gives nothing if that is to be tried again.
+    async fn gather(
+        &mut self,
+        steps: Vec<Step>,
+        order: &mut Order,
+    ) -> Result<Option<(Transaction, Prepared)>, Refusal> {
+        let leader = self.leader;
+        let (transaction, proposals) = leader.begin(&steps, order);
+        let patience = if order.evidence.home.is_some() { HOME_PATIENCE } else { PEER_PATIENCE };
+        let ballots = join_all(proposals.iter().map(|p| leader.call_shard(p.shard, p, patience)));
+        let mut votes = Vec::new();
+        for (proposal, ballot) in proposals.iter().zip(ballots.await) {
+            match ballot? {
+                Ballot::Cast { vote, expiry } => {
+                    let known = leader.host().timeout(PEER_PATIENCE, leader.know_expiry(expiry));
+                    known.await.map_err(|_| Refusal::Unavailable)?;
+                    votes.push((proposal.shard, vote));
+                }
+                Ballot::Stale | Ballot::Busy => {
+                    drop(transaction);
+                    order.evidence.sighting = None;
+                    self.back_off().await;
+                    return Ok(None);
+                }
+            }
+        }
+        let prepared = Prepared { txn: transaction.id, steps, votes };
+        Ok(Some((transaction, prepared)))
+    }
+
+    async fn back_off(&mut self) {
+        let host = self.leader.host();
+        host.sleep(Duration::from_nanos(host.random_below(self.backoff.as_nanos() as u64))).await;
+        self.backoff = BACKOFF_MAX.min(self.backoff * 2);
+    }
+}
+
+impl Leader {
+    /// Picks a shard for a new directory, among those that are likely to answer.
+    pub(super) fn choose_home(&self) -> Option<ShardId> {
+        let (map, now) = (self.map.get(), self.host().now());
+        let shunned = self.transactions.shunned_until.borrow();
+        let is_fit = |shard, info: &ShardInfo| {
+            info.leader.and_then(|node| map.nodes.get(&node)).is_some_and(|node| !node.silent)
+                && shunned.get(shard).is_none_or(|until| *until <= now)
+        };
+        let mut fit = map.shards.iter().filter(|(shard, info)| is_fit(*shard, info));
+        let choice = self.host().random_below(fit.clone().count() as u64);
+        fit.nth(choice as usize).map(|(shard, _)| *shard).filter(|shard| *shard != self.shard)
+    }
+
+    /// Starts a transaction, and divides its steps among their shards.
+    fn begin(self: &Rc<Self>, steps: &[Step], order: &Order) -> (Transaction, Vec<Propose>) {
+        let number = self.transactions.last_number.get() + 1;
+        self.transactions.last_number.set(number);
+        let txn = TxnId { coordinator: self.shard, term: self.term, number };
+        let (session, expiry) = (order.session, self.records().expiries().fenced);
+        let mut parts: BTreeMap<ShardId, Vec<Step>> = BTreeMap::new();
+        steps.iter().for_each(|step| parts.entry(step.shard()).or_default().push(step.clone()));
+        let own_seq = match order.change {
+            Change::Rename { to_seq, .. } => Some(to_seq),
+            _ => None,
+        };
+        let propose = |(shard, steps)| Propose { shard, txn, session, expiry, own_seq, steps };
+        self.transactions.undecided.borrow_mut().insert(txn);
+        let participants = parts.keys().copied().collect();
+        let transaction = Transaction { leader: self.clone(), id: txn, participants };
+        (transaction, parts.into_iter().map(propose).collect())
+    }
+
+    /// Tells the participants of a committed transaction.
+    pub(super) fn spread(self: &Rc<Self>, txn: TxnId, decision: Decision) {
+        let leader = self.clone();
+        self.spawn(async move {
+            let tell = async |&(shard, index): &_| {
+                let finish = Finish { shard, txn, commit: Some(index) };
+                while leader.call_shard(shard, &finish, PEER_PATIENCE).await.is_err() {}
+            };
+            join_all(decision.iter().map(tell)).await;
+            leader.transactions.finished.borrow_mut().push(txn);
+        });
+    }
+
+    /// This needs no quorum. A leader has applied whatever earlier terms committed, and knows
+    /// what it is running itself.
+    pub async fn resolve(self: Rc<Self>, ask: Resolve) -> Result<Fate, Refusal> {
+        if ask.txn.term > self.term {
+            return Err(self.deposed());
+        }
+        if self.transactions.undecided.borrow().contains(&ask.txn) {
+            return Ok(Fate::Undecided);
+        }
+        let decision = self.records().decision(ask.txn).unwrap_or_default();
+        let commit = decision.iter().find(|(shard, _)| *shard == ask.participant);
+        Ok(Fate::Decided { commit: commit.map(|(_, index)| *index) })
+    }
+
+    /// Asks another shard's leader, wherever it is, until it answers or `patience` has passed.
+    pub(super) async fn call_shard<C, T>(
+        &self,
+        shard: ShardId,
+        request: &C,
+        patience: Duration,
+    ) -> Result<T, Refusal>
+    where
+        C: Call<Reply = Result<T, Refusal>>,
+    {
+        let asking = async {
+            let mut next = self.map.get().shards.get(&shard).and_then(|info| info.leader);
+            loop {
+                let reply = match next {
+                    Some(node) => self.rpc.call(node, request, ATTEMPT).await.ok(),
+                    None => None,
+                };
+                next = match reply {
+                    Some(answer @ (Ok(_) | Err(Refusal::Fenced))) => return answer,
+                    Some(Err(Refusal::Working)) => continue,
+                    Some(Err(Refusal::NotLeader(Some(hint)))) => Some(hint),
+                    _ => self.guess_leader(shard, next),
+                };
+                self.host().sleep(RETRY).await;
+            }
+        };
+        self.host().timeout(patience, asking).await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// The map's leader, unless that has just failed: then any member, which may know better.
+    fn guess_leader(&self, shard: ShardId, failed: Option<NodeId>) -> Option<NodeId> {
+        let map = self.map.get();
+        let info = map.shards.get(&shard)?;
+        let members = &info.seats.members;
+        let any = members.get(self.host().random_below(members.len() as u64) as usize);
+        info.leader.filter(|node| Some(*node) != failed).or(any.map(|member| member.node))
+    }
+}

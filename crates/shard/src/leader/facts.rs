@@ -1,0 +1,152 @@
+//! Puts an answer together from the state at one instant, and grants the tokens that ride on it.
+
+use baton_host::Time;
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Entry, INLINE_MAX, Kind, Layout, Name},
+    shard::{Answer, Binding, Detail, Facts, Listed, Page, View},
+    token::{Stamp, Token},
+};
+
+use super::Leader;
+use crate::state::{inode::Inode, records::Records};
+
+/// A file with more extents than this gets its layout only by asking for it.
+const SMALL_LAYOUT_EXTENTS: u64 = 16;
+/// The most inline bytes that one answer carries unasked.
+const UNASKED_INLINE_MAX: u64 = 256 * 1024;
+
+/// It must be finished without yielding, so that its stamp orders it against every recall.
+pub struct Report<'a> {
+    leader: &'a Leader,
+    records: Records<'a>,
+    session: SessionId,
+    may_grant: bool,
+    serial: u64,
+    now: Time,
+    inline_left: u64,
+    facts: Facts,
+}
+
+impl<'a> Report<'a> {
+    pub fn new(leader: &'a Leader, session: SessionId, may_grant: bool) -> Self {
+        Self {
+            leader,
+            records: leader.records(),
+            session,
+            may_grant,
+            serial: leader.tokens.borrow_mut().next_serial(),
+            now: leader.host().now(),
+            inline_left: UNASKED_INLINE_MAX,
+            facts: Facts::default(),
+        }
+    }
+
+    pub fn finish(self, outcome: Result<Detail, Errno>) -> Answer {
+        let stamp = Stamp { term: self.leader.term, serial: self.serial };
+        Answer { stamp, expiry: self.records.expiries().fenced, outcome, facts: self.facts }
+    }
+
+    /// Adds the view of an inode that the request is about.
+    pub fn view(&mut self, inode: &Inode) {
+        let granted = self.grant_inode(inode);
+        let layout = match inode.attr.kind {
+            Kind::Symlink => Some(self.records.layout(inode, 0, u64::MAX)),
+            _ => self.small_layout(inode, granted),
+        };
+        self.facts.views.push(View { attr: inode.attr, layout, granted });
+    }
+
+    pub fn view_for_read(&mut self, inode: &Inode, offset: u64, len: u64) {
+        let granted = self.grant_inode(inode);
+        let layout = match inode.attr.kind {
+            Kind::Dir => Layout { from: offset, to: u64::MAX, extents: Vec::new() },
+            _ => self.records.layout(inode, offset, len),
+        };
+        self.facts.views.push(View { attr: inode.attr, layout: Some(layout), granted });
+    }
+
+    pub fn binding(&mut self, dir: &Inode, name: &Name, entry: Option<Entry>) {
+        // An absent name in a busy directory is most likely about to be made.
+        let is_worth_it = entry.is_some() || !self.is_contended(dir);
+        let granted = is_worth_it && self.grant_name(dir, name);
+        self.facts.names.push(Binding { dir: dir.attr.ino, name: name.clone(), entry, granted });
+    }
+
+    /// Whether a page of this directory would be granted, and would reveal nothing that has to be
+    /// recalled first.
+    pub fn is_quiet(&self, dir: &Inode) -> bool {
+        let (ino, tokens) = (dir.attr.ino, self.leader.tokens.borrow());
+        self.may_grant
+            && !dir.is_in_doubt()
+            && !self.is_contended(dir)
+            && tokens.can_grant(&Token::Inode(ino), self.session)
+            && tokens.names_ahead(ino, self.session).is_empty()
+    }
+
+    /// Adds up to `limit` entries, and the directory's own view.
+    pub fn page(&mut self, dir: &Inode, after: u64, limit: usize) {
+        // Tokens for all that is in a busy directory would only slow down those who change it.
+        let in_bulk = self.may_grant && !self.is_contended(dir);
+        self.view(dir);
+        let mut found = self.records.entries(dir.attr.ino, after, limit + 1);
+        let last = found.len() <= limit;
+        found.truncate(limit);
+        let mut entries = Vec::with_capacity(found.len());
+        for (name, entry) in found {
+            let granted = in_bulk && self.grant_name(dir, &name);
+            if in_bulk && entry.ino.shard() == self.leader.shard {
+                self.view_if_granted(entry.ino);
+            }
+            entries.push(Listed { name, entry, granted });
+        }
+        self.facts.page = Some(Page { dir: dir.attr.ino, after, entries, last });
+    }
+
+    fn view_if_granted(&mut self, ino: Ino) {
+        // The one that was looked up, if any, comes first.
+        let is_there = self.facts.views.first().is_some_and(|view| view.attr.ino == ino);
+        if !is_there
+            && let Some(inode) = self.records.inode(ino)
+            && self.grant_inode(&inode)
+        {
+            let layout = self.small_layout(&inode, true);
+            self.facts.views.push(View { attr: inode.attr, layout, granted: true });
+        }
+    }
+
+    /// A layout is of use only to someone who may keep it.
+    fn small_layout(&mut self, inode: &Inode, granted: bool) -> Option<Layout> {
+        let is_small = inode.parts <= SMALL_LAYOUT_EXTENTS
+            && inode.inline <= self.inline_left.min(INLINE_MAX as u64);
+        (granted && is_small && matches!(inode.attr.kind, Kind::File | Kind::Symlink)).then(|| {
+            self.inline_left -= inode.inline;
+            self.records.layout(inode, 0, u64::MAX)
+        })
+    }
+
+    fn grant_inode(&mut self, inode: &Inode) -> bool {
+        !inode.is_in_doubt()
+            && self.records.other_writer(inode, self.session).is_none()
+            && self.grant(Token::Inode(inode.attr.ino))
+    }
+
+    fn grant_name(&mut self, dir: &Inode, name: &Name) -> bool {
+        !dir.is_name_in_doubt(name.cookie()) && self.grant(Token::Name(dir.attr.ino, name.clone()))
+    }
+
+    fn grant(&mut self, token: Token) -> bool {
+        let mut tokens = self.leader.tokens.borrow_mut();
+        let granted = self.may_grant
+            && tokens.can_grant(&token, self.session)
+            && self.leader.heat.borrow_mut().favours(&token, self.session, self.now);
+        if granted {
+            tokens.grant(token, self.session, self.serial);
+        }
+        granted
+    }
+
+    fn is_contended(&self, dir: &Inode) -> bool {
+        self.leader.heat.borrow().is_contended(&Token::Inode(dir.attr.ino), self.now)
+    }
+}

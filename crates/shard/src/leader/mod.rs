@@ -1,0 +1,223 @@
+//! A shard's leader for one term. All that it keeps is in memory, and ends with the term.
+
+mod audit;
+mod chores;
+mod coordinator;
+mod facts;
+mod heat;
+mod participant;
+mod query;
+mod recall;
+mod steering;
+mod submit;
+mod tokens;
+mod waits;
+
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
+
+use baton_consensus::Group;
+use baton_host::{Host, Signal, race};
+use baton_rpc::{MapWatch, Rpc};
+use baton_wire::{
+    Ino, SessionId, ShardId,
+    council::Announce,
+    shard::{Header, Refusal},
+};
+
+use self::{
+    coordinator::Transactions,
+    heat::HeatMap,
+    recall::Recalls,
+    tokens::TokenTable,
+    waits::{Flights, Waits},
+};
+use crate::{
+    peer::Ballot,
+    state::{
+        Command, Outcome, ShardMachine, change::Receipt, draft::Draft, intents::TxnId,
+        records::Records,
+    },
+};
+
+/// What all of a node's shards share.
+#[derive(Clone)]
+pub struct Surroundings {
+    pub rpc: Rpc,
+    pub map: MapWatch,
+    pub tokens_max: usize,
+}
+
+pub struct Leader {
+    rpc: Rpc,
+    map: MapWatch,
+    shard: ShardId,
+    term: u64,
+    group: Group<ShardMachine>,
+    phase: Cell<Phase>,
+    phase_changed: Signal,
+    ended: Signal,
+
+    tokens: RefCell<TokenTable>,
+    heat: RefCell<HeatMap>,
+    recalls: Recalls,
+    transactions: Transactions,
+    /// Work that goes on between a request's retries.
+    changes: Flights<(SessionId, u64), Receipt>,
+    prepares: Flights<TxnId, Ballot>,
+    finishes: Flights<TxnId, ()>,
+    /// Who waits for an inode to lose its writer or its claims.
+    inode_waits: Waits<Ino>,
+    /// The inodes whose claims keep a mount waiting. They take no new claims meanwhile.
+    starving: Waits<Ino>,
+    /// Who waits for a ticket to leave a lock's queue.
+    ticket_waits: Waits<u64>,
+    /// Notified when fences have been logged.
+    fenced: Signal,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Mounts may still trust an earlier leader's tokens.
+    Announcing,
+    Serving,
+    Ended,
+}
+
+impl Leader {
+    pub fn start(
+        around: Surroundings,
+        shard: ShardId,
+        term: u64,
+        group: Group<ShardMachine>,
+    ) -> Rc<Self> {
+        let leader = Rc::new(Self {
+            rpc: around.rpc,
+            map: around.map,
+            shard,
+            term,
+            group,
+            phase: Cell::new(Phase::Announcing),
+            phase_changed: Signal::default(),
+            ended: Signal::default(),
+            tokens: RefCell::new(TokenTable::new(around.tokens_max)),
+            heat: RefCell::default(),
+            recalls: Recalls::default(),
+            transactions: Transactions::default(),
+            changes: Flights::default(),
+            prepares: Flights::default(),
+            finishes: Flights::default(),
+            inode_waits: Waits::default(),
+            starving: Waits::default(),
+            ticket_waits: Waits::default(),
+            fenced: Signal::default(),
+        });
+        leader.spawn(leader.clone().take_office());
+        leader.spawn(leader.clone().follow_expiries());
+        leader.spawn(leader.clone().steer());
+        leader.spawn(leader.clone().report_seats());
+        leader
+    }
+
+    /// Ends every task, and so frees the leader's memory.
+    pub fn end(&self) {
+        self.phase.set(Phase::Ended);
+        self.phase_changed.notify();
+        self.ended.notify();
+    }
+
+    pub fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    /// Fails once the term is over, or what the table says can no longer be believed.
+    pub fn check(&self) -> Result<(), Refusal> {
+        let leads = self.phase.get() != Phase::Ended && self.group.leading() == Some(self.term);
+        if leads && !self.group.table().is_poisoned() { Ok(()) } else { Err(self.deposed()) }
+    }
+
+    /// Waits until no mount can use the tokens of an earlier term (I4).
+    pub async fn ready(&self) -> Result<(), Refusal> {
+        self.phase_changed.until(|| self.phase.get() != Phase::Announcing).await;
+        self.check()
+    }
+
+    /// What to say when a request has been held for as long as it may be.
+    pub fn excuse(&self) -> Refusal {
+        match self.phase.get() == Phase::Serving && !self.map.is_cut_off() {
+            true => Refusal::Working,
+            false => Refusal::Unavailable,
+        }
+    }
+
+    async fn take_office(self: Rc<Self>) -> Result<(), Refusal> {
+        if self.shard == Ino::ROOT.shard() && self.records().inode(Ino::ROOT).is_none() {
+            self.propose(Command::MakeRoot { now: self.host().wall_clock() }).await?;
+        }
+        let announce = Announce { shard: self.shard, term: self.term };
+        if self.map.council().call(&announce).await {
+            self.check()?;
+            tracing::debug!(shard = %self.shard, term = self.term, "serving as leader");
+            self.phase.set(Phase::Serving);
+            self.phase_changed.notify();
+            self.start_chores();
+        }
+        Ok(())
+    }
+
+    /// Runs a task until it finishes or the term ends.
+    fn spawn<T>(&self, task: impl Future<Output = T> + 'static) {
+        if self.phase.get() != Phase::Ended {
+            let ended = self.ended.wait();
+            self.host().spawn(async move { drop(race(ended, task).await) });
+        }
+    }
+
+    fn deposed(&self) -> Refusal {
+        Refusal::NotLeader(self.group.leader().filter(|node| *node != self.host().node()))
+    }
+
+    fn records(&self) -> Records<'_> {
+        Records(self.group.table())
+    }
+
+    /// A draft to read or rehearse in. It is never committed.
+    fn rehearsal(&self) -> Draft<'_> {
+        Draft::new(self.records(), self.shard, self.group.applied() + 1)
+    }
+
+    /// Enters the log when first polled. Whoever calls this must see it through, since it is also
+    /// what wakes those who wait for the command's effects.
+    async fn propose(&self, command: Command) -> Result<Outcome, Refusal> {
+        let outcome = self.group.propose(self.term, &command).await.map_err(|_| self.deposed())?;
+        outcome.freed.iter().for_each(|ino| self.inode_waits.notify(ino));
+        outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));
+        Ok(outcome)
+    }
+
+    /// Makes sure that the table holds all that any leader had committed before this call.
+    async fn confirm(&self) -> Result<(), Refusal> {
+        self.group.confirm(self.term).await.map_err(|_| self.deposed())
+    }
+
+    /// Waits until the fences up to this expiry number are in the log (I3).
+    async fn know_expiry(&self, expiry: u64) {
+        self.fenced.until(|| expiry == 0 || self.records().expiries().fenced >= expiry).await;
+    }
+
+    /// What every request from a mount goes through first.
+    async fn admit(&self, header: &Header) -> Result<(), Refusal> {
+        self.know_expiry(header.expiry).await;
+        self.check_session(header.session)?;
+        if self.tokens.borrow_mut().hear(header) {
+            self.recalls.progress.notify();
+        }
+        Ok(())
+    }
+
+    fn check_session(&self, session: SessionId) -> Result<(), Refusal> {
+        if self.records().is_fenced(session) { Err(Refusal::Fenced) } else { Ok(()) }
+    }
+}

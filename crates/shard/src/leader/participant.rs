@@ -1,0 +1,140 @@
+//! Takes part in other shards' transactions.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_wire::shard::Refusal;
+use futures::future::join_all;
+
+use super::{
+    Leader,
+    coordinator::PEER_PATIENCE,
+    tokens::{Keeps, Moves, Sender},
+};
+use crate::{
+    peer::{Ballot, Fate, Finish, Propose, Resolve, Sight},
+    state::{
+        Command,
+        change::Sighting,
+        draft::Stall,
+        intents::{self, Prepare},
+        steps::Step,
+    },
+};
+
+/// How long a prepare waits for another transaction. The two may be waiting for each other.
+const BUSY_AFTER: Duration = Duration::from_millis(50);
+/// How often a prepare looks whether the mounts that it yields to have had their turn.
+const YIELD: Duration = Duration::from_millis(1);
+
+impl Leader {
+    pub async fn sight(self: Rc<Self>, Sight { ino, name }: Sight) -> Result<Sighting, Refusal> {
+        self.confirm().await?;
+        loop {
+            let inode = self.records().inode(ino);
+            let is_in_doubt = inode.as_ref().is_some_and(|inode| match &name {
+                Some(name) => inode.is_name_in_doubt(name.cookie()),
+                None => inode.claimed,
+            });
+            if !is_in_doubt {
+                let entry = name.and_then(|name| self.records().entry(ino, &name));
+                return Ok(Sighting { attr: inode.map(|inode| inode.attr), entry });
+            }
+            self.await_claims(ino).await;
+        }
+    }
+
+    pub async fn prepare(self: Rc<Self>, proposal: Propose) -> Result<Ballot, Refusal> {
+        self.know_expiry(proposal.expiry).await;
+        self.prepares.join_or_start(&self, proposal.txn, self.clone().vote(proposal)).await
+    }
+
+    /// Recalls before it logs the intent: from then on the claims keep tokens from being granted,
+    /// so the outcome can be applied at any time, by any leader.
+    async fn vote(self: Rc<Self>, proposal: Propose) -> Result<Ballot, Refusal> {
+        let Propose { txn, session, ref steps, .. } = proposal;
+        let (mut pins, mut recalled) = (self.pins(), Vec::new());
+        let busy_at = self.host().now() + BUSY_AFTER;
+        loop {
+            self.check()?;
+            if let Some(intent) = self.records().intent(txn) {
+                let expiry = self.records().expiries().fenced;
+                return Ok(Ballot::Cast { vote: intent.vote, expiry });
+            }
+            if self.map.is_cut_off() {
+                return Err(Refusal::Unavailable);
+            }
+            let (now, steps) = (self.host().wall_clock(), steps.clone());
+            let mut prepare = Prepare { txn, session, now, steps, cleared: Default::default() };
+            let mut draft = self.rehearsal();
+            let starves = |(ino, _)| self.starving.has(&ino);
+            let must_yield = prepare.steps.iter().filter_map(Step::claim).any(starves);
+            match intents::weigh(&mut draft, &prepare) {
+                Err(Stall::Fenced) => return Err(Refusal::Fenced),
+                Err(Stall::Claimed(ino)) if self.host().now() < busy_at => {
+                    let _either_way =
+                        self.host().timeout(BUSY_AFTER, self.inode_waits.wait(ino)).await;
+                }
+                Ok(_) if must_yield && self.host().now() < busy_at => {
+                    self.host().sleep(YIELD).await
+                }
+                Err(Stall::Stale) => return Ok(Ballot::Stale),
+                Ok(_) if !must_yield => {
+                    let sender = self.sender_of(&proposal);
+                    let waited_for = self.clear(sender, &draft.footprint, &mut pins).await;
+                    if waited_for.is_empty() {
+                        let (seq, changed) = (proposal.own_seq, &draft.footprint.changed);
+                        let moves = Some(Moves::Across);
+                        self.tokens.borrow_mut().keep(sender, seq.unwrap_or(0), changed, moves);
+                        self.note_heat(session, &draft.footprint, &recalled);
+                        prepare.cleared = draft.footprint;
+                        self.propose(Command::Prepare(Box::new(prepare))).await?;
+                    }
+                    recalled.extend(waited_for);
+                }
+                _ => return Ok(Ballot::Busy),
+            }
+        }
+    }
+
+    /// A renaming session keeps its tokens in the new directory, unless it has given up waiting.
+    fn sender_of(&self, proposal: &Propose) -> Sender {
+        let session = proposal.session;
+        let waits =
+            proposal.own_seq.is_some_and(|s| !self.tokens.borrow().is_abandoned(session, s));
+        let keeps = proposal.steps.iter().find_map(|step| match step {
+            Step::Bind { dir, .. } if waits => Some(Keeps::Within(*dir)),
+            _ => None,
+        });
+        Sender { session, keeps: keeps.unwrap_or(Keeps::Nothing) }
+    }
+
+    pub async fn finish(self: Rc<Self>, finish: Finish) -> Result<(), Refusal> {
+        let Finish { txn, commit, .. } = finish;
+        self.prepares.landed(txn).await;
+        if self.records().intent(txn).is_none() {
+            // The coordinator forgets its decision on this word, so a deposed leader, which may
+            // never have seen the intent, must not give it.
+            return self.confirm().await;
+        }
+        let leader = self.clone();
+        let logging =
+            async move { leader.propose(Command::Finish { txn, commit }).await.map(drop) };
+        self.finishes.join_or_start(&self, txn, logging).await
+    }
+
+    /// Asks about the intents that have been here since the log reached `through`. Their
+    /// coordinators may have lost their leaders, or a prepare may have come after its abort.
+    pub(super) async fn resolve_intents(self: &Rc<Self>, through: u64) {
+        let old = self.records().intents().filter(|(_, intent)| intent.vote.index <= through);
+        let resolve = async |(txn, _)| {
+            let ask = Resolve { txn, participant: self.shard };
+            if let Fate::Decided { commit } =
+                self.call_shard(txn.coordinator, &ask, PEER_PATIENCE).await?
+            {
+                self.clone().finish(Finish { shard: self.shard, txn, commit }).await?;
+            }
+            Ok::<_, Refusal>(())
+        };
+        join_all(old.map(resolve)).await;
+    }
+}

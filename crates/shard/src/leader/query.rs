@@ -1,0 +1,186 @@
+//! Answers what mounts ask.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Kind, Lock, Name},
+    shard::{Answer, Ask, Detail, PAGE_ENTRIES, Query, Refusal, SMALL_DIRECTORY},
+    token::{Stamp, Token},
+};
+
+use super::{Leader, facts::Report, tokens::Sender};
+use crate::state::{
+    Command,
+    draft::{Draft, Halt, Stall, verdict},
+    locks::Claim,
+};
+
+/// How long a lock's waiter stays behind others in the queue while no holder is in its way. It is
+/// below `HOLD`, since each request starts the wait afresh.
+const OVERTAKE_AFTER: Duration = Duration::from_millis(250);
+
+impl Leader {
+    pub async fn ask(self: Rc<Self>, ask: Ask) -> Result<Answer, Refusal> {
+        let session = ask.header.session;
+        self.admit(&ask.header).await?;
+        if ask.confirm {
+            self.confirm().await?;
+        }
+        let outcome = match ask.query {
+            Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
+            Query::AwaitLock { ino, ticket } => self.await_lock(session, ino, ticket).await?,
+            Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
+            Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
+            query => return self.describe(session, !ask.confirm, &query).await,
+        };
+        Ok(Report::new(&self, session, false).finish(outcome))
+    }
+
+    /// Answers a question about inodes or names, once nothing that it shows is in doubt.
+    async fn describe(
+        self: &Rc<Self>,
+        session: SessionId,
+        may_grant: bool,
+        query: &Query,
+    ) -> Result<Answer, Refusal> {
+        let mut pins = self.pins();
+        loop {
+            self.check()?;
+            let mut draft = self.rehearsal();
+            match verdict(self.survey(&mut draft, session, query)) {
+                Err(Stall::Writer(ino, writer)) => self.await_writer(ino, writer).await,
+                Err(Stall::Claimed(ino)) => self.await_claims(ino).await,
+                Err(_) => return Err(Refusal::Unavailable),
+                Ok(found) => {
+                    let sender = Sender::keeping_all(session);
+                    if self.clear(sender, &draft.footprint, &mut pins).await.is_empty() {
+                        drop(pins);
+                        let mut report = Report::new(self, session, may_grant);
+                        let outcome = found.and_then(|()| fill(&mut report, &mut draft, query));
+                        return Ok(report.finish(outcome));
+                    }
+                }
+            }
+            self.check_session(session)?;
+        }
+    }
+
+    /// Reads all that the answer must show, which leaves its footprint in the draft.
+    fn survey(&self, draft: &mut Draft, session: SessionId, query: &Query) -> Result<(), Halt> {
+        match *query {
+            Query::Lookup { dir, ref name, .. } => {
+                if let Some(entry) = draft.entry(dir, name)?.filter(|e| e.ino.shard() == self.shard)
+                {
+                    draft.inode(entry.ino)?;
+                }
+            }
+            Query::List { dir, .. } => {
+                if draft.inode(dir)?.attr.kind != Kind::Dir {
+                    return Err(Errno::NOTDIR.into());
+                }
+                draft.footprint.seen.extend(self.tokens.borrow().names_ahead(dir, session));
+            }
+            Query::Read { ino, .. } => {
+                draft.inode(ino)?;
+                draft.exclude_writers(ino, session)?;
+            }
+            Query::Stat { ino } | Query::Xattrs { ino } => drop(draft.inode(ino)?),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn test_lock(&self, session: SessionId, ino: Ino, lock: Lock) -> Detail {
+        let locks = self.records().locks(ino);
+        Detail::Conflict(locks.obstacle(&Claim { session, lock }).map(|held| {
+            let pid = if held.session.node == session.node { held.lock.pid } else { 0 };
+            Lock { pid, ..held.lock }
+        }))
+    }
+
+    async fn await_lock(
+        self: &Rc<Self>,
+        session: SessionId,
+        ino: Ino,
+        ticket: u64,
+    ) -> Result<Result<Detail, Errno>, Refusal> {
+        let waiting = self.ticket_waits.join(ticket);
+        let mut was_unobstructed = false;
+        loop {
+            // A fence or the end of the file also empties the queue, and that is no grant.
+            self.check_session(session)?;
+            let locks = self.records().locks(ino);
+            let Some(claim) = locks.waiter(ticket) else {
+                return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
+            };
+            let is_unobstructed = locks.obstacle(claim).is_none();
+            if is_unobstructed && was_unobstructed {
+                self.propose_unattended(Command::Overtake { ino, ticket });
+            }
+            was_unobstructed = is_unobstructed;
+            let _either_way = self.host().timeout(OVERTAKE_AFTER, waiting.signal.wait()).await;
+        }
+    }
+
+    async fn keep_alive(&self, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {
+        inos.retain(|ino| self.records().inode(*ino).is_some_and(|inode| inode.attr.nlink == 0));
+        if !inos.is_empty() {
+            self.propose(Command::Spare { inos }).await?;
+        }
+        Ok(Detail::Done)
+    }
+
+    fn take_back(&self, session: SessionId, tokens: &[(Token, Stamp)]) -> Detail {
+        let mut table = self.tokens.borrow_mut();
+        for (token, stamp) in tokens.iter().filter(|(_, stamp)| stamp.term == self.term) {
+            table.give_back(token, session, stamp.serial);
+        }
+        if !tokens.is_empty() {
+            self.recalls.progress.notify();
+        }
+        Detail::Done
+    }
+
+    /// Proposes from a task of its own, for a caller that may be dropped.
+    pub(super) fn propose_unattended(self: &Rc<Self>, command: Command) {
+        let leader = self.clone();
+        self.spawn(async move { leader.propose(command).await });
+    }
+}
+
+fn fill(report: &mut Report, draft: &mut Draft, query: &Query) -> Result<Detail, Errno> {
+    let records = draft.records;
+    match *query {
+        Query::Lookup { dir, ref name, whole } => look_up(report, draft, dir, name, whole)?,
+        Query::List { dir, after } => report.page(draft.load(dir)?, after, PAGE_ENTRIES),
+        Query::Read { ino, offset, len } => report.view_for_read(draft.load(ino)?, offset, len),
+        Query::Stat { ino } => report.view(draft.load(ino)?),
+        Query::Xattrs { ino } => {
+            let inode = draft.load(ino)?;
+            report.view(inode);
+            return Ok(Detail::Xattrs(records.xattrs(inode)));
+        }
+        _ => {}
+    }
+    Ok(Detail::Done)
+}
+
+fn look_up(
+    report: &mut Report,
+    draft: &mut Draft,
+    dir: Ino,
+    name: &Name,
+    whole: bool,
+) -> Result<(), Errno> {
+    let entry = draft.records.entry(dir, name);
+    if let Some(entry) = entry.filter(|entry| entry.ino.shard() == draft.shard) {
+        report.view(draft.load(entry.ino)?);
+    }
+    let dir = draft.load(dir)?;
+    report.binding(dir, name, entry);
+    if whole && dir.parts <= SMALL_DIRECTORY as u64 && report.is_quiet(dir) {
+        report.page(dir, 0, SMALL_DIRECTORY);
+    }
+    Ok(())
+}

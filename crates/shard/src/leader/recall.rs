@@ -1,0 +1,232 @@
+//! Taking tokens back: read tokens by asking or else through the council, write tokens by asking or
+//! else by a log entry.
+//!
+//! A recall belongs to the leader, not to the request that needed it. So it serves all the requests
+//! that wait for the same token, and goes on when they are retried.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use baton_host::{Map, Set, Signal, race};
+use baton_wire::{
+    Ino, SessionId,
+    council::Revoke,
+    shard::Refusal,
+    timing::{HOLD, SEIZE_AFTER},
+    token::{Progress, Recall, RecallWrite, Stamp, Token, WriteToken},
+};
+
+use super::{Leader, tokens::Sender};
+use crate::state::{Command, draft::Footprint, inode::Writer};
+
+/// A mount answers within [`HOLD`], so silence for this long means that it is not there.
+const ATTEMPT: Duration = HOLD.saturating_mul(2);
+/// How long a mount may work on a recall before the council is asked to void its tokens.
+const WORKING_MAX: Duration = Duration::from_secs(3);
+/// The pause before asking again, after an answer that came early or not at all.
+const RETRY: Duration = Duration::from_millis(50);
+/// The most tokens in one recall.
+const BATCH_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Recalls {
+    /// Notified whenever some grant has ended.
+    pub progress: Signal,
+    /// Gathered until the leader's tasks next yield, so that each holder gets one message.
+    unsent: RefCell<BTreeMap<SessionId, Vec<Token>>>,
+    /// For each session that is being revoked, the serial through which that is needed.
+    revoking: RefCell<Map<SessionId, u64>>,
+    writers: RefCell<Set<WriteToken>>,
+}
+
+/// Tokens that are not granted for as long as this lives.
+pub struct Pins<'a> {
+    leader: &'a Leader,
+    tokens: Set<Token>,
+}
+
+impl Pins<'_> {
+    pub fn add<'t>(&mut self, tokens: impl IntoIterator<Item = &'t Token>) {
+        for token in tokens {
+            if self.tokens.insert(token.clone()) {
+                self.leader.tokens.borrow_mut().pin(token.clone());
+            }
+        }
+    }
+}
+
+impl Drop for Pins<'_> {
+    fn drop(&mut self) {
+        let mut table = self.leader.tokens.borrow_mut();
+        self.tokens.iter().for_each(|token| table.unpin(token));
+    }
+}
+
+impl Leader {
+    pub(super) fn pins(&self) -> Pins<'_> {
+        Pins { leader: self, tokens: Set::default() }
+    }
+
+    /// Pins what a request changes, and recalls whatever stands in its way. Gives the tokens that
+    /// it had to wait for. Only if there were none has it not yielded, and may the request go on.
+    pub(super) async fn clear(
+        self: &Rc<Self>,
+        sender: Sender,
+        footprint: &Footprint,
+        pins: &mut Pins<'_>,
+    ) -> Vec<Token> {
+        let mut recalled = Vec::new();
+        pins.add(&footprint.changed);
+        loop {
+            let obstacles = self.tokens.borrow().obstacles(sender, footprint);
+            if obstacles.is_empty() || cfg!(sabotage = "recall") {
+                return recalled;
+            }
+            if recalled.is_empty() {
+                recalled.extend(obstacles.iter().map(|(_, token)| token.clone()));
+                recalled.dedup();
+                pins.add(&recalled);
+            }
+            self.recall(obstacles);
+            self.recalls.progress.wait().await;
+        }
+    }
+
+    /// Starts to recall these grants, unless that has begun already.
+    pub(super) fn recall(self: &Rc<Self>, grants: Vec<(SessionId, Token)>) {
+        let (mut table, mut unsent) = (self.tokens.borrow_mut(), self.recalls.unsent.borrow_mut());
+        let was_idle = unsent.is_empty();
+        for (session, token) in grants {
+            if table.start_recall(&token, session) {
+                unsent.entry(session).or_default().push(token);
+            }
+        }
+        if was_idle && !unsent.is_empty() {
+            let leader = self.clone();
+            self.spawn(async move { leader.send_recalls() });
+        }
+    }
+
+    fn send_recalls(self: &Rc<Self>) {
+        let stamp = Stamp { term: self.term, serial: self.tokens.borrow_mut().next_serial() };
+        for (session, tokens) in self.recalls.unsent.take() {
+            for batch in tokens.chunks(BATCH_MAX) {
+                let recall = Recall { session, shard: self.shard, stamp, tokens: batch.to_vec() };
+                self.spawn(self.clone().see_through(recall));
+            }
+        }
+    }
+
+    async fn see_through(self: Rc<Self>, recall: Recall) {
+        let (session, serial) = (recall.session, recall.stamp.serial);
+        let is_void = || {
+            self.tokens.borrow().void_through(session) >= serial
+                || self.records().is_released(session)
+        };
+        let voided = async {
+            // Waiting on the shared signal is dear, so it is left until the holder is late.
+            self.host().sleep(RETRY).await;
+            self.recalls.progress.until(is_void).await;
+        };
+        if !is_void() {
+            race(self.ask_until_done(&recall), voided).await;
+        }
+        let mut table = self.tokens.borrow_mut();
+        recall.tokens.iter().for_each(|token| table.give_back(token, session, serial));
+        self.recalls.progress.notify();
+    }
+
+    async fn ask_until_done(self: &Rc<Self>, recall: &Recall) {
+        let (session, started) = (recall.session, self.host().now());
+        if self.is_silent(session) {
+            self.revoke(session, recall.stamp.serial);
+        }
+        loop {
+            let pause = self.host().now() + RETRY;
+            match self.rpc.call(session.node, recall, ATTEMPT).await {
+                Ok(Progress::Done) => return,
+                Ok(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}
+                _ => self.revoke(session, recall.stamp.serial),
+            }
+            self.host().sleep_until(pause).await;
+        }
+    }
+
+    fn is_silent(&self, session: SessionId) -> bool {
+        let map = self.map.get();
+        map.has_expired(session) || map.nodes.get(&session.node).is_some_and(|node| node.silent)
+    }
+
+    /// Has the council void all that the session was granted up to `serial`, and maybe more.
+    fn revoke(self: &Rc<Self>, session: SessionId, serial: u64) {
+        let mut revoking = self.recalls.revoking.borrow_mut();
+        match revoking.get_mut(&session) {
+            Some(needed) => *needed = serial.max(*needed),
+            None if self.tokens.borrow().void_through(session) < serial => {
+                revoking.insert(session, serial);
+                self.spawn(self.clone().keep_revoking(session));
+            }
+            None => {}
+        }
+    }
+
+    async fn keep_revoking(self: Rc<Self>, session: SessionId) {
+        loop {
+            let serial = self.tokens.borrow_mut().next_serial();
+            tracing::debug!(shard = %self.shard, %session, "revoking the tokens of a silent mount");
+            self.map.council().call(&Revoke { session, nonce: self.host().random() }).await;
+            self.tokens.borrow_mut().void(session, serial);
+            self.recalls.progress.notify();
+            let mut revoking = self.recalls.revoking.borrow_mut();
+            if revoking.get(&session).is_none_or(|needed| *needed <= serial) {
+                revoking.remove(&session);
+                return;
+            }
+        }
+    }
+
+    /// Recalls a write token, and waits for news of the file.
+    pub(super) async fn await_writer(self: &Rc<Self>, ino: Ino, writer: Writer) {
+        self.heat.borrow_mut().wanted(ino, self.host().now());
+        let token = WriteToken { ino, number: writer.number };
+        if self.recalls.writers.borrow_mut().insert(token) {
+            let leader = self.clone();
+            self.spawn(async move {
+                let is_over = || {
+                    let inode = leader.records().inode(ino);
+                    inode.is_none_or(|inode| leader.records().writer(&inode) != Some(writer))
+                };
+                let waiting = leader.inode_waits.join(ino);
+                race(waiting.signal.until(is_over), leader.press_writer(writer.session, token))
+                    .await;
+                leader.heat.borrow_mut().wanted(ino, leader.host().now());
+                leader.recalls.writers.borrow_mut().remove(&token);
+                leader.inode_waits.notify(&ino);
+            });
+        }
+        self.inode_waits.wait(ino).await;
+    }
+
+    async fn press_writer(&self, session: SessionId, token: WriteToken) -> Result<(), Refusal> {
+        let (mut progress, mut progress_at) = (None, self.host().now());
+        // A fenced holder's token passes on when its expiry has settled, and no sooner.
+        while self.host().now() - progress_at < SEIZE_AFTER || self.records().is_fenced(session) {
+            let pause = self.host().now() + RETRY;
+            let recall = RecallWrite { session, token };
+            if let Ok(Progress::Working(now)) = self.rpc.call(session.node, &recall, ATTEMPT).await
+                && Some(now) > progress
+            {
+                (progress, progress_at) = (Some(now), self.host().now());
+            }
+            self.host().sleep_until(pause).await;
+        }
+        let (shard, ino) = (self.shard, token.ino);
+        tracing::warn!(%shard, %ino, %session, "seizing a write token: its holder is stuck");
+        self.propose(Command::Seize { token }).await.map(drop)
+    }
+
+    /// Waits for news of an inode that a transaction has claimed.
+    pub(super) async fn await_claims(&self, ino: Ino) {
+        let _starving = self.starving.join(ino);
+        self.inode_waits.wait(ino).await;
+    }
+}

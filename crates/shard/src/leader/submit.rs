@@ -1,0 +1,154 @@
+//! Carries a mount's change into the log: recall first, propose afterwards, and grant nothing that
+//! it touches until it is applied (I4).
+
+use std::rc::Rc;
+
+use baton_wire::{
+    Errno, SessionId,
+    fs::Kind,
+    shard::{Answer, Change, Detail, Refusal, Submit},
+    timing::PATIENCE,
+    token::Token,
+};
+
+use super::{
+    Leader,
+    coordinator::Coordinator,
+    facts::Report,
+    tokens::{Moves, Sender},
+};
+use crate::state::{
+    Command,
+    change::{self, Evidence, Order, Receipt},
+    draft::{Footprint, Stall},
+};
+
+impl Leader {
+    pub async fn submit(self: Rc<Self>, submit: Submit) -> Result<Answer, Refusal> {
+        let (session, seq) = (submit.header.session, submit.seq);
+        self.admit(&submit.header).await?;
+        let receipt = match self.records().receipt(session, seq) {
+            Some(receipt) => receipt,
+            None => {
+                let work = self.clone().carry_out(submit);
+                self.changes.join_or_start(&self, (session, seq), work).await?
+            }
+        };
+        self.acknowledge(session, receipt).await
+    }
+
+    async fn carry_out(self: Rc<Self>, submit: Submit) -> Result<Receipt, Refusal> {
+        let mut order = self.order_for(submit);
+        let sender = Sender::keeping_all(order.session);
+        let deadline = self.host().now() + PATIENCE;
+        let (mut pins, mut recalled) = (self.pins(), Vec::new());
+        let mut coordinator = Coordinator::new(&self);
+        loop {
+            self.check()?;
+            if let Some(receipt) = self.settled_without_log(&order) {
+                return Ok(receipt);
+            }
+            // The sender's retry starts again, so this only ends work that nobody waits for.
+            if self.map.is_cut_off() || self.host().now() > deadline {
+                return Err(Refusal::Unavailable);
+            }
+            order.now = self.host().wall_clock();
+            let mut draft = self.rehearsal();
+            let stall = change::run(&mut draft, &order).err();
+            let footprint = draft.footprint;
+            if matches!(stall, None | Some(Stall::Prepare(_))) {
+                let waited_for = self.clear(sender, &footprint, &mut pins).await;
+                if !waited_for.is_empty() {
+                    recalled.extend(waited_for);
+                    continue;
+                }
+            }
+            match stall {
+                None => {
+                    self.note_change(&order, &footprint, &std::mem::take(&mut recalled));
+                    let order = Box::new(Order { cleared: footprint, ..order.clone() });
+                    if let Some(receipt) = self.propose(Command::Change(order)).await?.receipt {
+                        return Ok(receipt);
+                    }
+                }
+                Some(Stall::Fenced) => return Err(Refusal::Fenced),
+                Some(Stall::Abandoned) => return Ok(Receipt::bare(Err(Errno::IO))),
+                Some(Stall::Writer(ino, writer)) => self.await_writer(ino, writer).await,
+                Some(stall) => coordinator.overcome(stall, &mut order).await?,
+            }
+        }
+    }
+
+    fn order_for(&self, Submit { header, seq, change }: Submit) -> Order {
+        let is_mkdir = matches!(&change, Change::Create { inode, .. } if inode.kind == Kind::Dir);
+        let home = is_mkdir.then(|| self.choose_home()).flatten();
+        Order {
+            session: header.session,
+            seq,
+            done_below: header.done_below,
+            now: Default::default(),
+            change,
+            evidence: Evidence { home, ..Evidence::default() },
+            cleared: Footprint::default(),
+        }
+    }
+
+    /// The outcomes that need no entry of their own.
+    fn settled_without_log(&self, order: &Order) -> Option<Receipt> {
+        if self.tokens.borrow().is_abandoned(order.session, order.seq) {
+            return Some(Receipt::bare(Err(Errno::IO)));
+        }
+        // If a stray copy of the request later gets the token, it is recalled like any other.
+        match order.change {
+            Change::Acquire { ino }
+                if !self.heat.borrow().favours_buffering(ino, self.host().now()) =>
+            {
+                let subjects = vec![Token::Inode(ino)];
+                Some(Receipt { outcome: Ok(Detail::Acquired(None)), subjects })
+            }
+            _ => None,
+        }
+    }
+
+    /// The order is about to be proposed.
+    fn note_change(&self, order: &Order, footprint: &Footprint, recalled: &[Token]) {
+        let moves = match order.change {
+            Change::Rename { to_dir, .. } if to_dir.shard() == self.shard => Some(Moves::Within),
+            Change::Rename { .. } => Some(Moves::Across),
+            _ => None,
+        };
+        let sender = Sender::keeping_all(order.session);
+        self.tokens.borrow_mut().keep(sender, order.seq, &footprint.changed, moves);
+        self.note_heat(order.session, footprint, recalled);
+    }
+
+    pub(super) fn note_heat(&self, session: SessionId, footprint: &Footprint, recalled: &[Token]) {
+        let (mut heat, now) = (self.heat.borrow_mut(), self.host().now());
+        for token in &footprint.changed {
+            heat.changed(token, session, recalled.contains(token), now);
+        }
+    }
+
+    /// Answers a change. The answer shows the state now, which others may have changed again.
+    async fn acknowledge(
+        self: &Rc<Self>,
+        session: SessionId,
+        Receipt { outcome, subjects }: Receipt,
+    ) -> Result<Answer, Refusal> {
+        let shown = Footprint { changed: Vec::new(), seen: subjects };
+        self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
+        self.check()?;
+        let (mut report, mut draft) = (Report::new(self, session, true), self.rehearsal());
+        for subject in &shown.seen {
+            let (Token::Inode(ino) | Token::Name(ino, _)) = *subject;
+            match (subject, draft.load(ino)) {
+                (Token::Inode(_), Ok(inode)) => report.view(inode),
+                (Token::Name(_, name), Ok(dir)) if dir.attr.kind == Kind::Dir => {
+                    report.binding(dir, name, self.records().entry(ino, name));
+                }
+                _ => {}
+            }
+        }
+        Ok(report.finish(outcome))
+    }
+}

@@ -1,0 +1,289 @@
+//! Who holds which read token. This is bookkeeping only: it sends nothing and reads no clock.
+//!
+//! The table may list a holder that has nothing any more, but never omits one that has (I4).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use baton_host::Map;
+use baton_wire::{Ino, SessionId, fs::Name, shard::Header, token::Token};
+
+use crate::state::draft::Footprint;
+
+/// The session that makes a request, and the tokens that it keeps if the request changes them.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub session: SessionId,
+    pub keeps: Keeps,
+}
+
+#[derive(Clone, Copy)]
+pub enum Keeps {
+    All,
+    /// Those of one directory and its names.
+    Within(Ino),
+    Nothing,
+}
+
+impl Sender {
+    pub fn keeping_all(session: SessionId) -> Self {
+        Self { session, keeps: Keeps::All }
+    }
+
+    fn keeps(&self, token: &Token) -> bool {
+        match (self.keeps, token) {
+            (Keeps::All, _) => true,
+            (Keeps::Within(dir), Token::Inode(ino) | Token::Name(ino, _)) => *ino == dir,
+            (Keeps::Nothing, _) => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Holder {
+    session: SessionId,
+    /// Of its latest grant.
+    serial: u64,
+    /// A recall of that grant is under way.
+    recalled: bool,
+}
+
+#[derive(Default)]
+struct SessionState {
+    done_below: u64,
+    seen_below: u64,
+    /// Its grants up to this serial are void. They are left for the sweep to remove.
+    void_through: u64,
+    /// The tokens that it is ahead on, by the number of the change.
+    ahead: BTreeMap<u64, Vec<Token>>,
+}
+
+pub struct TokenTable {
+    capacity: usize,
+    count: usize,
+    serial: u64,
+    /// Each list is sorted by session.
+    holders: BTreeMap<Token, Vec<Holder>>,
+    /// Tokens that must not be granted, and how many requests say so.
+    pins: Map<Token, usize>,
+    /// Tokens that a session kept through its own change, which its caches may not show yet.
+    ahead: BTreeSet<(Token, SessionId, u64)>,
+    sessions: Map<SessionId, SessionState>,
+    /// Where the sweep goes on.
+    swept: Option<Token>,
+}
+
+impl TokenTable {
+    pub fn new(capacity: usize) -> Self {
+        let (holders, pins, ahead, sessions) = Default::default();
+        Self { capacity, count: 0, serial: 0, holders, pins, ahead, sessions, swept: None }
+    }
+
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    /// Takes note of a header. Gives whether the session has caught up with some change.
+    pub fn hear(&mut self, header: &Header) -> bool {
+        let state = self.sessions.entry(header.session).or_default();
+        state.done_below = state.done_below.max(header.done_below);
+        state.seen_below = state.seen_below.max(header.seen_below);
+        let before = self.ahead.len();
+        while let Some(first) = state.ahead.first_entry().filter(|e| *e.key() < state.seen_below) {
+            let (seq, tokens) = first.remove_entry();
+            for token in tokens {
+                self.ahead.remove(&(token, header.session, seq));
+            }
+        }
+        self.ahead.len() < before
+    }
+
+    /// The session no longer waits for this change, so it would not keep its caches in step.
+    pub fn is_abandoned(&self, session: SessionId, seq: u64) -> bool {
+        self.sessions.get(&session).is_some_and(|s| seq < s.done_below.max(s.seen_below))
+    }
+
+    pub fn pin(&mut self, token: Token) {
+        *self.pins.entry(token).or_default() += 1;
+    }
+
+    pub fn unpin(&mut self, token: &Token) {
+        match self.pins.get_mut(token) {
+            Some(count @ 2..) => *count -= 1,
+            _ => drop(self.pins.remove(token)),
+        }
+    }
+
+    pub fn can_grant(&self, token: &Token, session: SessionId) -> bool {
+        self.count < self.capacity
+            && !self.pins.contains_key(token)
+            && self.others_ahead(token, session).next().is_none()
+    }
+
+    /// Records a grant. The caller has asked [`Self::can_grant`], unless the session is bound to
+    /// cache the value anyway.
+    pub fn grant(&mut self, token: Token, session: SessionId, serial: u64) {
+        let holder = Holder { session, serial, recalled: false };
+        self.sessions.entry(session).or_default();
+        let holders = self.holders.entry(token).or_insert_with(|| Vec::with_capacity(1));
+        match holders.binary_search_by_key(&session, |holder| holder.session) {
+            Ok(at) => holders[at] = holder,
+            Err(at) => {
+                holders.insert(at, holder);
+                self.count += 1;
+            }
+        }
+    }
+
+    /// The session no longer has the token, unless it was granted again after `serial`.
+    pub fn give_back(&mut self, token: &Token, session: SessionId, serial: u64) {
+        let Some(holders) = self.holders.get_mut(token) else { return };
+        let Some(at) = position(holders, session).filter(|at| holders[*at].serial <= serial) else {
+            return;
+        };
+        holders.remove(at);
+        self.count -= 1;
+        if holders.is_empty() {
+            self.holders.remove(token);
+        }
+        let marks = (token.clone(), session, 0)..=(token.clone(), session, u64::MAX);
+        while let Some(mark) = self.ahead.range(marks.clone()).next().cloned() {
+            self.ahead.remove(&mark);
+        }
+    }
+
+    /// All that the session was granted up to `serial` is void.
+    pub fn void(&mut self, session: SessionId, serial: u64) {
+        let state = self.sessions.entry(session).or_default();
+        state.void_through = state.void_through.max(serial);
+    }
+
+    pub fn void_through(&self, session: SessionId) -> u64 {
+        self.sessions.get(&session).map_or(0, |state| state.void_through)
+    }
+
+    pub fn holds(&self, token: &Token, session: SessionId) -> bool {
+        let holders = self.holders.get(token).map_or(&[][..], Vec::as_slice);
+        position(holders, session).is_some_and(|at| self.is_live(&holders[at]))
+    }
+
+    pub fn holders_of(&self, token: &Token) -> impl Iterator<Item = SessionId> {
+        let holders = self.holders.get(token).into_iter().flatten();
+        holders.filter(|holder| self.is_live(holder)).map(|holder| holder.session)
+    }
+
+    /// The sender's change number `seq` is about to be proposed: it is ahead on what it keeps.
+    ///
+    /// A kernel that renames moves its cached name to the new one, lifetime and all. So the sender
+    /// becomes a holder of both names if it has anything cached that the rename touches, or if
+    /// the other name is on another shard. That also gives whoever sees either something to recall.
+    pub fn keep(&mut self, sender: Sender, seq: u64, changed: &[Token], rename: Option<Moves>) {
+        let session = sender.session;
+        let kept = || changed.iter().filter(|token| sender.keeps(token));
+        if rename.is_some_and(|m| m == Moves::Across || kept().any(|t| self.holds(t, session))) {
+            let serial = self.next_serial();
+            let names = kept().filter(|token| matches!(token, Token::Name(..)));
+            names.for_each(|name| self.grant(name.clone(), session, serial));
+        }
+        let held: Vec<_> = kept().filter(|token| self.holds(token, session)).cloned().collect();
+        if !held.is_empty() {
+            self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
+            self.sessions.entry(session).or_default().ahead.entry(seq).or_default().extend(held);
+        }
+    }
+
+    /// The grants that must end before the sender's request may go on.
+    pub fn obstacles(&self, sender: Sender, footprint: &Footprint) -> Vec<(SessionId, Token)> {
+        let mut obstacles = Vec::new();
+        for token in &footprint.changed {
+            let spared = sender.keeps(token).then_some(sender.session);
+            let holders = self.holders_of(token).filter(|session| Some(*session) != spared);
+            obstacles.extend(holders.map(|session| (session, token.clone())));
+        }
+        for token in &footprint.seen {
+            let holders = self.others_ahead(token, sender.session);
+            obstacles.extend(holders.map(|session| (session, token.clone())));
+        }
+        obstacles
+    }
+
+    /// The names in a directory that another session is ahead on.
+    pub fn names_ahead(&self, dir: Ino, session: SessionId) -> Vec<Token> {
+        let first = (Token::Name(dir, Name(Default::default())), SessionId::default(), 0);
+        self.ahead
+            .range(first..)
+            .take_while(|(token, ..)| matches!(token, Token::Name(ino, _) if *ino == dir))
+            .filter(|(token, other, _)| *other != session && self.holds(token, *other))
+            .map(|(token, ..)| token.clone())
+            .collect()
+    }
+
+    /// Notes that a grant is being recalled. Gives false if it was already.
+    pub fn start_recall(&mut self, token: &Token, session: SessionId) -> bool {
+        let Some(holders) = self.holders.get_mut(token) else { return false };
+        position(holders, session)
+            .is_some_and(|at| !std::mem::replace(&mut holders[at].recalled, true))
+    }
+
+    /// Visits the next `limit` tokens, and forgets their void grants. If the table is nearly full,
+    /// gives the others, to be recalled.
+    pub fn sweep(&mut self, limit: usize) -> Vec<(SessionId, Token)> {
+        let is_crowded = self.count > self.capacity - self.capacity / 8;
+        let from = self.swept.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let (mut void, mut evicted) = (Vec::new(), Vec::new());
+        for (n, (token, holders)) in self.holders.range((from, Bound::Unbounded)).enumerate() {
+            for holder in holders {
+                match self.is_live(holder) {
+                    false => void.push((*holder, token.clone())),
+                    true if is_crowded => evicted.push((holder.session, token.clone())),
+                    true => {}
+                }
+            }
+            if n + void.len() + evicted.len() >= limit {
+                self.swept = Some(token.clone());
+                break;
+            }
+        }
+        for (holder, token) in void {
+            self.give_back(&token, holder.session, holder.serial);
+        }
+        evicted
+    }
+
+    /// Forgets the sessions that can no longer use anything that they were granted.
+    pub fn drop_sessions(&mut self, is_gone: impl Fn(SessionId) -> bool) {
+        let before = self.sessions.len();
+        self.sessions.retain(|session, _| !is_gone(*session));
+        if self.sessions.len() < before {
+            let sessions = &self.sessions;
+            self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
+        }
+    }
+
+    fn is_live(&self, holder: &Holder) -> bool {
+        self.sessions.get(&holder.session).is_some_and(|state| holder.serial > state.void_through)
+    }
+
+    fn others_ahead(&self, token: &Token, session: SessionId) -> impl Iterator<Item = SessionId> {
+        let first = (!self.ahead.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
+        let marks = first.into_iter().flat_map(|first| self.ahead.range(first..));
+        marks
+            .take_while(move |(marked, ..)| marked == token)
+            .map(|(_, other, _)| *other)
+            .filter(move |other| *other != session && self.holds(token, *other))
+    }
+}
+
+/// Where a rename's two names are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Moves {
+    Within,
+    Across,
+}
+
+fn position(holders: &[Holder], session: SessionId) -> Option<usize> {
+    holders.binary_search_by_key(&session, |holder| holder.session).ok()
+}

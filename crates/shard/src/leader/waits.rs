@@ -1,0 +1,116 @@
+//! Two ways for a leader's tasks to meet: waiting on a key, and sharing one piece of work.
+
+use std::{cell::RefCell, hash::Hash, rc::Rc};
+
+use baton_host::{Map, Signal};
+use baton_wire::shard::Refusal;
+use futures::{FutureExt, channel::oneshot, future::Shared};
+
+use super::Leader;
+
+/// The most requests of one kind that a leader works on at once.
+const FLIGHTS_MAX: usize = 64 * 1024;
+
+/// A signal for each key that somebody waits on.
+pub struct Waits<K>(RefCell<Map<K, (Signal, usize)>>);
+
+/// Counts as waiting until it is dropped.
+pub struct Waiting<'a, K: Hash + Eq> {
+    waits: &'a Waits<K>,
+    key: K,
+    pub signal: Signal,
+}
+
+impl<K> Default for Waits<K> {
+    fn default() -> Self {
+        Self(RefCell::default())
+    }
+}
+
+impl<K: Copy + Hash + Eq> Waits<K> {
+    pub fn join(&self, key: K) -> Waiting<'_, K> {
+        let mut keys = self.0.borrow_mut();
+        let (signal, count) = keys.entry(key).or_default();
+        *count += 1;
+        Waiting { waits: self, key, signal: signal.clone() }
+    }
+
+    /// Finishes at the first notification after it is first polled.
+    pub async fn wait(&self, key: K) {
+        let waiting = self.join(key);
+        waiting.signal.wait().await;
+    }
+
+    pub fn has(&self, key: &K) -> bool {
+        self.0.borrow().contains_key(key)
+    }
+
+    pub fn notify(&self, key: &K) {
+        if let Some((signal, _)) = self.0.borrow().get(key) {
+            signal.notify();
+        }
+    }
+
+    pub fn notify_all(&self) {
+        self.0.borrow().values().for_each(|(signal, _)| signal.notify());
+    }
+}
+
+impl<K: Hash + Eq> Drop for Waiting<'_, K> {
+    fn drop(&mut self) {
+        let mut keys = self.waits.0.borrow_mut();
+        if let Some((_, count)) = keys.get_mut(&self.key) {
+            *count -= 1;
+            if *count == 0 {
+                keys.remove(&self.key);
+            }
+        }
+    }
+}
+
+type Landing<T> = Shared<oneshot::Receiver<Result<T, Refusal>>>;
+
+/// Work that runs in a task of its own, so that it outlasts the request that began it. A retry of
+/// that request joins it.
+pub struct Flights<K, T>(Rc<RefCell<Map<K, Landing<T>>>>);
+
+impl<K, T> Default for Flights<K, T> {
+    fn default() -> Self {
+        Self(Rc::default())
+    }
+}
+
+impl<K: Copy + Hash + Eq + 'static, T: Clone + 'static> Flights<K, T> {
+    /// Gives the result of the work under way for this key, or else of `work`.
+    pub fn join_or_start<F>(
+        &self,
+        leader: &Leader,
+        key: K,
+        work: F,
+    ) -> impl Future<Output = Result<T, Refusal>> + use<K, T, F>
+    where
+        F: Future<Output = Result<T, Refusal>> + 'static,
+    {
+        let mut flights = self.0.borrow_mut();
+        if !flights.contains_key(&key) && flights.len() < FLIGHTS_MAX {
+            let (sender, receiver) = oneshot::channel();
+            flights.insert(key, receiver.shared());
+            let flights = self.0.clone();
+            leader.spawn(async move {
+                let result = work.await;
+                flights.borrow_mut().remove(&key);
+                let _nobody_waits = sender.send(result);
+            });
+        }
+        let landing = flights.get(&key).cloned();
+        async move { landing.ok_or(Refusal::Unavailable)?.await.map_err(|_| Refusal::Unavailable)? }
+    }
+
+    /// Waits until no work is under way for this key.
+    pub async fn landed(&self, key: K) {
+        let landing = self.0.borrow().get(&key).cloned();
+        if let Some(landing) = landing {
+            let _either_way = landing.await;
+        }
+    }
+}

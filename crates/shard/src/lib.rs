@@ -1,0 +1,40 @@
+//! The shard role: a part of the namespace, and the tokens and locks for it.
+//!
+//! ```text
+//!  role      hosts the replicas that the map names, and routes requests to their leaders
+//!  replica   one Raft replica: makes a leader for each term that it wins
+//!  leader    lives for one term: read tokens, recalls, transactions, background chores
+//!  state     the replicated state machine: inodes, names, extents, write tokens, locks, fences
+//! ```
+//!
+//! A change takes this path. The leader rehearses it against the applied state, which shows what it
+//! needs and which tokens it touches. It stops granting those, recalls them, and proposes the
+//! change along with the list. Apply runs the same code, and lets the change take effect only if it
+//! touches nothing outside that list. Changes never wait for each other on the way, so any number
+//! of them, even in one directory, share a commit.
+
+mod leader;
+mod peer;
+mod replica;
+mod role;
+mod state;
+
+pub use role::run;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The most read tokens that one shard's leader has out at a time.
+    pub tokens: usize,
+    pub consensus: baton_consensus::Config,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { tokens: 1 << 20, consensus: Default::default() }
+    }
+}
+
+/// Why the role has stopped.
+#[derive(Debug, thiserror::Error)]
+#[error("the shards' storage has failed: {0}")]
+pub struct Error(#[from] baton_consensus::Error);

@@ -1,0 +1,70 @@
+//! What one shard's leader asks of another's, to carry out a transaction.
+
+use baton_wire::{Ino, SessionId, ShardId, call, fs::Name, shard::Refusal};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{
+    change::Sighting,
+    intents::{TxnId, Vote},
+    steps::Step,
+};
+
+/// Looks at an inode, and perhaps at a name in it, as they are after the request arrives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sight {
+    pub ino: Ino,
+    pub name: Option<Name>,
+}
+call!(600, Shard, Sight => Result<Sighting, Refusal>);
+
+/// Recalls the tokens that the steps touch, then logs an intent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Propose {
+    pub shard: ShardId,
+    pub txn: TxnId,
+    pub session: SessionId,
+    /// The highest expiry number that the coordinator has logged (I3).
+    pub expiry: u64,
+    /// For a rename into this shard: the number under which the session keeps its tokens for the
+    /// new name and its directory.
+    pub own_seq: Option<u64>,
+    pub steps: Vec<Step>,
+}
+call!(601, Shard, Propose => Result<Ballot, Refusal>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Ballot {
+    /// `expiry` is the highest expiry number that the participant has logged.
+    Cast { vote: Vote, expiry: u64 },
+    /// A name has changed since it was sighted.
+    Stale,
+    /// Another transaction is in the way. Waiting for it could deadlock, so abort and try again.
+    Busy,
+}
+
+/// Commits the intent with the index `commit`, and aborts any other. The reply comes once that is
+/// applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finish {
+    pub shard: ShardId,
+    pub txn: TxnId,
+    pub commit: Option<u64>,
+}
+call!(602, Shard, Finish => Result<(), Refusal>);
+
+/// A participant asks the coordinator what has become of a transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolve {
+    pub txn: TxnId,
+    pub participant: ShardId,
+}
+call!(603, Shard, Resolve => Result<Fate, Refusal>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Fate {
+    Undecided,
+    /// As in [`Finish`].
+    Decided {
+        commit: Option<u64>,
+    },
+}

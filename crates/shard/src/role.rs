@@ -1,0 +1,149 @@
+//! Hosts the replicas that the map names for this node, and routes each request to its shard.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use baton_consensus::Groups;
+use baton_host::{Either, Host, race};
+use baton_rpc::{MapWatch, Rpc};
+use baton_wire::{
+    Address, Call, NodeId, ReplicaId, Role, ShardId,
+    audit::{Digest, Scan},
+    council::DiskFailed,
+    map::{ClusterMap, ShardInfo},
+    shard::{Ask, Condemn, Header, Refusal, Submit},
+    timing::HOLD,
+};
+
+use crate::{
+    Config, Error,
+    leader::{Leader, Surroundings},
+    peer::{Finish, Propose, Resolve, Sight},
+    replica::Replica,
+    state::ShardMachine,
+};
+
+/// This role's part of the node's disk.
+const DIRECTORY: &str = "shard";
+
+/// Runs the role. It returns only if its storage fails.
+pub async fn run(host: Host, config: Config) -> Result<(), Error> {
+    let rpc = Rpc::new(host.clone());
+    let failure = host_replicas(rpc.clone(), config).await;
+    tracing::error!(%failure, "taking this disk out of service");
+    let agent = Address { node: host.node(), role: Role::Council };
+    rpc.cast(agent, &DiskFailed { cause: failure.to_string() });
+    rpc.close();
+    Err(failure)
+}
+
+async fn host_replicas(rpc: Rpc, config: Config) -> Error {
+    let map = MapWatch::follow_agent(rpc.clone()).await;
+    let groups = match Groups::open(rpc.clone(), DIRECTORY, config.consensus).await {
+        Ok(groups) => groups,
+        Err(error) => return error.into(),
+    };
+    let around = Surroundings { rpc, map: map.clone(), tokens_max: config.tokens };
+    let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas: RefCell::default() });
+    role.serve();
+    loop {
+        let changed = map.changed().wait();
+        role.follow_map();
+        if let Either::Left(error) = race(groups.failed(), changed).await {
+            return error.into();
+        }
+    }
+}
+
+struct ShardRole {
+    around: Surroundings,
+    groups: Groups<ShardMachine>,
+    replicas: RefCell<BTreeMap<ShardId, Replica>>,
+}
+
+impl ShardRole {
+    fn follow_map(&self) {
+        let (map, node) = (self.around.map.get(), self.around.rpc.host().node());
+        let seat = |shard| map.shards.get(&shard).and_then(|info| seat_of(node, info, &map));
+        let mut replicas = self.replicas.borrow_mut();
+        replicas.retain(|shard, replica| seat(*shard) == Some(replica.id));
+        for (group, stored) in self.groups.stored() {
+            if seat(ShardId(group)) != Some(stored) {
+                tracing::info!(shard = group, "erasing a replica that has lost its seat");
+                self.groups.erase(group);
+            }
+        }
+        for (&shard, info) in &map.shards {
+            if let Some(id) = seat_of(node, info, &map).filter(|_| !replicas.contains_key(&shard)) {
+                let machine = Rc::new(ShardMachine(shard));
+                let group = self.groups.start(shard.0, id, &info.seats.founders, machine);
+                replicas.insert(shard, Replica::start(self.around.clone(), shard, id, group));
+            }
+        }
+    }
+
+    fn serve(self: &Rc<Self>) {
+        let owns = |from: Address, header: &Header| {
+            (from.role == Role::Mount && from.node == header.session.node).then_some(header.shard)
+        };
+        let is = |role, from: Address, shard| (from.role == role).then_some(shard);
+        self.route(move |from, ask: &Ask| owns(from, &ask.header), Leader::ask);
+        self.route(move |from, submit: &Submit| owns(from, &submit.header), Leader::submit);
+        self.route(move |from, c: &Condemn| is(Role::Store, from, c.shard), Leader::condemn);
+        self.route(move |from, scan: &Scan| is(Role::Admin, from, scan.shard), Leader::scan);
+        self.route(move |from, s: &Sight| is(Role::Shard, from, s.ino.shard()), Leader::sight);
+        self.route(move |from, p: &Propose| is(Role::Shard, from, p.shard), Leader::prepare);
+        self.route(move |from, f: &Finish| is(Role::Shard, from, f.shard), Leader::finish);
+        self.route(move |f, r: &Resolve| is(Role::Shard, f, r.txn.coordinator), Leader::resolve);
+
+        let role = self.clone();
+        self.around.rpc.serve(move |from, Digest { shard }| {
+            let replicas = role.replicas.borrow();
+            let group = replicas.get(&shard).map(|replica| replica.group.clone());
+            async move { Some(group.filter(|_| from.role == Role::Admin)?.digest().await) }
+        });
+    }
+
+    /// Serves a call that only a leader can answer. `shard_of` gives `None` if the sender has no
+    /// right to make it.
+    fn route<C, T, F>(
+        self: &Rc<Self>,
+        shard_of: impl Fn(Address, &C) -> Option<ShardId> + 'static,
+        handler: impl FnOnce(Rc<Leader>, C) -> F + Copy + 'static,
+    ) where
+        C: Call<Reply = Result<T, Refusal>>,
+        F: Future<Output = Result<T, Refusal>> + 'static,
+    {
+        let role = self.clone();
+        self.around.rpc.serve(move |from, request: C| {
+            let leader = match shard_of(from, &request) {
+                Some(shard) => role.leader(shard),
+                None => {
+                    tracing::warn!(?from, method = C::METHOD, "refused a call from the wrong peer");
+                    Err(Refusal::Unavailable)
+                }
+            };
+            async move {
+                let leader = leader?;
+                let work = async {
+                    leader.ready().await?;
+                    handler(leader.clone(), request).await
+                };
+                let reply = leader.host().timeout(HOLD, work).await;
+                // A handler may have read the table after another leader's entries reached it.
+                leader.check()?;
+                reply.unwrap_or_else(|_| Err(leader.excuse()))
+            }
+        });
+    }
+
+    fn leader(&self, shard: ShardId) -> Result<Rc<Leader>, Refusal> {
+        self.replicas.borrow().get(&shard).ok_or(Refusal::NotLeader(None))?.leader()
+    }
+}
+
+/// The replica of this shard that the node should run, if any.
+fn seat_of(node: NodeId, info: &ShardInfo, map: &ClusterMap) -> Option<ReplicaId> {
+    let first_serial = map.nodes.get(&node)?.first_serial;
+    let seats = info.seats.members.iter().chain(&info.seats.wanted);
+    seats.filter(|seat| seat.node == node && seat.serial >= first_serial).max().copied()
+}

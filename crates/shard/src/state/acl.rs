@@ -1,0 +1,107 @@
+//! POSIX access control lists, as far as they change with the mode and pass to new inodes.
+//! Enforcing them is the kernel's business.
+//!
+//! A list is stored as Linux presents it: a version, then eight bytes for each rule.
+
+use baton_wire::{
+    Errno,
+    fs::{Attr, Kind},
+};
+use bytes::Bytes;
+
+use super::{records::Xattrs, steps::Seed};
+
+const ACCESS: &[u8] = b"system.posix_acl_access";
+const DEFAULT: &[u8] = b"system.posix_acl_default";
+
+const VERSION: [u8; 4] = 2u32.to_le_bytes();
+const RULE_SIZE: usize = 8;
+const PERMISSIONS_AT: usize = 2;
+
+const TAG_OWNER: u8 = 0x01;
+const TAG_GROUP: u8 = 0x04;
+const TAG_MASK: u8 = 0x10;
+const TAG_OTHER: u8 = 0x20;
+
+const RWX_BITS: u16 = 0o777;
+
+struct Acl {
+    bytes: Vec<u8>,
+    /// Where the permissions are that the mode shows for owner, group and others.
+    classes: [usize; 3],
+}
+
+impl Acl {
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let rules = bytes.strip_prefix(&VERSION).filter(|rules| rules.len() % RULE_SIZE == 0)?;
+        let find = |tag| {
+            let rule = rules.chunks(RULE_SIZE).position(|rule| rule[..2] == [tag, 0])?;
+            Some(VERSION.len() + rule * RULE_SIZE + PERMISSIONS_AT)
+        };
+        let classes = [find(TAG_OWNER)?, find(TAG_MASK).or(find(TAG_GROUP))?, find(TAG_OTHER)?];
+        Some(Self { bytes: bytes.to_vec(), classes })
+    }
+
+    fn mode(&self) -> u16 {
+        self.classes.iter().fold(0, |mode, at| mode << 3 | u16::from(self.bytes[*at] & 7))
+    }
+
+    fn with_mode(mut self, mode: u16) -> Bytes {
+        for (at, shift) in self.classes.into_iter().zip([6, 3, 0]) {
+            self.bytes[at] = (mode >> shift & 7) as u8;
+        }
+        self.bytes.into()
+    }
+
+    /// It says nothing that the mode does not.
+    fn is_plain(&self) -> bool {
+        self.bytes.len() == VERSION.len() + self.classes.len() * RULE_SIZE
+    }
+}
+
+pub fn is_acl(name: &[u8]) -> bool {
+    name == ACCESS || name == DEFAULT
+}
+
+/// Limits a new inode's mode by its directory's default list if there is one, or else by the umask.
+pub fn inherit(parent: &Xattrs, umask: u16, seed: &mut Seed) {
+    let default = parent.iter().find(|(name, _)| name == DEFAULT);
+    let Some((default, acl)) = default.and_then(|xattr| Some((xattr, Acl::parse(&xattr.1)?)))
+    else {
+        seed.mode &= !(umask & RWX_BITS);
+        return;
+    };
+    seed.mode &= acl.mode() | !RWX_BITS;
+    if !acl.is_plain() {
+        seed.xattrs.push((Bytes::from_static(ACCESS), acl.with_mode(seed.mode)));
+    }
+    if seed.kind == Kind::Dir {
+        seed.xattrs.push(default.clone());
+    }
+}
+
+/// Brings the access list into line with a new mode.
+pub fn follow_mode(xattrs: &mut Xattrs, mode: u16) {
+    if let Some((_, value)) = xattrs.iter_mut().find(|(name, _)| name == ACCESS)
+        && let Some(acl) = Acl::parse(value)
+    {
+        *value = acl.with_mode(mode);
+    }
+}
+
+/// Brings the mode into line with a new list. Gives what is left to store.
+pub fn set<'a>(
+    attr: &mut Attr,
+    name: &[u8],
+    value: Option<&'a Bytes>,
+) -> Result<Option<&'a Bytes>, Errno> {
+    let Some(value) = value.filter(|value| !value.is_empty() && **value != VERSION[..]) else {
+        return Ok(None);
+    };
+    let acl = Acl::parse(value).ok_or(Errno::INVAL)?;
+    if name == DEFAULT {
+        return if attr.kind == Kind::Dir { Ok(Some(value)) } else { Err(Errno::ACCES) };
+    }
+    attr.mode = attr.mode & !RWX_BITS | acl.mode();
+    Ok((!acl.is_plain()).then_some(value))
+}

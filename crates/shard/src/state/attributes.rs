@@ -1,0 +1,106 @@
+//! Changes to an inode's mode, owner, times, size and extended attributes.
+
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Kind, SetAttr, SetTime, Timestamp, XattrMode},
+    shard::Detail,
+};
+use bytes::Bytes;
+
+use super::{
+    acl, content,
+    draft::{Draft, Halt},
+    inode::{NANOS_PER_SECOND, PERMISSION_BITS, SET_GID, SET_UID, advance},
+    records::{Space, Xattrs},
+};
+
+/// Linux's limits on an extended attribute's name and value, and on the list of names.
+const XATTR_NAME_MAX: usize = 255;
+const XATTR_VALUE_MAX: usize = 64 * 1024;
+const XATTR_LIST_MAX: usize = 64 * 1024;
+/// The most bytes in all the values of one inode, which travel together.
+const XATTR_VALUES_MAX: usize = 256 * 1024;
+
+const GROUP_EXECUTE: u16 = 0o010;
+
+pub fn set_attr(
+    draft: &mut Draft,
+    session: SessionId,
+    ino: Ino,
+    set: &SetAttr,
+) -> Result<Detail, Halt> {
+    draft.inode(ino)?;
+    if set.size.is_some() || set.mtime.is_some() {
+        draft.exclude_writers(ino, session)?;
+    }
+    if let Some(size) = set.size {
+        content::truncate(draft, session, ino, size)?;
+    }
+    let (records, now) = (draft.records, draft.now);
+    let inode = draft.modify(ino)?;
+    let attr = &mut inode.attr;
+    attr.uid = set.uid.unwrap_or(attr.uid);
+    attr.gid = set.gid.unwrap_or(attr.gid);
+    attr.atime = choose_time(set.atime, attr.atime, now)?;
+    attr.mtime = choose_time(set.mtime, attr.mtime, now)?;
+    attr.mode = set.mode.unwrap_or(attr.mode) & PERMISSION_BITS;
+    if set.drop_privileges && attr.kind != Kind::Dir {
+        attr.mode &= if attr.mode & GROUP_EXECUTE == 0 { !SET_UID } else { !(SET_UID | SET_GID) };
+    }
+    if set.mode.is_some() && attr.has_xattrs {
+        let mut xattrs = records.xattrs(inode);
+        acl::follow_mode(&mut xattrs, inode.attr.mode);
+        draft.put(Space::Xattrs.of(ino), &xattrs);
+    }
+    Ok(Detail::Done)
+}
+
+fn choose_time(set: Option<SetTime>, old: Timestamp, now: Timestamp) -> Result<Timestamp, Errno> {
+    match set {
+        None => Ok(old),
+        Some(SetTime::Now) => Ok(advance(old, now)),
+        Some(SetTime::To(time)) if time.nanos < NANOS_PER_SECOND => Ok(time),
+        Some(SetTime::To(_)) => Err(Errno::INVAL),
+    }
+}
+
+pub fn set_xattr(
+    draft: &mut Draft,
+    ino: Ino,
+    name: &Bytes,
+    value: Option<&Bytes>,
+    mode: XattrMode,
+) -> Result<Detail, Halt> {
+    if name.is_empty() || name.len() > XATTR_NAME_MAX || name.contains(&0) {
+        return Err(Errno::RANGE.into());
+    }
+    if value.is_some_and(|value| value.len() > XATTR_VALUE_MAX) {
+        return Err(Errno::TOOBIG.into());
+    }
+    let records = draft.records;
+    let mut xattrs = records.xattrs(draft.inode(ino)?);
+    let attr = &mut draft.modify(ino)?.attr;
+    let exists = xattrs.iter().any(|(other, _)| other == name);
+    let value = match (value, mode, exists) {
+        _ if acl::is_acl(name) => acl::set(attr, name, value)?,
+        (Some(_), XattrMode::Create, true) => return Err(Errno::EXIST.into()),
+        (Some(_), XattrMode::Replace, false) | (None, _, false) => return Err(Errno::NODATA.into()),
+        _ => value,
+    };
+    xattrs.retain(|(other, _)| other != name);
+    xattrs.extend(value.map(|value| (name.clone(), value.clone())));
+    if !fits(&xattrs) {
+        return Err(Errno::NOSPC.into());
+    }
+    attr.has_xattrs = !xattrs.is_empty();
+    match attr.has_xattrs {
+        true => draft.put(Space::Xattrs.of(ino), &xattrs),
+        false => draft.delete(Space::Xattrs.of(ino)),
+    }
+    Ok(Detail::Done)
+}
+
+fn fits(xattrs: &Xattrs) -> bool {
+    xattrs.iter().map(|(name, _)| name.len() + 1).sum::<usize>() <= XATTR_LIST_MAX
+        && xattrs.iter().map(|(_, value)| value.len()).sum::<usize>() <= XATTR_VALUES_MAX
+}

@@ -1,0 +1,155 @@
+//! Runs a mount's change: at most once, only for a live session, and only as far as it was cleared.
+
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Attr, Entry, Timestamp},
+    shard::{Change, Detail},
+    token::Token,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    attributes, content,
+    draft::{Draft, Footprint, Halt, Stall, verdict},
+    intents::Prepared,
+    locks, namespace,
+    sessions::{self, receipt_key},
+};
+
+/// A change, with all that the leader has found out and arranged for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub session: SessionId,
+    pub seq: u64,
+    pub done_below: u64,
+    pub now: Timestamp,
+    pub change: Change,
+    pub evidence: Evidence,
+    /// What the leader recalled for. A name may come to mean another inode before the order is
+    /// applied; it then touches more than this, and has no effect (I4).
+    pub cleared: Footprint,
+}
+
+/// What a change needs from other shards.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    /// Where a new directory goes, if not on its parent's shard.
+    pub home: Option<baton_wire::ShardId>,
+    pub sighting: Option<Sighting>,
+    pub ancestry: Option<Ancestry>,
+    pub prepared: Option<Prepared>,
+}
+
+/// A look at an inode on another shard. Nothing is held, so the prepare checks it again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub attr: Option<Attr>,
+    pub entry: Option<Entry>,
+}
+
+/// A rename's two directories, each followed by its ancestors. They are read under the lock on
+/// moves, so they stay true.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ancestry {
+    pub from: Vec<Ino>,
+    pub to: Vec<Ino>,
+}
+
+/// The outcome of a change, kept for its retries (I6).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    pub outcome: Result<Detail, Errno>,
+    /// What the answer describes.
+    pub subjects: Vec<Token>,
+}
+
+impl Receipt {
+    pub fn bare(outcome: Result<Detail, Errno>) -> Self {
+        Self { outcome, subjects: Vec::new() }
+    }
+}
+
+pub fn apply(draft: &mut Draft, order: &Order) {
+    let (records, session) = (draft.records, order.session);
+    if records.is_fenced(session) {
+        return;
+    }
+    sessions::retire(records, session, order.done_below);
+    if let Some(receipt) = records.receipt(session, order.seq) {
+        draft.outcome.receipt = Some(receipt);
+        return;
+    }
+    match run(draft, order) {
+        Ok(outcome) if order.cleared.covers(&draft.footprint) => {
+            let receipt = Receipt { subjects: subjects(draft, &outcome), outcome };
+            draft.put(receipt_key(session, order.seq), &receipt);
+            draft.outcome.receipt = Some(receipt);
+        }
+        _ => draft.discard(),
+    }
+}
+
+/// Leaves the change's effects and footprint in the draft.
+pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, Stall> {
+    if draft.records.is_fenced(order.session) {
+        return Err(Stall::Fenced);
+    }
+    if order.seq < draft.records.floors(order.session).change {
+        return Err(Stall::Abandoned);
+    }
+    draft.now = order.now;
+    let outcome = verdict(dispatch(draft, order))?;
+    // A flock that cannot be converted is lost all the same, as it is on a local file system.
+    if outcome.is_err() && !matches!(order.change, Change::Lock { .. }) {
+        draft.discard();
+    }
+    Ok(outcome)
+}
+
+fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
+    let (session, evidence) = (order.session, &order.evidence);
+    match &order.change {
+        Change::Create { dir, name, inode, write } => {
+            namespace::create(draft, evidence, (*dir, name), inode, write.then_some(session))
+        }
+        Change::Link { dir, name, ino } => namespace::link(draft, evidence, (*dir, name), *ino),
+        Change::Remove { dir, name, directory, caller } => {
+            namespace::remove(draft, evidence, (*dir, name), *directory, *caller)
+        }
+        Change::Rename { dir, name, to_dir, to_name, mode, caller, to_seq: _ } => {
+            namespace::rename(draft, evidence, (*dir, name), (*to_dir, to_name), *mode, *caller)
+        }
+        Change::SetAttr { ino, set } => attributes::set_attr(draft, session, *ino, set),
+        Change::SetXattr { ino, name, value, mode } => {
+            attributes::set_xattr(draft, *ino, name, value.as_ref(), *mode)
+        }
+        Change::Acquire { ino } => content::acquire(draft, session, *ino),
+        Change::Release { tokens } => {
+            tokens.iter().for_each(|token| content::release(draft, session, *token));
+            Ok(Detail::Done)
+        }
+        Change::Write { ino, extents, mtime, token, release } => {
+            content::write(draft, session, *ino, extents, *mtime, *token, *release)
+        }
+        Change::Append { ino, data } => content::append(draft, session, *ino, data),
+        Change::Punch { ino, from, to } => content::punch(draft, session, *ino, *from, *to),
+        Change::Grow { ino, size } => content::grow(draft, session, *ino, *size),
+        Change::Compact { ino, content_version, extent } => {
+            content::compact(draft, session, *ino, *content_version, extent)
+        }
+        Change::Lock { ino, lock, wait } => locks::request(draft, session, *ino, *lock, *wait),
+        Change::CancelLock { ino, ticket } => Ok(locks::cancel(draft, session, *ino, *ticket)),
+    }
+}
+
+/// What a change touched. After a failure that is what it looked at, which tells the sender where
+/// its own picture was wrong.
+fn subjects(draft: &Draft, outcome: &Result<Detail, Errno>) -> Vec<Token> {
+    let mut subjects: Vec<_> = draft.footprint.tokens().cloned().collect();
+    if let Ok(Detail::Made { attr, .. }) = outcome
+        && attr.ino == draft.new_ino()
+    {
+        subjects.push(Token::Inode(attr.ino));
+    }
+    subjects
+}

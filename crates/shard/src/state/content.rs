@@ -1,0 +1,190 @@
+//! Changes to a file's bytes, and the write token that lets one session buffer them.
+
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Kind, Timestamp},
+    shard::Detail,
+    token::{Token, WriteToken},
+};
+
+use super::{
+    draft::{Draft, Halt},
+    extents::{Piece, Splice},
+    inode::{NANOS_PER_SECOND, Writer},
+};
+
+/// Once this many appended bytes are inline, an appender is asked to move them into a chunk.
+const TAIL_MAX: u64 = 256 * 1024;
+
+pub fn acquire(draft: &mut Draft, session: SessionId, ino: Ino) -> Result<Detail, Halt> {
+    writable_size(draft, session, ino)?;
+    let number = draft.index;
+    draft.amend(ino)?.writer = Some(Writer { session, number });
+    // Nothing changes yet, but nobody else may go on caching what is about to.
+    draft.footprint.change(Token::Inode(ino));
+    Ok(Detail::Acquired(Some(WriteToken { ino, number })))
+}
+
+pub fn release(draft: &mut Draft, session: SessionId, token: WriteToken) {
+    if holds(draft, session, token) {
+        seize(draft, token);
+    }
+}
+
+pub fn seize(draft: &mut Draft, WriteToken { ino, number }: WriteToken) {
+    if let Ok(inode) = draft.amend(ino)
+        && inode.writer.take_if(|writer| writer.number == number).is_some()
+    {
+        draft.outcome.freed.push(ino);
+    }
+}
+
+pub fn write(
+    draft: &mut Draft,
+    session: SessionId,
+    ino: Ino,
+    extents: &[Extent],
+    mtime: Timestamp,
+    token: Option<u64>,
+    then_release: bool,
+) -> Result<Detail, Halt> {
+    let token = token.map(|number| WriteToken { ino, number });
+    draft.load(ino)?;
+    if token.is_some_and(|token| !holds(draft, session, token)) && !cfg!(sabotage = "fence") {
+        return Err(Errno::IO.into());
+    }
+    let size = writable_size(draft, session, ino)?;
+    if mtime.nanos >= NANOS_PER_SECOND {
+        return Err(Errno::INVAL.into());
+    }
+    extents.iter().try_for_each(|extent| check_extent(draft, session, ino, extent))?;
+    let extents = extents.iter().filter(|extent| extent.data.size() > 0);
+    if let Some(end) = extents.clone().map(Extent::end).max() {
+        rewrite(draft, ino, mtime, size.max(end), extents.cloned().map(Piece::Data).collect())?;
+    }
+    if let Some(token) = token.filter(|_| then_release) {
+        release(draft, session, token);
+    }
+    Ok(Detail::Done)
+}
+
+pub fn append(
+    draft: &mut Draft,
+    session: SessionId,
+    ino: Ino,
+    data: &Data,
+) -> Result<Detail, Halt> {
+    let offset = writable_size(draft, session, ino)?;
+    let extent = Extent { offset, data: data.clone() };
+    check_extent(draft, session, ino, &extent)?;
+    let end = extent.end();
+    if end == offset {
+        return Ok(Detail::Appended { offset, compact: None });
+    }
+    let inode = draft.modify_content(ino, draft.now)?;
+    inode.attr.size = end;
+    let is_inline = matches!(data, Data::Inline(_));
+    let compact = (is_inline && end - inode.tail >= TAIL_MAX).then_some((inode.tail, end));
+    if compact.is_some() || !is_inline {
+        inode.tail = end;
+    }
+    draft.splice(Splice { ino, size: offset, pieces: vec![Piece::Data(extent)] });
+    Ok(Detail::Appended { offset, compact })
+}
+
+pub fn punch(
+    draft: &mut Draft,
+    session: SessionId,
+    ino: Ino,
+    from: u64,
+    to: u64,
+) -> Result<Detail, Halt> {
+    let size = writable_size(draft, session, ino)?;
+    if from > to {
+        return Err(Errno::INVAL.into());
+    }
+    rewrite(draft, ino, draft.now, size, vec![Piece::Hole(from, to)])?;
+    Ok(Detail::Done)
+}
+
+pub fn grow(draft: &mut Draft, session: SessionId, ino: Ino, size: u64) -> Result<Detail, Halt> {
+    if size > writable_size(draft, session, ino)? {
+        rewrite(draft, ino, draft.now, size, Vec::new())?;
+    }
+    Ok(Detail::Done)
+}
+
+pub fn truncate(draft: &mut Draft, session: SessionId, ino: Ino, size: u64) -> Result<(), Halt> {
+    writable_size(draft, session, ino)?;
+    Ok(rewrite(draft, ino, draft.now, size, vec![Piece::Hole(size, u64::MAX)])?)
+}
+
+pub fn compact(
+    draft: &mut Draft,
+    session: SessionId,
+    ino: Ino,
+    content_version: u64,
+    extent: &Extent,
+) -> Result<Detail, Halt> {
+    check_extent(draft, session, ino, extent)?;
+    let inode = draft.amend(ino)?;
+    let size = inode.attr.size;
+    if inode.attr.kind != Kind::File || extent.data.size() == 0 {
+        return Err(Errno::INVAL.into());
+    }
+    if !(inode.rewritten..=inode.attr.content_version).contains(&content_version)
+        || extent.end() > size
+    {
+        return Err(Errno::AGAIN.into());
+    }
+    draft.splice(Splice { ino, size, pieces: vec![Piece::Data(extent.clone())] });
+    Ok(Detail::Done)
+}
+
+fn holds(draft: &mut Draft, session: SessionId, WriteToken { ino, number }: WriteToken) -> bool {
+    draft.load(ino).is_ok_and(|inode| inode.writer == Some(Writer { session, number }))
+}
+
+/// The size of a regular file that no other session is buffering writes to.
+fn writable_size(draft: &mut Draft, session: SessionId, ino: Ino) -> Result<u64, Halt> {
+    let attr = draft.inode(ino)?.attr;
+    match attr.kind {
+        Kind::File => draft.exclude_writers(ino, session).map(|()| attr.size),
+        Kind::Dir => Err(Errno::ISDIR.into()),
+        _ => Err(Errno::INVAL.into()),
+    }
+}
+
+fn rewrite(
+    draft: &mut Draft,
+    ino: Ino,
+    mtime: Timestamp,
+    new_size: u64,
+    pieces: Vec<Piece>,
+) -> Result<(), Errno> {
+    if new_size > FILE_SIZE_MAX {
+        return Err(Errno::FBIG);
+    }
+    let inode = draft.modify_content(ino, mtime)?;
+    let size = std::mem::replace(&mut inode.attr.size, new_size);
+    inode.rewritten = inode.attr.content_version;
+    inode.tail = new_size;
+    draft.splice(Splice { ino, size, pieces });
+    Ok(())
+}
+
+fn check_extent(draft: &Draft, session: SessionId, ino: Ino, extent: &Extent) -> Result<(), Errno> {
+    if extent.end() > FILE_SIZE_MAX {
+        return Err(Errno::FBIG);
+    }
+    if extent.data.size() > CHUNK_MAX as u64 {
+        return Err(Errno::INVAL);
+    }
+    let Data::Chunk { chunk, skip, len } = extent.data else { return Ok(()) };
+    if chunk.id.ino != ino || skip.checked_add(len).is_none_or(|end| end > chunk.len) {
+        return Err(Errno::INVAL);
+    }
+    // A store may already have been told to delete a chunk that is below the floor (I7).
+    let is_new = chunk.id.session == session && chunk.id.seq >= draft.records.floors(session).chunk;
+    if is_new || draft.records.is_named(chunk.id) { Ok(()) } else { Err(Errno::IO) }
+}

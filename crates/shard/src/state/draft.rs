@@ -1,0 +1,271 @@
+//! A command's effects, held back until it is known that all of them may happen.
+//!
+//! A draft also notes which tokens cover what it reads and changes. So the rules for what to
+//! recall are not written down a second time: they follow from running the change.
+
+use std::collections::BTreeMap;
+
+use baton_wire::{
+    Errno, Ino, SessionId, ShardId, encode,
+    fs::{Entry, Kind, Name, Timestamp},
+    token::Token,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Outcome,
+    extents::{self, Splice},
+    inode::{Inode, Writer, advance},
+    records::{Key, Records, Space},
+    steps::Step,
+};
+
+/// The tokens that cover what a request touches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// Nobody else may hold these.
+    pub changed: Vec<Token>,
+    /// These are only read. Nobody else may be ahead on them.
+    pub seen: Vec<Token>,
+}
+
+impl Footprint {
+    pub fn see(&mut self, token: Token) {
+        if !self.touches(&token) {
+            self.seen.push(token);
+        }
+    }
+
+    pub fn change(&mut self, token: Token) {
+        if !self.changed.contains(&token) {
+            self.seen.retain(|seen| *seen != token);
+            self.changed.push(token);
+        }
+    }
+
+    pub fn covers(&self, other: &Self) -> bool {
+        other.changed.iter().all(|token| self.changed.contains(token))
+            && other.seen.iter().all(|token| self.touches(token))
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = &Token> {
+        self.changed.iter().chain(&self.seen)
+    }
+
+    fn touches(&self, token: &Token) -> bool {
+        self.tokens().any(|touched| touched == token)
+    }
+}
+
+/// Why a request has no outcome yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stall {
+    /// The session has expired.
+    Fenced,
+    /// The session has given up on this change.
+    Abandoned,
+    /// A prepared transaction holds this inode, or a name in it.
+    Claimed(Ino),
+    /// Another session has this file's write token.
+    Writer(Ino, Writer),
+    /// It needs a look at this inode on another shard, and perhaps at a name in it.
+    Sighting(Ino, Option<Name>),
+    /// It moves a directory between these two, so it needs the lock on moves and their ancestors.
+    Ancestry(Ino, Ino),
+    /// Other shards must prepare these steps.
+    Prepare(Vec<Step>),
+    /// A name no longer means what it did when it was sighted.
+    Stale,
+}
+
+/// Why a request stops short.
+#[derive(Clone, Debug)]
+pub enum Halt {
+    Fail(Errno),
+    Stall(Stall),
+}
+
+impl From<Errno> for Halt {
+    fn from(errno: Errno) -> Self {
+        Self::Fail(errno)
+    }
+}
+
+impl From<Stall> for Halt {
+    fn from(stall: Stall) -> Self {
+        Self::Stall(stall)
+    }
+}
+
+/// Separates the two ways to stop: a failure is an outcome, and a stall is not.
+pub fn verdict<T>(result: Result<T, Halt>) -> Result<Result<T, Errno>, Stall> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(Halt::Fail(errno)) => Ok(Err(errno)),
+        Err(Halt::Stall(stall)) => Err(stall),
+    }
+}
+
+/// Only inodes read back as the draft has left them. Other records read as they are stored.
+pub struct Draft<'a> {
+    pub records: Records<'a>,
+    pub shard: ShardId,
+    /// The command's place in the log. Being unique, it also numbers whatever the command makes.
+    pub index: u64,
+    pub now: Timestamp,
+    pub footprint: Footprint,
+    pub outcome: Outcome,
+    inodes: BTreeMap<Ino, Loaded>,
+    writes: Vec<(Key, Option<Vec<u8>>)>,
+    splice: Option<Splice>,
+}
+
+struct Loaded {
+    inode: Inode,
+    dirty: bool,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(records: Records<'a>, shard: ShardId, index: u64) -> Self {
+        let (now, footprint, outcome, inodes, writes, splice) = Default::default();
+        Self { records, shard, index, now, footprint, outcome, inodes, writes, splice }
+    }
+
+    /// The number of the inode that this command makes, if it makes one. Indexes count from 1.
+    pub fn new_ino(&self) -> Ino {
+        Ino::new(self.shard, self.index + 1)
+    }
+
+    /// Reads an inode for something that no token covers and no transaction changes.
+    pub fn load(&mut self, ino: Ino) -> Result<&Inode, Errno> {
+        self.loaded(ino).map(|loaded| &loaded.inode)
+    }
+
+    /// Reads an inode whose attributes will be shown, or decide something.
+    pub fn inode(&mut self, ino: Ino) -> Result<&Inode, Halt> {
+        self.footprint.see(Token::Inode(ino));
+        let inode = self.load(ino)?;
+        if inode.is_in_doubt() {
+            return Err(Stall::Claimed(ino).into());
+        }
+        Ok(inode)
+    }
+
+    /// What a name means.
+    pub fn entry(&mut self, dir: Ino, name: &Name) -> Result<Option<Entry>, Halt> {
+        name.check()?;
+        self.footprint.see(Token::Inode(dir));
+        self.footprint.see(Token::Name(dir, name.clone()));
+        let inode = self.load(dir)?;
+        if inode.attr.kind != Kind::Dir {
+            return Err(Errno::NOTDIR.into());
+        }
+        if inode.is_name_in_doubt(name.cookie()) {
+            return Err(Stall::Claimed(dir).into());
+        }
+        Ok(self.records.entry(dir, name))
+    }
+
+    /// Stalls while a session other than this one has the file's write token.
+    pub fn exclude_writers(&mut self, ino: Ino, session: SessionId) -> Result<(), Halt> {
+        let records = self.records;
+        match records.other_writer(self.load(ino)?, session) {
+            Some(writer) => Err(Stall::Writer(ino, writer).into()),
+            None => Ok(()),
+        }
+    }
+
+    /// Alters what programs cannot see of an inode.
+    pub fn amend(&mut self, ino: Ino) -> Result<&mut Inode, Errno> {
+        let loaded = self.loaded(ino)?;
+        loaded.dirty = true;
+        Ok(&mut loaded.inode)
+    }
+
+    /// Changes an inode. Its version and ctime advance once for the whole command.
+    pub fn modify(&mut self, ino: Ino) -> Result<&mut Inode, Errno> {
+        let (token, now) = (Token::Inode(ino), self.now);
+        if !self.footprint.changed.contains(&token) {
+            let attr = &mut self.amend(ino)?.attr;
+            attr.version += 1;
+            attr.ctime = advance(attr.ctime, now);
+            self.footprint.change(token);
+        }
+        self.amend(ino)
+    }
+
+    /// Changes a file's bytes or a directory's names, at the time `mtime`.
+    pub fn modify_content(&mut self, ino: Ino, mtime: Timestamp) -> Result<&mut Inode, Errno> {
+        let is_first = !self.footprint.changed.contains(&Token::Inode(ino));
+        let inode = self.modify(ino)?;
+        if is_first {
+            inode.attr.content_version += 1;
+            inode.attr.mtime = advance(inode.attr.mtime, mtime);
+        }
+        Ok(inode)
+    }
+
+    /// Stores a new inode. Nobody can have a token for it, so it leaves no footprint.
+    pub fn add(&mut self, inode: Inode) {
+        self.inodes.insert(inode.attr.ino, Loaded { inode, dirty: true });
+    }
+
+    /// Deletes an inode with its extended attributes, but not its extents.
+    pub fn remove(&mut self, ino: Ino) {
+        self.inodes.remove(&ino);
+        self.delete(Space::Inode.of(ino));
+        self.delete(Space::Xattrs.of(ino));
+    }
+
+    pub fn put(&mut self, key: Key, value: &impl Serialize) {
+        self.writes.push((key, Some(encode(value))));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.writes.push((key, None));
+    }
+
+    /// Rearranges the extents of an inode that was amended. It cannot fail, so it is left until
+    /// the commit and costs a rehearsal nothing.
+    pub fn splice(&mut self, splice: Splice) {
+        self.splice = Some(splice);
+    }
+
+    /// Drops every effect. What would have been changed has still been seen.
+    pub fn discard(&mut self) {
+        self.inodes.clear();
+        self.writes.clear();
+        self.splice = None;
+        self.outcome = Outcome::default();
+        self.footprint.seen.append(&mut self.footprint.changed);
+    }
+
+    pub fn commit(mut self) -> Outcome {
+        if let Some(splice) = self.splice
+            && let Some(loaded) = self.inodes.get_mut(&splice.ino)
+        {
+            extents::splice(self.records, self.index, &mut loaded.inode, splice);
+        }
+        for (ino, loaded) in self.inodes.iter().filter(|(_, loaded)| loaded.dirty) {
+            self.records.put(Space::Inode.of(*ino), &loaded.inode);
+        }
+        for (key, value) in self.writes {
+            match value {
+                Some(value) => self.records.put_encoded(key, value),
+                None => self.records.delete(key),
+            }
+        }
+        self.outcome
+    }
+
+    fn loaded(&mut self, ino: Ino) -> Result<&mut Loaded, Errno> {
+        use std::collections::btree_map::Entry::{Occupied, Vacant};
+        Ok(match self.inodes.entry(ino) {
+            Occupied(slot) => slot.into_mut(),
+            Vacant(slot) => {
+                let inode = self.records.inode(ino).ok_or(Errno::STALE)?;
+                slot.insert(Loaded { inode, dirty: false })
+            }
+        })
+    }
+}

@@ -1,0 +1,103 @@
+//! The record of one inode, and the rules for its times and versions.
+
+use baton_wire::{
+    Ino, SessionId,
+    fs::{Attr, Caller, Kind, Timestamp},
+};
+use serde::{Deserialize, Serialize};
+
+pub const PERMISSION_BITS: u16 = 0o7777;
+pub const SET_UID: u16 = 0o4000;
+pub const SET_GID: u16 = 0o2000;
+pub const STICKY: u16 = 0o1000;
+pub const NANOS_PER_SECOND: u32 = 1_000_000_000;
+
+/// What `stat` shows for any directory, as on most local file systems.
+const DIRECTORY_SIZE: u64 = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inode {
+    pub attr: Attr,
+    /// Who was last given the write token. It has passed on if that session has been released.
+    pub writer: Option<Writer>,
+    /// A prepared transaction will change the inode itself.
+    pub claimed: bool,
+    /// The cookies of the names in this directory that prepared transactions will change. Such
+    /// changes commute, so a busy directory can take part in many transactions at once.
+    pub claimed_names: Vec<u64>,
+    /// How many names a directory has, or how many extents anything else.
+    pub parts: u64,
+    /// The bytes that inline extents cover.
+    pub inline: u64,
+    /// From here to its end, the file is inline appends that nobody was asked to compact.
+    pub tail: u64,
+    /// The content version of the last change that was not an append.
+    pub rewritten: u64,
+    /// With no links left, its place in the queue of orphans.
+    pub orphaned: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writer {
+    pub session: SessionId,
+    pub number: u64,
+}
+
+impl Inode {
+    pub fn new(ino: Ino, kind: Kind, mode: u16, owner: Caller, now: Timestamp) -> Self {
+        let attr = Attr {
+            ino,
+            kind,
+            mode,
+            uid: owner.uid,
+            gid: owner.gid,
+            nlink: if kind == Kind::Dir { 2 } else { 1 },
+            rdev: 0,
+            size: if kind == Kind::Dir { DIRECTORY_SIZE } else { 0 },
+            allocated: 0,
+            atime: now,
+            mtime: now,
+            ctime: now,
+            parent: ino,
+            has_xattrs: false,
+            version: 1,
+            content_version: 1,
+        };
+        Self {
+            attr,
+            writer: None,
+            claimed: false,
+            claimed_names: Vec::new(),
+            parts: 0,
+            inline: 0,
+            tail: 0,
+            rewritten: 0,
+            orphaned: 0,
+        }
+    }
+
+    /// Some prepared transaction may already have changed this inode's attributes.
+    pub fn is_in_doubt(&self) -> bool {
+        self.claimed || !self.claimed_names.is_empty()
+    }
+
+    /// Some prepared transaction may already have changed the name with this cookie.
+    pub fn is_name_in_doubt(&self, cookie: u64) -> bool {
+        self.claimed || self.claimed_names.contains(&cookie)
+    }
+}
+
+/// The time to record for something that happens `now` and last happened at `old`.
+///
+/// Kernels and build tools detect changes by comparing times, so a coarse clock, or clocks that
+/// differ a little between nodes, must not make one repeat. A time far in the future was set on
+/// purpose, and is simply replaced.
+pub fn advance(old: Timestamp, now: Timestamp) -> Timestamp {
+    if now > old || old.secs.saturating_sub(now.secs) > 1 {
+        now
+    } else if old.nanos < NANOS_PER_SECOND - 1 {
+        Timestamp { secs: old.secs, nanos: old.nanos + 1 }
+    } else {
+        Timestamp { secs: old.secs.saturating_add(1), nanos: 0 }
+    }
+}

@@ -1,0 +1,115 @@
+//! The replicated state machine: everything about a shard that outlives its leader.
+//!
+//! Nothing here reads a clock or talks to anyone. The leader runs the same code twice: once as a
+//! rehearsal, to learn what a change needs and whose tokens it touches, and once from the log,
+//! where it takes effect only if those needs were met (I2).
+
+mod acl;
+mod attributes;
+pub mod change;
+mod content;
+pub mod draft;
+pub mod extents;
+pub mod inode;
+pub mod intents;
+pub mod locks;
+mod namespace;
+pub mod reclaim;
+pub mod records;
+pub mod sessions;
+pub mod steps;
+
+use baton_consensus::{Machine, Table};
+use baton_wire::{
+    ChunkId, Ino, ShardId,
+    fs::{Caller, Kind, Timestamp},
+    token::WriteToken,
+};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    change::{Order, Receipt},
+    draft::Draft,
+    inode::Inode,
+    intents::{Prepare, TxnId},
+    records::Records,
+    sessions::Expired,
+};
+
+/// One entry of a shard's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Makes the root directory, unless it exists.
+    MakeRoot { now: Timestamp },
+    /// A mount's change. If it crosses shards, this entry is also the transaction's decision.
+    Change(Box<Order>),
+    /// Promises this shard's part of another shard's transaction.
+    Prepare(Box<Prepare>),
+    /// Ends a prepared transaction. It commits only if it was prepared at the index `commit`.
+    Finish { txn: TxnId, commit: Option<u64> },
+    /// Every participant has finished these transactions.
+    Forget { txns: Vec<TxnId> },
+    /// Refuses all further changes by the sessions that expired up to the number `through`.
+    Fence { through: u64, sessions: Vec<Expired> },
+    /// Passes on the tokens and locks of the sessions that expired up to the number `through`.
+    Settle { through: u64 },
+    /// Takes a write token from a holder that makes no progress.
+    Seize { token: WriteToken },
+    /// Lets a waiter pass the others in a lock's queue.
+    Overtake { ino: Ino, ticket: u64 },
+    /// Restarts the grace period of these orphans.
+    Spare { inos: Vec<Ino> },
+    /// Reclaims some of the orphans that have waited since the index `through`, or longer.
+    Reap { through: u64 },
+    /// The stores have been told of the garbage up to and including this.
+    Collected { index: u64, chunk: ChunkId },
+    /// Makes sure that none of these chunks can be committed, unless it already is.
+    Condemn { chunks: Vec<ChunkId> },
+}
+
+/// What the leader learns from an applied command.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    /// None if the change has not taken effect, because something moved since its rehearsal.
+    pub receipt: Option<Receipt>,
+    /// Inodes that lost a writer or a claim.
+    pub freed: Vec<Ino>,
+    /// Tickets that left a lock's queue.
+    pub served: Vec<u64>,
+}
+
+/// The state machine of one shard.
+pub struct ShardMachine(pub ShardId);
+
+impl Machine for ShardMachine {
+    type Command = Command;
+    type Outcome = Outcome;
+
+    fn apply(&self, table: &Table, index: u64, command: Command) -> Outcome {
+        let mut draft = Draft::new(Records(table), self.0, index);
+        match command {
+            Command::MakeRoot { now } => make_root(&mut draft, now),
+            Command::Change(order) => change::apply(&mut draft, &order),
+            Command::Prepare(prepare) => intents::prepare(&mut draft, *prepare),
+            Command::Finish { txn, commit } => intents::finish(&mut draft, txn, commit),
+            Command::Forget { txns } => intents::forget(draft.records, &txns),
+            Command::Fence { through, sessions } => {
+                sessions::fence(draft.records, through, &sessions);
+            }
+            Command::Settle { through } => sessions::settle(&mut draft, through),
+            Command::Seize { token } => content::seize(&mut draft, token),
+            Command::Overtake { ino, ticket } => locks::overtake(&mut draft, ino, ticket),
+            Command::Spare { inos } => reclaim::spare(&mut draft, &inos),
+            Command::Reap { through } => reclaim::reap(&mut draft, through),
+            Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
+            Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
+        }
+        draft.commit()
+    }
+}
+
+fn make_root(draft: &mut Draft, now: Timestamp) {
+    if draft.shard == Ino::ROOT.shard() && draft.records.inode(Ino::ROOT).is_none() {
+        draft.add(Inode::new(Ino::ROOT, Kind::Dir, 0o755, Caller::default(), now));
+    }
+}

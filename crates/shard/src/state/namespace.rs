@@ -1,0 +1,229 @@
+//! POSIX's rules for making, linking, removing and renaming, each as a plan of [`Step`]s.
+
+use baton_wire::{
+    Errno, Ino, SessionId,
+    fs::{Attr, Caller, Entry, Kind, Name, NewInode, RenameMode},
+    shard::Detail,
+    token::WriteToken,
+};
+
+use super::{
+    acl,
+    change::{Evidence, Sighting},
+    draft::{Draft, Halt, Stall},
+    inode::{PERMISSION_BITS, SET_GID, STICKY, Writer},
+    intents::{self, Prepared},
+    steps::{self, Seed, Step},
+};
+
+/// The longest target of a symbolic link: `PATH_MAX` less its terminator.
+const TARGET_MAX: usize = 4095;
+
+/// A name in a directory.
+type Place<'a> = (Ino, &'a Name);
+
+pub fn create(
+    draft: &mut Draft,
+    evidence: &Evidence,
+    place: Place,
+    new: &NewInode,
+    writer: Option<SessionId>,
+) -> Result<Detail, Halt> {
+    require_vacant(draft, place)?;
+    let seed = inherit(draft, place.0, new)?;
+    let shard = evidence.home.filter(|_| new.kind == Kind::Dir).unwrap_or(draft.shard);
+    // Until the other shard has prepared, any number will do: the plan stalls before it is used.
+    let born_elsewhere = evidence.prepared.as_ref().and_then(Prepared::made);
+    let ino = born_elsewhere.filter(|_| shard != draft.shard).map_or(draft.new_ino(), |a| a.ino);
+    let entry = Entry { ino, kind: new.kind };
+    let steps = vec![Step::Bear { shard, seed }, bind(place, None, Some(entry))];
+    let attr = carry_out(draft, evidence, steps)?.ok_or(Errno::IO)?;
+
+    let mut write = None;
+    if let Some(session) = writer.filter(|_| new.kind == Kind::File) {
+        let number = draft.index;
+        draft.amend(ino)?.writer = Some(Writer { session, number });
+        write = Some(WriteToken { ino, number });
+    }
+    Ok(Detail::Made { attr, write })
+}
+
+pub fn link(
+    draft: &mut Draft,
+    evidence: &Evidence,
+    place: Place,
+    ino: Ino,
+) -> Result<Detail, Halt> {
+    require_vacant(draft, place)?;
+    let kind = sight(draft, evidence, ino, None)?.0.kind;
+    let steps = vec![Step::Link { ino }, bind(place, None, Some(Entry { ino, kind }))];
+    let attr = carry_out(draft, evidence, steps)?.ok_or(Errno::IO)?;
+    Ok(Detail::Made { attr, write: None })
+}
+
+pub fn remove(
+    draft: &mut Draft,
+    evidence: &Evidence,
+    place: Place,
+    directory: bool,
+    caller: Caller,
+) -> Result<Detail, Halt> {
+    let entry = draft.entry(place.0, place.1)?.ok_or(Errno::NOENT)?;
+    check_kind(entry, directory)?;
+    let owner = required_owner(&draft.load(place.0)?.attr, caller);
+    let steps = vec![Step::Unlink { ino: entry.ino, owner }, bind(place, Some(entry), None)];
+    carry_out(draft, evidence, steps)?;
+    Ok(Detail::Done)
+}
+
+pub fn rename(
+    draft: &mut Draft,
+    evidence: &Evidence,
+    from: Place,
+    to: Place,
+    mode: RenameMode,
+    caller: Caller,
+) -> Result<Detail, Halt> {
+    to.1.check()?;
+    let moved = draft.entry(from.0, from.1)?.ok_or(Errno::NOENT)?;
+    let (to_dir, other) = sight(draft, evidence, to.0, Some(to.1))?;
+    let ruling = rule_on_rename(evidence, (from.0, moved), (to.0, other), mode);
+    if let Err(Halt::Stall(stall)) = ruling {
+        return Err(stall.into());
+    }
+    let steps = if ruling.is_err() || other == Some(moved) {
+        // Nothing changes, but that verdict rests on what the new name means at this moment.
+        vec![bind(to, other, other)]
+    } else {
+        let owner = required_owner(&draft.load(from.0)?.attr, caller);
+        let mut steps = vec![Step::Move { ino: moved.ino, parent: to.0, owner }];
+        // The victim goes before the names do: it may be the very directory that `moved` leaves.
+        let owner = required_owner(&to_dir, caller);
+        steps.extend(other.map(|Entry { ino, .. }| match mode {
+            RenameMode::Exchange => Step::Move { ino, parent: from.0, owner },
+            _ => Step::Unlink { ino, owner },
+        }));
+        steps.push(bind(from, Some(moved), other.filter(|_| mode == RenameMode::Exchange)));
+        steps.push(bind(to, other, Some(moved)));
+        steps
+    };
+    carry_out(draft, evidence, steps)?;
+    ruling.map(|()| Detail::Renamed { moved, other })
+}
+
+/// Checks a rename in the order that Linux does.
+fn rule_on_rename(
+    evidence: &Evidence,
+    (from, moved): (Ino, Entry),
+    (to, other): (Ino, Option<Entry>),
+    mode: RenameMode,
+) -> Result<(), Halt> {
+    let exchange = mode == RenameMode::Exchange;
+    match (mode, other) {
+        (RenameMode::NoReplace, Some(_)) => return Err(Errno::EXIST.into()),
+        (RenameMode::Exchange, None) => return Err(Errno::NOENT.into()),
+        _ => {}
+    }
+    let other_dir = other.filter(|other| other.kind == Kind::Dir);
+    if from != to && (moved.kind == Kind::Dir || exchange && other_dir.is_some()) {
+        let ancestry = evidence.ancestry.as_ref().ok_or(Stall::Ancestry(from, to))?;
+        if ancestry.to.contains(&moved.ino) {
+            return Err(Errno::INVAL.into());
+        }
+        if other_dir.is_some_and(|other| ancestry.from.contains(&other.ino)) {
+            return Err(if exchange { Errno::INVAL } else { Errno::NOTEMPTY }.into());
+        }
+    }
+    match other {
+        Some(other) if !exchange => Ok(check_kind(other, moved.kind == Kind::Dir)?),
+        _ => Ok(()),
+    }
+}
+
+/// Runs this shard's steps. If there are others, the change is a transaction: it stalls until
+/// exactly those are prepared, and if nobody objects this entry is its commit.
+fn carry_out(
+    draft: &mut Draft,
+    evidence: &Evidence,
+    steps: Vec<Step>,
+) -> Result<Option<Attr>, Halt> {
+    let (local, remote): (Vec<_>, Vec<_>) =
+        steps.into_iter().partition(|step| step.shard() == draft.shard);
+    let made = steps::run(draft, &local)?;
+    if remote.is_empty() {
+        return Ok(made?);
+    }
+    let Some(prepared) = evidence.prepared.as_ref().filter(|p| p.steps == remote) else {
+        return Err(Stall::Prepare(remote).into());
+    };
+    let made = made?;
+    prepared.votes.iter().try_for_each(|(_, vote)| vote.outcome.map(drop))?;
+    intents::decide(draft, prepared);
+    Ok(made.or(prepared.made()))
+}
+
+/// An inode's attributes and the meaning of a name in it, whichever shard it is on.
+fn sight(
+    draft: &mut Draft,
+    evidence: &Evidence,
+    ino: Ino,
+    name: Option<&Name>,
+) -> Result<(Attr, Option<Entry>), Halt> {
+    if ino.shard() == draft.shard {
+        let entry = name.map(|name| draft.entry(ino, name)).transpose()?.flatten();
+        return Ok((draft.load(ino)?.attr, entry));
+    }
+    let Sighting { attr, entry } =
+        evidence.sighting.ok_or_else(|| Stall::Sighting(ino, name.cloned()))?;
+    Ok((attr.ok_or(Errno::STALE)?, entry))
+}
+
+fn inherit(draft: &mut Draft, dir: Ino, new: &NewInode) -> Result<Seed, Errno> {
+    let records = draft.records;
+    let parent = draft.load(dir)?;
+    let mut seed = Seed {
+        kind: new.kind,
+        mode: new.mode & PERMISSION_BITS,
+        owner: new.caller,
+        rdev: new.rdev,
+        parent: dir,
+        target: Default::default(),
+        xattrs: Vec::new(),
+    };
+    if parent.attr.mode & SET_GID != 0 {
+        seed.owner.gid = parent.attr.gid;
+        seed.mode |= if new.kind == Kind::Dir { SET_GID } else { 0 };
+    }
+    match (new.kind, new.target.len()) {
+        (Kind::Symlink, 0) => return Err(Errno::NOENT),
+        (Kind::Symlink, 1..=TARGET_MAX) => (seed.mode, seed.target) = (0o777, new.target.clone()),
+        (Kind::Symlink, _) => return Err(Errno::NAMETOOLONG),
+        _ => acl::inherit(&records.xattrs(parent), new.umask, &mut seed),
+    }
+    Ok(seed)
+}
+
+fn require_vacant(draft: &mut Draft, (dir, name): Place) -> Result<(), Halt> {
+    match draft.entry(dir, name)? {
+        Some(_) => Err(Errno::EXIST.into()),
+        None if draft.load(dir)?.attr.nlink == 0 => Err(Errno::NOENT.into()),
+        None => Ok(()),
+    }
+}
+
+fn check_kind(entry: Entry, directory: bool) -> Result<(), Errno> {
+    match (entry.kind == Kind::Dir, directory) {
+        (true, false) => Err(Errno::ISDIR),
+        (false, true) => Err(Errno::NOTDIR),
+        _ => Ok(()),
+    }
+}
+
+/// In a sticky directory, a caller who is neither root nor its owner may remove only their own.
+fn required_owner(dir: &Attr, caller: Caller) -> Option<u32> {
+    (dir.mode & STICKY != 0 && caller.uid != 0 && caller.uid != dir.uid).then_some(caller.uid)
+}
+
+fn bind((dir, name): Place, was: Option<Entry>, to: Option<Entry>) -> Step {
+    Step::Bind { dir, name: name.clone(), was, to }
+}

@@ -1,0 +1,115 @@
+//! Giving space back: orphans, replaced chunks, and chunks that were never committed (I7).
+//!
+//! Both queues are ordered by log index. The leader alone knows how long ago an index was, so no
+//! clock is stored, and a new leader starts every wait afresh.
+
+use baton_wire::{ChunkId, Errno, Ino, TrioId};
+
+use super::{
+    draft::Draft,
+    extents,
+    records::{Key, Records, Space},
+    sessions::Floors,
+};
+
+/// The most inodes and extents that one entry reclaims, so that it holds up other changes briefly.
+const REAP_MAX: usize = 256;
+
+/// A chunk that nothing has named since the log reached `index`.
+#[derive(Clone, Copy, Debug)]
+pub struct Garbage {
+    pub index: u64,
+    pub chunk: ChunkId,
+    pub trio: TrioId,
+}
+
+impl Records<'_> {
+    /// The first `limit` orphans that have waited since the index `through`, or longer.
+    pub fn orphans(self, through: u64, limit: usize) -> Vec<(u64, Ino)> {
+        let queue = Space::Orphan.key();
+        let orphans = self.scan::<()>(queue, queue.and(through).end(), limit);
+        orphans.into_iter().map(|(key, ())| (key.number(0), Ino(key.number(1)))).collect()
+    }
+
+    /// The first `limit` chunks that have been garbage since the index `through`, or longer.
+    pub fn garbage(self, through: u64, limit: usize) -> Vec<Garbage> {
+        let queue = Space::Garbage.key();
+        let garbage = self.scan(queue, queue.and(through).end(), limit).into_iter();
+        garbage.map(|(key, (chunk, trio))| Garbage { index: key.number(0), chunk, trio }).collect()
+    }
+
+    /// No extent names the chunk, and none ever can.
+    pub fn is_condemned(self, chunk: ChunkId) -> bool {
+        !self.is_named(chunk)
+            && (self.is_fenced(chunk.session) || chunk.seq < self.floors(chunk.session).chunk)
+    }
+}
+
+/// Starts, or restarts, the grace period of an inode without links.
+pub fn enqueue_orphan(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {
+    let index = draft.index;
+    let before = std::mem::replace(&mut draft.amend(ino)?.orphaned, index);
+    if before != 0 {
+        draft.delete(orphan_key(before, ino));
+    }
+    draft.put(orphan_key(index, ino), &());
+    Ok(())
+}
+
+pub fn spare(draft: &mut Draft, inos: &[Ino]) {
+    for &ino in inos {
+        if draft.load(ino).is_ok_and(|inode| inode.attr.nlink == 0) {
+            let _was_just_loaded = enqueue_orphan(draft, ino);
+        }
+    }
+}
+
+pub fn reap(draft: &mut Draft, through: u64) {
+    let mut budget = REAP_MAX;
+    for (index, ino) in draft.records.orphans(through, REAP_MAX) {
+        budget -= reclaim(draft, index, ino, budget);
+        if budget == 0 {
+            return;
+        }
+    }
+}
+
+/// Reclaims one orphan, or as much of it as the budget allows. Gives what that cost.
+fn reclaim(draft: &mut Draft, queued_at: u64, ino: Ino, budget: usize) -> usize {
+    // The inode goes first, so that a reader gets `ESTALE` and never a file with new holes.
+    let shed = extents::shed(draft.records, draft.index, ino, budget);
+    draft.remove(ino);
+    super::locks::clear(draft, ino);
+    draft.outcome.freed.push(ino);
+    if shed == budget {
+        return budget;
+    }
+    draft.delete(orphan_key(queued_at, ino));
+    shed + 1
+}
+
+pub fn enqueue_garbage(records: Records, index: u64, chunk: ChunkId, trio: TrioId) {
+    records.put(garbage_key(index, chunk), &(chunk, trio));
+}
+
+pub fn collected(records: Records, index: u64, chunk: ChunkId) {
+    records.clear(Space::Garbage.key(), garbage_key(index, chunk).next());
+}
+
+pub fn condemn(records: Records, chunks: &[ChunkId]) {
+    for chunk in chunks {
+        if !records.is_named(*chunk) && !records.is_condemned(*chunk) {
+            let floors = records.floors(chunk.session);
+            let floor = chunk.seq.saturating_add(1);
+            records.set_floors(chunk.session, Floors { chunk: floor, ..floors });
+        }
+    }
+}
+
+fn orphan_key(index: u64, ino: Ino) -> Key {
+    Space::Orphan.key().and(index).and(ino.0)
+}
+
+fn garbage_key(index: u64, chunk: ChunkId) -> Key {
+    Space::Garbage.key().and(index).and(chunk.ino.0).and_session(chunk.session).and(chunk.seq)
+}

@@ -1,0 +1,206 @@
+//! How a shard's state is laid out in its table.
+//!
+//! A key is one byte that names a [`Space`], then big-endian numbers, so that related records are
+//! neighbours. Values are encoded like messages.
+
+use baton_consensus::Table;
+use baton_wire::{
+    Ino, SessionId, decode, encode,
+    fs::{Entry, Name},
+};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::inode::Inode;
+
+/// The kinds of record, each with the numbers in its key. They are stored: never renumber them.
+#[derive(Clone, Copy)]
+pub enum Space {
+    /// How far the expiries have been logged.
+    Expiries = 0,
+    /// Node: which of its sessions are fenced.
+    Fence = 1,
+    /// Session: what it may no longer do.
+    Session = 2,
+    /// Session, sequence number: the outcome of a change.
+    Receipt = 3,
+    /// Inode.
+    Inode = 4,
+    /// Directory, cookie: a name and its meaning.
+    Entry = 5,
+    /// Inode: all its extended attributes.
+    Xattrs = 6,
+    /// Inode, offset.
+    Extent = 7,
+    /// Inode, session, sequence number: how many extents name that chunk.
+    Chunk = 8,
+    /// Inode: the locks that are held and wanted.
+    Locks = 9,
+    /// Inode: someone waits for a lock on it.
+    Queue = 10,
+    /// Log index, inode: it has had no name, and no keep-alive, since then.
+    Orphan = 11,
+    /// Log index, chunk: nothing has named it since then.
+    Garbage = 12,
+    /// Transaction: this shard's prepared part of it.
+    Intent = 13,
+    /// Transaction: this shard committed it, and some participant may not know yet.
+    Decision = 14,
+    /// The transaction that may move directories. Only the root's shard has it.
+    MoveLock = 15,
+}
+
+const NUMBERS_MAX: usize = 4;
+/// One more than the longest key, which leaves room for [`Key::end`] and [`Key::next`].
+const KEY_CAPACITY: usize = 1 + 8 * NUMBERS_MAX + 1;
+
+/// A record's key, or the start of some.
+#[derive(Clone, Copy)]
+pub struct Key {
+    bytes: [u8; KEY_CAPACITY],
+    len: usize,
+}
+
+impl Space {
+    pub fn key(self) -> Key {
+        let mut bytes = [0; KEY_CAPACITY];
+        bytes[0] = self as u8;
+        Key { bytes, len: 1 }
+    }
+
+    pub fn of(self, ino: Ino) -> Key {
+        self.key().and(ino.0)
+    }
+
+    pub fn contains(self, key: Key) -> bool {
+        key.bytes[0] == self as u8
+    }
+}
+
+impl Key {
+    pub fn and(mut self, number: u64) -> Self {
+        self.bytes[self.len..self.len + 8].copy_from_slice(&number.to_be_bytes());
+        self.len += 8;
+        self
+    }
+
+    pub fn and_session(self, session: SessionId) -> Self {
+        self.and(u64::from(session.node.0) << 32 | u64::from(session.incarnation))
+    }
+
+    /// A bound above every key that starts with this one.
+    pub fn end(mut self) -> Self {
+        self.bytes[self.len..].fill(u8::MAX);
+        self.len = KEY_CAPACITY;
+        self
+    }
+
+    /// The least bound above this key.
+    pub fn next(mut self) -> Self {
+        self.len += 1;
+        self
+    }
+
+    /// The key's numbers count from 0.
+    pub fn number(&self, position: usize) -> u64 {
+        let bytes = &self.bytes[1 + 8 * position..][..8];
+        bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
+    }
+
+    pub fn stored(stored: &[u8]) -> Self {
+        let len = stored.len().min(KEY_CAPACITY - 1);
+        let mut bytes = [0; KEY_CAPACITY];
+        bytes[..len].copy_from_slice(&stored[..len]);
+        Self { bytes, len }
+    }
+
+    pub fn as_slice(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+}
+
+pub type Xattrs = Vec<(Bytes, Bytes)>;
+
+/// Typed access to a table. A value that cannot be decoded poisons it and reads as absent.
+#[derive(Clone, Copy)]
+pub struct Records<'a>(pub &'a Table);
+
+impl Records<'_> {
+    pub fn get<T: DeserializeOwned>(self, key: Key) -> Option<T> {
+        self.decode(&self.0.get(key.as_slice())?)
+    }
+
+    pub fn has(self, key: Key) -> bool {
+        self.0.get(key.as_slice()).is_some()
+    }
+
+    pub fn put(self, key: Key, value: &impl Serialize) {
+        self.put_encoded(key, encode(value));
+    }
+
+    pub fn put_encoded(self, key: Key, value: Vec<u8>) {
+        // The table may keep the value for long, so it should not keep spare capacity too.
+        self.0.put(key.as_slice(), value.into_boxed_slice());
+    }
+
+    pub fn delete(self, key: Key) {
+        self.0.delete(key.as_slice());
+    }
+
+    /// The first `limit` records with `from <= key < to`.
+    pub fn scan<T: DeserializeOwned>(self, from: Key, to: Key, limit: usize) -> Vec<(Key, T)> {
+        if from.as_slice() >= to.as_slice() {
+            return Vec::new();
+        }
+        let records = self.0.range(from.as_slice(), to.as_slice(), limit);
+        records.iter().filter_map(|(k, v)| Some((Key::stored(k), self.decode(v)?))).collect()
+    }
+
+    /// The first `limit` records whose keys start with `prefix`.
+    pub fn under<T: DeserializeOwned>(self, prefix: Key, limit: usize) -> Vec<(Key, T)> {
+        self.scan(prefix, prefix.end(), limit)
+    }
+
+    /// The last record with `from <= key < to`.
+    pub fn last<T: DeserializeOwned>(self, from: Key, to: Key) -> Option<(Key, T)> {
+        let (key, value) = self.0.last_in(from.as_slice(), to.as_slice())?;
+        Some((Key::stored(&key), self.decode(&value)?))
+    }
+
+    /// Deletes the records with `from <= key < to`.
+    pub fn clear(self, from: Key, to: Key) {
+        for (key, _) in self.0.range(from.as_slice(), to.as_slice(), usize::MAX) {
+            self.0.delete(&key);
+        }
+    }
+
+    pub fn inode(self, ino: Ino) -> Option<Inode> {
+        self.get(Space::Inode.of(ino))
+    }
+
+    /// Whatever has this name's cookie, which on a hash collision is another name.
+    pub fn slot(self, dir: Ino, name: &Name) -> Option<(Name, Entry)> {
+        self.get(Space::Entry.of(dir).and(name.cookie()))
+    }
+
+    pub fn entry(self, dir: Ino, name: &Name) -> Option<Entry> {
+        self.slot(dir, name).filter(|(stored, _)| stored == name).map(|(_, entry)| entry)
+    }
+
+    /// The first `limit` entries whose cookies exceed `after`.
+    pub fn entries(self, dir: Ino, after: u64, limit: usize) -> Vec<(Name, Entry)> {
+        let prefix = Space::Entry.of(dir);
+        let entries = self.scan(prefix.and(after).next(), prefix.end(), limit);
+        entries.into_iter().map(|(_, entry)| entry).collect()
+    }
+
+    pub fn xattrs(self, inode: &Inode) -> Xattrs {
+        let stored = inode.attr.has_xattrs.then(|| self.get(Space::Xattrs.of(inode.attr.ino)));
+        stored.flatten().unwrap_or_default()
+    }
+
+    fn decode<T: DeserializeOwned>(self, value: &[u8]) -> Option<T> {
+        let damaged = |error: &_| self.0.poison(&format!("a shard's record is damaged: {error}"));
+        decode(value).inspect_err(damaged).ok()
+    }
+}
