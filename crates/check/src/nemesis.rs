@@ -25,6 +25,9 @@ pub struct Args {
     /// Chooses the victims, the random faults and the programs' calls [default: a fresh one].
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Make the council's leader the first victim.
+    #[arg(long)]
+    pub leader: bool,
     /// How long `calm`, `saturate` and `random` go on.
     #[arg(long, default_value_t = 120)]
     pub seconds: u32,

@@ -70,6 +70,11 @@ impl Cluster {
         self.dev(verb, nodes.iter().map(u32::to_string)).map(drop)
     }
 
+    pub fn council_leader(&self) -> anyhow::Result<u64> {
+        let status: serde_json::Value = serde_json::from_str(&self.dev("status", ["--json"])?)?;
+        status["council_leader"].as_u64().context("the council has no leader")
+    }
+
     fn disk_and_copy(&self, node: u32) -> (PathBuf, PathBuf) {
         (self.path(&format!("cluster/data/{node}")), self.path(&format!("old-disk-{node}")))
     }

@@ -27,6 +27,10 @@ pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut targets: Vec<_> = (0..args.nodes).collect();
     rng.shuffle(&mut targets);
+    if args.leader {
+        let leader = cluster.council_leader()?;
+        targets.sort_by_key(|&node| u64::from(node) != leader);
+    }
     let plan = args.scenario.plan(&targets, args.seconds.into(), &mut rng);
     let episodes = Writer::create(&cluster.path("history"), "nemesis")?;
     let trial = Trial { args, seed, cluster, episodes };

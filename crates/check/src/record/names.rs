@@ -195,7 +195,7 @@ impl View {
             NameOp::Link { to, .. } => {
                 let (_, source) = self.file.as_ref().expect("only a held file is linked");
                 let ((base, path), source) =
-                    (locate(to), format!("/proc/self/fd/{}", source.as_raw_fd()));
+                    (locate(to), format!("/proc/thread-self/fd/{}", source.as_raw_fd()));
                 rustix::fs::linkat(rustix::fs::CWD, source, base, path, AtFlags::SYMLINK_FOLLOW)?;
             }
             NameOp::Rename { from, to, mode } => {
