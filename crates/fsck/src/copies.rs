@@ -1,0 +1,253 @@
+//! Comparing the chunks that files name with those that the stores have.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use baton_wire::{
+    Call, ChunkId, Ino, NodeId, TrioId,
+    fs::ChunkRef,
+    map::{ClusterMap, TrioInfo},
+    store::{COPIES, Condition, ListChunks, Stored, VerifyChunks},
+};
+use futures::future::join_all;
+
+use crate::{Checker, Problem, Progress, Report, is_silent, namespace::Namespace};
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+/// How many chunks a store is asked to verify at once, and how long that may take.
+const VERIFY_BATCH: usize = 32;
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(20);
+const ATTEMPTS: usize = 3;
+
+/// What the stores say that they have.
+#[derive(Default)]
+pub struct Stock {
+    /// How many of its trio's holders list each chunk that a file names.
+    listed: BTreeMap<ChunkId, usize>,
+    garbage_bytes: u64,
+    /// With their lengths.
+    leaks: BTreeMap<(NodeId, ChunkId), u32>,
+    unreachable: BTreeSet<NodeId>,
+}
+
+/// The chunks that were found with too few good copies.
+#[derive(Default)]
+pub struct Shortfalls(BTreeMap<ChunkId, Tally>);
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    good: usize,
+    /// Some holder that should have had a good copy did not.
+    was_harmed: bool,
+}
+
+/// The nodes that may have the trio's chunks, and whether each should have all.
+fn holders(info: &TrioInfo) -> impl Iterator<Item = (NodeId, bool)> {
+    let members = info.members.iter().map(|member| (member.node, member.complete));
+    members.chain(info.leaving.iter().map(|node| (*node, false)))
+}
+
+impl Checker<'_> {
+    pub async fn take_stock(&self, map: &ClusterMap, namespace: &Namespace) -> Stock {
+        let mut stock = Stock::default();
+        for ((trio, info), done) in map.trios.iter().zip(0..) {
+            (self.progress)(Progress {
+                stage: "listing chunks",
+                done,
+                total: map.trios.len() as u64,
+            });
+            for (node, _) in holders(info) {
+                let is_there = !is_silent(map, node) && !stock.unreachable.contains(&node);
+                let note = |stored| stock.note(node, stored, namespace, self.options.leak_after);
+                if !is_there || self.list(node, *trio, note).await.is_none() {
+                    stock.unreachable.insert(node);
+                }
+            }
+        }
+        stock
+    }
+
+    async fn list(&self, node: NodeId, trio: TrioId, mut note: impl FnMut(Stored)) -> Option<()> {
+        let mut request = ListChunks { trio, epoch: None, after: None };
+        loop {
+            let inventory = self.ask(node, &request, LIST_TIMEOUT).await??;
+            inventory.chunks.iter().copied().for_each(&mut note);
+            match inventory.chunks.last() {
+                Some(stored) if !inventory.last => request.after = Some(stored.chunk.id),
+                _ => return Some(()),
+            }
+        }
+    }
+
+    pub async fn count_copies(
+        &self,
+        map: &ClusterMap,
+        namespace: &Namespace,
+        stock: &Stock,
+    ) -> Shortfalls {
+        let is_listed =
+            |chunk: &ChunkRef| stock.listed.get(&chunk.id).is_some_and(|n| *n >= COPIES);
+        let chunks = namespace.chunks.values().map(|(chunk, _)| *chunk);
+        let doubtful = chunks.filter(|chunk| !self.options.quick || !is_listed(chunk));
+        let mut tallies = self.verify(map, doubtful).await;
+        tallies.retain(|_, tally| tally.good < COPIES);
+        Shortfalls(tallies)
+    }
+
+    /// Looks again at those that are still named: the rest were deleted as they were looked at.
+    pub async fn recount_copies(
+        &self,
+        map: &ClusterMap,
+        namespace: &Namespace,
+        earlier: Shortfalls,
+    ) -> Shortfalls {
+        let named = earlier.0.keys().filter_map(|id| namespace.chunks.get(id));
+        let mut tallies = self.verify(map, named.map(|(chunk, _)| *chunk)).await;
+        tallies.retain(|id, tally| {
+            // The chunk may be deleted under this look too, so only what was seen before counts as harm.
+            let before = earlier.0.get(id).copied().unwrap_or_default();
+            *tally = Tally { good: tally.good.max(before.good), ..before };
+            tally.good < COPIES || tally.was_harmed
+        });
+        Shortfalls(tallies)
+    }
+
+    /// Has all the holders read their copies, all nodes at once.
+    async fn verify(
+        &self,
+        map: &ClusterMap,
+        chunks: impl Iterator<Item = ChunkRef>,
+    ) -> BTreeMap<ChunkId, Tally> {
+        let mut tallies = BTreeMap::new();
+        let mut shares: BTreeMap<NodeId, Vec<ChunkRef>> = BTreeMap::new();
+        let holders_of =
+            |chunk: &ChunkRef| map.trios.get(&chunk.trio).into_iter().flat_map(holders);
+        for chunk in chunks {
+            tallies.insert(chunk.id, Tally::default());
+            for (node, _) in holders_of(&chunk).filter(|(node, _)| !is_silent(map, *node)) {
+                shares.entry(node).or_default().push(chunk);
+            }
+        }
+        let (done, total) = (Cell::new(0), shares.values().map(|share| share.len() as u64).sum());
+        let advance = |count: usize| {
+            done.set(done.get() + count as u64);
+            (self.progress)(Progress { stage: "verifying copies", done: done.get(), total });
+        };
+        let verdicts = shares.iter().map(|(node, share)| self.verify_on(*node, share, &advance));
+        let verdicts = join_all(verdicts).await;
+        // A store that has since left the trio was right to drop its copy.
+        let latest = self.map().await.unwrap_or_else(|_| map.clone());
+        for ((node, share), conditions) in shares.iter().zip(verdicts) {
+            for (chunk, condition) in share.iter().zip(conditions) {
+                let owes = |map: &ClusterMap| {
+                    map.trios
+                        .get(&chunk.trio)
+                        .is_some_and(|t| holders(t).any(|h| h == (*node, true)))
+                };
+                let tally = tallies.entry(chunk.id).or_default();
+                tally.good += usize::from(condition == Condition::Good);
+                tally.was_harmed |= condition != Condition::Good && owes(map) && owes(&latest);
+            }
+        }
+        tallies
+    }
+
+    /// The result is short if the store stops answering.
+    async fn verify_on(
+        &self,
+        node: NodeId,
+        share: &[ChunkRef],
+        advance: &dyn Fn(usize),
+    ) -> Vec<Condition> {
+        let mut conditions = Vec::new();
+        for batch in share.chunks(VERIFY_BATCH) {
+            match self.ask(node, &VerifyChunks { chunks: batch.to_vec() }, VERIFY_TIMEOUT).await {
+                Some(found) if found.len() == batch.len() => conditions.extend(found),
+                _ => break,
+            }
+            advance(batch.len());
+        }
+        conditions
+    }
+
+    pub async fn ask<C: Call>(
+        &self,
+        node: NodeId,
+        request: &C,
+        timeout: Duration,
+    ) -> Option<C::Reply> {
+        for _ in 0..ATTEMPTS {
+            if let Ok(reply) = self.rpc.call(node, request, timeout).await {
+                return Some(reply);
+            }
+        }
+        None
+    }
+}
+
+impl Stock {
+    fn note(&mut self, node: NodeId, stored: Stored, namespace: &Namespace, leak_after: Duration) {
+        let Stored { chunk, age } = stored;
+        if namespace.chunks.contains_key(&chunk.id) {
+            *self.listed.entry(chunk.id).or_default() += 1;
+            return;
+        }
+        self.garbage_bytes += u64::from(chunk.len);
+        if u64::from(age) >= leak_after.as_secs() {
+            self.leaks.insert((node, chunk.id), chunk.len);
+        }
+    }
+
+    pub fn is_suspicious(&self) -> bool {
+        !self.leaks.is_empty() || !self.unreachable.is_empty()
+    }
+
+    pub fn keep_common(&mut self, earlier: &Self) {
+        self.leaks.retain(|key, _| earlier.leaks.contains_key(key));
+        self.unreachable.retain(|node| earlier.unreachable.contains(node));
+    }
+
+    pub fn add_to(self, report: &mut Report) {
+        report.garbage_bytes = self.garbage_bytes;
+        let mut leaked: BTreeMap<NodeId, u64> = BTreeMap::new();
+        for ((node, _), len) in self.leaks {
+            *leaked.entry(node).or_default() += u64::from(len);
+        }
+        report
+            .problems
+            .extend(leaked.into_iter().map(|(node, bytes)| Problem::Leak { node, bytes }));
+        let unreachable = self.unreachable.into_iter();
+        report.problems.extend(unreachable.map(|node| Problem::StoreUnreachable { node }));
+    }
+}
+
+impl Shortfalls {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// One problem for each file, the worst files first.
+    pub fn describe(&self, namespace: &Namespace) -> Vec<Problem> {
+        let mut files: BTreeMap<Ino, (usize, u64)> = BTreeMap::new();
+        for (id, tally) in &self.0 {
+            let Some((chunk, ino)) = namespace.chunks.get(id) else { continue };
+            let (copies, lost) = files.entry(*ino).or_insert((COPIES, 0));
+            *copies = tally.good.min(*copies);
+            *lost += if tally.good == 0 { u64::from(chunk.len) } else { 0 };
+        }
+        let mut files: Vec<_> = files.into_iter().collect();
+        files.sort_by_key(|(_, (copies, _))| *copies);
+        let describe = |(ino, (copies, bytes))| {
+            let path = namespace.path(ino);
+            match copies {
+                0 => Problem::LostData { path, ino, bytes },
+                COPIES => Problem::Mended { path, ino },
+                _ => Problem::FewCopies { path, ino, copies },
+            }
+        };
+        files.into_iter().map(describe).collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! Replicas of a shard that have applied the same entries must hold the same state.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_wire::{NodeId, ShardId, audit::Digest};
+use futures::future::join_all;
+
+use crate::{Checker, Error, Problem, Progress, Report, is_silent};
+
+/// A replica hashes all that it holds.
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// Replicas of a busy shard are seldom all at the same entry, so they are asked a few times.
+const ROUNDS: usize = 3;
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// For each applied index, the replicas that were seen at it and their digests.
+type Sightings = BTreeMap<u64, BTreeMap<NodeId, u64>>;
+
+impl Checker<'_> {
+    pub async fn compare_replicas(&self, report: &mut Report) -> Result<(), Error> {
+        let map = self.map().await?;
+        report.shards = map.shards.len() as u64;
+        for ((&shard, info), done) in map.shards.iter().zip(0..) {
+            (self.progress)(Progress { stage: "comparing replicas", done, total: report.shards });
+            let nodes = info.seats.members.iter().map(|replica| replica.node);
+            let nodes: Vec<_> = nodes.filter(|node| !is_silent(&map, *node)).collect();
+            let sightings = self.digests(shard, &nodes).await;
+            report.shards_compared += u64::from(sightings.values().any(|seen| seen.len() > 1));
+            let differ = |seen: &BTreeMap<_, u64>| seen.values().min() != seen.values().max();
+            if let Some((index, seen)) = sightings.into_iter().find(|(_, seen)| differ(seen)) {
+                let nodes = seen.into_keys().collect();
+                report.problems.push(Problem::ReplicasDiffer { shard, index, nodes });
+            }
+        }
+        Ok(())
+    }
+
+    async fn digests(&self, shard: ShardId, nodes: &[NodeId]) -> Sightings {
+        let (request, mut sightings) = (Digest { shard }, Sightings::new());
+        for _ in 0..ROUNDS {
+            let replies = nodes.iter().map(|node| self.rpc.call(*node, &request, DIGEST_TIMEOUT));
+            for (node, reply) in nodes.iter().zip(join_all(replies).await) {
+                if let Ok(Some((index, digest))) = reply {
+                    sightings.entry(index).or_default().insert(*node, digest);
+                }
+            }
+            if sightings.values().any(|seen| seen.len() == nodes.len()) {
+                break;
+            }
+            self.rpc.host().sleep(PAUSE).await;
+        }
+        sightings
+    }
+}

@@ -1,0 +1,111 @@
+//! What a check found.
+
+use std::fmt;
+
+use baton_wire::{Ino, NodeId, ShardId};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub files: u64,
+    pub directories: u64,
+    /// Inodes that are unlinked, and kept a while longer in case they are open.
+    pub orphans: u64,
+    pub chunks: u64,
+    /// Of one copy of each chunk.
+    pub chunk_bytes: u64,
+    /// In copies of chunks that nothing names, whether or not they count as leaked yet.
+    pub garbage_bytes: u64,
+    pub shards: u64,
+    /// The shards of which at least two replicas were caught at the same point of their log.
+    pub shards_compared: u64,
+    pub problems: Vec<Problem>,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.problems.is_empty()
+    }
+}
+
+/// A path is relative to the mount, or starts with `<inode N>` if it does not lead to the root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "problem", rename_all = "snake_case")]
+pub enum Problem {
+    /// Reading this file gives an error: some of its chunks have no good copy that can be reached.
+    LostData {
+        path: String,
+        ino: Ino,
+        bytes: u64,
+    },
+    FewCopies {
+        path: String,
+        ino: Ino,
+        copies: usize,
+    },
+    /// Bad or absent copies were found, and the stores have since replaced them.
+    Mended {
+        path: String,
+        ino: Ino,
+    },
+    /// The name's inode or its directory does not exist, or is of another kind.
+    DanglingName {
+        path: String,
+        ino: Ino,
+    },
+    LinkCount {
+        path: String,
+        ino: Ino,
+        recorded: u32,
+        counted: u32,
+    },
+    /// The directory's parents do not lead to the root, or it is not in the parent that it names.
+    Detached {
+        path: String,
+        ino: Ino,
+    },
+    /// Extents remain of an inode that is gone.
+    StrayExtents {
+        ino: Ino,
+    },
+    Leak {
+        node: NodeId,
+        bytes: u64,
+    },
+    StoreUnreachable {
+        node: NodeId,
+    },
+    ReplicasDiffer {
+        shard: ShardId,
+        index: u64,
+        nodes: Vec<NodeId>,
+    },
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LostData { path, bytes, .. } => {
+                write!(f, "{path}: DATA LOST: no good copy can be reached of {bytes} bytes")
+            }
+            Self::FewCopies { path, copies, .. } => {
+                write!(f, "{path}: some of it has only {copies} of 3 good copies")
+            }
+            Self::Mended { path, .. } => write!(f, "{path}: had a bad copy, which is now mended"),
+            Self::DanglingName { path, ino } => write!(f, "{path}: names inode {ino}, wrongly"),
+            Self::LinkCount { path, recorded, counted, .. } => {
+                write!(f, "{path}: its link count is {recorded}, but should be {counted}")
+            }
+            Self::Detached { path, .. } => write!(f, "{path}: is detached from the tree"),
+            Self::StrayExtents { ino } => write!(f, "inode {ino} is gone, but its extents remain"),
+            Self::Leak { node, bytes } => {
+                write!(f, "node {node}: keeps {bytes} bytes that nothing has named for a long time")
+            }
+            Self::StoreUnreachable { node } => write!(f, "node {node}: its store does not answer"),
+            Self::ReplicasDiffer { shard, index, nodes } => {
+                let nodes: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+                write!(f, "shard {shard}: nodes {} differ at entry {index}", nodes.join(", "))
+            }
+        }
+    }
+}
