@@ -1,1 +1,361 @@
+//! The planner and the log together, with shards and stores that do as the map says.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_wire::{
+    TrioId,
+    admin::Denied,
+    council::{Announce, ReportComplete},
+    map::{ClusterMap, Standing},
+};
+
+use super::*;
+use crate::{
+    messages::{Register, Report, Stamp},
+    state::{GroupId, Seated, holders},
+};
+
+const TERABYTE: u64 = 1 << 40;
+
+#[derive(Default)]
+struct Model {
+    council: Council,
+    roster: Roster,
+    planner: Planner,
+    /// The running nodes, and their capacities.
+    up: BTreeMap<NodeId, u64>,
+    sizes: BTreeMap<TrioId, u64>,
+    stores_stall: bool,
+    steps: Vec<Step>,
+}
+
+fn rack(node: u32, racks: u32) -> String {
+    node.checked_rem(racks).map_or(String::new(), |rack| format!("rack{rack}"))
+}
+
+impl Model {
+    fn found(nodes: u32, racks: u32) -> Self {
+        let founder =
+            |node| Founder { node: NodeId(node), endpoint: String::new(), rack: rack(node, racks) };
+        let up = (0..nodes).map(|node| (NodeId(node), TERABYTE)).collect();
+        let mut model = Self { up, ..Self::default() };
+        model.log(founding(&(0..nodes).map(founder).collect::<Vec<_>>())).unwrap();
+        model.run(1);
+        model
+    }
+
+    fn log(&self, command: Command) -> Result<(), Denied> {
+        self.council.apply(&Table::in_memory(), 0, command)
+    }
+
+    fn map(&self) -> ClusterMap {
+        self.council.state().map().clone()
+    }
+
+    fn register(&mut self, node: u32, rack: String, capacity: u64) {
+        let node = NodeId(node);
+        let recorded = self.council.state().disks.get(&node).map(|stamp| stamp.disk);
+        let stamp = Stamp { disk: recorded.unwrap_or(0) + 1, count: 0 };
+        let register = Register { recorded, stamp, endpoint: String::new(), rack, capacity };
+        self.log(Command::Register(node, register)).unwrap();
+        self.up.insert(node, capacity);
+    }
+
+    /// Puts a different amount, about a gigabyte, in every trio.
+    fn write_data(&mut self) {
+        for &trio in self.map().trios.keys() {
+            *self.sizes.entry(trio).or_default() += (900 + u64::from(trio.0) * 37 % 200) << 20;
+        }
+    }
+
+    fn run(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.report();
+            self.steer_groups();
+            self.copy_trios();
+            let steps = self.planner.plan(&self.council.state(), &self.roster, true);
+            self.steps.extend(steps.clone());
+            self.log(Command::Plan(steps)).unwrap();
+        }
+    }
+
+    /// Runs until there is nothing left to do, and checks that it stays so.
+    fn settle(&mut self) {
+        self.run(100);
+        let steps = self.steps.len();
+        self.run(130);
+        assert_eq!(self.steps[steps..], []);
+    }
+
+    fn report(&mut self) {
+        let map = self.map();
+        self.roster.tick(&map, Duration::from_secs(1));
+        let mut held = BTreeMap::<_, Vec<_>>::new();
+        for (trio, &bytes) in &self.sizes {
+            holders(&map.trios[trio])
+                .for_each(|it| held.entry(it).or_default().push((*trio, bytes)));
+        }
+        for (&node, &capacity) in &self.up {
+            let trios = Some(held.remove(&node).unwrap_or_default());
+            self.roster.hear(node, Report { capacity, trios, ..Report::default() });
+        }
+        self.log(Command::Conditions(self.roster.corrections(&map))).unwrap();
+    }
+
+    fn steer_groups(&self) {
+        let map = self.map();
+        let shards = map.shards.iter().map(|(&id, info)| (GroupId::Shard(id), &info.seats));
+        for (group, seats) in shards.chain([(GroupId::Council, &map.council)]) {
+            if seats.members != seats.wanted {
+                let seated =
+                    Seated { index: map.version, voters: seats.wanted.clone(), learners: vec![] };
+                self.log(Command::Seated(group, seated)).unwrap();
+            }
+        }
+        for (&shard, info) in &map.shards {
+            let voters = || info.seats.wanted.iter().map(|replica| replica.node);
+            let mut choices = info.preferred.into_iter().chain(info.leader).chain(voters());
+            let leader =
+                choices.find(|it| self.up.contains_key(it) && voters().any(|voter| voter == *it));
+            if let Some(node) = leader.filter(|_| leader != info.leader) {
+                self.log(Command::Announce(node, Announce { shard, term: info.term + 1 })).unwrap();
+            }
+        }
+    }
+
+    fn copy_trios(&self) {
+        for (&trio, info) in &self.map().trios {
+            let can_copy = !self.stores_stall && holders(info).any(|it| self.up.contains_key(&it));
+            for member in info.members.iter().filter(|it| !it.complete && can_copy) {
+                if self.up.contains_key(&member.node) {
+                    self.log(Command::Complete(
+                        member.node,
+                        ReportComplete { trio, epoch: info.epoch },
+                    ))
+                    .unwrap();
+                }
+            }
+        }
+    }
+
+    fn trio_sets(&self) -> Vec<BTreeSet<NodeId>> {
+        self.map().trios.values().map(|it| it.members.iter().map(|it| it.node).collect()).collect()
+    }
+
+    fn group_sets(&self) -> Vec<BTreeSet<NodeId>> {
+        let state = self.council.state();
+        state.groups().map(|(_, it)| it.members.iter().map(|it| it.node).collect()).collect()
+    }
+
+    /// The least and the most, over the running nodes.
+    fn range(&self, of: impl Fn(NodeId) -> usize) -> (usize, usize) {
+        let values: Vec<_> = self.up.keys().map(|&node| of(node)).collect();
+        (*values.iter().min().unwrap(), *values.iter().max().unwrap())
+    }
+
+    #[track_caller]
+    fn assert_groups_even(&self) {
+        let (map, shards) = (self.map(), &self.group_sets()[1..]);
+        let replicas = self.range(|node| shards.iter().filter(|it| it.contains(&node)).count());
+        let leads =
+            self.range(|node| map.shards.values().filter(|it| it.leader == Some(node)).count());
+        assert!(replicas.1 - replicas.0 <= 1 && leads.1 - leads.0 <= 1, "{replicas:?} {leads:?}");
+    }
+
+    /// How far the fullest or emptiest disk is from the mean, as a share of it.
+    fn skew(&self) -> f64 {
+        let stored =
+            |node| self.roster.trios(node).unwrap().iter().map(|it| it.1 as f64).sum::<f64>();
+        let mean = self.up.keys().map(|&it| stored(it)).sum::<f64>()
+            / self.up.values().sum::<u64>() as f64;
+        let skews = self
+            .up
+            .iter()
+            .map(|(&node, &capacity)| (stored(node) / capacity as f64 / mean - 1.0).abs());
+        skews.fold(0.0, f64::max)
+    }
+
+    #[track_caller]
+    fn assert_survives_any_rack(&self) {
+        let map = self.map();
+        let most_in_a_rack = |set: &BTreeSet<NodeId>| {
+            let with =
+                |a: &NodeId| set.iter().filter(|b| map.nodes[a].rack == map.nodes[b].rack).count();
+            set.iter().map(with).max().unwrap()
+        };
+        assert!(self.group_sets().iter().all(|set| set.len() == 5 && most_in_a_rack(set) <= 2));
+        assert!(self.trio_sets().iter().all(|set| set.len() == 3 && most_in_a_rack(set) == 1));
+    }
+
+    fn holds_anything(&self, node: u32) -> bool {
+        self.group_sets().iter().chain(&self.trio_sets()).any(|set| set.contains(&NodeId(node)))
+    }
+}
+
+#[test]
+fn a_new_cluster_is_even_and_is_left_alone() {
+    for (nodes, racks) in [(5, 0), (6, 0), (7, 1), (8, 0), (10, 5), (13, 0), (40, 5), (100, 10)] {
+        let mut model = Model::found(nodes, racks);
+        model.run(5);
+        assert_eq!(model.steps, [], "{nodes} nodes");
+        assert_eq!(model.map().shards.len(), nodes as usize);
+        model.assert_groups_even();
+        let sets = model.trio_sets();
+        let (least, most) = model.range(|node| sets.iter().filter(|it| it.contains(&node)).count());
+        assert!(most - least <= 1 && most <= 36, "{nodes} nodes: {least} to {most}");
+        if racks > 2 {
+            model.assert_survives_any_rack();
+        }
+    }
+}
+
+#[test]
+fn any_three_of_five_nodes_are_a_trio() {
+    assert_eq!(Model::found(5, 0).trio_sets().into_iter().collect::<BTreeSet<_>>().len(), 10);
+}
+
+#[test]
+fn a_node_that_is_back_within_a_minute_costs_no_copying() {
+    let mut model = Model::found(8, 0);
+    model.write_data();
+    model.up.remove(&NodeId(3));
+    model.run(58);
+    model.up.insert(NodeId(3), TERABYTE);
+    model.run(10);
+    assert!(model.steps.iter().all(|step| matches!(step, Step::Prefer(..))), "{:?}", model.steps);
+    model.assert_groups_even();
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_by_the_whole_cluster() {
+    let mut model = Model::found(40, 5);
+    model.up.remove(&NodeId(0));
+    model.run(62);
+    assert!(!model.holds_anything(0));
+    let target = |step: &Step| if let Step::MoveCopy { to, .. } = step { Some(*to) } else { None };
+    assert!(model.steps.iter().filter_map(target).collect::<BTreeSet<_>>().len() >= 20);
+    model.settle();
+    model.assert_groups_even();
+    model.assert_survives_any_rack();
+}
+
+#[test]
+fn a_last_copy_is_repaired_at_once_and_five_nodes_keep_their_seats() {
+    let mut model = Model::found(5, 0);
+    let dead = BTreeSet::from([NodeId(0), NodeId(1)]);
+    model.up.retain(|node, _| !dead.contains(node));
+    model.run(6);
+    assert!(model.trio_sets().iter().all(|set| !set.is_superset(&dead)));
+    model.settle();
+    assert!(model.trio_sets().iter().all(|set| set.is_disjoint(&dead)));
+    assert!(model.group_sets().iter().all(|set| set.is_superset(&dead)));
+}
+
+#[test]
+fn a_lost_rack_is_rebuilt_and_filled_again_when_it_returns() {
+    let mut model = Model::found(20, 5);
+    model.write_data();
+    model.up.retain(|node, _| node.0 % 5 != 0);
+    model.settle();
+    assert!((0..20).step_by(5).all(|node| !model.holds_anything(node)));
+    model.assert_survives_any_rack();
+    model.up.extend((0..20).step_by(5).map(|node| (NodeId(node), TERABYTE)));
+    model.settle();
+    model.assert_groups_even();
+    model.assert_survives_any_rack();
+    assert!(model.skew() < 0.1, "{}", model.skew());
+}
+
+#[test]
+fn no_move_lowers_the_number_of_copies_even_if_its_target_dies() {
+    let mut model = Model::found(8, 0);
+    model.stores_stall = true;
+    for node in 0..3 {
+        model.up.remove(&NodeId(node));
+        model.run(70);
+        for trio in model.map().trios.values() {
+            assert_eq!(holders(trio).count(), 3);
+            assert_eq!(trio.closed, !trio.leaving.is_empty());
+        }
+    }
+    model.stores_stall = false;
+    model.up.insert(NodeId(0), TERABYTE);
+    model.settle();
+    assert!(model.map().trios.values().all(|trio| !trio.closed && holders(trio).count() == 3));
+}
+
+#[test]
+fn a_report_of_completion_from_a_lost_disk_is_void() {
+    let mut model = Model::found(5, 0);
+    model.register(0, String::new(), TERABYTE);
+    let (trio, info) = model.map().trios.into_iter().find(|it| it.1.epoch > 1).unwrap();
+    model.register(0, String::new(), TERABYTE);
+    model.log(Command::Complete(NodeId(0), ReportComplete { trio, epoch: info.epoch })).unwrap();
+    assert_eq!(holders(&model.map().trios[&trio]).count(), 2);
+}
+
+#[test]
+fn five_nodes_grow_to_forty_and_even_out() {
+    for pause in [0, 20] {
+        let mut model = Model::found(5, 5);
+        model.write_data();
+        for node in 5..40 {
+            model.register(node, rack(node, 5), TERABYTE);
+            model.run(pause);
+        }
+        model.run(5);
+        model.write_data();
+        model.run(150);
+        model.settle();
+        assert_eq!(model.map().shards.len(), 40);
+        model.assert_groups_even();
+        model.assert_survives_any_rack();
+        assert!(model.skew() < 0.1, "{}", model.skew());
+    }
+}
+
+#[test]
+fn disks_of_different_sizes_fill_evenly() {
+    let mut model = Model::found(12, 0);
+    model.write_data();
+    model.up.iter_mut().for_each(|(node, capacity)| *capacity *= 1 + u64::from(node.0 % 3));
+    model.run(125);
+    model.settle();
+    assert!(model.skew() < 0.1, "{}", model.skew());
+    model.write_data();
+    model.run(1);
+    assert!(model.skew() < 0.1, "{}", model.skew());
+}
+
+#[test]
+fn a_drained_node_can_be_removed_and_one_in_maintenance_keeps_its_data() {
+    let mut model = Model::found(7, 0);
+    model.write_data();
+    model.log(Command::SetStanding(NodeId(0), Standing::Draining)).unwrap();
+    model.log(Command::SetStanding(NodeId(1), Standing::Maintenance)).unwrap();
+    model.run(2);
+    assert!(model.map().shards.values().all(|shard| shard.leader > Some(NodeId(1))));
+    model.up.remove(&NodeId(1));
+    let held =
+        |model: &Model| model.trio_sets().iter().filter(|it| it.contains(&NodeId(1))).count();
+    let before = held(&model);
+    model.run(200);
+    assert_eq!(held(&model), before);
+    assert_eq!(model.log(Command::SetStanding(NodeId(0), Standing::Removed)), Ok(()));
+}
+
+#[test]
+fn the_state_is_restored_from_its_table() {
+    let (table, council, copy) = (Table::in_memory(), Council::default(), Council::default());
+    let founder =
+        |node| Founder { node: NodeId(node), endpoint: String::new(), rack: String::new() };
+    council.apply(&table, 0, founding(&(0..6).map(founder).collect::<Vec<_>>())).unwrap();
+    council.apply(&table, 0, Command::RebuildCap(Some(7))).unwrap();
+    copy.restored(&table);
+    let (state, copy) = (council.state(), copy.state());
+    assert_eq!(state.map(), copy.map());
+    assert_eq!(
+        (&state.disks, &state.seated, state.last_serial),
+        (&copy.disks, &copy.seated, copy.last_serial)
+    );
+}

@@ -1,0 +1,7 @@
+//! Real agents and council replicas in a simulated world, with the other roles played by script.
+
+mod disks;
+mod harness;
+mod leases;
+mod members;
+mod notices;
