@@ -20,6 +20,11 @@ impl World {
         self.end_processes(node);
     }
 
+    /// Ends one role, as if its thread had returned. The others keep the disk and the network.
+    pub fn kill_role(&self, node: NodeId, role: Role) {
+        self.end_where(|address| address == Address { node, role });
+    }
+
     /// What was not synced is lost, kept or torn, and peers hear nothing until the next life.
     pub fn power_cut(&self, node: NodeId) {
         self.end_processes(node);
@@ -107,10 +112,18 @@ impl World {
     fn end_processes(&self, node: NodeId) {
         // Files stop working first, so that no destructor can tidy up as no killed program could.
         self.machine(node).drive.end_life();
-        let ended = self.processes_of(node);
-        self.0.processes.borrow_mut().retain(|address, _| address.node != node);
+        self.end_where(|address| address.node == node);
+    }
+
+    fn end_where(&self, is_doomed: impl Fn(Address) -> bool) {
+        let ended: Vec<_> = self
+            .0
+            .processes
+            .borrow_mut()
+            .extract_if(.., |address, _| is_doomed(*address))
+            .collect();
         let speaker = self.0.executor.speak(Speaker::Dead);
-        ended.iter().for_each(|process| process.end());
+        ended.iter().for_each(|(_, process)| process.end());
         self.0.executor.reap(false);
         self.0.executor.speak(speaker);
     }

@@ -1,0 +1,48 @@
+//! One checker for each thing that is promised. They read only the history.
+
+mod files;
+mod frames;
+mod liveness;
+mod names;
+mod search;
+
+use std::fmt;
+
+pub use liveness::Expectation;
+
+use crate::history::History;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub checker: &'static str,
+    pub detail: String,
+}
+
+impl Violation {
+    pub fn new(checker: &'static str, detail: impl fmt::Display) -> Self {
+        Self { checker, detail: detail.to_string() }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.checker, self.detail)
+    }
+}
+
+pub fn check(history: &History, expectations: &[Expectation]) -> Vec<Violation> {
+    let calls = history.calls.borrow();
+    let verdicts = [
+        ("intact bytes", files::bytes_are_intact(history)),
+        ("atomic names", names::are_linearizable(history)),
+        ("coherent files", files::are_linearizable(history)),
+        ("durable frames", frames::are_durable_and_whole(history)),
+        ("open files", frames::stay_readable_while_open(history)),
+        ("availability", liveness::calls_succeed_in_time(&calls, expectations)),
+    ];
+    let broken = |(checker, verdict): (_, Result<(), String>)| {
+        verdict.err().map(|detail| Violation { checker, detail })
+    };
+    verdicts.into_iter().filter_map(broken).collect()
+}

@@ -1,0 +1,65 @@
+//! Promises 1, 2 and 4, and I9, for files that many nodes write.
+//!
+//! Tokens give more than close-to-open: a write takes effect during the call, if it ever does. So
+//! one that was saved must be seen from then on, and one that was buffered and never saved may be
+//! lost, but can never land later. That second rule is the fence.
+
+use super::search::{Fate, Step, linearize};
+use crate::{
+    cells::GARBAGE,
+    history::{Event, FileEvent, History, is_failure},
+    model::{
+        Model,
+        file::{File, FileOp},
+    },
+};
+
+pub fn bytes_are_intact(history: &History) -> Result<(), String> {
+    for (ino, events) in history.files.borrow().iter() {
+        for FileEvent { event, .. } in events {
+            let is_garbled = matches!(&event.op, FileOp::Read(row) if row.contains(&GARBAGE));
+            if is_garbled || event.error.is_some_and(|error| !is_failure(error)) {
+                return Err(format!("file {ino}: {event:?}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn are_linearizable(history: &History) -> Result<(), String> {
+    history.files.borrow().iter().try_for_each(|(ino, events)| {
+        let steps: Vec<_> = events.iter().filter_map(|event| step(event, events)).collect();
+        linearize(File::default(), &steps).map_err(|why| format!("file {ino}: {why}"))
+    })
+}
+
+fn step(this: &FileEvent, all: &[FileEvent]) -> Option<Step<FileOp>> {
+    let Event { actor, start, end, op, error } = this.event.clone();
+    let mut changes = all.iter().filter(|other| !File::only_observes(&other.event.op));
+    let fate = match &op {
+        FileOp::Read(_) | FileOp::Size(_) if error.is_some() => return None,
+        FileOp::Read(row) if changes.any(|change| shows_own_unsaved(&this.event, row, change)) => {
+            return None;
+        }
+        FileOp::Size(_) if changes.any(|change| is_buffered_during(&this.event, change)) => {
+            return None;
+        }
+        FileOp::Read(_) | FileOp::Size(_) => Fate::Certain,
+        _ if error.is_some() => Fate::Unknown,
+        _ if this.saved.is_some() => Fate::Certain,
+        _ => Fate::Maybe,
+    };
+    Some(Step { actor, start, end, op, fate })
+}
+
+/// A mount reads its own buffered writes, even if they are lost afterwards.
+fn shows_own_unsaved(read: &Event<FileOp>, row: &[u32], change: &FileEvent) -> bool {
+    change.event.actor == read.actor
+        && change.saved.is_none()
+        && change.event.op.id().is_some_and(|id| row.contains(&id))
+}
+
+/// `stat` recalls no writer, so it promises nothing about a write until that is saved.
+fn is_buffered_during(stat: &Event<FileOp>, change: &FileEvent) -> bool {
+    change.event.start < stat.end && change.saved.is_none_or(|saved| saved > stat.start)
+}

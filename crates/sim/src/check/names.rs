@@ -1,0 +1,54 @@
+//! Promise 3, and I6: changes to names are atomic and linearizable, and happen at most once.
+
+use std::collections::BTreeMap;
+
+use baton_wire::Ino;
+
+use super::search::{Fate, Step, linearize};
+use crate::{
+    history::{Event, History, is_failure},
+    model::{
+        Model,
+        names::{NameOp, Names, STRANGER, unseen},
+    },
+};
+
+pub fn are_linearizable(history: &History) -> Result<(), String> {
+    let tags = history.tags.borrow();
+    let steps: Vec<_> = history.names.borrow().iter().filter_map(|e| step(e, &tags)).collect();
+    linearize(Names::new(&history.roots.borrow()), &steps)
+}
+
+fn step(event: &Event<NameOp>, tags: &BTreeMap<Ino, u32>) -> Option<Step<NameOp>> {
+    let Event { actor, start, end, op, error } = event.clone();
+    let (op, fate) = match error {
+        None => (with_strangers(op, tags), Fate::Certain),
+        Some(error) if !is_failure(error) => (NameOp::Refused(op.into(), error), Fate::Certain),
+        Some(_) if Names::only_observes(&op) => return None,
+        Some(_) => (with_inode_by_tag(op, tags), Fate::Unknown),
+    };
+    Some(Step { actor, start, end, op, fate })
+}
+
+/// A creation that failed does not say which inode it made, but others may have seen its tag.
+fn with_inode_by_tag(mut op: NameOp, tags: &BTreeMap<Ino, u32>) -> NameOp {
+    if let NameOp::Make { tag, ino, .. } = &mut op {
+        *ino = tags.iter().find(|(_, seen)| *seen == tag).map_or(unseen(*tag), |(ino, _)| *ino);
+    }
+    op
+}
+
+fn with_strangers(mut op: NameOp, tags: &BTreeMap<Ino, u32>) -> NameOp {
+    let seen: Vec<&mut Ino> = match &mut op {
+        NameOp::List { found, .. } => found.iter_mut().map(|(_, ino)| ino).collect(),
+        NameOp::Lookup { found: Some(ino), .. } | NameOp::Stat { parent: Some(ino), .. } => {
+            vec![ino]
+        }
+        NameOp::Rename { moved: Some((moved, other)), .. } => {
+            other.iter_mut().chain([moved]).collect()
+        }
+        _ => Vec::new(),
+    };
+    seen.into_iter().filter(|ino| !tags.contains_key(ino)).for_each(|ino| *ino = STRANGER);
+    op
+}

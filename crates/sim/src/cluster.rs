@@ -1,0 +1,237 @@
+//! A cluster of the shipped roles in a simulated world.
+
+use std::{cell::RefCell, collections::BTreeMap, fmt::Display, ops::Deref, rc::Rc, time::Duration};
+
+use baton_council::Founder;
+use baton_host::Host;
+use baton_rpc::{CouncilLink, Rpc, Seed};
+use baton_wire::{
+    Call, NodeId, Role,
+    admin::{GetMap, GetStatus, Status},
+    council::Led,
+    map::ClusterMap,
+};
+use baton_world::World;
+
+use crate::{Mount, history::History};
+
+/// Where the operator's commands run.
+const OPERATOR: NodeId = NodeId(1000);
+const START_LIMIT: Duration = Duration::from_secs(30);
+const LAST_WORDS: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Clones are the same cluster.
+#[derive(Clone)]
+pub struct Cluster(Rc<Parts>);
+
+pub struct Parts {
+    pub world: World,
+    pub(crate) history: Rc<History>,
+    seeds: Vec<Seed>,
+    nodes: RefCell<BTreeMap<NodeId, Node>>,
+    tuning: Tuning,
+    /// Each time that a role has given up, and why.
+    stops: Rc<RefCell<Vec<(NodeId, String)>>>,
+    operator: Rpc,
+    council: CouncilLink,
+}
+
+struct Node {
+    /// `None` for a workstation.
+    rack: Option<String>,
+    mount: Option<Mount>,
+    /// How many stops there had been when the node's current life began.
+    stops_before: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tuning {
+    Shipped,
+    /// Tiny limits and short rests, so that a small run reaches the code for large ones.
+    Cramped,
+}
+
+impl Deref for Cluster {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.0
+    }
+}
+
+fn endpoint(node: NodeId) -> String {
+    format!("node-{node}:7000")
+}
+
+impl Cluster {
+    /// Founds a cluster with each storage node in a rack of its own, and waits until it serves.
+    pub fn new(seed: u64, storage: u32) -> Self {
+        Self::found(
+            seed,
+            (0..storage).map(|node| format!("rack-{node}")).collect(),
+            Tuning::Shipped,
+        )
+    }
+
+    /// Node `i` is in `racks[i]`.
+    pub fn found(seed: u64, racks: Vec<String>, tuning: Tuning) -> Self {
+        let world = World::new(seed);
+        let founder = |(node, rack)| Founder { node, endpoint: endpoint(node), rack };
+        let founders: Vec<_> = (0..).map(NodeId).zip(racks).map(founder).collect();
+        let seeds: Vec<_> = founders.iter().map(|f| (f.node, f.endpoint.clone())).collect();
+        let operator = Rpc::new(world.host(OPERATOR, Role::Admin));
+        let council = CouncilLink::new(operator.clone(), &seeds);
+        let (history, nodes, stops) = Default::default();
+        let cluster =
+            Self(Rc::new(Parts { world, history, seeds, nodes, tuning, stops, operator, council }));
+        for Founder { node, rack, .. } in &founders {
+            baton_council::found(&*cluster.world.disk(*node), &founders).expect("a fresh disk");
+            cluster.add(Some(rack.clone()));
+        }
+        let ready = cluster.world.timeout(START_LIMIT, cluster.until(|status| status.ready));
+        cluster.world.block_on(ready).expect("a new cluster becomes ready");
+        cluster
+    }
+
+    /// Starts a new storage node in this rack, or with `None` a workstation.
+    pub fn add(&self, rack: Option<String>) -> NodeId {
+        let node = NodeId(self.nodes.borrow().len() as u32);
+        self.nodes.borrow_mut().insert(node, Node { rack, mount: None, stops_before: 0 });
+        self.start(node);
+        node
+    }
+
+    /// Starts the next life of a node that is not running.
+    pub fn start(&self, node: NodeId) {
+        assert!(!self.world.is_running(node), "node {node} is still running");
+        let mut nodes = self.nodes.borrow_mut();
+        let entry = nodes.get_mut(&node).expect("a node of this cluster");
+        let (seeds, endpoint) = (self.seeds.clone(), endpoint(node));
+        entry.stops_before = self.stops.borrow().len();
+        if let Some(rack) = entry.rack.clone() {
+            let config =
+                baton_council::Config { seeds: seeds.clone(), endpoint: endpoint.clone(), rack };
+            self.play(node, Role::Council, |host| baton_council::run(host, config));
+            self.play(node, Role::Shard, |host| baton_shard::run(host, self.tuning.shard()));
+            self.play(node, Role::Store, |host| baton_store::run(host, self.tuning.store()));
+        }
+        let life = entry.mount.as_ref().map_or(0, |mount| mount.actor().life + 1);
+        let config = self.tuning.client(baton_client::Config::new(seeds, endpoint));
+        entry.mount = Some(Mount::start(&self.world, node, life, config, self.history.clone()));
+    }
+
+    pub fn restart(&self, node: NodeId) {
+        self.world.kill(node);
+        self.start(node);
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.nodes.borrow().keys().copied().collect()
+    }
+
+    pub fn stores(&self, node: NodeId) -> bool {
+        self.nodes.borrow().get(&node).is_some_and(|node| node.rack.is_some())
+    }
+
+    /// The mount of the node's latest life.
+    pub fn mount(&self, node: NodeId) -> Mount {
+        self.nodes.borrow()[&node].mount.clone().expect("every node has been started")
+    }
+
+    /// Each time that a role has given up, and why.
+    pub fn stops(&self) -> Vec<(NodeId, String)> {
+        self.stops.borrow().clone()
+    }
+
+    /// Whether a role has given up in the node's latest life.
+    pub fn has_stopped(&self, node: NodeId) -> bool {
+        let since = self.nodes.borrow()[&node].stops_before;
+        self.stops.borrow()[since..].iter().any(|(stopped, _)| *stopped == node)
+    }
+
+    pub(crate) fn describe_trouble(&self) -> String {
+        let calls = self.history.calls.borrow();
+        let waiting = calls.iter().filter(|call| call.end == Duration::MAX);
+        let waiting: Vec<_> =
+            waiting.map(|c| format!("{} {} at {:.3?}", c.actor, c.call, c.start)).collect();
+        format!("stopped {:?}; still waiting {waiting:?}", self.stops())
+    }
+
+    /// The operator's end of the network.
+    pub fn operator(&self) -> &Rpc {
+        &self.operator
+    }
+
+    /// Asks the council as the operator, for however long it takes.
+    pub async fn ask<C: Call<Reply = Led<T>>, T>(&self, request: C) -> T {
+        self.council.call(&request).await
+    }
+
+    pub async fn map(&self) -> ClusterMap {
+        let map = *self.ask(GetMap).await;
+        self.council.observe(&map);
+        map
+    }
+
+    pub async fn status(&self) -> Status {
+        self.ask(GetStatus).await
+    }
+
+    pub async fn until(&self, condition: impl Fn(&Status) -> bool) {
+        while !condition(&self.status().await) {
+            self.world.sleep(POLL).await;
+        }
+    }
+
+    /// When one storage role gives up, `baton node` ends the other two and keeps the mount.
+    fn play<F, E: Display>(&self, node: NodeId, role: Role, run: impl FnOnce(Host) -> F)
+    where
+        F: Future<Output = Result<(), E>> + 'static,
+    {
+        let (world, stops, host) =
+            (self.world.clone(), self.stops.clone(), self.world.host(node, role));
+        let work = run(host.clone());
+        host.spawn(async move {
+            let cause =
+                work.await.map_or_else(|error| error.to_string(), |()| "it returned".into());
+            tracing::warn!(cause, "the role has stopped");
+            stops.borrow_mut().push((node, format!("{role:?}: {cause}")));
+            world.sleep(LAST_WORDS).await;
+            for role in [Role::Council, Role::Shard, Role::Store] {
+                world.kill_role(node, role);
+            }
+        });
+    }
+}
+
+impl Tuning {
+    fn shard(self) -> baton_shard::Config {
+        let mut config = baton_shard::Config::default();
+        if self == Self::Cramped {
+            config.tokens = 40;
+            let log = &mut config.consensus;
+            (log.checkpoint_bytes, log.catch_up_bytes, log.piece_bytes) = (100_000, 20_000, 4000);
+            log.checkpoint_every = Duration::from_secs(4);
+        }
+        config
+    }
+
+    fn store(self) -> baton_store::Config {
+        let (shipped, soon) = (baton_store::Config::default(), Duration::from_secs(3));
+        match self {
+            Self::Shipped => shipped,
+            Self::Cramped => {
+                baton_store::Config { orphan_grace: soon, scrub_rest: soon, ..shipped }
+            }
+        }
+    }
+
+    fn client(self, mut config: baton_client::Config) -> baton_client::Config {
+        if self == Self::Cramped {
+            (config.dirty_bytes, config.tokens, config.chunks.memory_bytes) =
+                (100_000, 12, 100_000);
+        }
+        config
+    }
+}

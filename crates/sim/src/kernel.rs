@@ -1,0 +1,167 @@
+//! A model of the kernel's name and attribute caches.
+//!
+//! Like Linux, it serves what it was told until the lifetime runs out, whether or not the daemon
+//! is alive; it cannot drop a name while a change holds the directory's lock; and it moves a
+//! renamed name together with its lifetime.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use baton_host::{Gate, Host, Permit, Time, race};
+use baton_wire::{
+    Ino, ShardId,
+    fs::{Attr, Name},
+    token::Token,
+};
+use futures::future::{LocalBoxFuture, join_all};
+
+/// Notifications are written by another thread, which takes up to this many microseconds.
+const NOTIFY_MICROS: u64 = 400;
+
+pub type Key = (Ino, Name);
+
+/// Clones are the same kernel.
+#[derive(Clone)]
+pub struct KernelCache {
+    host: Host,
+    state: Rc<RefCell<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    names: BTreeMap<Key, Dentry>,
+    /// The names that a rename in flight may give a dentry, and that dentry's expiry.
+    incoming: BTreeMap<Key, Time>,
+    attrs: BTreeMap<Ino, (Attr, Time)>,
+    locks: BTreeMap<Ino, Gate>,
+}
+
+#[derive(Clone, Copy)]
+struct Dentry {
+    ino: Option<Ino>,
+    until: Time,
+}
+
+impl KernelCache {
+    pub fn new(host: Host) -> Self {
+        Self { host, state: Rc::default() }
+    }
+
+    /// `Some(None)` is a cached absence.
+    pub fn name(&self, key: &Key) -> Option<Option<Ino>> {
+        let dentry = self.state.borrow().names.get(key).copied();
+        dentry.filter(|dentry| self.host.now() < dentry.until).map(|dentry| dentry.ino)
+    }
+
+    pub fn attr(&self, ino: Ino) -> Option<Attr> {
+        let cached = self.state.borrow().attrs.get(&ino).copied();
+        cached.filter(|(_, until)| self.host.now() < *until).map(|(attr, _)| attr)
+    }
+
+    pub fn learn_name(&self, key: Key, ino: Option<Ino>, until: Option<Time>) {
+        self.state.borrow_mut().names.insert(key, Dentry { ino, until: until.unwrap_or_default() });
+    }
+
+    pub fn learn_attr(&self, attr: Attr, until: Option<Time>) {
+        self.state.borrow_mut().attrs.insert(attr.ino, (attr, until.unwrap_or_default()));
+    }
+
+    pub fn drop_attr(&self, ino: Ino) {
+        self.state.borrow_mut().attrs.remove(&ino);
+    }
+
+    /// Drops the name, and the attributes of what it meant.
+    pub fn unlink(&self, key: &Key) {
+        let dentry = self.state.borrow_mut().names.remove(key);
+        dentry.and_then(|dentry| dentry.ino).into_iter().for_each(|ino| self.drop_attr(ino));
+    }
+
+    pub fn begin_rename(&self, from: &Key, to: &Key) {
+        let state = &mut *self.state.borrow_mut();
+        for (source, target) in [(from, to), (to, from)] {
+            state.incoming.extend(state.names.get(source).map(|d| (target.clone(), d.until)));
+        }
+    }
+
+    /// `moves` says which inode came to each of the two names, if the rename succeeded.
+    pub fn end_rename(&self, from: &Key, to: &Key, moves: Option<[Option<Ino>; 2]>) {
+        let state = &mut *self.state.borrow_mut();
+        state.incoming.retain(|key, _| key != from && key != to);
+        let Some([to_from, to_to]) = moves else { return };
+        let (old_from, old_to) = (state.names.remove(from), state.names.remove(to));
+        for (key, dentry, came) in [(from, old_to, to_from), (to, old_from, to_to)] {
+            // The adapter drops a dentry that turns out to have been stale.
+            let dentry = dentry.filter(|dentry| came.is_some() && dentry.ino == came);
+            state.names.extend(dentry.map(|dentry| (key.clone(), dentry)));
+        }
+    }
+
+    /// As lookups and listings hold a directory.
+    pub async fn lock_shared(&self, ino: Ino) -> Permit {
+        self.gate(ino).enter(1).await
+    }
+
+    /// As changes hold a directory, and writes a file.
+    pub async fn lock(&self, ino: Ino) -> Permit {
+        self.gate(ino).enter(u64::MAX).await
+    }
+
+    fn gate(&self, ino: Ino) -> Gate {
+        let locks = &mut self.state.borrow_mut().locks;
+        locks.entry(ino).or_insert_with(|| Gate::new(u32::MAX.into())).clone()
+    }
+
+    fn forget_where(
+        &self,
+        attr: impl Fn(Ino) -> bool + 'static,
+        name: impl Fn(&Key, bool) -> bool,
+    ) -> LocalBoxFuture<'static, ()> {
+        if cfg!(sabotage = "kernel-invalidation") {
+            return Box::pin(async {});
+        }
+        let (state, now) = (self.state.borrow(), self.host.now());
+        let names = state.names.iter().map(|(key, d)| (key, d.ino.is_none(), d.until));
+        let incoming = state.incoming.iter().map(|(key, until)| (key, false, *until));
+        let doomed: Vec<_> = names
+            .chain(incoming)
+            .filter(|(key, absent, until)| *until > now && name(key, *absent))
+            .map(|(key, _, until)| self.clone().forget_name(key.clone(), until))
+            .collect();
+        let this = self.clone();
+        Box::pin(async move {
+            this.host.sleep(Duration::from_micros(this.host.random_below(NOTIFY_MICROS))).await;
+            this.state.borrow_mut().attrs.retain(|ino, _| !attr(*ino));
+            join_all(doomed).await;
+        })
+    }
+
+    /// The lifetime's end bounds the wait for the lock, whose holder may be waiting for us.
+    async fn forget_name(self, key: Key, until: Time) {
+        let invalidate = async {
+            let _lock = self.lock(key.0).await;
+            self.state.borrow_mut().names.remove(&key);
+        };
+        race(invalidate, self.host.sleep_until(until)).await;
+    }
+}
+
+impl baton_client::Kernel for KernelCache {
+    fn forget(&self, tokens: Vec<Token>) -> LocalBoxFuture<'static, ()> {
+        let inodes = tokens.clone();
+        self.forget_where(
+            move |ino| inodes.contains(&Token::Inode(ino)),
+            |(dir, name), absent| {
+                tokens.contains(&Token::Name(*dir, name.clone()))
+                    || absent && tokens.contains(&Token::Inode(*dir))
+            },
+        )
+    }
+
+    fn changed(&self, ino: Ino) {
+        self.drop_attr(ino);
+    }
+
+    fn forget_all(&self, shard: Option<ShardId>) -> LocalBoxFuture<'static, ()> {
+        let covers = move |ino: Ino| shard.is_none_or(|shard| ino.shard() == shard);
+        self.forget_where(covers, |(dir, _), _| covers(*dir))
+    }
+}

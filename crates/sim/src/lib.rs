@@ -1,0 +1,24 @@
+//! Whole clusters of the shipped code under seeded faults, with a checker for each promise.
+//!
+//! A seed fixes a [`Plan`]: the cluster, the workloads and the faults. The workloads make system
+//! calls on each [`Mount`] and write down what came back, while a nemesis breaks things. They judge
+//! nothing. Afterwards the checkers read that history. `docs/testing.md` says how to use it.
+
+mod cells;
+mod check;
+mod cluster;
+mod history;
+mod kernel;
+pub mod model;
+mod mount;
+mod nemesis;
+mod plan;
+mod run;
+mod workload;
+
+pub use check::Violation;
+pub use cluster::{Cluster, Tuning};
+pub use mount::{DISCONNECTED, Mount, name};
+pub use plan::{Plan, Trouble};
+pub use run::{Report, run};
+pub use workload::Job;

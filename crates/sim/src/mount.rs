@@ -1,0 +1,349 @@
+//! The system calls of a simulated mount: the modelled kernel in front of the shipped client.
+//!
+//! Callers are the world's own tasks, so like real programs they go on running, and being served
+//! from the kernel's caches, while the daemon is paused or dead.
+
+use std::{cell::Cell, fmt::Debug, rc::Rc, time::Duration};
+
+use baton_client::{Access, Client, Handle};
+use baton_host::{Gate, Host};
+use baton_wire::{
+    Errno, Ino, NodeId, Role,
+    fs::{Attr, Caller, Entry, Kind, Lock, Name, NewInode, RenameMode, SetAttr},
+};
+use baton_world::World;
+use bytes::Bytes;
+
+use crate::{
+    history::{Actor, History},
+    kernel::{KernelCache, Key},
+};
+
+/// The daemon is dead.
+pub const DISCONNECTED: Errno = Errno(libc::ENOTCONN);
+/// How long the kernel takes to answer from its cache.
+const CACHE_HIT: Duration = Duration::from_micros(1);
+
+type Outcome<T> = Result<T, Errno>;
+
+/// One life of a node's mount. Clones are the same mount.
+#[derive(Clone)]
+pub struct Mount {
+    world: World,
+    actor: Actor,
+    host: Host,
+    daemon: Daemon,
+    /// The kernel lets one rename between directories run at a time.
+    renaming: Gate,
+    history: Rc<History>,
+}
+
+#[derive(Clone)]
+struct Daemon {
+    client: Client,
+    kernel: KernelCache,
+    mounted: Rc<Cell<bool>>,
+}
+
+pub fn name(text: &str) -> Name {
+    Name(Bytes::copy_from_slice(text.as_bytes()))
+}
+
+/// The checkers tell inodes apart by `tag`, which is stored as the owner.
+fn new_inode(kind: Kind, tag: u32) -> NewInode {
+    let caller = Caller { uid: tag, gid: 0 };
+    NewInode { kind, mode: 0o777, umask: 0, rdev: 0, target: Bytes::new(), caller }
+}
+
+impl Daemon {
+    fn teach_name(&self, key: Key, ino: Option<Ino>) {
+        let until = self.client.trust_name(key.0, &key.1, ino);
+        self.kernel.learn_name(key, ino, until);
+    }
+
+    fn added(&self, key: Key, attr: &Attr) {
+        self.kernel.drop_attr(key.0);
+        self.kernel.drop_attr(attr.ino);
+        self.teach_name(key, Some(attr.ino));
+    }
+}
+
+impl Mount {
+    pub(crate) fn start(
+        world: &World,
+        node: NodeId,
+        life: u32,
+        config: baton_client::Config,
+        history: Rc<History>,
+    ) -> Self {
+        let host = world.host(node, Role::Mount);
+        let kernel = KernelCache::new(host.clone());
+        let client = Client::start(host.clone(), config, Rc::new(kernel.clone()));
+        let (actor, daemon) =
+            (Actor { node, life }, Daemon { client, kernel, mounted: Rc::default() });
+        Self { world: world.clone(), actor, host, daemon, renaming: Gate::new(1), history }
+    }
+
+    pub(crate) fn actor(&self) -> Actor {
+        self.actor
+    }
+
+    pub async fn lookup(&self, dir: Ino, name: &Name) -> Outcome<Option<Ino>> {
+        let key = (dir, name.clone());
+        if let Some(ino) = self.daemon.kernel.name(&key) {
+            return self.hit(("lookup", key), ino).await;
+        }
+        let _lock = self.daemon.kernel.lock_shared(dir).await;
+        let found = self.request("lookup", key, async |daemon, key| {
+            let attr = daemon.client.lookup(key.0, &key.1).await?;
+            daemon.teach_name(key, attr.map(|attr| attr.ino));
+            Ok(attr)
+        });
+        Ok(found.await?.map(|attr| self.history.identify(&attr)))
+    }
+
+    pub async fn stat(&self, ino: Ino) -> Outcome<Attr> {
+        if let Some(attr) = self.daemon.kernel.attr(ino) {
+            return self.hit(("stat", ino), attr).await;
+        }
+        let attr = self.request("stat", ino, async |daemon, ino| {
+            let attr = daemon.client.stat(ino).await?;
+            daemon.kernel.learn_attr(attr, daemon.client.trust_attr(&attr));
+            Ok(attr)
+        });
+        attr.await.inspect(|attr| _ = self.history.identify(attr))
+    }
+
+    pub async fn list(&self, dir: Ino) -> Outcome<Vec<(Name, Entry)>> {
+        let _lock = self.daemon.kernel.lock_shared(dir).await;
+        self.request("list", dir, async |daemon, dir| {
+            let mut entries: Vec<(Name, Entry)> = Vec::new();
+            loop {
+                let after = entries.last().map_or(0, |(name, _)| name.cookie());
+                let page = daemon.client.list(dir, after).await?;
+                entries.extend(page.entries);
+                if page.last {
+                    return Ok(entries);
+                }
+            }
+        })
+        .await
+    }
+
+    pub async fn make(&self, dir: Ino, name: &Name, kind: Kind, tag: u32) -> Outcome<Ino> {
+        let _lock = self.daemon.kernel.lock(dir).await;
+        let made =
+            self.request("make", ((dir, name.clone()), kind), async move |daemon, (key, kind)| {
+                let attr = daemon.client.make(dir, &key.1, new_inode(kind, tag)).await?;
+                daemon.added(key, &attr);
+                Ok(attr)
+            });
+        Ok(self.history.identify(&made.await?))
+    }
+
+    /// Makes a file and opens it for writing.
+    pub async fn create(&self, dir: Ino, name: &Name, tag: u32) -> Outcome<(Ino, Handle)> {
+        let _lock = self.daemon.kernel.lock(dir).await;
+        let made = self.request("create", (dir, name.clone()), async move |daemon, key| {
+            let (inode, access) = (new_inode(Kind::File, tag), Access { write: true, sync: false });
+            let (attr, handle) = daemon.client.create(dir, &key.1, inode, access).await?;
+            daemon.added(key, &attr);
+            Ok((attr, handle.0))
+        });
+        made.await.map(|(attr, handle)| (self.history.identify(&attr), Handle(handle)))
+    }
+
+    pub async fn link(&self, ino: Ino, dir: Ino, name: &Name) -> Outcome<()> {
+        let _lock = self.daemon.kernel.lock(dir).await;
+        self.request("link", (ino, (dir, name.clone())), async |daemon, (ino, key)| {
+            let attr = daemon.client.link(ino, key.0, &key.1).await?;
+            daemon.added(key, &attr);
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn remove(&self, dir: Ino, name: &Name, directory: bool) -> Outcome<()> {
+        let _lock = self.daemon.kernel.lock(dir).await;
+        self.request(
+            "remove",
+            ((dir, name.clone()), directory),
+            async |daemon, (key, directory)| {
+                daemon.client.remove(key.0, &key.1, directory, Caller::default()).await?;
+                daemon.kernel.drop_attr(key.0);
+                daemon.kernel.unlink(&key);
+                Ok(())
+            },
+        )
+        .await
+    }
+
+    /// Gives what was moved, and what had the new name before.
+    pub async fn rename(
+        &self,
+        from: (Ino, &Name),
+        to: (Ino, &Name),
+        mode: RenameMode,
+    ) -> Outcome<(Entry, Option<Entry>)> {
+        let mut locks = Vec::new();
+        if from.0 != to.0 {
+            locks.push(self.renaming.enter(1).await);
+            locks.push(self.daemon.kernel.lock(to.0).await);
+        }
+        locks.push(self.daemon.kernel.lock(from.0).await);
+        let keys = ((from.0, from.1.clone()), (to.0, to.1.clone()), mode);
+        self.request("rename", keys, async |Daemon { client, kernel, .. }, (from, to, mode)| {
+            kernel.begin_rename(&from, &to);
+            let outcome =
+                client.rename((from.0, &from.1), (to.0, &to.1), mode, Caller::default()).await;
+            let moves = outcome.ok().map(|(moved, other)| {
+                let other = other.map(|other| other.ino);
+                [from.0, to.0, moved.ino]
+                    .into_iter()
+                    .chain(other)
+                    .for_each(|i| kernel.drop_attr(i));
+                [other.filter(|_| mode == RenameMode::Exchange), Some(moved.ino)]
+            });
+            kernel.end_rename(&from, &to, moves);
+            outcome
+        })
+        .await
+    }
+
+    pub async fn open(&self, ino: Ino, write: bool) -> Outcome<Handle> {
+        let opened = self.request("open", (ino, write), async |daemon, (ino, write)| {
+            Ok(daemon.client.open(ino, Access { write, sync: false }).await?.1.0)
+        });
+        opened.await.map(Handle)
+    }
+
+    pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Outcome<Vec<u8>> {
+        let read = self.request("read", (handle.0, offset, len), async move |daemon, _| {
+            Ok(Contents(daemon.client.read(handle, offset, len).await?.concat()))
+        });
+        Ok(read.await?.0)
+    }
+
+    pub async fn write(&self, ino: Ino, handle: Handle, offset: u64, data: Bytes) -> Outcome<()> {
+        self.modify("write", ino, (offset, data.len()), async move |client| {
+            client.write(handle, offset, data).await
+        })
+        .await
+    }
+
+    /// Gives the offset that the data got.
+    pub async fn append(&self, ino: Ino, handle: Handle, data: Bytes) -> Outcome<u64> {
+        self.modify("append", ino, data.len(), async move |client| {
+            client.append(handle, data).await
+        })
+        .await
+    }
+
+    pub async fn punch(&self, ino: Ino, handle: Handle, from: u64, to: u64) -> Outcome<()> {
+        self.modify("punch", ino, from..to, async move |client| {
+            client.punch(handle, from, to).await
+        })
+        .await
+    }
+
+    pub async fn truncate(&self, ino: Ino, size: u64) -> Outcome<()> {
+        let set = SetAttr { size: Some(size), ..SetAttr::default() };
+        self.modify("truncate", ino, size, async move |client| {
+            client.set_attr(ino, set).await.map(drop)
+        })
+        .await
+    }
+
+    pub async fn sync(&self, handle: Handle) -> Outcome<()> {
+        self.request("sync", handle.0, async move |daemon, _| daemon.client.sync(handle).await)
+            .await
+    }
+
+    /// Like Linux, it waits for the flush but not for the release. Locks that were taken with the
+    /// handle's number as their owner go with it.
+    pub async fn close(&self, handle: Handle) -> Outcome<()> {
+        let flushed = self.request("close", handle.0, async move |daemon, owner| {
+            daemon.client.flush(handle, owner).await
+        });
+        let (outcome, client) = (flushed.await, self.daemon.client.clone());
+        self.host.spawn(async move { client.release(handle).await });
+        outcome
+    }
+
+    /// Waits for the lock until a signal comes, after `patience`.
+    pub async fn lock(&self, handle: Handle, lock: Lock, patience: Duration) -> Outcome<()> {
+        let signal = self.world.sleep(patience);
+        self.request("lock", (handle.0, lock.mode, lock.start), async move |daemon, _| {
+            daemon.client.lock(handle, lock, !patience.is_zero(), signal).await
+        })
+        .await
+    }
+
+    /// Makes a file with this content, durably.
+    pub async fn put(&self, dir: Ino, name: &Name, tag: u32, data: Bytes) -> Outcome<Ino> {
+        let (ino, handle) = self.create(dir, name, tag).await?;
+        let written = self.write(ino, handle, 0, data).await;
+        written.and(self.close(handle).await).map(|()| ino)
+    }
+
+    /// Opens a file, reads all of it in one call, and closes it.
+    pub async fn get(&self, ino: Ino) -> Outcome<Vec<u8>> {
+        let handle = self.open(ino, false).await?;
+        let data = self.read(handle, 0, u32::MAX).await;
+        self.close(handle).await.and(data)
+    }
+
+    async fn modify<T: Debug + 'static>(
+        &self,
+        call: &'static str,
+        ino: Ino,
+        detail: impl Debug + Clone + 'static,
+        work: impl AsyncFnOnce(Client) -> Outcome<T> + 'static,
+    ) -> Outcome<T> {
+        let _lock = self.daemon.kernel.lock(ino).await;
+        self.request(call, (ino, detail), async move |daemon, _| {
+            let outcome = work(daemon.client).await;
+            daemon.kernel.drop_attr(ino);
+            outcome
+        })
+        .await
+    }
+
+    async fn hit<T: Debug>(&self, call: impl Debug, value: T) -> Outcome<T> {
+        tracing::debug!("{} {call:?} = {value:?}, from the kernel", self.actor);
+        self.world.sleep(CACHE_HIT).await;
+        Ok(value)
+    }
+
+    /// Runs `work` as a task of the daemon, and notes how long it took.
+    async fn request<A: Debug + Clone + 'static, T: Debug + 'static>(
+        &self,
+        call: &'static str,
+        arguments: A,
+        work: impl AsyncFnOnce(Daemon, A) -> Outcome<T> + 'static,
+    ) -> Outcome<T> {
+        tracing::debug!("{} {call} {arguments:?} ...", self.actor);
+        let (start, daemon, passed) = (self.world.now(), self.daemon.clone(), arguments.clone());
+        let number = self.history.begin(self.actor, call, start);
+        let outcome = self.world.run_on(&self.host, async move {
+            if !daemon.mounted.get() {
+                daemon.client.ready().await;
+                daemon.mounted.set(true);
+            }
+            work(daemon, passed).await
+        });
+        let outcome = outcome.await.unwrap_or(Err(DISCONNECTED));
+        tracing::debug!("{} {call} {arguments:?} = {outcome:?}", self.actor);
+        self.history.end(number, self.world.now(), outcome.as_ref().err().copied());
+        outcome
+    }
+}
+
+/// Keeps a file's bytes out of the log.
+struct Contents(Vec<u8>);
+
+impl Debug for Contents {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}

@@ -1,0 +1,57 @@
+//! What a seed stands for. Each run draws only some of the workloads and faults, because a bug
+//! that needs three things to meet is easily drowned out by all the others.
+
+use std::time::Duration;
+
+use baton_world::Rng;
+
+use crate::{cluster::Tuning, workload::Job};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub seed: u64,
+    pub storage_nodes: u32,
+    pub workstations: u32,
+    /// Each job, and how many programs run it.
+    pub jobs: Vec<(Job, u64)>,
+    /// The longest that a program idles between operations.
+    pub idle: Duration,
+    pub trouble: Trouble,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// No faults, so no errors and no long waits.
+    Calm,
+    /// One or two nodes fail. The others must carry on within the promised times.
+    Failures,
+    /// A bad link, a slow disk, a short pause or a wrong clock. No session may expire.
+    Nuisance,
+    /// Any faults, overlapping. Calls may fail, but no answer may be wrong.
+    Chaos,
+}
+
+impl Plan {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = Rng::new(!seed);
+        let mut jobs = Job::ALL;
+        rng.shuffle(&mut jobs);
+        let count = rng.pick(&[1, 1, 2, 2, 3]);
+        let trouble = match rng.below(20) {
+            0 => Trouble::Calm,
+            1..5 => Trouble::Failures,
+            5..7 => Trouble::Nuisance,
+            _ => Trouble::Chaos,
+        };
+        Self {
+            seed,
+            storage_nodes: rng.pick(&[5, 5, 5, 5, 6, 7]),
+            workstations: rng.pick(&[0, 0, 1, 2]),
+            jobs: jobs[..count].iter().map(|job| (*job, rng.within(2..6))).collect(),
+            idle: Duration::from_millis(rng.within(200..900) * count as u64),
+            trouble,
+            tuning: if rng.chance(0.5) { Tuning::Cramped } else { Tuning::Shipped },
+        }
+    }
+}

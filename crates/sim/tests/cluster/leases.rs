@@ -1,0 +1,238 @@
+//! Windows, leases, notices and fences.
+
+use baton_sim::name;
+use baton_wire::{
+    Errno, Role,
+    council::{Renew, WatchMap},
+    fs::{Kind, LockMode},
+    shard::{Ask, Change, Submit},
+    token::Recall,
+};
+use baton_world::Verdict;
+use futures::{StreamExt, stream};
+
+use crate::script::*;
+
+#[test]
+fn outside_its_window_a_mount_asks_the_shards_and_caches_nothing() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(Some(ino)));
+        s.intercept(Verdict::Drop, |packet| {
+            packet.from.node == A && packet.to.role == Role::Council
+        });
+        s.world.sleep(2 * SECOND).await;
+        s.intercept(Verdict::Hold, |packet| {
+            let trusting =
+                packet.from.node == A && packet.request::<Ask>().is_some_and(|ask| !ask.confirm);
+            assert!(!trusting, "a mount outside its window must ask for confirmation");
+            packet.from.node == A && packet.to.role == Role::Council
+        });
+        for _ in 0..3 {
+            s.world.reset_counters();
+            assert_eq!(s.within(10 * MILLI, s.a.lookup(ROOT, &name("f"))).await, Ok(Some(ino)));
+            assert_eq!(s.world.counters().requests[&<Ask as baton_wire::Call>::METHOD], 1);
+        }
+    });
+}
+
+#[test]
+fn a_mount_that_recalls_cannot_reach_loses_its_read_tokens_but_not_its_session() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let (own, handle) = s.a.create(ROOT, &name("own"), 0).await.unwrap();
+        s.a.write(own, handle, 0, text("kept")).await.unwrap();
+        s.world.sleep(5 * SECOND).await;
+        assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(Some(ino)));
+        s.intercept(Verdict::Drop, |packet| {
+            packet.to.node == A && packet.request::<Recall>().is_some()
+        });
+
+        s.within(4 * SECOND, s.b.remove(ROOT, &name("f"), false)).await.unwrap();
+        assert!(s.map().await.sessions[&A].revocations > 0);
+        assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(None));
+        s.world.sleep(20 * SECOND).await;
+        assert_eq!((s.a.close(handle).await, s.expiries().await), (Ok(()), 0));
+    });
+}
+
+#[test]
+fn a_paused_daemons_kernel_never_serves_what_has_been_replaced() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(Some(ino)));
+        s.world.pause(A);
+        assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(Some(ino)), "the kernel answers alone");
+        s.within(4 * SECOND, s.b.remove(ROOT, &name("f"), false)).await.unwrap();
+        assert_eq!(s.world.timeout(SECOND, s.a.lookup(ROOT, &name("f"))).await, None);
+    });
+}
+
+#[test]
+fn a_mount_that_joins_after_an_election_does_not_believe_the_old_leader() {
+    play(async |s| {
+        s.quiet_file("f", text("old")).await;
+        let old = s.leader_of(ROOT).await;
+        s.world.pause_role(old, Role::Shard);
+        s.b.remove(ROOT, &name("f"), false).await.unwrap();
+        s.intercept(Verdict::Drop, move |packet| {
+            packet.to.node == old
+                && packet.to.role == Role::Shard
+                && packet.from.role != Role::Mount
+        });
+        s.world.resume_role(old, Role::Shard);
+        assert_eq!(s.mount(s.add(None)).lookup(ROOT, &name("f")).await, Ok(None));
+    });
+}
+
+/// I3. The shard hears of the expiry only from `B`'s request.
+#[test]
+fn a_request_that_knows_of_an_expiry_is_ordered_after_the_fence() {
+    play(async |s| {
+        s.intercept(Verdict::Hold, |packet| {
+            packet.from.node == A && packet.request::<Submit>().is_some()
+        });
+        s.world.timeout(100 * MILLI, s.a.make(ROOT, &name("late"), Kind::File, 0)).await;
+        let late = s.world.held();
+        s.intercept(Verdict::Drop, |packet| {
+            packet.from.role == Role::Shard && packet.request::<WatchMap>().is_some()
+        });
+        s.world.sleep(SECOND).await;
+        s.restart(A);
+        s.world.sleep(3 * SECOND).await;
+        assert_eq!(s.expiries().await, 1);
+
+        s.world.timeout(SECOND, s.b.lookup(ROOT, &name("late"))).await;
+        late.into_iter().for_each(|packet| s.world.inject(packet));
+        s.world.sleep(SECOND).await;
+        s.world.clear_filter();
+        assert_eq!(s.c.lookup(ROOT, &name("late")).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_fence_fails_writers_and_lockers_for_good_and_spares_readers() {
+    play(async |s| {
+        let (ino, locked) =
+            (s.quiet_file("f", text("old")).await, s.quiet_file("l", text("")).await);
+        let (reader, writer) =
+            (s.a.open(ino, false).await.unwrap(), s.a.open(ino, true).await.unwrap());
+        let locker = s.a.open(locked, false).await.unwrap();
+        s.a.lock(locker, whole_file(1, LockMode::Shared), SECOND).await.unwrap();
+        s.a.write(ino, writer, 0, text("bad")).await.unwrap();
+        s.world.isolate(&[A]);
+        assert_eq!(s.within(13 * SECOND, s.b.get(ino)).await.unwrap(), b"old");
+        s.world.heal();
+        s.world.sleep(3 * SECOND).await;
+
+        assert_eq!(s.a.read(reader, 0, 9).await.unwrap(), b"old");
+        assert_eq!(s.a.read(locker, 0, 9).await, Err(Errno::IO));
+        assert_eq!(s.a.write(ino, writer, 0, text("bad")).await, Err(Errno::IO));
+        assert_eq!(s.a.close(writer).await, Err(Errno::IO));
+        s.a.put(ROOT, &name("rejoined"), 0, text("new")).await.unwrap();
+    });
+}
+
+#[test]
+fn an_abandoned_write_cannot_land_after_the_unlock() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let handle = s.a.open(ino, true).await.unwrap();
+        s.a.lock(handle, whole_file(1, LockMode::Exclusive), SECOND).await.unwrap();
+        s.intercept(Verdict::Hold, |packet| {
+            packet
+                .request::<Submit>()
+                .is_some_and(|submit| matches!(submit.change, Change::Write { .. }))
+        });
+        assert_eq!(s.a.write(ino, handle, 0, text("bad")).await, Err(Errno::IO));
+        s.a.lock(handle, whole_file(1, LockMode::Unlock), SECOND).await.unwrap();
+        s.release();
+        s.world.sleep(SECOND).await;
+        assert_eq!((s.b.get(ino).await.unwrap(), s.expiries().await), (b"old".into(), 0));
+    });
+}
+
+#[test]
+fn a_renewal_that_was_delayed_opens_no_window() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(Some(ino)));
+        s.intercept(Verdict::Hold, |packet| {
+            packet.to.node == A && packet.reply::<Renew>().is_some()
+        });
+        while s.world.held().is_empty() {
+            s.world.sleep(MILLI).await;
+        }
+        s.world.pause(A);
+        s.release();
+        s.intercept(Verdict::Drop, |packet| packet.to.node == A);
+        s.b.remove(ROOT, &name("f"), false).await.unwrap();
+        s.world.resume(A);
+        s.world.sleep(MILLI).await;
+        assert_eq!(s.world.timeout(SECOND, s.a.lookup(ROOT, &name("f"))).await, None);
+    });
+}
+
+#[test]
+fn a_minority_fails_within_twenty_seconds_and_rejoins_by_itself() {
+    play(async |s| {
+        let leader = s.leader_of(ROOT).await;
+        s.world.isolate(&[A, leader]);
+        let made = s.within(20 * SECOND, s.a.make(ROOT, &name("minority"), Kind::File, 0)).await;
+        assert_eq!(made, Err(Errno::IO));
+        let ino = s.b.put(ROOT, &name("majority"), 0, big(1)).await.unwrap();
+        s.world.heal();
+        s.world.sleep(2 * SECOND).await;
+        assert_eq!(s.a.get(ino).await.unwrap(), big(1));
+        assert_eq!(s.a.lookup(ROOT, &name("minority")).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_stalled_holder_of_twenty_thousand_files_overwrites_none_of_them() {
+    const FILES: usize = 20_000;
+    const AT_ONCE: usize = 256;
+    play_once(0, async |s| {
+        let mut dirs = Vec::new();
+        for number in 0..64 {
+            dirs.push(s.a.make(ROOT, &name(&format!("d{number}")), Kind::Dir, 0).await.unwrap());
+        }
+        let create =
+            async |n: usize| s.a.create(dirs[n % 64], &name(&n.to_string()), 0).await.unwrap();
+        let files: Vec<_> = stream::iter(0..FILES).map(create).buffer_unordered(64).collect().await;
+        for (ino, handle) in &files {
+            s.a.write(*ino, *handle, 0, text("stale")).await.unwrap();
+        }
+        s.world.pause(A);
+
+        let resume_at = s.world.now() + 15 * SECOND;
+        let rewrite = async |(ino, _): &_| {
+            let handle = s.b.open(*ino, true).await.unwrap();
+            s.b.write(*ino, handle, 0, text("new")).await.and(s.b.close(handle).await).unwrap();
+        };
+        s.within(15 * SECOND, stream::iter(&files).for_each_concurrent(AT_ONCE, rewrite)).await;
+        s.world.sleep(resume_at - s.world.now()).await;
+        s.world.resume(A);
+
+        let check = async |(ino, handle): &_| {
+            assert_eq!(s.a.close(*handle).await, Err(Errno::IO));
+            assert_eq!(s.a.get(*ino).await.unwrap(), b"new");
+        };
+        stream::iter(&files).for_each_concurrent(AT_ONCE, check).await;
+    });
+}
+
+#[test]
+fn a_pause_of_five_seconds_costs_no_error() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.a.write(ino, handle, 0, big(1)).await.unwrap();
+        s.world.pause(A);
+        let resume = async {
+            s.world.sleep(5 * SECOND).await;
+            s.world.resume(A);
+        };
+        assert_eq!(futures::future::join(s.b.get(ino), resume).await.0.unwrap(), big(1));
+        assert_eq!((s.a.close(handle).await, s.expiries().await), (Ok(()), 0));
+    });
+}

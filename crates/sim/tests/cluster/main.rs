@@ -1,0 +1,7 @@
+//! Whole clusters in the simulated world: random seeds, and races told as scripts.
+
+mod differential;
+mod leases;
+mod script;
+mod seeds;
+mod tokens;

@@ -1,0 +1,43 @@
+//! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
+
+use std::hash::{BuildHasher, RandomState};
+
+use baton_sim::{Plan, run};
+
+fn pass(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        println!("seed {seed}");
+        if let Some(violation) = run(&Plan::new(seed)).violations.first() {
+            panic!("seed {seed} failed. {violation}");
+        }
+    }
+}
+
+#[test]
+fn a_fixed_set_passes() {
+    pass(0..24);
+}
+
+#[test]
+fn fresh_seeds_pass() {
+    pass((0..8).map(|index| RandomState::new().hash_one(index)));
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").lines();
+    let words = lines.flat_map(|line| line.split('#').next().unwrap_or("").split_whitespace());
+    let seeds: Vec<u64> = words.map(|seed| seed.parse().expect("a seed")).collect();
+    std::thread::scope(|scope| {
+        for share in seeds.chunks(seeds.len().div_ceil(4).max(1)) {
+            scope.spawn(|| pass(share.iter().copied()));
+        }
+    });
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for plan in (100..108).map(Plan::new) {
+        assert_eq!(run(&plan), run(&plan), "{plan:?}");
+    }
+}
