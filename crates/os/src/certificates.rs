@@ -87,7 +87,18 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, CertificateError> {
-        let key = KeyPair::generate()?;
+        Self::with_key(KeyPair::generate()?)
+    }
+
+    /// The same secret gives the same authority. So two machines that share nothing but a secret
+    /// can each issue themselves a certificate, and then talk like any two nodes.
+    pub fn from_secret(secret: &[u8; 32]) -> Result<Self, CertificateError> {
+        // How PKCS #8 introduces an Ed25519 key (RFC 8410, section 7).
+        const PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+        Self::with_key(KeyPair::try_from([PREFIX, secret].concat())?)
+    }
+
+    fn with_key(key: KeyPair) -> Result<Self, CertificateError> {
         let certificate = authority_params().self_signed(&key)?.pem();
         Ok(Self { certificate, issuer: Issuer::new(authority_params(), key) })
     }

@@ -43,7 +43,8 @@ impl Agent {
 
     /// A mount is refused: the council must know of every map that a mount has been shown.
     async fn watch_map(self: Rc<Self>, from: Address, watch: WatchMap) -> Option<Watched> {
-        if from.node != self.host().node() || from.role == Role::Mount {
+        let is_own_role = from.node == self.host().node() && from.role != Role::Mount;
+        if !is_own_role && from.role != Role::Admin {
             return None;
         }
         let _ = self.host().timeout(HOLD, self.changed.until(|| self.version() > watch.have)).await;

@@ -1,0 +1,84 @@
+//! How a command reaches a cluster.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow, ensure};
+use baton_os::{Machine, Rights};
+use baton_rpc::{CouncilLink, Rpc};
+use baton_wire::{Call, Role, admin::GetMap, council::Led, map::ClusterMap};
+
+use crate::{
+    config::{self, Config},
+    dev, logging,
+};
+
+/// Long enough for an election.
+const COUNCIL_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Flatten this into the arguments of any command that talks to a cluster.
+#[derive(clap::Args)]
+pub struct Target {
+    /// A storage node's configuration file, or the directory of a `baton dev` cluster
+    #[arg(long, short, value_name = "PATH", env = "BATON_CLUSTER", default_value = config::DEFAULT_PATH)]
+    cluster: PathBuf,
+}
+
+/// A command's end of the network.
+#[derive(Clone)]
+pub struct Admin {
+    pub rpc: Rpc,
+    pub council: CouncilLink,
+}
+
+impl Target {
+    pub fn at(path: &Path) -> Self {
+        Self { cluster: path.into() }
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        let candidates = [self.cluster.join(config::FILE_NAME), dev::first_config(&self.cluster)];
+        Config::load(candidates.iter().find(|path| path.is_file()).unwrap_or(&self.cluster))
+    }
+
+    pub fn run<T>(&self, command: impl AsyncFnOnce(Admin) -> Result<T>) -> Result<T> {
+        logging::start("warn");
+        let config = self.config()?;
+        let machine = Machine::without_disk(&config.load_credentials()?)?;
+        ensure!(
+            machine.identity().rights == Rights::Storage,
+            "a workstation cannot administer the cluster; run this on a storage node"
+        );
+        machine.run(Role::Admin, async |host| command(Admin::new(Rpc::new(host), &config)).await)?
+    }
+}
+
+impl Admin {
+    pub fn new(rpc: Rpc, config: &Config) -> Self {
+        Self { council: CouncilLink::new(rpc.clone(), &config.seeds()), rpc }
+    }
+
+    /// Asks the council's leader, and gives up if there is none.
+    pub async fn ask<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> Result<T> {
+        let reply = self.rpc.host().timeout(COUNCIL_PATIENCE, self.council.call(request)).await;
+        reply.map_err(|_| {
+            anyhow!(
+                "the council did not answer within {} s: most of its five nodes are down, or out \
+                 of reach from here",
+                COUNCIL_PATIENCE.as_secs()
+            )
+        })
+    }
+
+    /// Fetches the map, after which any node in it can be called.
+    pub async fn map(&self) -> Result<ClusterMap> {
+        let map = *self.ask(&GetMap).await?;
+        for (node, info) in &map.nodes {
+            self.rpc.host().introduce(*node, &info.endpoint);
+        }
+        self.council.observe(&map);
+        Ok(map)
+    }
+}

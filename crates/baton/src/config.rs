@@ -1,0 +1,204 @@
+//! A node's one configuration file. `node.toml`, beside this file, explains each setting.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_os::Credentials;
+use baton_rpc::Seed;
+use baton_wire::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub const DEFAULT_PATH: &str = "/etc/baton/node.toml";
+pub const FILE_NAME: &str = "node.toml";
+const TEMPLATE: &str = include_str!("node.toml");
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub endpoint: Endpoint,
+    pub listen: SocketAddr,
+    pub mount: Option<PathBuf>,
+    pub data_dir: PathBuf,
+    pub rack: Option<String>,
+    #[serde(default)]
+    pub credentials: PathBuf,
+    #[serde(default)]
+    pub memory: Memory,
+    pub seeds: BTreeMap<u32, Endpoint>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Memory {
+    pub read_cache_mib: Option<u32>,
+    pub dirty_mib: Option<std::num::NonZeroU32>,
+}
+
+/// `host:port`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Endpoint(String);
+
+impl TryFrom<String> for Endpoint {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.rsplit_once(':') {
+            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(Self(text)),
+            _ => Err(format!("expected host:port, such as \"render07:7447\", not {text:?}")),
+        }
+    }
+}
+
+impl From<SocketAddr> for Endpoint {
+    fn from(address: SocketAddr) -> Self {
+        Self(address.to_string())
+    }
+}
+
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Endpoint {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Takes `host` or `host:port`.
+    pub fn with_default_port(text: &str, port: u16) -> Result<Self, String> {
+        match text.parse::<std::net::IpAddr>() {
+            Ok(address) => Ok(SocketAddr::new(address, port).into()),
+            Err(_) if text.contains(':') => text.to_owned().try_into(),
+            Err(_) => format!("{text}:{port}").try_into(),
+        }
+    }
+
+    pub fn port(&self) -> u16 {
+        self.0.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or_default()
+    }
+
+    pub fn host(&self) -> &str {
+        self.0.rsplit_once(':').map_or(&self.0, |(host, _)| host)
+    }
+}
+
+impl Config {
+    /// A node that does not mount, with defaults for the rest.
+    pub fn new(
+        endpoint: Endpoint,
+        listen: SocketAddr,
+        data_dir: PathBuf,
+        seeds: BTreeMap<u32, Endpoint>,
+    ) -> Self {
+        let (mount, rack, credentials, memory) = Default::default();
+        Self { endpoint, listen, mount, data_dir, rack, credentials, memory, seeds }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let load = || -> Result<Self> {
+            let mut config = Self::parse(&fs::read_to_string(path)?)?;
+            let path = fs::canonicalize(path)?;
+            let dir = path.parent().unwrap_or(&path);
+            let paths = [&mut config.data_dir, &mut config.credentials];
+            for path in paths.into_iter().chain(&mut config.mount) {
+                *path = resolve(dir, path);
+            }
+            Ok(config)
+        };
+        load().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        ensure!(!config.seeds.is_empty(), "[seeds] must name at least one storage node");
+        Ok(config)
+    }
+
+    /// The commented file for a new node. Settings that a new node never has stay commented out.
+    pub fn to_text(&self) -> String {
+        let path = |path: &Path| path.to_string_lossy().into_owned();
+        let settings = [
+            ("endpoint", Some(self.endpoint.0.clone()), ""),
+            ("listen", Some(self.listen.to_string()), ""),
+            ("mount", self.mount.as_deref().map(path), "/mnt/baton"),
+            ("data_dir", Some(path(&self.data_dir)), ""),
+            ("rack", self.rack.clone(), "rack-1"),
+        ];
+        let quote = |text: &str| toml::Value::from(text).to_string();
+        let seeds = self.seeds.iter().map(|(node, at)| format!("{node} = {}\n", quote(&at.0)));
+        let text = TEMPLATE.replace("{seeds}\n", &seeds.collect::<String>());
+        settings.into_iter().fold(text, |text, (key, value, example)| {
+            let line = match value {
+                Some(value) => format!("{key} = {}", quote(&value)),
+                None => format!("# {key} = {}", quote(example)),
+            };
+            text.replace(&format!("{key} = {{{key}}}"), &line)
+        })
+    }
+
+    pub fn seeds(&self) -> Vec<Seed> {
+        self.seeds.iter().map(|(node, endpoint)| (NodeId(*node), endpoint.0.clone())).collect()
+    }
+
+    pub fn rack(&self) -> &str {
+        self.rack.as_deref().unwrap_or(self.endpoint.host())
+    }
+
+    pub fn load_credentials(&self) -> Result<Credentials> {
+        Credentials::load(&self.credentials).context("cannot read this node's credentials")
+    }
+}
+
+/// Joins a path to a canonical directory without touching it, since it may be a dead mount.
+fn resolve(dir: &Path, path: &Path) -> PathBuf {
+    match (path.strip_prefix(".."), dir.parent()) {
+        (Ok(rest), Some(parent)) => resolve(parent, rest),
+        _ => dir.join(path),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn example() -> Config {
+        let listen: SocketAddr = "127.0.0.9:7447".parse().unwrap();
+        let seeds = [(0, listen.into()), (12, listen.into())].into();
+        let config = Config::new(listen.into(), listen, "../a \"b\"".into(), seeds);
+        Config { rack: Some("r1".into()), ..config }
+    }
+
+    #[test]
+    fn a_written_file_reads_back_the_same() {
+        assert_eq!(Config::parse(&example().to_text()).unwrap(), example());
+    }
+
+    #[test]
+    fn every_setting_in_a_comment_is_a_real_one() {
+        let text = example().to_text();
+        let uncommented = text.lines().map(|line| match line.strip_prefix("# ") {
+            Some(setting) if setting.split(' ').nth(1) == Some("=") => setting,
+            _ => line,
+        });
+        let config = Config::parse(&uncommented.collect::<Vec<_>>().join("\n")).unwrap();
+        assert!(config.mount.is_some() && config.memory.dirty_mib.is_some());
+    }
+
+    #[test]
+    fn a_typo_is_an_error_that_names_the_line() {
+        for (right, wrong) in [("rack =", "rak ="), ("12 = \"127.0.0.9:7447", "12 = \"nowhere")] {
+            let text = example().to_text().replace(right, wrong);
+            let line = 1 + text.lines().position(|line| line.starts_with(wrong)).unwrap();
+            let message = Config::parse(&text).unwrap_err().to_string();
+            assert!(message.contains(&format!("line {line},")), "{message}");
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! `baton dev`: a real cluster on one machine, for trying things out and for tests.
+//!
+//! Each node is a `baton node` process with its own loopback address, disk directory and mount.
+//! Nothing watches over them: all that the verbs know is in the cluster's directory.
+
+mod cluster;
+mod faults;
+mod firewall;
+mod lifecycle;
+mod mounts;
+mod process;
+mod ready;
+mod status;
+
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::Result;
+
+use self::cluster::Cluster;
+
+const LAYOUT: &str = "\
+Nodes count from 0. Node i has DIR/mnt/i, DIR/data/i, DIR/log/i.log, DIR/pid/node-i.pid and
+DIR/conf/i/node.toml. Each verb returns once it has taken effect.
+
+Examples:
+  baton dev up /tmp/farm --nodes 8
+  baton dev kill /tmp/farm 2 5
+  baton dev wipe /tmp/farm 2 && baton dev restart /tmp/farm 2 5
+  baton status -c /tmp/farm";
+
+#[derive(clap::Subcommand)]
+#[command(after_help = LAYOUT)]
+pub enum Verb {
+    /// Start the cluster in DIR, making it if need be, and wait until it is ready
+    Up {
+        dir: PathBuf,
+        /// How many nodes store data [default: 5, or as many as last time]
+        #[arg(long, value_name = "N")]
+        nodes: Option<usize>,
+        /// Mount the first M nodes; any beyond N are workstations [default: all, or as last time]
+        #[arg(long, value_name = "M")]
+        mounts: Option<usize>,
+        /// Spread new nodes over this many racks [default: one each]
+        #[arg(long, value_name = "R")]
+        racks: Option<std::num::NonZeroUsize>,
+    },
+    /// Stop everything and unmount, keeping the data
+    Down { dir: PathBuf },
+    /// Add mounted nodes to a running cluster, and print their numbers
+    Add {
+        dir: PathBuf,
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        nodes: usize,
+        /// They only mount, and store nothing
+        #[arg(long)]
+        workstations: bool,
+    },
+    /// Kill nodes with SIGKILL
+    Kill(Nodes),
+    /// Stop nodes' daemons, while programs on their mounts keep running
+    Pause(Nodes),
+    /// Let paused nodes run again
+    Resume(Nodes),
+    /// Start nodes afresh, killing them first if they are running
+    Restart(Nodes),
+    /// Empty the disks of stopped nodes
+    Wipe(Nodes),
+    /// Cut nodes off from the rest, as one group, by dropping packets (needs root and nftables)
+    Isolate(Nodes),
+    /// Reconnect isolated nodes: those named, or all
+    Heal { dir: PathBuf, nodes: Vec<usize> },
+    /// Show each node's process, mount and duties
+    Status {
+        dir: PathBuf,
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Nodes {
+    dir: PathBuf,
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<usize>,
+}
+
+impl Nodes {
+    fn apply(&self, verb: fn(&Cluster, &[usize]) -> Result<()>) -> Result<()> {
+        let cluster = Cluster::open(&self.dir)?;
+        verb(&cluster, &cluster.select(&self.nodes)?)
+    }
+}
+
+pub fn run(verb: Verb) -> Result<ExitCode> {
+    match verb {
+        Verb::Up { dir, nodes, mounts, racks } => lifecycle::up(&dir, nodes, mounts, racks),
+        Verb::Down { dir } => lifecycle::down(&Cluster::open(&dir)?),
+        Verb::Add { dir, nodes, workstations } => lifecycle::add(&dir, nodes, !workstations),
+        Verb::Kill(nodes) => nodes.apply(faults::kill),
+        Verb::Pause(nodes) => nodes.apply(faults::pause),
+        Verb::Resume(nodes) => nodes.apply(faults::resume),
+        Verb::Restart(nodes) => nodes.apply(faults::restart),
+        Verb::Wipe(nodes) => nodes.apply(faults::wipe),
+        Verb::Isolate(nodes) => nodes.apply(firewall::isolate),
+        Verb::Heal { dir, nodes } => Nodes { dir, nodes }.apply(firewall::heal),
+        Verb::Status { dir, json } => status::print(&Cluster::open(&dir)?, json),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The file that lets other commands reach the cluster in this directory.
+pub fn first_config(dir: &Path) -> PathBuf {
+    dir.join("conf/0").join(crate::config::FILE_NAME)
+}

@@ -1,0 +1,45 @@
+//! Looking at mounts whose daemons may be dead or paused.
+
+use std::{
+    collections::HashSet,
+    ffi::OsString,
+    fs, io,
+    os::unix::ffi::OsStringExt,
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::statfs;
+
+/// Where something is mounted. It asks no daemon, so it cannot hang.
+pub fn table() -> io::Result<HashSet<PathBuf>> {
+    let table = fs::read("/proc/self/mountinfo")?;
+    let lines = table.split(|byte| *byte == b'\n');
+    Ok(lines.filter_map(|line| line.split(|byte| *byte == b' ').nth(4)).map(unescape).collect())
+}
+
+/// The kernel writes a space, a tab, a newline or a backslash as `\` and three octal digits.
+fn unescape(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|byte| *byte == b'\\');
+    let mut path = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        path.extend(rest);
+    }
+    OsString::from_vec(path).into()
+}
+
+/// Whether a daemon serves this path. The kernel never caches `statfs`, so a dead mount fails it.
+/// It waits for as long as the daemon is paused.
+pub fn answers(path: &Path) -> bool {
+    statfs(path).is_ok_and(|stats| stats.f_type == libc::FUSE_SUPER_MAGIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_in_the_mount_table_are_undone() {
+        assert_eq!(unescape(br"/tmp/my\040farm\134/mnt"), Path::new(r"/tmp/my farm\/mnt"));
+    }
+}

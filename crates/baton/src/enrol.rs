@@ -1,0 +1,172 @@
+//! `init`, `invite` and `join`: from a bare machine to a node, with no certificate made by hand.
+//!
+//! `init` and `invite` make up a token and wait at a desk. The token is the seed of a throw-away
+//! certificate authority, so `join` and the desk can authenticate each other with the transport
+//! that nodes use. The desk hands out node numbers and real certificates. The token lives only in
+//! its memory, so it expires when the command ends.
+
+mod desk;
+mod install;
+mod protocol;
+mod register;
+
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_os::Rights;
+use baton_rpc::Rpc;
+use baton_wire::{Call, Role, map::VOTERS};
+use indicatif::{ProgressBar, ProgressFinish};
+
+use self::{
+    desk::{Desk, Purpose},
+    install::Place,
+    protocol::{Admission, Apply, DESK, Installed, Token, Verdict},
+    register::Register,
+};
+use crate::{
+    admin::Target,
+    config::{self, Endpoint},
+};
+
+const NODE_PORT: u16 = 7447;
+const POLL: Duration = Duration::from_millis(200);
+const DESK_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  baton init render01 --mount /mnt/farm --data-dir /scratch/baton"
+)]
+pub struct InitArgs {
+    /// This machine's name or address as the others reach it, with a port if not 7447
+    #[arg(value_parser = node_endpoint)]
+    address: Endpoint,
+    /// How many machines found the cluster, this one included
+    #[arg(long, value_name = "N", default_value_t = VOTERS)]
+    nodes: usize,
+    /// How long the token lasts
+    #[arg(long, default_value_t = 60)]
+    minutes: u32,
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Run it on the machine where `baton init` ran, which has the cluster's authority.
+
+Examples:
+  baton invite --nodes 40
+  baton invite --workstations --minutes 10")]
+pub struct InviteArgs {
+    /// How many machines may join
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    nodes: usize,
+    /// They may only mount: not store, vote or administer
+    #[arg(long)]
+    workstations: bool,
+    /// How long the token lasts
+    #[arg(long, default_value_t = 60)]
+    minutes: u32,
+    /// This machine's configuration file
+    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
+    config: PathBuf,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  baton join render01:7448 3f9a...c2 --mount /mnt/farm --rack row-b"
+)]
+pub struct JoinArgs {
+    /// Where `init` or `invite` is waiting
+    #[arg(value_parser = |text: &str| Endpoint::with_default_port(text, NODE_PORT + 1))]
+    inviter: Endpoint,
+    token: Token,
+    /// This machine's name or address as the others reach it [default: the one facing the inviter]
+    #[arg(long, value_parser = node_endpoint)]
+    address: Option<Endpoint>,
+    #[command(flatten)]
+    place: Place,
+}
+
+fn node_endpoint(text: &str) -> Result<Endpoint, String> {
+    Endpoint::with_default_port(text, NODE_PORT)
+}
+
+fn lifetime(minutes: u32) -> Duration {
+    Duration::from_mins(minutes.into())
+}
+
+pub fn init(args: &InitArgs) -> Result<ExitCode> {
+    ensure!(args.nodes >= VOTERS, crate::TOO_FEW_NODES);
+    let disk = args.place.claim()?;
+    let register = Register::create(args.place.config_dir())?;
+    let desk = Desk::new(register, Purpose::Found, args.nodes);
+    let me = args.place.application(&args.address);
+    desk.apply(&me);
+    desk.confirm(&me.endpoint);
+    desk.serve(&args.address, lifetime(args.minutes))?;
+    args.place.install(&disk, &me, &desk.admission(&me.endpoint)?)?;
+    drop(disk);
+    args.place.start()
+}
+
+pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
+    let target = Target::at(&args.config);
+    let config = target.config()?;
+    let map = target.run(async |admin| admin.map().await)?;
+    let register = Register::open(&config.credentials, &map)?;
+    let rights = if args.workstations { Rights::Workstation } else { Rights::Storage };
+    let desk = Desk::new(register, Purpose::Grow { rights, map: map.into() }, args.nodes);
+    desk.serve(&config.endpoint, lifetime(args.minutes))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn join(args: &JoinArgs) -> Result<ExitCode> {
+    let disk = args.place.claim()?;
+    let address = match &args.address {
+        Some(address) => address.clone(),
+        None => install::address_facing(&args.inviter, NODE_PORT)?,
+    };
+    let me = args.place.application(&address);
+    args.token.machine()?.run(Role::Admin, async |host| {
+        host.introduce(DESK, args.inviter.as_str());
+        let rpc = Rpc::new(host);
+        let admission = await_admission(&rpc, &me).await?;
+        args.place.install(&disk, &me, &admission)?;
+        let confirmed = ask(&rpc, &Installed { endpoint: address }).await;
+        // The desk may give an unconfirmed place to a second applicant.
+        confirmed.inspect_err(|_| args.place.uninstall())
+    })??;
+    drop(disk);
+    args.place.start()
+}
+
+async fn await_admission(rpc: &Rpc, me: &Apply) -> Result<Admission> {
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    loop {
+        match ask(rpc, me).await? {
+            Verdict::Admitted(admission) => return Ok(admission),
+            Verdict::Refused(why) => bail!("the inviter refused: {why}"),
+            Verdict::Waiting { missing } => {
+                spinner.set_message(format!("waiting for {missing} more machines to join"));
+                rpc.host().sleep(POLL).await;
+            }
+        }
+    }
+}
+
+async fn ask<C: Call>(rpc: &Rpc, request: &C) -> Result<C::Reply> {
+    let retries = async {
+        loop {
+            match rpc.call(DESK, request, DESK_PATIENCE).await {
+                Ok(reply) => return reply,
+                Err(_) => rpc.host().sleep(POLL).await,
+            }
+        }
+    };
+    rpc.host().timeout(DESK_PATIENCE, retries).await.ok().context(
+        "the inviter does not answer: the token is wrong, used up or expired, or a firewall is in \
+         the way. `baton invite` makes a new token",
+    )
+}

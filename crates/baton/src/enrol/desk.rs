@@ -1,0 +1,151 @@
+//! The side of `init` and `invite` that waits for machines, and admits them.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_host::{Either, Signal, race};
+use baton_os::{Credentials, Identity, Rights};
+use baton_rpc::Rpc;
+use baton_wire::{
+    NodeId, Role,
+    map::{ClusterMap, Standing},
+};
+
+use super::{
+    install::listen_address,
+    protocol::{Admission, Apply, Installed, Token, Verdict},
+    register::Register,
+};
+use crate::config::Endpoint;
+
+/// Enough that some will still be there years later.
+const SEEDS_MAX: usize = 10;
+/// The time for the last applicant's reply to leave.
+const LINGER: Duration = Duration::from_millis(500);
+
+pub enum Purpose {
+    Found,
+    Grow { rights: Rights, map: Box<ClusterMap> },
+}
+
+#[derive(Clone)]
+pub struct Desk(Rc<Shared>);
+
+struct Shared {
+    purpose: Purpose,
+    places: usize,
+    register: RefCell<Register>,
+    applicants: RefCell<Vec<Applicant>>,
+    changed: Signal,
+}
+
+struct Applicant {
+    node: NodeId,
+    application: Apply,
+    confirmed: bool,
+}
+
+impl Desk {
+    pub fn new(register: Register, purpose: Purpose, places: usize) -> Self {
+        let (applicants, changed) = Default::default();
+        Self(Rc::new(Shared { purpose, places, register: register.into(), applicants, changed }))
+    }
+
+    /// Listens on the port after the node's, until every place is taken or the token expires.
+    pub fn serve(&self, node: &Endpoint, lifetime: Duration) -> Result<()> {
+        let port = node.port().checked_add(1).context("the node's port must be below 65535")?;
+        let endpoint = Endpoint::try_from(format!("{}:{port}", node.host()));
+        let endpoint = endpoint.map_err(anyhow::Error::msg)?;
+        let token = Token::generate()?;
+        let machine = token.machine()?;
+        let listener = machine
+            .listen(listen_address(&endpoint))
+            .with_context(|| format!("cannot listen at {endpoint}"))?;
+        let minutes = lifetime.as_secs() / 60;
+        eprintln!("Run this on {} more machines within {minutes} minutes:\n", self.unconfirmed());
+        println!("    baton join {endpoint} {token}\n");
+
+        machine.run(Role::Council, async |host| {
+            self.answer(&Rpc::new(host.clone()));
+            let finished = async {
+                self.0.changed.until(|| self.unconfirmed() == 0).await;
+                host.sleep(LINGER).await;
+            };
+            match host.timeout(lifetime, race(finished, listener.serve())).await {
+                Ok(Either::Left(())) => Ok(()),
+                Ok(Either::Right(Err(error))) => Err(error.into()),
+                Err(_) => bail!("the token expired with {} machines to go", self.unconfirmed()),
+            }
+        })?
+    }
+
+    fn answer(&self, rpc: &Rpc) {
+        let desk = self.clone();
+        rpc.serve(move |_, application: Apply| std::future::ready(desk.apply(&application)));
+        let desk = self.clone();
+        rpc.serve(move |_, Installed { endpoint }| {
+            desk.confirm(&endpoint);
+            std::future::ready(())
+        });
+    }
+
+    pub fn apply(&self, application: &Apply) -> Verdict {
+        let verdict = self.note(application).and_then(|()| {
+            let missing = self.0.places - self.0.applicants.borrow().len();
+            Ok(match self.0.purpose {
+                Purpose::Found if missing > 0 => Verdict::Waiting { missing },
+                _ => Verdict::Admitted(self.admission(&application.endpoint)?),
+            })
+        });
+        verdict.unwrap_or_else(|error| Verdict::Refused(format!("{error:#}")))
+    }
+
+    fn note(&self, application: &Apply) -> Result<()> {
+        let (mut applicants, endpoint) = (self.0.applicants.borrow_mut(), &application.endpoint);
+        let known = applicants.iter().find(|it| it.application.endpoint == *endpoint);
+        ensure!(!known.is_some_and(|it| it.confirmed), "{endpoint} has already joined");
+        if known.is_none() {
+            ensure!(applicants.len() < self.0.places, "the token is used up");
+            let node = self.0.register.borrow_mut().draw_number()?;
+            applicants.push(Applicant { node, application: application.clone(), confirmed: false });
+            eprintln!("{endpoint} is node {node} ({} of {})", applicants.len(), self.0.places);
+        }
+        Ok(())
+    }
+
+    pub fn admission(&self, endpoint: &Endpoint) -> Result<Admission> {
+        let applicants = self.0.applicants.borrow();
+        let applicant = applicants.iter().find(|it| it.application.endpoint == *endpoint);
+        let node = applicant.context("it has not applied")?.node;
+        let (rights, seeds, founders) = match &self.0.purpose {
+            Purpose::Grow { rights, map } => (*rights, seeds_in(map), vec![]),
+            Purpose::Found => {
+                let founders = applicants.iter().map(|it| (it.node, it.application.clone()));
+                let seeds = founders.clone().map(|(node, founder)| (node.0, founder.endpoint));
+                (Rights::Storage, seeds.take(SEEDS_MAX).collect(), founders.collect())
+            }
+        };
+        let Credentials { authority, certificate, key } =
+            self.0.register.borrow().issue(Identity { node, rights })?;
+        Ok(Admission { authority, certificate, key, seeds, founders })
+    }
+
+    pub fn confirm(&self, endpoint: &Endpoint) {
+        for applicant in self.0.applicants.borrow_mut().iter_mut() {
+            applicant.confirmed |= applicant.application.endpoint == *endpoint;
+        }
+        self.0.changed.notify();
+    }
+
+    fn unconfirmed(&self) -> usize {
+        self.0.places - self.0.applicants.borrow().iter().filter(|it| it.confirmed).count()
+    }
+}
+
+fn seeds_in(map: &ClusterMap) -> BTreeMap<u32, Endpoint> {
+    let nodes = map.nodes.iter().filter(|(_, info)| info.stores && !info.silent);
+    let staying = nodes.filter(|(_, info)| info.standing == Standing::Active);
+    let seeds =
+        staying.filter_map(|(node, it)| Some((node.0, it.endpoint.clone().try_into().ok()?)));
+    seeds.take(SEEDS_MAX).collect()
+}

@@ -1,0 +1,132 @@
+//! Puts a new node's files on this machine, and starts it.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
+    path::{Path, PathBuf, absolute},
+    process::{Command, ExitCode},
+};
+
+use anyhow::{Context, Result, ensure};
+use baton_council::Founder;
+use baton_host::Disk;
+use baton_os::{Credentials, DataDir};
+
+use super::protocol::{Admission, Apply};
+use crate::config::{self, Config, Endpoint};
+
+/// Where a new node keeps things.
+#[derive(clap::Args)]
+pub struct Place {
+    /// Where the tree appears on this machine
+    #[arg(long, value_name = "DIR", default_value = "/mnt/baton")]
+    mount: PathBuf,
+    /// Only store, without mounting
+    #[arg(long, conflicts_with = "mount")]
+    no_mount: bool,
+    /// An empty directory on a local disk, for this node's share of the data
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/baton")]
+    data_dir: PathBuf,
+    /// Machines with the same label may fail together, so copies are kept apart
+    #[arg(long, value_name = "LABEL")]
+    rack: Option<String>,
+    /// The configuration file to write; the certificates go beside it
+    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
+    config: PathBuf,
+}
+
+impl Place {
+    pub fn config_dir(&self) -> &Path {
+        self.config.parent().filter(|dir| *dir != "").unwrap_or(Path::new("."))
+    }
+
+    /// Checks that nothing would be overwritten, before any other machine comes to depend on this.
+    pub fn claim(&self) -> Result<DataDir> {
+        let (config, data_dir) = (self.config.display(), self.data_dir.display());
+        ensure!(!self.config.exists(), "{config} exists, so this machine is already a node");
+        fs::create_dir_all(self.config_dir()).with_context(|| format!("cannot write {config}"))?;
+        let disk =
+            DataDir::lock(&self.data_dir).with_context(|| format!("cannot use {data_dir}"))?;
+        let is_empty = disk.list("")?.iter().all(|name| name == "lost+found");
+        ensure!(is_empty, "{data_dir} is not empty; empty it, or choose another with --data-dir");
+        Ok(disk)
+    }
+
+    pub fn application(&self, endpoint: &Endpoint) -> Apply {
+        let rack = self.rack.as_deref().unwrap_or(endpoint.host()).into();
+        Apply { endpoint: endpoint.clone(), rack }
+    }
+
+    /// The configuration file comes last, since it is what makes this machine a node.
+    pub fn install(&self, disk: &DataDir, me: &Apply, admission: &Admission) -> Result<()> {
+        let Admission { authority, certificate, key, seeds, founders } = admission;
+        let [authority, certificate, key] = [authority, certificate, key].map(String::clone);
+        Credentials { authority, certificate, key }.save(self.config_dir())?;
+        if !founders.is_empty() {
+            let founders = founders.iter().map(|(node, Apply { endpoint, rack })| Founder {
+                node: *node,
+                endpoint: endpoint.to_string(),
+                rack: rack.clone(),
+            });
+            baton_council::found(disk, &founders.collect::<Vec<_>>())?;
+        }
+        let mount = (!self.no_mount).then(|| absolute(&self.mount)).transpose()?;
+        mount.iter().try_for_each(fs::create_dir_all)?;
+        let (listen, data_dir) = (listen_address(&me.endpoint), absolute(&self.data_dir)?);
+        let config = Config {
+            mount,
+            rack: self.rack.clone(),
+            ..Config::new(me.endpoint.clone(), listen, data_dir, seeds.clone())
+        };
+        let mut file = File::create_new(&self.config)?;
+        file.write_all(config.to_text().as_bytes())?;
+        file.sync_data()?;
+        Ok(File::open(self.config_dir())?.sync_all()?)
+    }
+
+    pub fn uninstall(&self) {
+        let _ = fs::remove_file(&self.config);
+    }
+
+    /// Starts the packaged service if there is one, and otherwise says how to start the node.
+    pub fn start(&self) -> Result<ExitCode> {
+        let mut systemctl = Command::new("systemctl");
+        systemctl.args(["enable", "--now", "baton.service"]);
+        let config = self.config.display();
+        if self.config == Path::new(config::DEFAULT_PATH)
+            && systemctl.output().is_ok_and(|output| output.status.success())
+        {
+            eprintln!(
+                "Wrote {config} and started baton.service. `baton status` shows the cluster."
+            );
+        } else {
+            eprintln!("Wrote {config}. Start the node with:\n\n    baton node --config {config}");
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// The endpoint itself if it is one of this machine's addresses, and otherwise all of them.
+pub fn listen_address(endpoint: &Endpoint) -> SocketAddr {
+    match endpoint.as_str().parse::<SocketAddr>() {
+        Ok(address) if UdpSocket::bind((address.ip(), 0)).is_ok() => address,
+        Ok(address) => (wildcard(address), endpoint.port()).into(),
+        Err(_) => (Ipv4Addr::UNSPECIFIED, endpoint.port()).into(),
+    }
+}
+
+/// This machine's address on the route to another. Connecting a UDP socket sends nothing.
+pub fn address_facing(other: &Endpoint, port: u16) -> Result<Endpoint> {
+    let find = || -> Result<_> {
+        let other = other.as_str().to_socket_addrs()?.next().context("it has no address")?;
+        let socket = UdpSocket::bind((wildcard(other), 0))?;
+        socket.connect(other)?;
+        Ok(SocketAddr::new(socket.local_addr()?.ip(), port).into())
+    };
+    find().with_context(|| format!("found no route to {other}"))
+}
+
+fn wildcard(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}

@@ -1,0 +1,85 @@
+//! The join token, and what an applicant and the desk say to each other.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use anyhow::Result;
+use baton_os::{Authority, Identity, Machine, Rights};
+use baton_wire::{NodeId, call};
+use rustix::rand::{GetRandomFlags, getrandom};
+use serde::{Deserialize, Serialize};
+
+use crate::config::Endpoint;
+
+/// The desk's number under the token's authority, which has nothing to do with the cluster's.
+pub const DESK: NodeId = NodeId(0);
+
+#[derive(Clone)]
+pub struct Token([u8; 32]);
+
+impl Token {
+    pub fn generate() -> Result<Self> {
+        let mut secret = [0; 32];
+        getrandom(&mut secret, GetRandomFlags::empty())?;
+        Ok(Self(secret))
+    }
+
+    /// A machine that can talk to those with the same token, and to no other.
+    pub fn machine(&self) -> Result<Machine> {
+        let identity = Identity { node: DESK, rights: Rights::Storage };
+        Ok(Machine::without_disk(&Authority::from_secret(&self.0)?.issue(identity)?)?)
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl FromStr for Token {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
+        let bytes: Option<Vec<_>> = (0..text.len()).step_by(2).map(byte).collect();
+        let secret = bytes.and_then(|bytes| bytes.try_into().ok());
+        secret.map(Self).ok_or("a token is 64 hexadecimal digits")
+    }
+}
+
+/// Asks for a place. An applicant is known by its endpoint, so it may ask again, even from a new
+/// process, until it has confirmed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Apply {
+    pub endpoint: Endpoint,
+    pub rack: String,
+}
+call!(790, Council, Apply => Verdict);
+
+#[derive(Serialize, Deserialize)]
+pub enum Verdict {
+    /// A cluster is founded only once all its founders are known.
+    Waiting {
+        missing: usize,
+    },
+    Admitted(Admission),
+    Refused(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Admission {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+    pub seeds: BTreeMap<u32, Endpoint>,
+    /// Empty unless the applicant is one of them.
+    pub founders: Vec<(NodeId, Apply)>,
+}
+
+/// The applicant has its files on disk. It starts its node only after the reply, so no disk is
+/// ever founded under a number that has already voted (I8).
+#[derive(Serialize, Deserialize)]
+pub struct Installed {
+    pub endpoint: Endpoint,
+}
+call!(791, Council, Installed => ());

@@ -1,0 +1,36 @@
+//! Where messages go, and what a panic does.
+
+use std::{
+    backtrace::Backtrace,
+    io::{IsTerminal, Write, stderr},
+};
+
+use tracing_subscriber::EnvFilter;
+
+/// `EX_SOFTWARE`.
+const PANICKED: i32 = 70;
+
+/// Logs to standard error, at the level in `BATON_LOG` or else at this one.
+pub fn start(default_level: &str) {
+    let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| default_level.into());
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // A second call changes nothing.
+    let _ = subscriber.with_ansi(stderr().is_terminal()).try_init();
+}
+
+/// A role that has panicked has broken an invariant, and half a node is worse than none: the
+/// cluster knows how to carry on without a dead one.
+pub fn end_process_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let thread = std::thread::current();
+        let _ = writeln!(
+            stderr(),
+            "baton: stopping this node, because its {} thread {panic}\n\
+             This is a bug; please report it. Nothing acknowledged is lost, and it is safe to \
+             start the node again.\n{}",
+            thread.name().unwrap_or("unnamed"),
+            Backtrace::force_capture(),
+        );
+        std::process::exit(PANICKED);
+    }));
+}

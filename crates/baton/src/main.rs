@@ -1,0 +1,77 @@
+//! `baton`: the daemon, and every command for running a cluster.
+
+mod admin;
+mod config;
+mod dev;
+mod enrol;
+mod logging;
+mod manual;
+mod node;
+mod tree;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// BatonFS: one file tree over the local disks of many machines
+#[derive(Parser)]
+#[command(version, after_help = EXAMPLES)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+const EXAMPLES: &str = "\
+Examples:
+  baton dev up /tmp/farm               five nodes on this machine, mounted at /tmp/farm/mnt/*
+  baton bench render /tmp/farm/mnt/*   a render job across them, with every answer checked
+
+Run `baton help COMMAND` for more.";
+
+const TOO_FEW_NODES: &str = "a cluster needs at least five storage nodes: with fewer, it cannot \
+    keep everything on three disks and also carry on when any two nodes fail";
+
+#[derive(Subcommand)]
+enum Command {
+    /// Found a cluster on this machine, and print the command that the others run to join it
+    Init(enrol::InitArgs),
+    /// Let more machines join, and print the command that they run
+    Invite(enrol::InviteArgs),
+    /// Join this machine to a cluster, with the words that `init` or `invite` printed
+    Join(enrol::JoinArgs),
+    /// Run this machine's node, until SIGTERM
+    Node(node::Args),
+    /// Copy an existing tree onto a mount, in parallel, verified and resumable
+    Import(tree::import::Args),
+    /// Fill this node's cache with a tree, ahead of a job
+    Warm(tree::warm::Args),
+    /// Run a whole cluster on this machine, and break it on purpose
+    #[command(subcommand)]
+    Dev(dev::Verb),
+    /// Time a workload on any mounts, and check every answer
+    Bench(baton_bench::Args),
+    /// Break a local cluster under load, and check what programs saw against each promise
+    Check(baton_check::Args),
+    /// Write the man pages and shell completions
+    #[command(hide = true)]
+    Manual(manual::Args),
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Init(args) => enrol::init(&args),
+        Command::Invite(args) => enrol::invite(&args),
+        Command::Join(args) => enrol::join(&args),
+        Command::Node(args) => node::run(&args),
+        Command::Import(args) => tree::import::run(&args),
+        Command::Warm(args) => tree::warm::run(&args),
+        Command::Manual(args) => manual::write(Cli::command(), &args),
+        Command::Dev(verb) => dev::run(verb),
+        Command::Bench(args) => baton_bench::run(args),
+        Command::Check(args) => baton_check::run(args),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("baton: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,75 @@
+//! `baton node`: the one process that each machine runs.
+
+mod roles;
+
+use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
+
+use anyhow::{Context, Result};
+use baton_os::{DataDir, Listener, Machine, Rights};
+use futures::{FutureExt, future::select_all};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    config::{self, Config},
+    logging,
+};
+
+#[derive(clap::Args)]
+#[command(after_help = "Set BATON_LOG=debug for a fuller log.")]
+pub struct Args {
+    /// The node's configuration file
+    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
+    config: PathBuf,
+    /// Where to write the pid of the process that watches over the mount
+    #[arg(long, value_name = "FILE")]
+    supervisor_pid_file: Option<PathBuf>,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    logging::start("info");
+    logging::end_process_on_panic();
+    let config = Config::load(&args.config)?;
+    baton_os::raise_priority();
+    baton_os::raise_file_limit();
+
+    let disk = DataDir::lock(&config.data_dir)
+        .with_context(|| format!("cannot use the data directory {}", config.data_dir.display()))?;
+    let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
+    let machine = Machine::new(&config.load_credentials()?, source, Arc::new(disk))?;
+    let listener = machine
+        .listen(config.listen)
+        .with_context(|| format!("cannot listen on {}", config.listen))?;
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(serve(args, &config, &machine, listener))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn serve(_: &Args, config: &Config, machine: &Machine, listener: Listener) -> Result<()> {
+    let identity = machine.identity();
+    let stores = identity.rights == Rights::Storage;
+    anyhow::ensure!(stores || config.mount.is_some(), "a workstation needs `mount` in its file");
+    let stop = stop_signal()?;
+    tracing::info!(node = %identity.node, version = env!("CARGO_PKG_VERSION"), stores, "starting");
+
+    // The first of these to finish ends the process.
+    let mut duties = vec![stop.map(Ok).boxed_local()];
+    if stores {
+        duties.push(roles::start_storage(config, machine)?.boxed_local());
+    }
+    duties.push(listener.serve().map(|result| Ok(result.map(drop)?)).boxed_local());
+
+    let (result, _, still_running) = select_all(duties).await;
+    tracing::info!("stopping");
+    // Everything acknowledged is already on disk, so the roles need no time to wind up.
+    std::mem::forget(still_running);
+    result
+}
+
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        baton_host::race(terminate.recv(), interrupt.recv()).await;
+    })
+}

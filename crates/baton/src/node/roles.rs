@@ -1,0 +1,57 @@
+//! Starts each role on its thread, and decides what it means when one stops.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use baton_host::Host;
+use baton_os::{Machine, RoleThread};
+use baton_wire::Role;
+use futures::future::{pending, select_all};
+
+use crate::config::Config;
+
+/// The time that the agent gets to tell the council of a failed disk, before it is stopped too.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// Starts the council, shard and store roles. They share a disk, so if one stops they all do. A
+/// mount goes on without them; on a node that has none, the result then ends the process.
+pub fn start_storage(
+    config: &Config,
+    machine: &Machine,
+) -> Result<impl Future<Output = Result<()>> + use<>> {
+    let council = baton_council::Config {
+        seeds: config.seeds(),
+        endpoint: config.endpoint.as_str().into(),
+        rack: config.rack().into(),
+    };
+    let roles = [
+        start(machine, Role::Council, async |host| Ok(baton_council::run(host, council).await?))?,
+        start(machine, Role::Shard, async |host| {
+            Ok(baton_shard::run(host, baton_shard::Config::default()).await?)
+        })?,
+        start(machine, Role::Store, async |host| {
+            Ok(baton_store::run(host, baton_store::Config::default()).await?)
+        })?,
+    ];
+    let (mounts, data_dir) = (config.mount.is_some(), config.data_dir.clone());
+    Ok(async move {
+        let (result, _, others) = select_all(roles.map(|role| Box::pin(role.join()))).await;
+        let cause = result?.err().unwrap_or_else(|| anyhow!("a role ended"));
+        tracing::error!(
+            "this node has stopped storing data in {}: {cause:#}. The cluster carries on with the \
+             other copies. If the disk has failed, replace or empty it, and restart the node",
+            data_dir.display()
+        );
+        tokio::time::sleep(LAST_WORDS).await;
+        drop(others);
+        if mounts { pending().await } else { Err(cause) }
+    })
+}
+
+fn start(
+    machine: &Machine,
+    role: Role,
+    main: impl AsyncFnOnce(Host) -> Result<()> + Send + 'static,
+) -> Result<RoleThread<Result<()>>> {
+    machine.spawn(role, main).with_context(|| format!("cannot start the {role:?} role"))
+}

@@ -1,0 +1,39 @@
+//! `baton warm`: reads a tree, so that this node has it cached before a job starts.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+
+use super::{BLOCK, Pass};
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  baton warm /mnt/farm/shows/kestrel/textures")]
+pub struct Args {
+    /// A file or directory on a mount
+    path: PathBuf,
+    /// How many files to read at once
+    #[arg(long, short, default_value_t = 16)]
+    jobs: usize,
+}
+
+pub fn run(Args { path, jobs }: &Args) -> Result<ExitCode> {
+    let root = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
+    Ok(Pass::run(&root, *jobs, |pass| pass.note(&root, warm(pass, &root)))?.summarize("Read"))
+}
+
+fn warm(pass: &Pass, path: &Path) -> io::Result<()> {
+    let metadata = fs::symlink_metadata(path)?;
+    if metadata.is_dir() {
+        pass.each_entry(path, |entry| warm(pass, &entry.path()))?;
+    } else if metadata.is_file() {
+        let file = pass.bar.wrap_read(File::open(path)?);
+        io::copy(&mut BufReader::with_capacity(BLOCK, file), &mut io::sink())?;
+        pass.count_file();
+    }
+    Ok(())
+}

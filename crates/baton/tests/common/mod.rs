@@ -1,0 +1,150 @@
+//! A real local cluster for a test. If it cannot mount, the test fails.
+
+#![allow(dead_code, reason = "each test program uses only some of this")]
+
+use std::{
+    ffi::OsStr,
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use tempfile::TempDir;
+
+pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
+
+/// After this the cluster is taken down, which fails any call that is stuck on its mounts.
+const LIFETIME: Duration = Duration::from_secs(600);
+
+/// It is taken down and deleted when dropped.
+pub struct Cluster {
+    dir: TempDir,
+    _alive: mpsc::Sender<()>,
+}
+
+impl Cluster {
+    /// Five nodes, all mounted.
+    pub fn up() -> Self {
+        Self::up_with(&[])
+    }
+
+    pub fn up_with(options: &[&str]) -> Self {
+        let cluster = Self::empty();
+        cluster.dev("up", options);
+        cluster
+    }
+
+    /// Only the directory.
+    pub fn empty() -> Self {
+        let dir = TempDir::with_prefix("baton-test-").unwrap();
+        fs::set_permissions(&dir, fs::Permissions::from_mode(0o755)).unwrap();
+        let (alive, ended) = mpsc::channel();
+        let path = dir.path().to_owned();
+        thread::spawn(move || {
+            if ended.recv_timeout(LIFETIME) == Err(RecvTimeoutError::Timeout) {
+                eprintln!("the test is taking too long; taking its cluster down");
+                dev(&path, "down", &[]);
+            }
+        });
+        Self { dir, _alive: alive }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn mount(&self, node: usize) -> PathBuf {
+        self.dir().join(format!("mnt/{node}"))
+    }
+
+    pub fn pid(&self, node: usize) -> u32 {
+        let text = fs::read_to_string(self.dir().join(format!("pid/node-{node}.pid"))).unwrap();
+        text.trim().parse().unwrap()
+    }
+
+    /// Runs `baton dev VERB DIR ARGS`, which must succeed, and gives its output.
+    #[track_caller]
+    pub fn dev(&self, verb: &str, args: &[&str]) -> String {
+        succeeded(verb, dev(self.dir(), verb, args))
+    }
+
+    /// The same for a verb that must fail. Gives its complaint.
+    #[track_caller]
+    pub fn dev_fails(&self, verb: &str, args: &[&str]) -> String {
+        let output = dev(self.dir(), verb, args);
+        assert!(!output.status.success(), "`dev {verb}` succeeded");
+        String::from_utf8_lossy(&output.stderr).into()
+    }
+
+    pub fn status(&self) -> serde_json::Value {
+        serde_json::from_str(&self.dev("status", &["--json"])).unwrap()
+    }
+
+    /// Runs a bash script, which must succeed, in the cluster's directory, and gives its output.
+    /// `baton` is on its path, and finds this cluster.
+    #[track_caller]
+    pub fn sh(&self, script: &str) -> String {
+        let inherited = std::env::var_os("PATH").unwrap_or_default();
+        let dirs = Path::new(BATON).parent().map(Path::to_owned);
+        let path = std::env::join_paths(dirs.into_iter().chain(std::env::split_paths(&inherited)));
+        let mut bash = Command::new("bash");
+        bash.args(["-euo", "pipefail", "-c", script]).current_dir(self.dir());
+        bash.env("PATH", path.unwrap()).env("BATON_CLUSTER", self.dir());
+        succeeded(script, bash.output().unwrap())
+    }
+
+    fn print_logs(&self) {
+        const LINES: usize = 15;
+        for entry in fs::read_dir(self.dir().join("log")).into_iter().flatten().flatten() {
+            let log = fs::read_to_string(entry.path()).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LINES)..].join("\n");
+            eprintln!("--- {}\n{tail}", entry.path().display());
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.print_logs();
+        }
+        dev(self.dir(), "down", &[]);
+    }
+}
+
+fn dev(dir: &Path, verb: &str, args: &[&str]) -> Output {
+    let words = ["dev", verb].map(OsStr::new);
+    Command::new(BATON).args(words).arg(dir).args(args).output().unwrap()
+}
+
+#[track_caller]
+fn succeeded(what: &str, Output { status, stdout, stderr }: Output) -> String {
+    let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "{what}\nended with {status}\n{stdout}{stderr}");
+    stdout.into()
+}
+
+/// Waits until the attempt gives something, for at most this long.
+#[track_caller]
+pub fn within<T>(limit: Duration, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + limit;
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "nothing happened within {limit:?}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A number of KiB, or a count, from `/proc/PID/status`.
+pub fn process_figure(pid: u32, name: &str) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+    line.unwrap().split_whitespace().next().unwrap().parse().unwrap()
+}

@@ -1,0 +1,156 @@
+//! The verbs of `baton dev`, whose forms and layout outside scripts depend on.
+
+mod common;
+
+use std::{fs, process::Command, time::Duration};
+
+use common::{BATON, Cluster, process_figure, within};
+
+/// The promised time for a dead node's files to be available again.
+const TAKEOVER: Duration = Duration::from_secs(30);
+
+fn write(cluster: &Cluster, node: usize, name: &str, text: &str) {
+    fs::write(cluster.mount(node).join(name), text).unwrap();
+}
+
+fn read(cluster: &Cluster, node: usize, name: &str) -> String {
+    fs::read_to_string(cluster.mount(node).join(name)).unwrap()
+}
+
+fn mounts(cluster: &Cluster) -> usize {
+    fs::read_to_string("/proc/mounts").unwrap().matches(cluster.dir().to_str().unwrap()).count()
+}
+
+#[test]
+fn up_lays_out_five_nodes_and_down_keeps_their_data() {
+    let cluster = Cluster::up();
+    cluster.sh("for i in 0 1 2 3 4; do
+        mountpoint -q mnt/$i; test -d data/$i; test -f log/$i.log; kill -0 $(cat pid/node-$i.pid)
+    done");
+    assert_eq!(cluster.status()["ready"], true);
+    let frame = "pixels ".repeat(100_000);
+    write(&cluster, 0, "frame", &frame);
+    assert!(read(&cluster, 4, "frame") == frame);
+
+    let pid = cluster.pid(0);
+    cluster.dev("up", &[]);
+    assert_eq!(cluster.pid(0), pid, "up leaves running nodes alone");
+
+    cluster.dev("down", &[]);
+    assert_eq!((mounts(&cluster), cluster.sh("ls pid").as_str()), (0, ""));
+    cluster.dev("up", &[]);
+    assert!(read(&cluster, 2, "frame") == frame);
+}
+
+#[test]
+fn mistakes_are_refused_clearly() {
+    let cluster = Cluster::empty();
+    assert!(cluster.dev_fails("up", &["--nodes", "4"]).contains("at least five"));
+    assert!(cluster.dev_fails("kill", &["0"]).contains("no cluster in"));
+    cluster.dev("up", &["--mounts", "0"]);
+    assert!(cluster.dev_fails("kill", &["5"]).contains("no node 5"));
+    assert!(cluster.dev_fails("wipe", &["1"]).contains("kill it first"));
+
+    let config = cluster.dir().join("conf/1/node.toml");
+    let twin = Command::new(BATON).args(["node", "--config"]).arg(config).output().unwrap();
+    assert!(String::from_utf8_lossy(&twin.stderr).contains("another node is using it"));
+
+    cluster.sh("sed -i 's/^rack =/rak =/' conf/1/node.toml");
+    let complaint = cluster.dev_fails("restart", &["1"]);
+    assert!(complaint.contains("unknown field `rak`") && complaint.contains("line"), "{complaint}");
+}
+
+#[test]
+fn restart_mounts_again_while_a_program_pins_the_old_mount() {
+    let cluster = Cluster::up();
+    write(&cluster, 1, "scene", "v1");
+    let _pin = fs::File::open(cluster.mount(1).join("scene")).unwrap();
+    cluster.dev("kill", &["1"]);
+    assert_eq!(cluster.status()["nodes"][1]["state"], "stopped");
+    let refusal = fs::write(cluster.mount(1).join("stray"), "").unwrap_err();
+    assert_eq!(refusal.raw_os_error(), Some(libc::ENOTCONN));
+
+    write(&cluster, 0, "scene", "v2");
+    cluster.dev("restart", &["1", "2"]);
+    assert_eq!([1, 2].map(|node| read(&cluster, node, "scene")), ["v2", "v2"]);
+    assert_eq!(mounts(&cluster), 5);
+}
+
+#[test]
+fn a_recycled_pid_is_never_signalled() {
+    let cluster = Cluster::up_with(&["--mounts", "0"]);
+    cluster.dev("kill", &["3"]);
+    let mut bystander = Command::new("sleep").arg("600").spawn().unwrap();
+    let pid = bystander.id();
+    cluster.sh(&format!("echo {pid} >pid/node-3.pid; sed -i 's/^[0-9]*/{pid}/' conf/3/process"));
+    cluster.dev("kill", &["3"]);
+    cluster.dev("down", &[]);
+    assert_eq!(bystander.try_wait().unwrap(), None);
+    bystander.kill().unwrap();
+    bystander.wait().unwrap();
+}
+
+#[test]
+fn a_paused_node_misses_nothing() {
+    let cluster = Cluster::up();
+    write(&cluster, 0, "scene", "v1");
+    assert_eq!(read(&cluster, 3, "scene"), "v1");
+    cluster.dev("pause", &["3"]);
+    assert_eq!(cluster.status()["nodes"][3]["state"], "paused");
+    write(&cluster, 0, "scene", "v2");
+    cluster.dev("resume", &["3"]);
+    assert_eq!(read(&cluster, 3, "scene"), "v2");
+}
+
+#[test]
+fn a_wiped_node_comes_back_empty_and_catches_up() {
+    let cluster = Cluster::up();
+    let frame = "pixels ".repeat(100_000);
+    write(&cluster, 0, "frame", &frame);
+    cluster.dev("kill", &["0"]);
+    cluster.dev("wipe", &["0"]);
+    assert_eq!(cluster.sh("ls -A data/0"), "");
+    cluster.dev("restart", &["0"]);
+    assert!(read(&cluster, 0, "frame") == frame);
+}
+
+#[test]
+fn isolated_nodes_are_cut_off_until_healed_and_down_removes_the_rules() {
+    let cluster = Cluster::up();
+    cluster.dev("isolate", &["0", "1"]);
+    write(&cluster, 2, "majority", "yes");
+    assert!(fs::write(cluster.mount(0).join("minority"), "no").is_err());
+    cluster.dev("heal", &["0", "1"]);
+    let healed = within(TAKEOVER, || fs::read_to_string(cluster.mount(0).join("majority")).ok());
+    assert_eq!(healed, "yes");
+
+    let endpoint = cluster.status()["nodes"][4]["endpoint"].as_str().unwrap().to_owned();
+    let has_rules = || cluster.sh("nft list ruleset").contains(endpoint.split(':').next().unwrap());
+    cluster.dev("isolate", &["4"]);
+    assert!(has_rules());
+    cluster.dev("down", &[]);
+    assert!(!has_rules());
+}
+
+#[test]
+fn workstations_and_added_nodes_see_the_same_tree() {
+    let cluster = Cluster::up_with(&["--nodes", "5", "--mounts", "6"]);
+    assert_eq!(cluster.status()["nodes"][5]["stores"], false);
+    write(&cluster, 5, "note", "from a workstation");
+    assert_eq!(cluster.dev("add", &[]), "6\n");
+    assert_eq!(read(&cluster, 6, "note"), "from a workstation");
+    write(&cluster, 6, "note", "from a new node");
+    assert_eq!(read(&cluster, 5, "note"), "from a new node");
+}
+
+#[test]
+fn an_idle_node_is_small_and_unmounts_on_sigterm() {
+    let cluster = Cluster::up();
+    write(&cluster, 0, "frame", "pixels");
+    let pid = cluster.pid(0);
+    within(TAKEOVER, || (process_figure(pid, "Threads") <= 16).then_some(()));
+    assert!(process_figure(pid, "RssAnon") <= 64 * 1024);
+
+    cluster.sh("kill -TERM $(cat pid/node-0.pid)");
+    within(TAKEOVER, || (mounts(&cluster) == 4).then_some(()));
+}
