@@ -209,7 +209,8 @@ impl ShardCache {
             .chain(names.map(|((dir, name), held)| (Token::Name(*dir, name.clone()), held.stamp)))
             .filter(|(token, _)| !self.changing.contains_key(token))
             .collect();
-        idle.iter().for_each(|(token, _)| self.remove(token));
+        // An older answer still in flight must not bring back a token that is being returned.
+        idle.iter().for_each(|(token, _)| self.void(std::slice::from_ref(token)));
         idle
     }
 

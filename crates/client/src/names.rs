@@ -176,6 +176,12 @@ impl Client {
         }
     }
 
+    /// Both names of each rename in flight that has such a name.
+    pub(crate) fn names_in_renames(&self, such: impl Fn(&Token) -> bool) -> Vec<Token> {
+        let renames = self.0.renames.borrow();
+        renames.iter().filter(|names| names.iter().any(&such)).flatten().cloned().collect()
+    }
+
     async fn rename_across(
         &self,
         here: Pending<'_>,

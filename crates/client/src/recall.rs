@@ -37,10 +37,7 @@ impl Client {
         self.0.cache.borrow_mut().shard(recall.shard).void(&recall.tokens);
         // Whoever sees one name of our rename must not be able to see the other's old meaning here.
         let mut tokens = recall.tokens;
-        let renames = self.0.renames.borrow().clone();
-        let hit: Vec<_> =
-            renames.into_iter().filter(|names| names.iter().any(|n| tokens.contains(n))).collect();
-        tokens.extend(hit.into_iter().flatten());
+        tokens.extend(self.names_in_renames(|name| tokens.contains(name)));
         // The kernel is told even of tokens that we no longer have: it may not have dropped them.
         let mut forgotten = self.0.kernel.forget(tokens);
         match self.0.host.timeout(ANSWER_WITHIN, &mut forgotten).await {

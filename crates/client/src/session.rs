@@ -7,7 +7,9 @@ use baton_wire::{
     SessionId, ShardId,
     council::{Join, Joined, Nudge, Renew, Renewal, Usage},
     timing::{LEASE, RENEW_EVERY, WINDOW},
+    token::Token,
 };
+use futures::future::join;
 
 use crate::{Client, Result, patience::Patience};
 
@@ -194,8 +196,11 @@ impl Client {
         session.purges.insert(number);
         drop(session);
         let purge = self.0.kernel.forget_all(shard);
+        // The shard may go on to show one name of our rename, so its other name must go too.
+        let is_there = |name: &Token| Some(name.ino().shard()) == shard;
+        let other_names = self.0.kernel.forget(self.names_in_renames(is_there));
         self.spawn(|client| async move {
-            purge.await;
+            join(purge, other_names).await;
             client.0.session.borrow_mut().purges.remove(&number);
             client.0.session_changed.notify();
         });

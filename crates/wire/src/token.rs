@@ -14,6 +14,14 @@ pub enum Token {
     Name(Ino, Name),
 }
 
+impl Token {
+    /// The inode, or the name's directory. The token is granted by its shard.
+    pub fn ino(&self) -> Ino {
+        let (Self::Inode(ino) | Self::Name(ino, _)) = self;
+        *ino
+    }
+}
+
 /// Orders everything that one shard says about tokens. The leader draws a new serial for each
 /// answer, at the instant that it reads the state, and for each recall.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
