@@ -164,3 +164,11 @@ pub struct Relay {
 }
 // The encoded reply, if the leader gave one.
 call!(111, Council, Relay => Option<Bytes>);
+
+/// A role tells its own node's agent that this replica lacks entries that it had acknowledged: the
+/// disk was rolled back since its last stamp. The agent registers the disk as a new one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskRolledBack {
+    pub replica: ReplicaId,
+}
+cast!(112, DiskRolledBack);

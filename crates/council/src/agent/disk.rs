@@ -3,9 +3,9 @@
 //! The stamp is raised only after the council has accepted the old one. Otherwise an older copy of
 //! the disk could catch up with the record just by being started often enough.
 
-use std::{io, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
-use baton_host::Host;
+use baton_host::{Disk, Host};
 use baton_rpc::Seed;
 use baton_wire::map::ClusterMap;
 
@@ -29,6 +29,16 @@ const STAMP_LONGEST: Duration = Duration::from_secs(10);
 pub fn blank_identity(host: &Host, peers: Vec<Seed>) -> Identity {
     let stamp = Stamp { disk: host.random() | 1, count: 0 };
     Identity { node: Some(host.node()), stamp, peers, ..Identity::default() }
+}
+
+/// Those of the other roles' directories that exist. A role that finds none takes the disk for a
+/// new one, so only the agent can tell that one has been deleted.
+pub fn role_dirs(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
+    Ok(disk
+        .list("")?
+        .into_iter()
+        .filter(|name| ["shard", "store"].contains(&name.as_str()))
+        .collect())
 }
 
 impl From<Unwelcome> for Error {
@@ -70,9 +80,7 @@ impl Agent {
                     "this disk is empty or older than the cluster remembers; its replicas will be \
                      rebuilt and its chunks verified"
                 );
-                let mut blank = blank_identity(self.host(), self.identity.borrow().peers.clone());
-                blank.stamp.count = recorded.count + 1;
-                self.amend(|identity| *identity = blank).await?;
+                self.disown_past(recorded.count).await?;
                 self.trust_disk();
                 Ok(())
             }
@@ -83,22 +91,68 @@ impl Agent {
         }
     }
 
-    pub(super) async fn stamp(&self) -> Forever {
+    /// Gives the disk an identity that the council has no record of, with a stamp above `count`.
+    async fn disown_past(&self, count: u64) -> Result<(), Error> {
+        let mut blank = blank_identity(self.host(), self.identity.borrow().peers.clone());
+        blank.stamp.count = count + 1;
+        self.amend(|identity| *identity = blank).await
+    }
+
+    /// Whether a replica that still has its place has been found to lack part of its past.
+    fn is_rolled_back(&self) -> bool {
+        let history = self.history.borrow();
+        let info = history.map().nodes.get(&self.host().node());
+        info.is_some_and(|info| self.rolled_back_serial.get() >= Some(info.first_serial))
+    }
+
+    async fn start_afresh(&self) -> Result<(), Error> {
+        self.is_registering.set(true);
+        let count = self.identity.borrow().stamp.count;
+        self.disown_past(count).await?;
+        self.check_in().await?;
+        self.is_registering.set(false);
+        // The same loss must not be acted on twice.
+        self.changed.until(|| !self.is_rolled_back()).await;
+        Ok(())
+    }
+
+    pub(super) async fn keep_stamping(&self) -> Forever {
         let mut pause = STAMP_FIRST;
         loop {
-            self.host().sleep(pause).await;
-            let has_log = self.seat.borrow().as_ref().and_then(|seat| seat.replica_with_log());
-            self.amend(|identity| {
-                identity.stamp.count += 1;
-                identity.seat_has_log |= has_log.is_some() && has_log == identity.seat;
-            })
-            .await?;
-            let disk = self.host().disk();
-            self.space.set(self.host().blocking(move || disk.space()).await?);
-            let nodes = if has_log.is_some() { 0 } else { self.history.borrow().map().nodes.len() };
+            if self
+                .host()
+                .timeout(pause, self.changed.until(|| self.is_rolled_back()))
+                .await
+                .is_ok()
+            {
+                self.start_afresh().await?;
+            }
+            self.stamp().await?;
+            let is_seated = self.seat.borrow().is_some();
+            let nodes = if is_seated { 0 } else { self.history.borrow().map().nodes.len() };
             pause =
                 (pause * 2).min((STAMP_PER_NODE * nodes as u32).clamp(STAMP_USUAL, STAMP_LONGEST));
         }
+    }
+
+    async fn stamp(&self) -> Result<(), Error> {
+        let (disk, known) = (self.host().disk(), self.identity.borrow().role_dirs.clone());
+        let survey = move || {
+            let present = role_dirs(&*disk)?;
+            if present != known {
+                disk.sync_dir("")?;
+            }
+            Ok::<_, io::Error>((present, disk.space()?))
+        };
+        let (present, space) = self.host().blocking(survey).await?;
+        self.space.set(space);
+        let has_log = self.seat.borrow().as_ref().and_then(|seat| seat.replica_with_log());
+        self.amend(|identity| {
+            identity.stamp.count += 1;
+            identity.seat_has_log |= has_log.is_some() && has_log == identity.seat;
+            identity.role_dirs.extend(present);
+        })
+        .await
     }
 
     /// Changes the identity durably, and with it saves what is known of the council.

@@ -3,7 +3,7 @@
 //! The file has two slots that are written in turn and in place, so an update takes one sync, needs
 //! no free space, and leaves the previous identity if it is torn.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use baton_host::{Disk, File};
 use baton_rpc::Seed;
@@ -27,6 +27,8 @@ pub struct Identity {
     pub seat: Option<ReplicaId>,
     /// That replica has a log, so finding none means that the disk has lost something.
     pub seat_has_log: bool,
+    /// The other roles' directories that have been seen on this disk.
+    pub role_dirs: BTreeSet<String>,
     /// The council's seats, as last known.
     pub peers: Vec<Seed>,
     /// The latest stamp counts that this seat has heard of for the others.

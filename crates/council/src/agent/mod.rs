@@ -20,6 +20,7 @@ use baton_wire::{
     council::{DiskFailed, StoreLoad},
     map::ClusterMap,
 };
+use disk::{blank_identity, role_dirs};
 use futures::{FutureExt, future::try_join_all};
 use identity::{Identity, IdentityFile};
 use seat::Seat;
@@ -47,6 +48,10 @@ struct Agent {
     file: (Gate, Cell<Option<IdentityFile>>),
     /// The disk is believed to hold all that it ever promised, so its seat may vote.
     trusted: Cell<bool>,
+    /// The highest serial among the replicas that have been found to lack part of their past.
+    rolled_back_serial: Cell<Option<u32>>,
+    /// The disk is being registered anew, so the council may not know it for a moment.
+    is_registering: Cell<bool>,
     /// Empty until the council has checked the disk.
     history: RefCell<History>,
     /// Who last answered a report, and when that was sent.
@@ -56,7 +61,7 @@ struct Agent {
     space: Cell<Space>,
     load: RefCell<Option<StoreLoad>>,
     failure: RefCell<Option<String>>,
-    /// Notified when the identity, the trust, the map, the seat or the failure changes.
+    /// Notified when the map, the seat or what is known of the disk changes.
     changed: Signal,
 }
 
@@ -73,7 +78,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     agent.serve_testimony();
     let member = async {
         agent.check_in().await?;
-        try_join_all([agent.report().boxed_local(), agent.stamp().boxed_local()])
+        try_join_all([agent.report().boxed_local(), agent.keep_stamping().boxed_local()])
             .await
             .map(|ends| ends[0])
     };
@@ -92,16 +97,26 @@ impl Agent {
     async fn open(host: Host, config: Config) -> Result<Self, Error> {
         let disk = host.disk();
         let read = move || {
-            Ok::<_, Error>((IdentityFile::open(&*disk)?, read_founders(&*disk)?, disk.space()?))
+            let (disk, space) = (&*disk, disk.space()?);
+            Ok::<_, Error>((
+                IdentityFile::open(disk)?,
+                read_founders(disk)?,
+                role_dirs(disk)?,
+                space,
+            ))
         };
-        let ((file, identity), founders, space) = host.blocking(read).await?;
+        let ((file, identity), founders, role_dirs, space) = host.blocking(read).await?;
         let identity = match identity {
             Some(Identity { node: Some(owner), .. }) if owner != host.node() => {
                 return Err(Error::ForeignDisk(owner));
             }
             Some(Identity { node: None, .. }) => founders_identity(host.node(), &founders),
+            Some(identity) if !identity.role_dirs.is_subset(&role_dirs) => {
+                tracing::warn!("a directory is gone from this disk, so the rest is not trusted");
+                blank_identity(&host, identity.peers)
+            }
             Some(identity) => identity,
-            None => disk::blank_identity(&host, Vec::new()),
+            None => blank_identity(&host, Vec::new()),
         };
         let rpc = Rpc::new(host);
         let mut seeds: Vec<Seed> = identity.peers.clone();
@@ -116,6 +131,8 @@ impl Agent {
             identity: RefCell::new(identity),
             file: (Gate::new(1), Cell::new(Some(file))),
             trusted: Cell::new(false),
+            rolled_back_serial: Cell::new(None),
+            is_registering: Cell::new(false),
             history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
             heard: Cell::new(None),
             seat: RefCell::new(None),

@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use baton_host::{Either, Signal, race};
 use baton_wire::{
     Address, NodeId, Role, TrioId,
-    council::{DiskFailed, Nudge, StoreLoad, WatchMap, Watched},
+    council::{DiskFailed, DiskRolledBack, Nudge, StoreLoad, WatchMap, Watched},
     map::{MapChange, MapUpdate},
     timing::HOLD,
 };
@@ -31,6 +31,15 @@ impl Agent {
         self.rpc.listen(move |from, failed: DiskFailed| {
             if from.node == agent.host().node() {
                 agent.note_disk_failure(failed);
+            }
+        });
+        let agent = self.clone();
+        self.rpc.listen(move |from, DiskRolledBack { replica }| {
+            if from.node == agent.host().node() {
+                agent
+                    .rolled_back_serial
+                    .set(agent.rolled_back_serial.get().max(Some(replica.serial)));
+                agent.changed.notify();
             }
         });
         let agent = self.clone();
@@ -60,6 +69,7 @@ impl Agent {
         let mut known_trios = None;
         loop {
             let (sent, nudger) = (self.host().now(), nudges.sender.get());
+            let was_registering = self.is_registering.get();
             let report = self.compose_report(known_trios.as_deref());
             // A nudge from a new leader ends the wait for the old one, which may be dead.
             let new_leader = nudges.arrived.until(|| nudges.sender.get() != nudger);
@@ -67,6 +77,12 @@ impl Agent {
             else {
                 continue;
             };
+            let is_outdated =
+                was_registering || report.stamp.disk != self.identity.borrow().stamp.disk;
+            if is_outdated && briefing.is_err() {
+                self.host().sleep(HOLD).await;
+                continue;
+            }
             let briefing = briefing?;
             known_trios = report.trios.or(known_trios).filter(|_| !briefing.wants_trios);
             self.heard.set(Some((briefing.leader, sent)));

@@ -1,7 +1,7 @@
 //! Seats and trios in the log.
 
 use baton_wire::{
-    NodeId, ShardId, TrioId,
+    NodeId, ReplicaId, ShardId, TrioId,
     council::ReportComplete,
     map::{MapChange, Seats, ShardInfo, Standing, TrioInfo, TrioMember},
 };
@@ -36,9 +36,13 @@ impl Writer<'_> {
         Seats { founders: voters.clone(), members: voters.clone(), wanted: voters }
     }
 
-    pub(super) fn seat(&mut self, group: GroupId, seated: Seated) {
+    /// A replica that has left the map may have been erased, so a late report cannot bring it back.
+    pub(super) fn seat(&mut self, group: GroupId, mut seated: Seated) {
         let is_news = self.seated.get(&group).is_some_and(|known| known.index < seated.index);
         if let Some(seats) = self.seats(group).filter(|_| is_news) {
+            let is_named = |it: &ReplicaId| seats.members.contains(it) || seats.wanted.contains(it);
+            seated.voters.retain(is_named);
+            seated.learners.retain(is_named);
             let members = [seated.voters.as_slice(), &seated.learners].concat();
             self.set_seats(group, Seats { members, ..seats.clone() });
             self.set_seated(group, seated);

@@ -6,7 +6,7 @@ use baton_council::{Error, Founder};
 use baton_rpc::Rpc;
 use baton_wire::{
     Address, NodeId, Role, ShardId,
-    council::{Announce, DiskFailed},
+    council::{Announce, DiskFailed, DiskRolledBack},
 };
 use baton_world::{DiskFaults, Verdict, World};
 
@@ -191,4 +191,33 @@ fn another_nodes_disk_is_refused() {
     cluster.boot(NodeId(6));
     cluster.wait_until("it stops", 1.0, |it| !it.exits.borrow().is_empty());
     assert!(matches!(cluster.exits.borrow()[&NodeId(6)], Error::ForeignDisk(NodeId(5))));
+}
+
+#[test]
+fn a_rollback_that_a_replica_notices_later_renews_the_disk_once() {
+    let cluster = Cluster::start(9, 5);
+    let node = cluster.other_seats()[0];
+    let replica = *cluster.map().council.members.iter().find(|it| it.node == node).unwrap();
+    let store = Rpc::new(cluster.world.host(node, Role::Store));
+    for _ in 0..20 {
+        store.cast(Address { node, role: Role::Council }, &DiskRolledBack { replica });
+        cluster.world.run_for(secs(0.1));
+    }
+    assert_starts_afresh(&cluster, node);
+    await_whole_council(&cluster);
+    assert!(cluster.map().trios.values().all(|trio| trio.epoch <= 2));
+    assert!(cluster.exits.borrow().is_empty());
+}
+
+#[test]
+fn a_disk_whose_store_alone_is_gone_starts_afresh() {
+    let mut cluster = Cluster::start(10, 6);
+    let (node, disk) = (NodeId(5), cluster.world.disk(NodeId(5)));
+    // Any entry of that name will do, and the simulated disk can remove only files.
+    disk.open("store", true).unwrap();
+    cluster.world.run_for(secs(3.0));
+    cluster.world.kill(node);
+    disk.remove("store").unwrap();
+    cluster.boot(node);
+    assert_starts_afresh(&cluster, node);
 }
