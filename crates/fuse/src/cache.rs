@@ -1,0 +1,127 @@
+//! What the kernel has cached, and how it is taken back (I4, I5).
+//!
+//! The kernel caches names and attributes for a lifetime that we choose, and pages until we drop
+//! them. A lifetime is given only under a token, and ends before the window does. The token can be
+//! recalled sooner, so each lifetime is recorded. Pages are covered by attributes: every `read`
+//! checks those first, and we drop old pages before we tell the kernel of a newer version.
+
+mod door;
+mod inode;
+mod lifetime;
+mod names;
+mod pages;
+mod recall;
+
+use std::{
+    cell::{Cell, RefCell},
+    io,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_host::{Host, Map, Signal, Time};
+use baton_wire::{Ino, fs::Attr};
+
+pub use door::{DOOR, Door};
+pub use inode::{Inode, Need, Tick};
+pub use lifetime::Lifetimes;
+pub use recall::Link;
+
+use crate::{
+    kernel::{device::Device, guard::Guard, init::Features, pool::Pool},
+    supervisor::Watch,
+};
+
+/// How long a caller may take, once its reply is written, to wake up and act on it. The kernel
+/// starts a lifetime only then, so lifetimes end this much before the window does.
+const WAKE_MARGIN: Duration = Duration::from_millis(100);
+/// How long after its end a lifetime is still revoked, in case its caller took even longer.
+const AFTERLIFE: Duration = Duration::from_secs(1);
+
+pub struct Caches {
+    pub host: Host,
+    pub device: Arc<Device>,
+    pub features: Features,
+    pub door: Door,
+    guard: Guard,
+    /// Every inode that the kernel has, or is about to have.
+    inodes: RefCell<Map<Ino, Inode>>,
+    names: RefCell<names::Names>,
+    watch: RefCell<Watch>,
+    /// Orders this mount's own changes against its fetches of attributes.
+    clock: Cell<Tick>,
+    /// Notified when a purge, an eviction or a settlement ends.
+    progress: Signal,
+    /// Separate, because the jobs of one kind may wait for those of another.
+    name_threads: Pool,
+    page_threads: Pool,
+}
+
+impl Caches {
+    pub fn new(
+        host: Host,
+        device: Arc<Device>,
+        features: Features,
+        mountpoint: &Path,
+        watch: Watch,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            door: Door::new(&host, mountpoint, device.clone()),
+            guard: Guard::new()?,
+            inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
+            names: RefCell::default(),
+            watch: RefCell::new(watch),
+            clock: Cell::default(),
+            progress: Signal::default(),
+            name_threads: Pool::new("fuse-names", device.clone()),
+            page_threads: Pool::new("fuse-pages", device.clone()),
+            host,
+            device,
+            features,
+        })
+    }
+
+    pub fn with_inode<T>(&self, ino: Ino, action: impl FnOnce(&mut Inode) -> T) -> Option<T> {
+        self.inodes.borrow_mut().get_mut(&ino).map(action)
+    }
+
+    /// Counts a reply that gives the kernel a reference to this inode.
+    pub fn looked_up(&self, attr: &Attr) {
+        self.inodes.borrow_mut().entry(attr.ino).or_insert_with(|| Inode::new(*attr)).lookups += 1;
+    }
+
+    pub fn forgotten(&self, ino: Ino, lookups: u64) {
+        let left = self.with_inode(ino, |inode| {
+            inode.lookups = inode.lookups.saturating_sub(lookups);
+            inode.lookups
+        });
+        if left == Some(0) && ino != Ino::ROOT {
+            self.inodes.borrow_mut().remove(&ino);
+            self.progress.notify();
+        }
+    }
+
+    /// Take this before fetching attributes, and pass it on with them.
+    pub fn now(&self) -> Tick {
+        self.clock.get()
+    }
+
+    pub fn tick(&self) -> Tick {
+        self.clock.update(Tick::next);
+        self.clock.get()
+    }
+
+    pub fn progress(&self) -> &Signal {
+        &self.progress
+    }
+
+    pub fn tidy(&self) {
+        self.names.borrow_mut().sweep(self.host.now());
+        self.watch.borrow_mut().check();
+    }
+
+    fn window_moved(&self, until: Time) {
+        self.watch.borrow().window_moved(until);
+    }
+}

@@ -1,0 +1,325 @@
+//! What the kernel may believe about one inode. This is bookkeeping alone, with no I/O.
+//!
+//! The kernel discards a reply's attributes if anything else touched the inode while the request
+//! was out, and then goes on with the size that it had. So we do not know its size: we know a
+//! range. A read that used a size outside the truth would end early, or run on into zeros.
+
+use baton_host::Time;
+use baton_wire::{
+    Ino,
+    fs::{Attr, Kind, Timestamp},
+};
+
+/// A place in the order of this mount's own changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tick(u64);
+
+impl Tick {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// What a reply's caller may go on to use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// Only the reply itself. If it is discarded, the kernel asks again.
+    Reply,
+    /// The kernel's own copy of the size, even if the reply is discarded.
+    Size,
+}
+
+/// Names a file's content. Buffered writes change the time and size before the version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Content(u64, Timestamp, u64);
+
+impl Content {
+    fn of(attr: &Attr) -> Self {
+        Self(attr.content_version, attr.mtime, attr.size)
+    }
+}
+
+#[derive(Debug)]
+pub struct Inode {
+    /// References that the kernel has not given back.
+    pub lookups: u64,
+    /// The end of the last lifetime given to its attributes.
+    pub attr_until: Time,
+    pub recalled_at: Option<Time>,
+    /// Open handles that can read or map the file. With none, no page can be reached.
+    pub readers: u32,
+    pub watch_slot: Option<u32>,
+    /// Handles whose locks are still being given up.
+    pub releasing: u32,
+    /// Purges of the whole file that have not finished.
+    pub purging: u32,
+    /// One task at a time brings the kernel up to date.
+    pub settling: bool,
+    /// A task is watching for changes, because pages were read without a token.
+    pub polled: bool,
+    /// The newest attributes told to the kernel, with the size that it should now have.
+    told: Attr,
+    /// The range within which the kernel's size lies.
+    floor: u64,
+    ceiling: u64,
+    /// Rises when a different size is told.
+    resizes: u64,
+    /// A size that is to be told once a purge has finished.
+    incoming: u64,
+    /// The newest content known. Whatever is read from now on is at least this new.
+    newest: Content,
+    /// The oldest content that a cached page may belong to.
+    pages: Option<Content>,
+    written_at: Tick,
+    cut_at: Tick,
+}
+
+/// What [`Inode::confirm_size`] compares with.
+#[derive(Clone, Copy)]
+pub struct SizeCheck {
+    pub resizes: u64,
+    size: u64,
+}
+
+impl Inode {
+    pub fn new(attr: Attr) -> Self {
+        Self {
+            lookups: 0,
+            attr_until: Time::default(),
+            recalled_at: None,
+            readers: 0,
+            watch_slot: None,
+            releasing: 0,
+            purging: 0,
+            settling: false,
+            polled: false,
+            told: attr,
+            floor: attr.size,
+            ceiling: attr.size,
+            resizes: 0,
+            incoming: 0,
+            newest: Content::of(&attr),
+            pages: None,
+            written_at: Tick::default(),
+            cut_at: Tick::default(),
+        }
+    }
+
+    /// The kernel has the root without having looked it up.
+    pub fn root() -> Self {
+        Self::new(blank(Ino::ROOT, Kind::Dir))
+    }
+
+    pub fn told(&self) -> &Attr {
+        &self.told
+    }
+
+    pub fn set_mode(&mut self, mode: u16) {
+        self.told.mode = mode;
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.pages.is_some()
+    }
+
+    pub fn has_pages_older_than(&self, attr: &Attr) -> bool {
+        self.pages.is_some_and(|pages| pages != Content::of(attr))
+    }
+
+    /// Call it when the read arrives, not when it is answered: its pages are locked already.
+    pub fn read_pages(&mut self) {
+        self.pages.get_or_insert(self.newest);
+    }
+
+    /// A purge of the whole file begins. False if there is nothing for it to do.
+    pub fn take_pages(&mut self) -> bool {
+        self.pages.take().is_some()
+    }
+
+    /// Whether attributes fetched from `since` on may be older than something the kernel knows.
+    pub fn supersedes(&self, attr: &Attr, since: Tick) -> bool {
+        attr.version < self.told.version || self.cut_at > since
+    }
+
+    /// Whether these attributes can be told with nothing done first.
+    pub fn admits(&self, attr: &Attr, since: Tick, need: Need) -> bool {
+        if self.readers == 0 {
+            return true;
+        }
+        let size_is_known = self.size_is_sure() && self.size_for(attr, since) == self.told.size;
+        !self.settling
+            && self.purging == 0
+            && !self.supersedes(attr, since)
+            && !self.has_pages_older_than(attr)
+            && (need == Need::Reply || size_is_known)
+    }
+
+    /// These attributes will be told after a purge.
+    pub fn expect(&mut self, attr: &Attr) {
+        self.newest = Content::of(attr);
+        self.incoming = attr.size;
+    }
+
+    /// Records attributes that are about to be in a reply.
+    pub fn tell(&mut self, attr: &Attr, since: Tick) {
+        let size = self.size_for(attr, since);
+        self.resizes += u64::from(size != self.told.size);
+        self.floor = self.floor.min(size);
+        self.ceiling = self.ceiling.max(size);
+        if !self.supersedes(attr, since) {
+            self.told = Attr { size, ..*attr };
+            self.newest = Content::of(attr);
+        }
+    }
+
+    /// Attributes that one of our writes overlapped must not take its bytes away again. Their own
+    /// reply cannot: it lands before that write's does, or is discarded.
+    pub fn size_for(&self, attr: &Attr, since: Tick) -> u64 {
+        if self.written_at > since { attr.size.max(self.told.size) } else { attr.size }
+    }
+
+    /// The kernel grows the file by itself when a write is answered.
+    pub fn wrote_up_to(&mut self, end: u64, now: Tick) {
+        self.written_at = now;
+        for size in [&mut self.told.size, &mut self.floor, &mut self.ceiling] {
+            *size = end.max(*size);
+        }
+    }
+
+    /// The file has been truncated. Attributes fetched before now are not to be told.
+    pub fn cut(&mut self, attr: &Attr, now: Tick) {
+        (self.cut_at, self.incoming) = (now, 0);
+        self.tell(attr, now);
+    }
+
+    /// The kernel takes the size of this mount's own truncation whatever else is going on.
+    pub fn truncated(&mut self, attr: &Attr, now: Tick) {
+        self.cut(attr, now);
+        if self.readers == 0 && self.told.size == attr.size {
+            (self.floor, self.ceiling) = (attr.size, attr.size);
+        }
+    }
+
+    /// Whether the kernel might take the padding after a read that ends here for data.
+    pub fn may_reach_past(&self, end: u64) -> bool {
+        self.ceiling.max(self.incoming) > end
+    }
+
+    pub fn largest_size(&self) -> u64 {
+        self.ceiling
+    }
+
+    pub fn size_is_sure(&self) -> bool {
+        self.floor == self.ceiling
+    }
+
+    pub fn size_check(&self) -> SizeCheck {
+        SizeCheck { resizes: self.resizes, size: self.told.size }
+    }
+
+    /// The kernel has shown its size, after all replies from before `check` were made void. Only
+    /// our own writes can have raised it since.
+    pub fn confirm_size(&mut self, check: SizeCheck, seen: u64) {
+        if check.resizes == self.resizes && (check.size..=self.told.size).contains(&seen) {
+            (self.floor, self.ceiling) = (self.told.size, self.told.size);
+        }
+    }
+
+    pub fn settled(&mut self) {
+        (self.settling, self.incoming) = (false, 0);
+    }
+}
+
+pub fn blank(ino: Ino, kind: Kind) -> Attr {
+    Attr {
+        ino,
+        kind,
+        mode: 0,
+        uid: 0,
+        gid: 0,
+        nlink: 1,
+        rdev: 0,
+        size: 0,
+        allocated: 0,
+        atime: Timestamp::default(),
+        mtime: Timestamp::default(),
+        ctime: Timestamp::default(),
+        parent: ino,
+        has_xattrs: false,
+        version: 0,
+        content_version: 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Tick = Tick(0);
+
+    fn version(version: u64, size: u64) -> Attr {
+        Attr { version, content_version: version, size, ..blank(Ino(7), Kind::File) }
+    }
+
+    fn open_with_pages(attr: Attr) -> Inode {
+        let mut inode = Inode { readers: 1, ..Inode::new(attr) };
+        inode.read_pages();
+        inode
+    }
+
+    #[test]
+    fn unchanged_content_keeps_its_pages() {
+        let inode = open_with_pages(version(1, 10));
+        let after_chmod = Attr { version: 2, mode: 0o600, ..version(1, 10) };
+        assert!(inode.admits(&after_chmod, START, Need::Size));
+        assert!(!inode.admits(&version(2, 10), START, Need::Reply));
+    }
+
+    #[test]
+    fn a_closed_file_remembers_that_its_pages_are_old() {
+        let mut inode = Inode { readers: 0, ..open_with_pages(version(1, 10)) };
+        assert!(inode.admits(&version(2, 10), START, Need::Size));
+        inode.tell(&version(2, 10), START);
+        inode.read_pages();
+        assert!(inode.has_pages_older_than(&version(2, 10)));
+    }
+
+    #[test]
+    fn a_new_size_is_unsure_until_the_kernel_shows_it() {
+        let mut inode = Inode { readers: 1, ..Inode::new(version(1, 10)) };
+        inode.tell(&version(2, 20), START);
+        assert!(!inode.admits(&version(2, 20), START, Need::Size));
+        inode.confirm_size(inode.size_check(), 10);
+        assert!(!inode.size_is_sure());
+        inode.confirm_size(inode.size_check(), 20);
+        assert!(inode.admits(&version(2, 20), START, Need::Size));
+    }
+
+    #[test]
+    fn a_size_told_during_the_check_spoils_it() {
+        let mut inode = Inode::new(version(1, 10));
+        inode.tell(&version(2, 20), START);
+        let check = inode.size_check();
+        inode.tell(&version(3, 30), START);
+        inode.confirm_size(check, 20);
+        assert!(!inode.size_is_sure());
+    }
+
+    #[test]
+    fn a_short_read_overrules_growth_that_is_waiting_for_its_purge() {
+        let mut inode = open_with_pages(version(1, 10));
+        inode.expect(&version(2, 50));
+        assert!(inode.may_reach_past(10));
+        inode.cut(&version(3, 10), START.next());
+        assert!(!inode.may_reach_past(10));
+        assert!(inode.supersedes(&version(2, 50), START));
+    }
+
+    #[test]
+    fn attributes_fetched_during_our_own_write_do_not_shrink_the_file() {
+        let mut inode = Inode::new(version(1, 10));
+        inode.wrote_up_to(40, START.next());
+        inode.tell(&version(1, 10), START);
+        assert_eq!((inode.told().size, inode.size_is_sure()), (40, true));
+    }
+}

@@ -1,0 +1,72 @@
+//! Giving lifetimes to the names and attributes in a reply.
+
+use std::{cell::Cell, time::Duration};
+
+use baton_host::Time;
+use baton_wire::{
+    Ino,
+    fs::{Attr, Kind, Name},
+};
+
+use super::{Caches, WAKE_MARGIN, names::Lease};
+
+/// The lifetimes of one reply. Nothing may be awaited between making it and sending it, so that no
+/// recall can come between the client's word and the record.
+pub struct Lifetimes<'a> {
+    caches: &'a Caches,
+    now: Time,
+    /// The guard's deadline, once a lifetime has been counted from it.
+    start: Cell<Option<Time>>,
+}
+
+impl Caches {
+    pub fn lifetimes(&self) -> Lifetimes<'_> {
+        Lifetimes { caches: self, now: self.host.now(), start: Cell::new(None) }
+    }
+}
+
+impl Lifetimes<'_> {
+    /// `trusted` is the end of the window, if the attributes are held under a token.
+    pub fn of_attr(&self, attr: &Attr, trusted: Option<Time>) -> Duration {
+        let Some(end) = trusted else { return Duration::ZERO };
+        if attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(attr.ino) {
+            return Duration::ZERO;
+        }
+        let known = self.caches.with_inode(attr.ino, |inode| inode.attr_until = end);
+        known.map_or(Duration::ZERO, |()| self.until(end))
+    }
+
+    /// `kind` is `None` if the name is absent.
+    pub fn of_name(
+        &self,
+        (dir, name): (Ino, &Name),
+        kind: Option<Kind>,
+        trusted: Option<Time>,
+    ) -> Duration {
+        let mut names = self.caches.names.borrow_mut();
+        let worthwhile = kind.is_some() || names.missed_before(dir, name);
+        let Some(until) = trusted.filter(|_| worthwhile && !names.is_hot(dir, self.now)) else {
+            return Duration::ZERO;
+        };
+        let absent_until = if kind.is_none() { until } else { Time::default() };
+        let directory_at = (kind == Some(Kind::Dir)).then_some(self.now);
+        names.record(dir, name, Lease { until, absent_until, directory_at });
+        self.until(until)
+    }
+
+    /// Writes the reply. If it has become too late for its lifetimes, `without` is sent instead.
+    pub fn send(self, unique: u64, body: &[u8], without: impl FnOnce() -> Vec<u8>) {
+        let Caches { device, guard, .. } = self.caches;
+        if self.start.get().is_none() {
+            device.reply(unique, body);
+        } else if !guard.reply(device, unique, body) {
+            device.reply(unique, &without());
+        }
+    }
+
+    fn until(&self, end: Time) -> Duration {
+        let start = self.start.get().unwrap_or_else(|| self.caches.guard.deadline(self.now));
+        self.start.set(Some(start));
+        end - WAKE_MARGIN - start
+    }
+}

@@ -1,0 +1,10 @@
+//! The `/dev/fuse` protocol: mounting, requests, replies and notifications.
+
+pub mod abi;
+pub mod convert;
+pub mod device;
+pub mod guard;
+pub mod init;
+pub mod mount;
+pub mod pool;
+pub mod request;

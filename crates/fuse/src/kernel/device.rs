@@ -1,0 +1,107 @@
+//! One connection to the kernel. Any thread may write to it.
+
+use std::{
+    io::IoSlice,
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
+};
+
+use baton_wire::{Errno, Ino, fs::Name};
+use rustix::io::Errno as OsError;
+use zerocopy::IntoBytes;
+
+use super::abi::{self, flag, notify};
+
+const HEADER_LEN: usize = size_of::<abi::OutHeader>();
+
+pub struct Device(OwnedFd);
+
+impl Device {
+    pub fn new(fd: OwnedFd) -> Self {
+        Self(fd)
+    }
+
+    pub fn reply(&self, unique: u64, body: &[u8]) {
+        report(self.send(unique, 0, [body, &[]]));
+    }
+
+    pub fn fail(&self, unique: u64, error: Errno) {
+        report(self.send(unique, -error.0, [&[], &[]]));
+    }
+
+    pub fn reply_in_parts(&self, unique: u64, parts: &[impl AsRef<[u8]>]) {
+        if parts.len() >= libc::UIO_MAXIOV as usize {
+            let parts: Vec<&[u8]> = parts.iter().map(AsRef::as_ref).collect();
+            return self.reply(unique, &parts.concat());
+        }
+        let len = HEADER_LEN + parts.iter().map(|part| part.as_ref().len()).sum::<usize>();
+        let header = abi::OutHeader { len: len as u32, error: 0, unique };
+        let parts = std::iter::once(header.as_bytes()).chain(parts.iter().map(AsRef::as_ref));
+        report(rustix::io::writev(self, &parts.map(IoSlice::new).collect::<Vec<_>>()).map(drop));
+    }
+
+    /// Makes the kernel ask again for attributes, and discard the replies that are on their way.
+    /// It never blocks. False if the kernel has no such inode, or has not built it yet.
+    pub fn drop_attr(&self, ino: Ino) -> bool {
+        let args = abi::InvalInode { node: ino.0, offset: -1, len: 0 };
+        self.notify(notify::INVAL_INODE, [args.as_bytes(), &[]])
+    }
+
+    /// As [`Self::drop_attr`], and also writes out, unmaps and drops the pages from `offset` on,
+    /// for `len` bytes or, if that is 0, to the end. It waits for their reads to be answered.
+    pub fn drop_pages(&self, ino: Ino, offset: u64, len: u64) {
+        let clamp = |number: u64| number.min(i64::MAX as u64) as i64;
+        let args = abi::InvalInode { node: ino.0, offset: clamp(offset), len: clamp(len) };
+        self.notify(notify::INVAL_INODE, [args.as_bytes(), &[]]);
+    }
+
+    /// Drops a name and all below it. It waits for whoever has the directory locked.
+    pub fn drop_name(&self, dir: Ino, name: &Name) {
+        self.invalidate_entry(dir, name, 0);
+    }
+
+    /// Ends a name's lifetime, and keeps it if the next lookup confirms it. A reply that is on its
+    /// way starts the lifetime again. It waits for whoever has the directory locked.
+    pub fn expire_name(&self, dir: Ino, name: &Name) {
+        self.invalidate_entry(dir, name, flag::ENTRY_EXPIRE_ONLY);
+    }
+
+    fn invalidate_entry(&self, dir: Ino, name: &Name, flags: u32) {
+        let args = abi::InvalEntry { dir: dir.0, name_len: name.0.len() as u32, flags };
+        self.notify(notify::INVAL_ENTRY, [args.as_bytes(), &[&name.0, &b"\0"[..]].concat()]);
+    }
+
+    fn notify(&self, code: i32, body: [&[u8]; 2]) -> bool {
+        if cfg!(sabotage = "kernel-invalidation") {
+            return true;
+        }
+        let outcome = self.send(0, code, body);
+        report(outcome);
+        outcome != Err(OsError::NOENT)
+    }
+
+    fn send(&self, unique: u64, error: i32, body: [&[u8]; 2]) -> Result<(), OsError> {
+        let len = (HEADER_LEN + body[0].len() + body[1].len()) as u32;
+        let header = abi::OutHeader { len, error, unique };
+        rustix::io::writev(self, &[header.as_bytes(), body[0], body[1]].map(IoSlice::new)).map(drop)
+    }
+}
+
+/// `ENOENT` means that the request or the inode has gone, and `ENODEV` that the mount has.
+pub fn report(outcome: Result<(), OsError>) {
+    match outcome {
+        Ok(()) | Err(OsError::NOENT | OsError::NODEV) => {}
+        Err(error) => tracing::warn!(%error, "the kernel refused a message"),
+    }
+}
+
+impl AsFd for Device {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl AsRawFd for Device {
+    fn as_raw_fd(&self) -> RawFd {
+        self.0.as_raw_fd()
+    }
+}

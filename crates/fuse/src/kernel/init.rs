@@ -1,0 +1,74 @@
+//! Agreeing on features with the kernel.
+
+use std::io;
+
+use super::abi::{self, feature::*};
+
+const MAJOR: u32 = 7;
+/// The newest version whose layouts we know.
+const MINOR: u32 = 38;
+/// From this version on, a lookup's reply is discarded if its inode was evicted meanwhile.
+const MINOR_THAT_TRACKS_EVICTION: u32 = 42;
+
+pub const MAX_WRITE: usize = 1024 * 1024;
+const MAX_PAGES_PER_REQUEST: u16 = 256;
+/// High, so that reads of a dead writer's files cannot use up the slots that other files need.
+const MAX_BACKGROUND: u16 = 8192;
+
+/// Without these, caches or locks would not be coherent between nodes.
+const REQUIRED: u64 = AUTO_INVAL_DATA | POSIX_LOCKS | FLOCK_LOCKS | ATOMIC_O_TRUNC;
+const WANTED: u64 = REQUIRED
+    | ASYNC_READ
+    | BIG_WRITES
+    | DONT_MASK
+    | DO_READDIRPLUS
+    | READDIRPLUS_AUTO
+    | PARALLEL_DIROPS
+    | MAX_PAGES
+    | CACHE_SYMLINKS
+    | HANDLE_KILLPRIV_V2
+    | INIT_EXT
+    | HAS_EXPIRE_ONLY
+    | DIRECT_IO_ALLOW_MMAP;
+
+/// What this kernel can do, and older ones cannot.
+#[derive(Clone, Copy, Debug)]
+pub struct Features {
+    /// A file that bypasses the page cache can still be mapped.
+    pub map_direct_files: bool,
+    /// A name's lifetime can be ended without dropping the name.
+    pub expire_names: bool,
+    /// Attributes in a lookup's reply cannot outlive an invalidation that overtakes the reply.
+    pub safe_lookup_attrs: bool,
+}
+
+pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitOut, Features)> {
+    let mut offered = u64::from(offer.flags);
+    if offered & INIT_EXT != 0 {
+        offered |= u64::from(more_flags) << 32;
+    }
+    if offer.major != MAJOR || offered & REQUIRED != REQUIRED {
+        let (major, minor) = (offer.major, offer.minor);
+        return Err(io::Error::other(format!("this kernel's FUSE {major}.{minor} is too old")));
+    }
+    let agreed = offered & WANTED;
+    let answer = abi::InitOut {
+        major: MAJOR,
+        minor: MINOR,
+        max_readahead: offer.max_readahead,
+        flags: agreed as u32,
+        more_flags: (agreed >> 32) as u32,
+        max_background: MAX_BACKGROUND,
+        congestion_threshold: MAX_BACKGROUND,
+        max_write: MAX_WRITE as u32,
+        time_granularity: 1,
+        max_pages: MAX_PAGES_PER_REQUEST,
+        ..Default::default()
+    };
+    let features = Features {
+        map_direct_files: agreed & DIRECT_IO_ALLOW_MMAP != 0,
+        expire_names: agreed & HAS_EXPIRE_ONLY != 0,
+        safe_lookup_attrs: offer.minor >= MINOR_THAT_TRACKS_EVICTION,
+    };
+    Ok((answer, features))
+}

@@ -1,0 +1,178 @@
+//! Mounting and unmounting: with system calls as root, through `fusermount3` otherwise.
+//!
+//! Nothing here looks inside a mount, whose daemon may be dead, stopped, or this very thread.
+
+use std::{
+    ffi::CString,
+    fs,
+    io::{self, IoSliceMut},
+    mem::MaybeUninit,
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::{ffi::OsStrExt, net::UnixStream},
+    },
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use rustix::{
+    fs::{Mode, OFlags},
+    io::Errno as OsError,
+    mount::{MountFlags, UnmountFlags},
+    net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags},
+    process::geteuid,
+};
+
+use super::device::Device;
+
+const TYPE: &str = "fuse.baton";
+const HELPER: &str = "fusermount3";
+const HELPER_OPTIONS: &str = "default_permissions,noatime,fsname=baton,subtype=baton";
+/// The most mounts of ours that are removed from one path.
+const STACKED_MAX: usize = 16;
+
+/// The path as the mount table shows it.
+pub fn resolve(path: &Path) -> io::Result<PathBuf> {
+    // Unlike `canonicalize`, this asks nothing of what is mounted there.
+    let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+        .map_err(|error| explain(error, "find", path))?;
+    fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))
+}
+
+/// Mounts in place of any earlier mount of ours.
+pub fn mount(path: &Path) -> io::Result<Device> {
+    let fd = if geteuid().is_root() { mount_directly(path)? } else { mount_by_helper(path)? };
+    rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
+    Ok(Device::new(fd))
+}
+
+fn mount_directly(path: &Path) -> io::Result<OwnedFd> {
+    let fd = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
+        .map_err(|error| explain(error, "open", Path::new("/dev/fuse")))?;
+    let options = CString::new(format!(
+        "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
+        fd.as_raw_fd()
+    ))?;
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+    unmount(path)?;
+    rustix::mount::mount("baton", path, TYPE, flags, options.as_c_str())
+        .map_err(|error| explain(error, "mount at", path))?;
+    Ok(fd)
+}
+
+fn mount_by_helper(path: &Path) -> io::Result<OwnedFd> {
+    unmount(path)?;
+    // Other users are let in only where /etc/fuse.conf allows it.
+    ask_helper(path, &format!("{HELPER_OPTIONS},allow_other"))
+        .or_else(|_| ask_helper(path, HELPER_OPTIONS))
+}
+
+fn ask_helper(path: &Path, options: &str) -> io::Result<OwnedFd> {
+    let (ours, theirs) = UnixStream::pair()?;
+    let mut helper = Command::new(HELPER);
+    helper.args(["-o", options, "--"]).arg(path);
+    run(helper.env("_FUSE_COMMFD", "0").stdin(OwnedFd::from(theirs)))?;
+
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
+    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
+    let fd = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut fds) => fds.next(),
+        _ => None,
+    });
+    fd.ok_or_else(|| io::Error::other(format!("{HELPER} sent no descriptor")))
+}
+
+/// Fails every call on the BatonFS mount at this path, and takes it out of the tree even if
+/// programs still use it. It is no error if there is none.
+pub fn unmount(path: &Path) -> io::Result<()> {
+    let Ok(path) = resolve(path) else { return Ok(()) };
+    for _ in 0..STACKED_MAX {
+        let Some(connection) = connection_at(&path)? else { break };
+        if geteuid().is_root() {
+            rustix::mount::unmount(&path, UnmountFlags::FORCE | UnmountFlags::DETACH)
+                .map_err(|error| explain(error, "unmount", &path))?;
+        } else {
+            abort_by_number(connection);
+            run(Command::new(HELPER).args(["-uz", "--"]).arg(&path))?;
+        }
+    }
+    Ok(())
+}
+
+/// Fails every call on the BatonFS mount at this path, but leaves it in place, so that programs
+/// get an error rather than the empty directory beneath. It is no error if there is none.
+pub fn abort(path: &Path) -> io::Result<()> {
+    let Ok(path) = resolve(path) else { return Ok(()) };
+    connection_at(&path)?.map_or(Ok(()), |connection| abort_connection(&path, connection))
+}
+
+/// As [`abort`], but leaves alone a later mount that has taken this connection's place.
+pub fn abort_connection(path: &Path, connection: u32) -> io::Result<()> {
+    // A forced unmount aborts the connection first, and then fails because this keeps it busy.
+    let _busy = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    if !geteuid().is_root() || connection_at(path)? != Some(connection) {
+        abort_by_number(connection);
+        return Ok(());
+    }
+    match rustix::mount::unmount(path, UnmountFlags::FORCE) {
+        Ok(()) | Err(OsError::BUSY) => Ok(()),
+        Err(error) => Err(explain(error, "abort the mount at", path)),
+    }
+}
+
+/// Does nothing where the control file system is not mounted.
+fn abort_by_number(connection: u32) {
+    let _ = fs::write(format!("/sys/fs/fuse/connections/{connection}/abort"), "1");
+}
+
+/// The number of the topmost mount at a resolved path, if that is one of ours.
+pub fn connection_at(path: &Path) -> io::Result<Option<u32>> {
+    Ok(find_connection(&fs::read("/proc/self/mountinfo")?, path))
+}
+
+fn find_connection(table: &[u8], path: &Path) -> Option<u32> {
+    let escape = |&byte: &u8| match byte {
+        b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
+        _ => vec![byte],
+    };
+    let escaped: Vec<u8> = path.as_os_str().as_bytes().iter().flat_map(escape).collect();
+    let fields = table
+        .rsplit(|&byte| byte == b'\n')
+        .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
+        .find(|fields| fields.get(4) == Some(&&escaped[..]))?;
+    let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
+    let (_, minor) = str::from_utf8(fields[2]).ok()?.split_once(':')?;
+    minor.parse().ok().filter(|_| *kind == TYPE.as_bytes())
+}
+
+fn run(helper: &mut Command) -> io::Result<()> {
+    let output = helper.output().map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot run {HELPER} (from package fuse3): {error}"))
+    })?;
+    if output.status.success() {
+        return Ok(());
+    }
+    Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned()))
+}
+
+fn explain(error: OsError, action: &str, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_topmost_mount_counts_and_only_if_it_is_ours() {
+        let table = b"30 1 0:41 / /mnt/a\\040b rw shared:1 - fuse.baton baton rw\n\
+            31 30 0:42 / /mnt/a\\040b rw - fuse.baton baton rw\n\
+            32 1 0:43 / /mnt/c rw - fuse.baton baton rw\n\
+            33 32 0:44 / /mnt/c rw - tmpfs none rw\n";
+        assert_eq!(find_connection(table, Path::new("/mnt/a b")), Some(42));
+        assert_eq!(find_connection(table, Path::new("/mnt/c")), None);
+        assert_eq!(find_connection(table, Path::new("/mnt")), None);
+    }
+}

@@ -1,0 +1,117 @@
+//! Serving each request with calls on the client. The kernel has already checked permissions.
+
+mod attrs;
+mod create;
+mod files;
+mod listing;
+mod locks;
+mod names;
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use baton_client::Client;
+use baton_host::{Host, Map, Task};
+use baton_wire::{Errno, Ino};
+use zerocopy::{Immutable, IntoBytes};
+
+use crate::{
+    cache::{Caches, DOOR},
+    kernel::request::{Op, Request},
+};
+
+const TIDY_EVERY: Duration = Duration::from_secs(1);
+
+/// A handler either answers its request and returns `Ok`, or leaves the error to be sent.
+type Result<T = ()> = std::result::Result<T, Errno>;
+
+pub struct Filesystem {
+    client: Client,
+    caches: Rc<Caches>,
+    files: RefCell<Map<u64, files::OpenFile>>,
+    listings: RefCell<listing::Listings>,
+    /// The lock requests that a signal can end, by their unique numbers.
+    lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
+}
+
+impl Filesystem {
+    pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
+        let (files, listings, lock_waiters) = Default::default();
+        Rc::new(Self { client, caches, files, listings, lock_waiters })
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.caches.host
+    }
+
+    pub fn start_upkeep(&self) -> Task {
+        let caches = self.caches.clone();
+        // The first walk to the door needs the root's lock, so take it while nobody else wants it.
+        drop(caches.door.knock(Ino::default()));
+        self.host().spawn_owned(async move {
+            loop {
+                caches.host.sleep(TIDY_EVERY).await;
+                caches.tidy();
+            }
+        })
+    }
+
+    pub async fn serve(self: Rc<Self>, request: Request, op: Op) {
+        if let Err(error) = self.dispatch(&request, op).await {
+            self.caches.device.fail(request.unique, error);
+        }
+    }
+
+    /// The futures of the rarer requests are boxed, to keep the common ones small.
+    async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
+        match op {
+            Op::Forget(list) => {
+                list.iter().for_each(|item| self.caches.forgotten(Ino(item.node), item.lookups));
+                Ok(())
+            }
+            Op::Interrupt { unique } => self.interrupt(unique),
+            Op::Refused(error) => Err(error),
+            op if request.ino == DOOR => self.at_the_door(request, op),
+            Op::Lookup(name) => self.lookup(request, &name).await,
+            Op::GetAttr(args) => self.get_attr(request, &args).await,
+            Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,
+            Op::ReadLink => Box::pin(self.read_link(request)).await,
+            Op::Symlink { name, target } => Box::pin(self.symlink(request, &name, target)).await,
+            Op::Mknod(args, name) => Box::pin(self.mknod(request, &args, &name)).await,
+            Op::Link(ino, name) => Box::pin(self.link(request, ino, &name)).await,
+            Op::Remove { name, directory } => {
+                Box::pin(self.remove(request, &name, directory)).await
+            }
+            Op::Rename(args, from, to) => Box::pin(self.rename(request, &args, &from, &to)).await,
+            Op::Create(args, name) => Box::pin(self.create(request, &args, &name)).await,
+            Op::Open(args) => Box::pin(self.open(request, &args)).await,
+            Op::Read(args) => Box::pin(self.read(request, &args)).await,
+            Op::Write(args, data) => Box::pin(self.write(request, &args, data)).await,
+            Op::Fallocate(args) => Box::pin(self.fallocate(request, &args)).await,
+            Op::Fsync { handle } => Box::pin(self.fsync(request, handle)).await,
+            Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
+            Op::Release { handle } => Box::pin(self.release(request, handle)).await,
+            Op::OpenDir => self.open_dir(request),
+            Op::ReadDir { io, plus } => Box::pin(self.read_dir(request, &io, plus)).await,
+            Op::ReleaseDir { handle } => self.release_dir(request, handle),
+            Op::SetXattr { name, value, flags } => {
+                Box::pin(self.set_xattr(request, name, value, flags)).await
+            }
+            Op::GetXattr { name, room } => Box::pin(self.get_xattr(request, &name, room)).await,
+            Op::ListXattr { room } => Box::pin(self.list_xattrs(request, room)).await,
+            Op::TestLock(args) => Box::pin(self.test_lock(request, &args)).await,
+            Op::Lock { args, wait } => Box::pin(self.lock(request, &args, wait)).await,
+            Op::Statfs => self.statfs(request),
+            Op::Nothing => self.done(request),
+            Op::Init { .. } => Err(Errno::INVAL),
+        }
+    }
+
+    fn answer<T: IntoBytes + Immutable + ?Sized>(&self, request: &Request, body: &T) -> Result {
+        self.caches.device.reply(request.unique, body.as_bytes());
+        Ok(())
+    }
+
+    fn done(&self, request: &Request) -> Result {
+        self.answer(request, &())
+    }
+}

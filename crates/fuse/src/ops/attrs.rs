@@ -1,0 +1,165 @@
+//! Attributes, extended attributes, symlink targets and free space.
+
+use std::time::Duration;
+
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
+};
+use bytes::Bytes;
+use zerocopy::IntoBytes;
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::{Need, Tick},
+    kernel::{abi, convert, request::Request},
+};
+
+/// How often attributes are fetched again because the file was truncated meanwhile.
+const SETTLE_TRIES: usize = 64;
+const STATFS_BLOCK: u64 = 4096;
+const ACL_PREFIX: &[u8] = b"system.";
+
+impl Filesystem {
+    /// Gives these attributes or newer ones, once it is safe to put them in a reply. Await nothing
+    /// between this and the reply.
+    pub(super) async fn tellable(&self, attr: Attr, since: Tick, need: Need) -> Result<Attr> {
+        if self.caches.try_tell(&attr, since, need) {
+            return Ok(attr);
+        }
+        Box::pin(self.settle(attr, since, need)).await
+    }
+
+    async fn settle(&self, mut attr: Attr, mut since: Tick, need: Need) -> Result<Attr> {
+        let turn = self.caches.turn(attr.ino).await;
+        for _ in 0..SETTLE_TRIES {
+            if self.caches.settle(&turn, &attr, since, need).await {
+                return Ok(attr);
+            }
+            since = self.caches.now();
+            attr = self.client.stat(attr.ino).await?;
+        }
+        tracing::error!(ino = %attr.ino, "EIO: the file was truncated whenever we looked at it");
+        Err(Errno::IO)
+    }
+
+    /// Drops the file's pages if it has changed. True if a token covers them from now on.
+    pub(super) async fn revalidate(&self, ino: Ino) -> Result<bool> {
+        let since = self.caches.now();
+        let attr = self.tellable(self.client.stat(ino).await?, since, Need::Size).await?;
+        Ok(self.client.cached_attr(ino) == Some(attr))
+    }
+
+    pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
+        let since = self.caches.now();
+        // A handle comes with it when the kernel is about to read, or to seek to the end.
+        let attr = match self.client.cached_attr(request.ino) {
+            Some(attr) => attr,
+            None if args.flags & abi::flag::GETATTR_HANDLE != 0 => {
+                Box::pin(self.client.stat_for_read(request.ino)).await?
+            }
+            None => Box::pin(self.client.stat(request.ino)).await?,
+        };
+        if attr.kind == Kind::Dir {
+            self.caches.unbarred(attr.ino).await;
+        }
+        let attr = self.tellable(attr, since, Need::Size).await?;
+        let lifetimes = self.caches.lifetimes();
+        let ttl = lifetimes.of_attr(&attr, self.client.trust_attr(&attr));
+        let with = |ttl| convert::attr_out(convert::attr(&attr), ttl);
+        let without = || with(Duration::ZERO).as_bytes().to_vec();
+        lifetimes.send(request.unique, with(ttl).as_bytes(), without);
+        Ok(())
+    }
+
+    pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
+        let (set, since) = (convert::set_attr(args), self.caches.now());
+        let attr = match set.size {
+            Some(_) => self.truncate(request.ino, set).await?,
+            None => {
+                let attr = self.client.set_attr(request.ino, set).await?;
+                self.tellable(attr, since, Need::Reply).await?
+            }
+        };
+        // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
+        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
+    }
+
+    /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
+    /// The pages keep their old version, so the next `GETATTR` purges them.
+    pub(super) async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
+        let attr = self.client.set_attr(ino, set).await?;
+        let now = self.caches.tick();
+        self.caches.with_inode(ino, |inode| inode.truncated(&attr, now));
+        Ok(attr)
+    }
+
+    pub(super) async fn read_link(&self, request: &Request) -> Result {
+        self.answer(request, &self.client.readlink(request.ino).await?[..])
+    }
+
+    pub(super) async fn set_xattr(
+        &self,
+        request: &Request,
+        name: Bytes,
+        value: Option<Bytes>,
+        flags: u32,
+    ) -> Result {
+        let mode = match flags as i32 {
+            _ if name.starts_with(ACL_PREFIX) => return Err(Errno::NOTSUP),
+            0 => XattrMode::Any,
+            libc::XATTR_CREATE => XattrMode::Create,
+            libc::XATTR_REPLACE => XattrMode::Replace,
+            _ => return Err(Errno::INVAL),
+        };
+        self.client.set_xattr(request.ino, name, value, mode).await?;
+        self.done(request)
+    }
+
+    pub(super) async fn get_xattr(&self, request: &Request, name: &Bytes, room: u32) -> Result {
+        if name.starts_with(ACL_PREFIX) {
+            return Err(Errno::NOTSUP);
+        }
+        let xattrs = self.client.xattrs(request.ino).await?;
+        let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;
+        self.answer_within(request, value, room)
+    }
+
+    pub(super) async fn list_xattrs(&self, request: &Request, room: u32) -> Result {
+        let mut list = Vec::new();
+        for (name, _) in self.client.xattrs(request.ino).await?.iter() {
+            if request.caller.uid == 0 || !name.starts_with(b"trusted.") {
+                list.extend_from_slice(name);
+                list.push(0);
+            }
+        }
+        self.answer_within(request, &list, room)
+    }
+
+    /// A caller with no room is asking how much it needs.
+    fn answer_within(&self, request: &Request, bytes: &[u8], room: u32) -> Result {
+        match room as usize {
+            0 => self.answer(request, &abi::SizeOut { size: bytes.len() as u32, padding: 0 }),
+            room if room < bytes.len() => Err(Errno::RANGE),
+            _ => self.answer(request, bytes),
+        }
+    }
+
+    /// Inodes come from no fixed table, so a block's worth of space is reported as one.
+    pub(super) fn statfs(&self, request: &Request) -> Result {
+        let usage = self.client.usage();
+        let (blocks, free) = (usage.total / STATFS_BLOCK, usage.free / STATFS_BLOCK);
+        let statfs = abi::StatfsOut {
+            blocks,
+            free,
+            available: free,
+            files: blocks,
+            files_free: free,
+            block_size: STATFS_BLOCK as u32,
+            fragment_size: STATFS_BLOCK as u32,
+            name_max: NAME_MAX as u32,
+            ..Default::default()
+        };
+        self.answer(request, &statfs)
+    }
+}

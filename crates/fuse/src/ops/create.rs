@@ -1,0 +1,97 @@
+//! `open` with `O_CREAT` of a name that the kernel found absent, and another node may have taken.
+
+use baton_wire::{
+    Errno,
+    fs::{Attr, Kind, Name},
+};
+use zerocopy::IntoBytes;
+
+use super::{
+    Filesystem, Result,
+    files::OpenFlags,
+    names::{Occasion, new_inode},
+};
+use crate::kernel::{abi, request::Request};
+
+/// How often the name may come and go between our attempts to create it and to open it.
+const CREATE_TRIES: usize = 64;
+
+impl Filesystem {
+    pub(super) async fn create(
+        &self,
+        request: &Request,
+        args: &abi::CreateIn,
+        name: &Name,
+    ) -> Result {
+        let flags = OpenFlags::new(args.flags, args.open_flags);
+        let inode = new_inode(request, args.mode, args.umask)?;
+        for _ in 0..CREATE_TRIES {
+            let created =
+                self.client.create(request.ino, name, inode.clone(), flags.access()).await;
+            let (attr, opened) = match created {
+                Ok((attr, handle)) => {
+                    self.caches.looked_up(&attr);
+                    (attr, self.adopt(&attr, handle, flags))
+                }
+                Err(Errno::EXIST) if !flags.has(libc::O_EXCL) => {
+                    match self.open_existing(request, name, flags).await? {
+                        Some(found) => found,
+                        None => continue,
+                    }
+                }
+                Err(error) => return Err(error),
+            };
+            self.answer_entry(request, name, Some(&attr), Occasion::Made, opened.as_bytes())?;
+            // The reply has counted the kernel's reference, so ours can go.
+            self.caches.forgotten(attr.ino, 1);
+            return Ok(());
+        }
+        Err(Errno::STALE)
+    }
+
+    /// `None` if the name is free again. On success, the inode has one reference of our own.
+    ///
+    /// The kernel checks nothing on a file that it believes it has created. `ESTALE` makes it walk
+    /// the path again and check for itself, but only once, so it is kept for the doubtful cases.
+    async fn open_existing(
+        &self,
+        request: &Request,
+        name: &Name,
+        flags: OpenFlags,
+    ) -> Result<Option<(Attr, abi::OpenOut)>> {
+        let Some(found) = self.client.lookup(request.ino, name).await? else { return Ok(None) };
+        if found.kind != Kind::File || !plainly_allowed(&found, request, flags) {
+            return Err(Errno::STALE);
+        }
+        self.caches.looked_up(&found);
+        let opened = self.open_file(found.ino, flags).await;
+        if opened.is_err() {
+            self.caches.forgotten(found.ino, 1);
+        }
+        match opened {
+            Err(Errno::STALE) => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+}
+
+fn plainly_allowed(attr: &Attr, request: &Request, flags: OpenFlags) -> bool {
+    let writes = flags.writes() || flags.has(libc::O_TRUNC);
+    let wanted = u16::from(flags.reads()) << 2 | u16::from(writes) << 1;
+    let [owner, group, others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
+    match request.caller.uid {
+        0 => true,
+        uid if uid == attr.uid => owner,
+        // There may be an access control list among them.
+        _ if attr.has_xattrs => false,
+        _ if group == others || request.caller.gid == attr.gid => group,
+        _ => is_in_group(request.pid, attr.gid) == Some(group),
+    }
+}
+
+/// A request carries only its caller's primary group.
+fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
+    Some(groups.split_whitespace().any(|group| group.parse() == Ok(gid)))
+}

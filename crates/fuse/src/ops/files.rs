@@ -1,0 +1,297 @@
+//! Opening, reading, writing and closing files.
+//!
+//! Only a quiet file that is opened just for reading uses the page cache. Every other handle goes
+//! past it, so that each call reaches the client whole and at once. Any handle can be mapped.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_client::{Access, Handle};
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, SetAttr, XattrMode},
+};
+use bytes::Bytes;
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::{Inode, Need},
+    kernel::{
+        abi::{self, flag},
+        request::Request,
+    },
+};
+
+/// How long after a recall a file is opened past the page cache.
+const COOL_DOWN: Duration = Duration::from_secs(5);
+/// How soon, and at last how often, a file whose pages have no token is checked for changes.
+const POLL_FIRST: Duration = Duration::from_millis(2);
+const POLL_EVERY: Duration = Duration::from_millis(250);
+/// How often a read starts again because the file grew or shrank under it.
+const READ_TRIES: usize = 64;
+/// The kernel's mark on the open that `execve` makes.
+const FOR_EXEC: i32 = 0x20;
+const CAPABILITIES: &[u8] = b"security.capability";
+
+#[derive(Clone, Copy)]
+pub(super) struct OpenFlags {
+    flags: i32,
+    /// Truncating must clear the set-id bits.
+    unprivileged: bool,
+}
+
+impl OpenFlags {
+    pub fn new(flags: u32, open_flags: u32) -> Self {
+        Self { flags: flags as i32, unprivileged: open_flags & flag::OPEN_KILL_SUIDGID != 0 }
+    }
+
+    pub fn has(self, flag: i32) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub fn reads(self) -> bool {
+        self.flags & libc::O_ACCMODE != libc::O_WRONLY
+    }
+
+    pub fn writes(self) -> bool {
+        self.flags & libc::O_ACCMODE != libc::O_RDONLY
+    }
+
+    pub fn access(self) -> Access {
+        Access { write: self.writes(), sync: self.has(libc::O_DSYNC) }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct OpenFile {
+    flags: OpenFlags,
+    direct: bool,
+    has_written: bool,
+}
+
+impl Filesystem {
+    pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
+        let flags = OpenFlags::new(args.flags, args.open_flags);
+        let (_, opened) = self.open_file(request.ino, flags).await?;
+        self.answer(request, &opened)
+    }
+
+    pub(super) async fn open_file(
+        &self,
+        ino: Ino,
+        flags: OpenFlags,
+    ) -> Result<(Attr, abi::OpenOut)> {
+        if flags.has(libc::O_TRUNC) {
+            let drop_privileges = flags.unprivileged;
+            self.truncate(ino, SetAttr { size: Some(0), drop_privileges, ..Default::default() })
+                .await?;
+        }
+        let since = self.caches.now();
+        let (attr, handle) = self.client.open(ino, flags.access()).await?;
+        let opened = self.adopt(&attr, handle, flags);
+        // Nothing stands between a mapping and the pages, so old ones must go before the open ends.
+        match self.tellable(attr, since, Need::Reply).await {
+            Ok(attr) => Ok((attr, opened)),
+            Err(error) => {
+                self.close(ino, opened.handle).await;
+                Err(error)
+            }
+        }
+    }
+
+    /// Takes charge of a handle that the client has opened.
+    pub(super) fn adopt(&self, attr: &Attr, handle: Handle, flags: OpenFlags) -> abi::OpenOut {
+        let direct = self.goes_direct(attr, flags);
+        self.files.borrow_mut().insert(handle.0, OpenFile { flags, direct, has_written: false });
+        if flags.reads() {
+            self.caches.add_reader(attr);
+        }
+        // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
+        let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
+        abi::OpenOut { handle: handle.0, flags, padding: 0 }
+    }
+
+    fn goes_direct(&self, attr: &Attr, flags: OpenFlags) -> bool {
+        if !flags.reads() || flags.has(libc::O_APPEND) {
+            return true;
+        }
+        if !self.caches.features.map_direct_files || flags.has(FOR_EXEC) {
+            return false;
+        }
+        let recalled_at = self.caches.with_inode(attr.ino, |inode| inode.recalled_at).flatten();
+        let is_hot = recalled_at.is_some_and(|time| self.host().now() - time < COOL_DOWN);
+        flags.writes() || is_hot || self.client.trust_attr(attr).is_none()
+    }
+
+    pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {
+        // Only a read that goes past the page cache names a lock owner.
+        let parts = match args.io_flags & flag::READ_LOCK_OWNER {
+            0 => self.read_pages(request.ino, args).await?,
+            _ => self.client.read(Handle(args.handle), args.offset, args.size).await?,
+        };
+        self.caches.device.reply_in_parts(request.unique, &parts);
+        Ok(())
+    }
+
+    async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+        self.caches.with_inode(ino, Inode::read_pages);
+        for _ in 0..READ_TRIES {
+            let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
+            let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
+            if len == u64::from(args.size)
+                || Box::pin(self.may_end_at(ino, args.offset + len)).await?
+            {
+                self.poll_unless_covered(ino);
+                return Ok(parts);
+            }
+        }
+        tracing::error!(%ino, "EIO: the file's size changed during every attempt to read its end");
+        Err(Errno::IO)
+    }
+
+    /// Makes sure that the kernel will not read on past `end`. False if the file has grown again.
+    async fn may_end_at(&self, ino: Ino, end: u64) -> Result<bool> {
+        let overruns = || self.caches.with_inode(ino, |i| i.may_reach_past(end)) == Some(true);
+        if !overruns() {
+            return Ok(true);
+        }
+        let since = self.caches.now();
+        let attr = self.client.stat(ino).await?;
+        let is_that_short = |inode: &mut Inode| {
+            !inode.supersedes(&attr, since) && inode.size_for(&attr, since) <= end
+        };
+        if self.caches.with_inode(ino, is_that_short) == Some(true) {
+            self.caches.shrink(&attr).await?;
+        }
+        Ok(!overruns())
+    }
+
+    /// No recall will come for pages that were read without a token, and a mapping never asks.
+    fn poll_unless_covered(self: &Rc<Self>, ino: Ino) {
+        let held = self.client.cached_attr(ino);
+        let must_start = self.caches.with_inode(ino, |inode| {
+            let covered = held.is_some_and(|attr| !inode.has_pages_older_than(&attr));
+            !covered && !std::mem::replace(&mut inode.polled, true)
+        });
+        if must_start == Some(true) {
+            self.host().spawn(self.clone().poll(ino));
+        }
+    }
+
+    async fn poll(self: Rc<Self>, ino: Ino) {
+        let mut pause = POLL_FIRST;
+        loop {
+            self.host().sleep(pause).await;
+            pause = POLL_EVERY.min(pause * 2);
+            if !self.has_reachable_pages(ino) || self.revalidate(ino).await == Ok(true) {
+                break;
+            }
+        }
+        self.caches.with_inode(ino, |inode| inode.polled = false);
+    }
+
+    pub(super) fn has_reachable_pages(&self, ino: Ino) -> bool {
+        self.caches.with_inode(ino, |inode| inode.readers > 0 && inode.has_pages()) == Some(true)
+    }
+
+    pub(super) async fn write(&self, request: &Request, args: &abi::IoIn, data: Bytes) -> Result {
+        let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
+        let written = abi::SizeOut { size: args.size, padding: 0 };
+        if args.io_flags & flag::WRITE_CACHE != 0 {
+            // Dirty pages of a mapping. A purge may be waiting for this.
+            self.client.write(handle, args.offset, data).await?;
+            return self.answer(request, &written);
+        }
+        let file = self.drop_privileges(ino, args).await?;
+        if !file.direct {
+            self.caches.with_inode(ino, Inode::read_pages);
+        }
+        // The kernel's offset for an append is only its own idea of the size.
+        let (wrong_from, wrong_len) = if args.flags as i32 & libc::O_APPEND != 0 {
+            (self.client.append(handle, data).await?.min(args.offset), 0)
+        } else {
+            self.client.write(handle, args.offset, data).await?;
+            (args.offset, len)
+        };
+        let now = self.caches.tick();
+        self.caches.with_inode(ino, |inode| inode.wrote_up_to(args.offset + len, now));
+        // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
+        // with the next `GETATTR`, which the kernel sends before it reads again.
+        if file.direct {
+            self.caches.purge_written(ino, wrong_from, wrong_len).await;
+        }
+        // `pwritev2` can ask this of a single write.
+        if args.flags as i32 & libc::O_DSYNC != 0 && !file.flags.has(libc::O_DSYNC) {
+            self.client.sync(handle).await?;
+        }
+        self.answer(request, &written)
+    }
+
+    /// Writing takes away a file's capabilities and, unless the writer is privileged, its set-id bits.
+    async fn drop_privileges(&self, ino: Ino, args: &abi::IoIn) -> Result<OpenFile> {
+        let file = *self.files.borrow().get(&args.handle).ok_or(Errno::BADF)?;
+        let told = || self.caches.with_inode(ino, |inode| *inode.told());
+        let attr = self.client.cached_attr(ino).or_else(told).ok_or(Errno::BADF)?;
+        let has = |bits: u32| u32::from(attr.mode) & bits == bits;
+        let is_set_id = has(libc::S_ISUID) || has(libc::S_ISGID | libc::S_IXGRP);
+        if is_set_id && args.io_flags & flag::WRITE_KILL_SUIDGID != 0 {
+            let set = SetAttr { drop_privileges: true, ..Default::default() };
+            let mode = self.client.set_attr(ino, set).await?.mode;
+            self.caches.with_inode(ino, |inode| inode.set_mode(mode));
+        }
+        if attr.has_xattrs && !file.has_written {
+            let xattrs = self.client.xattrs(ino).await?;
+            if let Some((name, _)) = xattrs.iter().find(|(name, _)| name == CAPABILITIES) {
+                match self.client.set_xattr(ino, name.clone(), None, XattrMode::Any).await {
+                    Ok(()) | Err(Errno::NODATA) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            self.files.borrow_mut().insert(args.handle, OpenFile { has_written: true, ..file });
+        }
+        Ok(file)
+    }
+
+    /// Space is not reserved: chunks are never written in place.
+    pub(super) async fn fallocate(&self, request: &Request, args: &abi::FallocateIn) -> Result {
+        let (handle, end) = (Handle(args.handle), args.offset.saturating_add(args.len));
+        match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => {}
+            libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => {
+                self.client.punch(handle, args.offset, end).await?;
+            }
+            _ => return Err(Errno::NOTSUP),
+        }
+        if args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 {
+            self.client.grow(handle, end).await?;
+            let now = self.caches.tick();
+            self.caches.with_inode(request.ino, |inode| inode.wrote_up_to(end, now));
+        }
+        self.done(request)
+    }
+
+    pub(super) async fn fsync(&self, request: &Request, handle: u64) -> Result {
+        self.client.sync(Handle(handle)).await?;
+        self.done(request)
+    }
+
+    /// `close` waits for this, and not for the release.
+    pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
+        self.client.flush(Handle(args.handle), args.lock_owner).await?;
+        self.done(request)
+    }
+
+    pub(super) async fn release(&self, request: &Request, handle: u64) -> Result {
+        self.close(request.ino, handle).await;
+        self.done(request)
+    }
+
+    async fn close(&self, ino: Ino, handle: u64) {
+        if self.files.borrow_mut().remove(&handle).is_some_and(|file| file.flags.reads()) {
+            self.caches.remove_reader(ino);
+        }
+        self.caches.with_inode(ino, |inode| inode.releasing += 1);
+        self.client.release(Handle(handle)).await;
+        self.caches.with_inode(ino, |inode| inode.releasing = inode.releasing.saturating_sub(1));
+        self.caches.progress().notify();
+    }
+}

@@ -1,0 +1,50 @@
+//! `fcntl` and `flock` locks, and the signals that end a wait for one.
+
+use baton_client::Handle;
+use baton_wire::{Ino, fs::LockMode};
+use futures::{FutureExt, channel::oneshot};
+
+use super::{Filesystem, Result};
+use crate::kernel::{abi, convert, request::Request};
+
+pub(super) type Interrupt = oneshot::Sender<()>;
+
+impl Filesystem {
+    pub(super) async fn lock(&self, request: &Request, args: &abi::LockIn, wait: bool) -> Result {
+        let lock = convert::lock(args)?;
+        // The kernel sends an interrupt only for a request that we have read, and this line runs
+        // before the next read. So an interrupt is kept even if the lock is not queued yet.
+        let (interrupt, interrupted) = oneshot::channel();
+        self.lock_waiters.borrow_mut().insert(request.unique, interrupt);
+        self.releases_done(request.ino).await;
+        let outcome =
+            self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await;
+        self.lock_waiters.borrow_mut().remove(&request.unique);
+        outcome?;
+        // A mapping must show what the lock's last holder wrote.
+        if lock.mode != LockMode::Unlock && self.has_reachable_pages(request.ino) {
+            self.revalidate(request.ino).await?;
+        }
+        self.done(request)
+    }
+
+    pub(super) async fn test_lock(&self, request: &Request, args: &abi::LockIn) -> Result {
+        self.releases_done(request.ino).await;
+        let conflict = self.client.test_lock(Handle(args.handle), convert::lock(args)?).await?;
+        self.answer(request, &convert::lock_out(conflict))
+    }
+
+    /// Every other request ends within a bounded time, and is left to finish.
+    pub(super) fn interrupt(&self, unique: u64) -> Result {
+        if let Some(interrupt) = self.lock_waiters.borrow_mut().remove(&unique) {
+            let _ = interrupt.send(());
+        }
+        Ok(())
+    }
+
+    /// `close` returns before the release that drops its `flock` and open-file-description locks.
+    async fn releases_done(&self, ino: Ino) {
+        let is_releasing = || self.caches.with_inode(ino, |i| i.releasing > 0) == Some(true);
+        self.caches.progress().until(|| !is_releasing()).await;
+    }
+}
