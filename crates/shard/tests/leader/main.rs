@@ -1,0 +1,8 @@
+//! Real shards and a real council in a simulated world, driven by mounts that do as they are told.
+
+mod farm;
+mod locks;
+mod model;
+mod sessions;
+mod tokens;
+mod transactions;
