@@ -55,6 +55,9 @@ enum Command {
     /// Write the man pages and shell completions
     #[command(hide = true)]
     Manual(manual::Args),
+    /// Started by a node, to watch over its mount
+    #[command(hide = true)]
+    Supervise,
 }
 
 fn main() -> ExitCode {
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Command::Dev(verb) => dev::run(verb),
         Command::Bench(args) => baton_bench::run(args),
         Command::Check(args) => baton_check::run(args),
+        Command::Supervise => node::supervise(),
     };
     result.unwrap_or_else(|error| {
         eprintln!("baton: {error:#}");

@@ -45,7 +45,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn serve(_: &Args, config: &Config, machine: &Machine, listener: Listener) -> Result<()> {
+pub fn supervise() -> Result<ExitCode> {
+    baton_fuse::supervise()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn serve(args: &Args, config: &Config, machine: &Machine, listener: Listener) -> Result<()> {
     let identity = machine.identity();
     let stores = identity.rights == Rights::Storage;
     anyhow::ensure!(stores || config.mount.is_some(), "a workstation needs `mount` in its file");
@@ -57,9 +62,23 @@ async fn serve(_: &Args, config: &Config, machine: &Machine, listener: Listener)
     if stores {
         duties.push(roles::start_storage(config, machine)?.boxed_local());
     }
+    if let Some(path) = &config.mount {
+        let mut options = baton_fuse::Options::new(path.clone());
+        options.supervisor = Some(baton_fuse::Supervisor {
+            program: std::env::current_exe()?,
+            args: vec!["supervise".into()],
+            pid_file: args.supervisor_pid_file.clone(),
+        });
+        duties.push(roles::start_mount(config, machine, options)?.boxed_local());
+    }
     duties.push(listener.serve().map(|result| Ok(result.map(drop)?)).boxed_local());
 
     let (result, _, still_running) = select_all(duties).await;
+    if let (Ok(()), Some(path)) = (&result, &config.mount)
+        && let Err(error) = baton_fuse::unmount(path)
+    {
+        tracing::warn!(%error, "cannot unmount {}", path.display());
+    }
     tracing::info!("stopping");
     // Everything acknowledged is already on disk, so the roles need no time to wind up.
     std::mem::forget(still_running);

@@ -29,7 +29,7 @@ pub fn kill(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
         if !process.ends_within(deadline.saturating_duration_since(Instant::now()))
             && mounts::table()?.contains(&cluster.mountpoint(node))
         {
-            rustix::mount::unmount(&cluster.mountpoint(node), rustix::mount::UnmountFlags::FORCE)
+            baton_fuse::abort(&cluster.mountpoint(node))
                 .with_context(|| format!("cannot abort the mount of node {node}"))?;
         }
         ensure!(process.ends_within(SIGNAL_PATIENCE), "node {node} is stuck in the kernel");

@@ -134,7 +134,7 @@ fn unmount_all(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
             return Ok(());
         }
         for path in mounted {
-            rustix::mount::unmount(&path, rustix::mount::UnmountFlags::FORCE)
+            baton_fuse::unmount(&path)
                 .with_context(|| format!("cannot unmount {}", path.display()))?;
         }
     }

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use baton_host::Host;
-use baton_os::{Machine, RoleThread};
+use baton_os::{Machine, Rights, RoleThread};
 use baton_wire::Role;
 use futures::future::{pending, select_all};
 
 use crate::config::Config;
+
+const MIB: u64 = 1024 * 1024;
 
 /// The time that the agent gets to tell the council of a failed disk, before it is stopped too.
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -45,6 +47,35 @@ pub fn start_storage(
         tokio::time::sleep(LAST_WORDS).await;
         drop(others);
         if mounts { pending().await } else { Err(cause) }
+    })
+}
+
+/// Starts the mount role. The result ends the process: when the tree cannot be mounted, or when a
+/// workstation's has been unmounted.
+pub fn start_mount(
+    config: &Config,
+    machine: &Machine,
+    options: baton_fuse::Options,
+) -> Result<impl Future<Output = Result<()>> + use<>> {
+    let mut client = baton_client::Config::new(config.seeds(), config.endpoint.as_str().into());
+    if let Some(mib) = config.memory.dirty_mib {
+        client.dirty_bytes = u64::from(mib.get()) * MIB;
+    }
+    if let Some(mib) = config.memory.read_cache_mib {
+        client.chunks.memory_bytes = u64::from(mib) * MIB;
+    }
+    let context = format!("cannot serve the mount at {}", options.mountpoint.display());
+    let role = start(machine, Role::Mount, async |host| {
+        baton_fuse::serve(host, client, options).await.context(context)
+    })?;
+    let stores = machine.identity().rights == Rights::Storage;
+    Ok(async move {
+        role.join().await??;
+        if stores {
+            tracing::info!("the tree was unmounted; this node goes on storing");
+            pending::<()>().await;
+        }
+        Ok(())
     })
 }
 
