@@ -28,14 +28,8 @@ const NODE: NodeId = NodeId(0);
 const TRIOS: u64 = 24;
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// KiB in a chunk, chunks, and writers.
-const RUNS: [(u32, u64, usize); 6] = [
-    (32, 500, 1),
-    (32, 8000, 32),
-    (256, 1000, 8),
-    (1024, 150, 1),
-    (1024, 400, 8),
-    (4096, 100, 8),
-];
+const RUNS: [(u32, u64, usize); 6] =
+    [(32, 500, 1), (32, 8000, 32), (256, 1000, 8), (1024, 150, 1), (1024, 400, 8), (4096, 100, 8)];
 
 fn main() -> Result<()> {
     let dir = std::env::args().nth(1).context("usage: one_store EMPTY_DIRECTORY")?;
