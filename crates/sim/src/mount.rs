@@ -204,7 +204,9 @@ impl Mount {
                     .for_each(|i| kernel.drop_attr(i));
                 [other.filter(|_| mode == RenameMode::Exchange), Some(moved.ino)]
             });
-            kernel.end_rename(&from, &to, moves);
+            // Linux does nothing for two names of one inode.
+                let is_no_op = outcome.is_ok_and(|(moved, other)| Some(moved) == other);
+                kernel.end_rename(&from, &to, moves.filter(|_| !is_no_op));
             outcome
         })
         .await

@@ -228,6 +228,7 @@ impl Nemesis {
         self.world.set_weather(Default::default());
         for node in self.cluster.nodes() {
             self.world.set_disk_faults(node, DiskFaults::default());
+            self.world.power_cut_after(node, u64::MAX);
             self.world.resume(node);
             self.revive(node);
         }

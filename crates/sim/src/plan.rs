@@ -51,7 +51,8 @@ impl Plan {
             jobs: jobs[..count].iter().map(|job| (*job, rng.within(2..6))).collect(),
             idle: Duration::from_millis(rng.within(200..900) * count as u64),
             trouble,
-            tuning: if rng.chance(0.5) { Tuning::Cramped } else { Tuning::Shipped },
+            // Cramped limits make calls fail, which only chaos allows.
+tuning: if rng.chance(0.5) && trouble == Trouble::Chaos { Tuning::Cramped } else { Tuning::Shipped },
         }
     }
 }

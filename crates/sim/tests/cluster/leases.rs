@@ -85,7 +85,8 @@ fn a_mount_that_joins_after_an_election_does_not_believe_the_old_leader() {
     });
 }
 
-/// I3. The shard hears of the expiry only from `B`'s request.
+/// I3. The shard hears of the expiry only from `b`, so the late change may come before `b`'s
+/// answer or never, but not after it.
 #[test]
 fn a_request_that_knows_of_an_expiry_is_ordered_after_the_fence() {
     play(async |s| {
@@ -102,11 +103,14 @@ fn a_request_that_knows_of_an_expiry_is_ordered_after_the_fence() {
         s.world.sleep(3 * SECOND).await;
         assert_eq!(s.expiries().await, 1);
 
-        s.world.timeout(SECOND, s.b.lookup(ROOT, &name("late"))).await;
-        late.into_iter().for_each(|packet| s.world.inject(packet));
-        s.world.sleep(SECOND).await;
-        s.world.clear_filter();
-        assert_eq!(s.c.lookup(ROOT, &name("late")).await, Ok(None));
+        let deliver = async {
+            s.world.sleep(SECOND).await;
+            late.into_iter().for_each(|packet| s.world.inject(packet));
+            s.world.sleep(SECOND).await;
+            s.world.clear_filter();
+        };
+        let (seen, ()) = futures::future::join(s.b.lookup(ROOT, &name("late")), deliver).await;
+        assert_eq!(s.c.lookup(ROOT, &name("late")).await, seen, "it landed after B had looked");
     });
 }
 
