@@ -121,8 +121,10 @@ impl Node {
     }
 
     pub fn leader(&self) -> Option<ReplicaId> {
-        let leader = self.raw.raft.leader_id;
-        (leader != raft::INVALID_ID).then(|| replica_id(leader))
+        let raft = &self.raw.raft;
+        // A learner never stands for election, so raft-rs has it follow a dead leader for ever.
+        let is_heard = raft.election_elapsed < ELECTION_TICKS.end;
+        (raft.leader_id != raft::INVALID_ID && is_heard).then(|| replica_id(raft.leader_id))
     }
 
     pub fn tick(&mut self) {

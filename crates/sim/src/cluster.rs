@@ -7,7 +7,7 @@ use baton_host::Host;
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, NodeId, Role,
-    admin::{GetMap, GetStatus, Status},
+    admin::{GetMap, GetStatus, Safety, Status},
     council::Led,
     map::ClusterMap,
 };
@@ -176,6 +176,31 @@ impl Cluster {
 
     pub async fn status(&self) -> Status {
         self.ask(GetStatus).await
+    }
+
+    /// Waits until all data is back on three nodes and nothing is moving, and then runs `fsck`
+    /// until it is clean. The error says what was still wrong when the time ran out.
+    pub async fn heal_and_check(&self, limit: Duration) -> Result<baton_fsck::Report, String> {
+        let (options, mut complaint) = (baton_fsck::Options::default(), "no council".to_owned());
+        let attempts = async {
+            loop {
+                let status = self.status().await;
+                complaint = match status.safety == Safety::Safe && status.steady && status.ready {
+                    false => format!("{status:?}"),
+                    true => {
+                        match baton_fsck::check(&self.operator, &self.council, &options, &|_| {})
+                            .await
+                        {
+                            Ok(report) if report.is_clean() => return report,
+                            outcome => format!("{outcome:?}"),
+                        }
+                    }
+                };
+                self.world.sleep(5 * POLL).await;
+            }
+        };
+        let report = self.world.timeout(limit, attempts).await;
+        report.ok_or(complaint)
     }
 
     pub async fn until(&self, condition: impl Fn(&Status) -> bool) {

@@ -205,8 +205,8 @@ impl Mount {
                 [other.filter(|_| mode == RenameMode::Exchange), Some(moved.ino)]
             });
             // Linux does nothing for two names of one inode.
-                let is_no_op = outcome.is_ok_and(|(moved, other)| Some(moved) == other);
-                kernel.end_rename(&from, &to, moves.filter(|_| !is_no_op));
+            let is_no_op = outcome.is_ok_and(|(moved, other)| Some(moved) == other);
+            kernel.end_rename(&from, &to, moves.filter(|_| !is_no_op));
             outcome
         })
         .await

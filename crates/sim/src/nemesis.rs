@@ -4,6 +4,7 @@
 //! makes the programs rush, waits for a packet of some kind, and strikes its sender or receiver.
 
 mod chaos;
+mod churn;
 mod disks;
 
 use std::{
@@ -131,6 +132,7 @@ impl Nemesis {
             Trouble::Calm => Some(self.calm().await),
             Trouble::Failures => Some(self.failures().await),
             Trouble::Nuisance => Some(self.nuisance().await?),
+            Trouble::Churn => Some(self.churn().await),
             Trouble::Chaos => {
                 self.chaos().await;
                 None
@@ -146,6 +148,14 @@ impl Nemesis {
         unprovoked.map_or(Ok(()), |stop| Err(Violation::new("staying up", format!("{stop:?}"))))
     }
 
+    /// Plays the operator, for rot that comes to light late. It never finishes.
+    pub async fn replace_failed_disks(&self) {
+        loop {
+            self.wait(1000..1000).await;
+            self.cluster.nodes().into_iter().for_each(|node| self.revive(node));
+        }
+    }
+
     async fn calm(&self) -> Expectation {
         for _ in 0..20 {
             self.pace.rush();
@@ -157,14 +167,7 @@ impl Nemesis {
     async fn failures(&self) -> Expectation {
         let (first, second) = self.aim().await;
         let victims = self.pick(&[vec![first], vec![first, second]]);
-        for node in victims.iter().copied() {
-            match self.below(4) {
-                0 => self.note("kill", node).kill(node),
-                1 => self.note("power cut", node).power_cut(node),
-                2 => self.note("pause", node).pause(node),
-                _ => self.note("isolate", node).isolate(&[node]),
-            }
-        }
+        victims.iter().for_each(|node| self.fell(*node));
         for _ in 0..4 {
             self.wait(3000..5000).await;
             self.pace.rush();
@@ -173,6 +176,16 @@ impl Nemesis {
         self.wait(0..2000).await;
         let [names, files] = if victims.len() == 1 { [4, 13] } else { [20, 20] };
         Expectation::new(victims, Duration::from_secs(names), Duration::from_secs(files))
+    }
+
+    /// Takes the node away, in one of the ways that look alike from outside.
+    fn fell(&self, node: NodeId) {
+        match self.below(4) {
+            0 => self.note("kill", node).kill(node),
+            1 => self.note("power cut", node).power_cut(node),
+            2 => self.note("pause", node).pause(node),
+            _ => self.note("isolate", node).isolate(&[node]),
+        }
     }
 
     async fn nuisance(&self) -> Result<Expectation, Violation> {

@@ -28,6 +28,8 @@ pub enum Trouble {
     Failures,
     /// A bad link, a slow disk, a short pause or a wrong clock. No session may expire.
     Nuisance,
+    /// Nodes join, drain and die for long enough to be rebuilt. Survivors must get no errors.
+    Churn,
     /// Any faults, overlapping. Calls may fail, but no answer may be wrong.
     Chaos,
 }
@@ -38,21 +40,27 @@ impl Plan {
         let mut jobs = Job::ALL;
         rng.shuffle(&mut jobs);
         let count = rng.pick(&[1, 1, 2, 2, 3]);
-        let trouble = match rng.below(20) {
+        let trouble = match rng.below(40) {
             0 => Trouble::Calm,
-            1..5 => Trouble::Failures,
-            5..7 => Trouble::Nuisance,
+            1 => Trouble::Churn,
+            2..9 => Trouble::Failures,
+            9..13 => Trouble::Nuisance,
             _ => Trouble::Chaos,
         };
+        let slowness = if trouble == Trouble::Churn { 8 } else { 1 };
         Self {
             seed,
             storage_nodes: rng.pick(&[5, 5, 5, 5, 6, 7]),
             workstations: rng.pick(&[0, 0, 1, 2]),
             jobs: jobs[..count].iter().map(|job| (*job, rng.within(2..6))).collect(),
-            idle: Duration::from_millis(rng.within(200..900) * count as u64),
+            idle: Duration::from_millis(rng.within(200..900) * count as u64 * slowness),
             trouble,
             // Cramped limits make calls fail, which only chaos allows.
-tuning: if rng.chance(0.5) && trouble == Trouble::Chaos { Tuning::Cramped } else { Tuning::Shipped },
+            tuning: if rng.chance(0.5) && trouble == Trouble::Chaos {
+                Tuning::Cramped
+            } else {
+                Tuning::Shipped
+            },
         }
     }
 }

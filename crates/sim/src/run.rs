@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
+use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, NodeId, fs::Kind};
 use futures::future::{join, join_all};
 
@@ -14,6 +15,8 @@ use crate::{
 
 /// How long after the last fault is undone the whole cluster must be working again.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// How long after that every copy must be back, and `fsck` clean.
+const REPAIR: Duration = Duration::from_secs(120);
 /// How many mounts read everything back.
 const AUDITORS: usize = 2;
 
@@ -74,7 +77,11 @@ async fn exercise(
     world.timeout(RECOVERY, recovered).await.ok_or_else(stuck)?;
     let audited = world.timeout(RECOVERY, audit(cluster, pace, &workloads)).await;
     audited.ok_or_else(stuck)?.map_err(|error| Violation::new("readable after healing", error))?;
+    let repaired = race(cluster.heal_and_check(REPAIR), nemesis.replace_failed_disks()).await;
     nemesis.account_for_stopped_roles()?;
+    if let Either::Left(Err(complaint)) = repaired {
+        return Err(Violation::new("repair", complaint));
+    }
     Ok(expectations)
 }
 

@@ -9,7 +9,7 @@ use super::{Nemesis, millis};
 
 type Fault = fn(&Nemesis, NodeId, NodeId);
 
-const FAULTS: [Fault; 19] = [
+const FAULTS: [Fault; 22] = [
     Nemesis::kill,
     Nemesis::power_cut,
     Nemesis::power_cut_mid_write,
@@ -29,6 +29,9 @@ const FAULTS: [Fault; 19] = [
     Nemesis::fail_disk,
     Nemesis::fill_disk,
     Nemesis::rot,
+    Nemesis::join,
+    Nemesis::set_aside,
+    Nemesis::evict,
 ];
 
 impl Nemesis {

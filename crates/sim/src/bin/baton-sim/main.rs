@@ -8,6 +8,10 @@ use std::process::ExitCode;
 use baton_sim::Plan;
 use clap::Parser;
 
+/// A fifth of a soak went to the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs whole BatonFS clusters under simulated faults, and checks every answer
 #[derive(Parser)]
 #[command(name = "baton-sim")]
