@@ -41,7 +41,7 @@ impl Client {
         // The kernel is told even of tokens that we no longer have: it may not have dropped them.
         let mut forgotten = self.0.kernel.forget(tokens);
         match self.0.host.timeout(ANSWER_WITHIN, &mut forgotten).await {
-            Ok(()) => Progress::Done,
+            Ok(()) => Progress::Done { expiry: self.0.session.borrow().expiry },
             Err(_) => {
                 self.0.host.spawn(forgotten);
                 Progress::Working(0)
@@ -71,7 +71,7 @@ impl Client {
             }
         };
         match self.0.host.timeout(ANSWER_WITHIN, give_back).await {
-            Ok(()) => Progress::Done,
+            Ok(()) => Progress::Done { expiry: self.0.session.borrow().expiry },
             Err(_) => Progress::Working(holder().map_or(0, |file| file.progress.get())),
         }
     }

@@ -37,7 +37,8 @@ impl<M: Machine> Groups<M> {
     /// Resumes what is stored for `me`, erasing any other replica of the group. With nothing
     /// stored, a founder starts from an empty table, and any other replica waits to be added.
     ///
-    /// A replica that was erased, or whose disk was lost, must never be started again (I8).
+    /// Serials must rise. A replica that was erased here has forgotten its votes, so it stays
+    /// stopped; one whose disk was lost must not be started at all (I8).
     pub fn start(
         &self,
         group: u32,
@@ -45,12 +46,18 @@ impl<M: Machine> Groups<M> {
         founders: &[ReplicaId],
         machine: Rc<M>,
     ) -> Group<M> {
-        let engine = self.0.clone();
+        let (engine, store) = (self.0.clone(), &self.0.store);
+        let run =
+            |stored| Rc::new(Replica::new(engine.host().clone(), store.clone(), stored, machine));
+        if store.has_erased(group, me) {
+            tracing::warn!(group, ?me, "not starting a replica that was erased");
+            let replica = run(store.placeholder(group, me));
+            replica.stop();
+            return Group { engine, replica };
+        }
         engine.stop(group);
-        let stored = engine.store.resume_or_begin(group, me, founders);
-        machine.restored(&stored.table);
-        let replica = Replica::new(engine.host().clone(), engine.store.clone(), stored, machine);
-        let replica = Rc::new(replica);
+        let replica = run(store.resume_or_begin(group, me, founders));
+        replica.machine.restored(&replica.stored.table);
         engine.add(replica.clone());
         engine.flush_soon();
         Group { engine, replica }

@@ -46,6 +46,8 @@ pub(crate) struct Store {
     pub health: Health,
     host: Host,
     groups: RefCell<BTreeMap<u32, Rc<Stored>>>,
+    /// For each group, the highest serial that has been erased here.
+    erased: RefCell<BTreeMap<u32, u32>>,
 
     log_id: u64,
     /// Away while a sync runs, and for good once one has failed.
@@ -92,6 +94,7 @@ impl Store {
         });
         Ok(Rc::new(Self {
             groups: RefCell::new(groups.collect()),
+            erased: RefCell::new(found.erased),
             log_id: found.log_id,
             log_bytes: Cell::new(found.ring.live_bytes()),
             ring: Cell::new(Some(found.ring)),
@@ -118,6 +121,16 @@ impl Store {
         self.groups.borrow().iter().map(|(group, stored)| (*group, stored.replica())).collect()
     }
 
+    /// Whether this replica, or a successor, has been erased here.
+    pub fn has_erased(&self, group: u32, me: ReplicaId) -> bool {
+        self.erased.borrow().get(&group).is_some_and(|serial| me.serial <= *serial)
+    }
+
+    /// An empty replica that is stored nowhere, for a group that will not run.
+    pub fn placeholder(&self, group: u32, me: ReplicaId) -> Rc<Stored> {
+        Stored::new(group, TableId(0), Table::new(None, self.health.clone()), Log::new(me, &[]))
+    }
+
     /// What is stored for this replica, or else a new one in place of any other of its group.
     pub fn resume_or_begin(&self, group: u32, me: ReplicaId, founders: &[ReplicaId]) -> Rc<Stored> {
         if let Some(stored) = self.groups.borrow().get(&group).filter(|it| it.replica() == me) {
@@ -132,8 +145,11 @@ impl Store {
     }
 
     pub fn erase(&self, group: u32) {
-        if self.groups.borrow_mut().remove(&group).is_some() {
-            self.record(group, Record::Erase);
+        if let Some(stored) = self.groups.borrow_mut().remove(&group) {
+            let serial = stored.replica().serial;
+            // Only a higher serial than the last to be erased is ever begun.
+            self.erased.borrow_mut().insert(group, serial);
+            self.record(group, Record::Erase { serial });
             self.has_garbage.set(true);
         }
     }

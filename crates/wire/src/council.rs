@@ -83,13 +83,14 @@ pub struct Announce {
 call!(103, Council, Announce => Led<bool>);
 
 /// A recall has not reached this session. The reply comes once every read token that it was
-/// granted before the first request with this `nonce` was sent is void.
+/// granted before the first request with this `nonce` was sent is void. It is the latest expiry
+/// number, which the session may have known while it used them (I3).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revoke {
     pub session: SessionId,
     pub nonce: u64,
 }
-call!(104, Council, Revoke => Led<()>);
+call!(104, Council, Revoke => Led<u64>);
 
 /// A shard's leader reports its group's committed voters and learners.
 #[derive(Clone, Debug, Serialize, Deserialize)]

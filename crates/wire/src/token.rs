@@ -60,8 +60,9 @@ call!(301, Mount, RecallWrite => Progress);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
-    /// Neither the daemon nor its kernel can serve the old value.
-    Done,
+    /// Neither the daemon nor its kernel can serve the old value. They may have served it while
+    /// knowing of the expiries up to this number, so the shard logs those fences first (I3).
+    Done { expiry: u64 },
     /// Ask again. The number rises whenever the holder gets some of its data stored.
     Working(u64),
     /// That session is not this mount's. Its kernel may outlive it, so this returns nothing.

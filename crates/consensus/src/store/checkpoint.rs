@@ -58,7 +58,8 @@ impl Store {
         }
         let groups = self.groups.borrow().clone();
         let (records, log_bytes) = (self.recorded.get(), self.log_bytes.get());
-        let mut manifest = Manifest { log_id: self.log_id, records, ..Manifest::default() };
+        let erased = self.erased.borrow().clone();
+        let mut manifest = Manifest { log_id: self.log_id, records, erased, ..Manifest::default() };
         let mut writes = Vec::new();
         for (group, stored) in &groups {
             let table = stored.table_id.get();

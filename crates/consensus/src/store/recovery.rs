@@ -22,7 +22,7 @@ const UNFINISHED_STATE: &str = "state.new";
 /// A change to one group's replica.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Record {
-    /// A new replica with an empty table, in place of any other.
+    /// A new replica, with an empty table.
     Begin(TableId, Box<Log>),
     Append {
         hard: HardState,
@@ -31,7 +31,9 @@ pub(super) enum Record {
     },
     /// A snapshot takes effect. Its table is already whole and durable in the state file.
     Restore(TableId, Box<Applied>),
-    Erase,
+    Erase {
+        serial: u32,
+    },
 }
 
 pub(super) struct Recovered {
@@ -42,6 +44,7 @@ pub(super) struct Recovered {
     pub saved: u64,
     pub records: u64,
     pub groups: BTreeMap<u32, (TableId, Option<Base>, Log)>,
+    pub erased: BTreeMap<u32, u32>,
 }
 
 /// `fresh_id` is used if the directory is new.
@@ -65,11 +68,12 @@ pub(super) fn recover(
     // Log space is reused on the strength of this checkpoint, which may be only in memory.
     file.sync()?;
     let state = StateFile::open(file, cache_bytes)?;
-    let Manifest { log_id, records: saved, groups: saved_groups } = state.manifest()?;
+    let Manifest { log_id, records: saved, groups: saved_groups, erased } = state.manifest()?;
     let (ring, replay) = Ring::open(disk.open(&format!("{dir}/{LOG}"), false)?, log_id, saved)?;
 
     let records = saved + replay.len() as u64;
-    let mut recovered = Recovered { state, ring, log_id, saved, records, groups: BTreeMap::new() };
+    let mut recovered =
+        Recovered { state, ring, log_id, saved, records, groups: BTreeMap::new(), erased };
     for (group, (table, log)) in saved_groups {
         recovered.groups.insert(group, (table, Some(recovered.state.base(table)?), log));
     }
@@ -95,7 +99,10 @@ impl Recovered {
     fn replay(&mut self, group: u32, record: Record) -> Result<(), Error> {
         match (record, self.groups.get_mut(&group)) {
             (Record::Begin(table, log), _) => drop(self.groups.insert(group, (table, None, *log))),
-            (Record::Erase, _) => drop(self.groups.remove(&group)),
+            (Record::Erase { serial }, _) => {
+                self.groups.remove(&group);
+                self.erased.insert(group, serial);
+            }
             (Record::Append { hard, first, entries }, Some((_, _, log))) => {
                 log.append(hard, first, &entries)?;
             }

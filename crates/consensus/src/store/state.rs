@@ -37,6 +37,8 @@ pub(super) struct Manifest {
     /// How many of the log's records this includes.
     pub records: u64,
     pub groups: BTreeMap<u32, (TableId, Log)>,
+    /// For each group, the highest serial that has been erased here.
+    pub erased: BTreeMap<u32, u32>,
 }
 
 pub(super) struct StateFile {

@@ -1,8 +1,16 @@
 //! Steering the membership, and the snapshots that new members need.
 
-use baton_wire::NodeId;
+use std::rc::Rc;
 
-use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, others};
+use baton_consensus::Groups;
+use baton_rpc::Rpc;
+use baton_wire::{NodeId, ReplicaId, Role};
+use baton_world::World;
+
+use crate::{
+    cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, others},
+    ledger::{Checked, Ledger},
+};
 
 fn voters(cluster: &Cluster) -> Vec<u32> {
     let leader = cluster.group(cluster.await_leader(0).1, 0).unwrap();
@@ -91,4 +99,28 @@ fn a_power_cut_at_any_point_of_a_snapshot_leaves_the_old_table_or_the_new() {
         cluster.settle(&FOUNDERS);
         cluster.world.shutdown();
     }
+}
+
+/// I8: it has forgotten how it voted and what it acknowledged.
+#[test]
+fn an_erased_replica_stays_stopped() {
+    let world = World::new(6);
+    let [old, new] = [1, 2].map(|serial| ReplicaId { node: NodeId(0), serial });
+    let founders: Vec<_> = FOUNDERS.map(|node| ReplicaId { node: NodeId(node), ..old }).into();
+    let machine = || Rc::new(Checked { group: 0, ledger: Ledger::default() });
+    let reopen = || {
+        world.run_for(SECOND);
+        world.power_cut(NodeId(0));
+        let rpc = Rpc::new(world.host(NodeId(0), Role::Shard));
+        world.block_on(Groups::open(rpc, "groups", cramped())).unwrap()
+    };
+    let groups = reopen();
+    groups.start(0, old, &founders, machine());
+    groups.erase(0);
+
+    let groups = reopen();
+    groups.start(0, old, &founders, machine());
+    assert_eq!(groups.stored(), []);
+    groups.start(0, new, &founders, machine());
+    assert_eq!(reopen().stored(), [(0, new)]);
 }

@@ -85,7 +85,7 @@ impl Leader {
         Ok(latest() == Some(term))
     }
 
-    pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<()> {
+    pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<u64> {
         let Revoke { session, nonce } = revoke;
         let key = (node, nonce, session);
         let (shown, notice) = {
@@ -104,7 +104,7 @@ impl Leader {
         while !self.leases.borrow().has_settled_for(session, notice, self.host().now()) {
             self.host().sleep(REVOKE_POLL).await;
         }
-        Ok(())
+        Ok(self.council.state().map().expiry)
     }
 
     /// A notice that voids the session's tokens and is later than `shown`. The session acts on it

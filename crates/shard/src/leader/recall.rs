@@ -143,7 +143,7 @@ impl Leader {
         loop {
             let pause = self.host().now() + RETRY;
             match self.rpc.call(session.node, recall, ATTEMPT).await {
-                Ok(Progress::Done) => return,
+                Ok(Progress::Done { expiry }) => return self.know_expiry(expiry).await,
                 Ok(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}
                 _ => self.revoke(session, recall.stamp.serial),
             }
@@ -173,7 +173,8 @@ impl Leader {
         loop {
             let serial = self.tokens.borrow_mut().next_serial();
             tracing::debug!(shard = %self.shard, %session, "revoking the tokens of a silent mount");
-            self.map.council().call(&Revoke { session, nonce: self.host().random() }).await;
+            let revoke = Revoke { session, nonce: self.host().random() };
+            self.know_expiry(self.map.council().call(&revoke).await).await;
             self.tokens.borrow_mut().void(session, serial);
             self.recalls.progress.notify();
             let mut revoking = self.recalls.revoking.borrow_mut();
