@@ -6,7 +6,9 @@ mod dev;
 mod enrol;
 mod logging;
 mod manual;
+mod members;
 mod node;
+mod status;
 mod tree;
 
 use std::process::ExitCode;
@@ -41,6 +43,10 @@ enum Command {
     Join(enrol::JoinArgs),
     /// Run this machine's node, until SIGTERM
     Node(node::Args),
+    /// Say whether the data is safe, what is wrong and what to do
+    Status(status::Args),
+    #[command(flatten)]
+    Members(members::Verb),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Fill this node's cache with a tree, ahead of a job
@@ -66,6 +72,8 @@ fn main() -> ExitCode {
         Command::Invite(args) => enrol::invite(&args),
         Command::Join(args) => enrol::join(&args),
         Command::Node(args) => node::run(&args),
+        Command::Status(args) => status::run(&args),
+        Command::Members(verb) => members::run(verb),
         Command::Import(args) => tree::import::run(&args),
         Command::Warm(args) => tree::warm::run(&args),
         Command::Manual(args) => manual::write(Cli::command(), &args),

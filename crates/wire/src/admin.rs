@@ -33,6 +33,8 @@ pub struct Status {
     /// The trios whose every complete copy was on a disk that has been lost.
     pub lost_trios: Vec<TrioId>,
     pub bytes_to_copy: u64,
+    /// The bytes a second at which that has been falling.
+    pub copy_rate: u64,
     pub rebuild_cap: Option<u64>,
     pub nodes: Vec<NodeStatus>,
 }

@@ -14,7 +14,7 @@ use crate::state::{Command, may_take_standing};
 impl Leader {
     pub async fn get_status(self: Rc<Self>, _: NodeId, _: GetStatus) -> Answer<Status> {
         self.confirm().await?;
-        Ok(status(&self.council.state(), &self.roster.borrow(), self.host().node()))
+        Ok(self.status())
     }
 
     pub async fn get_map(self: Rc<Self>, _: NodeId, _: GetMap) -> Answer<Box<ClusterMap>> {
@@ -68,10 +68,18 @@ impl Leader {
         Ok(())
     }
 
+    fn status(&self) -> Status {
+        status(
+            &self.council.state(),
+            &self.roster.borrow(),
+            &self.progress.borrow(),
+            self.host().node(),
+        )
+    }
+
     fn others_have_room_for(&self, node: NodeId) -> bool {
-        let status = status(&self.council.state(), &self.roster.borrow(), self.host().node());
         let (mut to_move, mut room) = (0_u64, 0_u64);
-        for other in status.nodes {
+        for other in self.status().nodes {
             if other.node == node || other.info.standing == Standing::Draining {
                 to_move = to_move.saturating_add(other.stored);
             } else if other.info.is_serving() && !other.info.full {

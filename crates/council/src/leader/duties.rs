@@ -210,6 +210,11 @@ impl Leader {
         let mut planner = Planner::default();
         loop {
             self.host().sleep(PLAN_EVERY).await;
+            self.progress.borrow_mut().sample(
+                self.host().now(),
+                self.council.state().map(),
+                &self.roster.borrow(),
+            );
             let calm = self.calm_for.get() >= CALM_AFTER;
             let steps = planner.plan(&self.council.state(), &self.roster.borrow(), calm);
             if !steps.is_empty() {

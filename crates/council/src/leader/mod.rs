@@ -24,6 +24,7 @@ use futures::{
     future::{LocalBoxFuture, Shared},
 };
 use sessions::Revocations;
+use status::Progress;
 
 use crate::{
     leases::Leases,
@@ -48,6 +49,7 @@ pub struct Leader {
     roster: RefCell<Roster>,
     revocations: RefCell<Revocations>,
     usage: Cell<Usage>,
+    progress: RefCell<Progress>,
     /// The read-index that requests are gathering for, until it is taken.
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
@@ -65,7 +67,7 @@ impl Leader {
     pub fn new(rpc: Rpc, group: Group<Council>, council: Rc<Council>, term: u64) -> Self {
         let leases = RefCell::new(Leases::new(council.state().map(), rpc.host().now()));
         let usage = Cell::new(Roster::default().usage(council.state().map()));
-        let (roster, revocations, gathering, settled, awaited, settling, calm_for) =
+        let (roster, revocations, progress, gathering, settled, awaited, settling, calm_for) =
             Default::default();
         Self {
             rpc,
@@ -76,6 +78,7 @@ impl Leader {
             roster,
             revocations,
             usage,
+            progress,
             gathering,
             settled,
             awaited,

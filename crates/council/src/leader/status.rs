@@ -1,11 +1,13 @@
 //! Sums up the cluster for an operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+
+use baton_host::Time;
 
 use baton_wire::{
     NodeId, SessionId,
     admin::{NodeStatus, Safety, Status},
-    map::{ShardInfo, Standing, VOTERS},
+    map::{ClusterMap, ShardInfo, Standing, VOTERS},
 };
 
 use crate::{
@@ -13,26 +15,65 @@ use crate::{
     state::{GroupId, QUORUM, State, holders},
 };
 
-pub fn status(state: &State, roster: &Roster, council_leader: NodeId) -> Status {
+/// The rate of copying is averaged over this many samples.
+const SAMPLES: usize = 8;
+
+/// Recent samples of how much is left to copy.
+#[derive(Default)]
+pub struct Progress(VecDeque<(Time, u64)>);
+
+impl Progress {
+    pub fn sample(&mut self, now: Time, map: &ClusterMap, roster: &Roster) {
+        let left = bytes_to_copy(map, roster);
+        if left == 0 {
+            return self.0.clear();
+        }
+        self.0.truncate(SAMPLES - 1);
+        self.0.push_front((now, left));
+    }
+
+    /// Rises are new work, and so are left out.
+    fn rate(&self) -> u64 {
+        let (Some(latest), Some(oldest)) = (self.0.front(), self.0.back()) else { return 0 };
+        let pairs = self.0.iter().zip(self.0.iter().skip(1));
+        let copied: f64 =
+            pairs.map(|(after, before)| before.1.saturating_sub(after.1) as f64).sum();
+        (copied / (latest.0 - oldest.0).as_secs_f64().max(1.0)) as u64
+    }
+}
+
+fn bytes_to_copy(map: &ClusterMap, roster: &Roster) -> u64 {
+    let mut left = 0_u64;
+    for (&trio, info) in &map.trios {
+        let on = |node| {
+            let held = roster.trios(node).unwrap_or_default().iter().find(|it| it.0 == trio);
+            held.map_or(0, |it| it.1)
+        };
+        for member in info.members.iter().filter(|member| !member.complete) {
+            let size = holders(info).map(on).max().unwrap_or(0);
+            left = left.saturating_add(size.saturating_sub(on(member.node)));
+        }
+    }
+    left
+}
+
+pub fn status(
+    state: &State,
+    roster: &Roster,
+    progress: &Progress,
+    council_leader: NodeId,
+) -> Status {
     let map = state.map();
     let in_touch = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
-    let sizes = roster.trio_bytes();
 
     let mut groups_by_voters = [0; VOTERS + 1];
     for (group, _) in state.groups() {
         groups_by_voters[state.working_voters(group).count().min(VOTERS)] += 1;
     }
-    let (mut trios_by_copies, mut lost_trios, mut bytes_to_copy) = ([0; 4], Vec::new(), 0_u64);
+    let (mut trios_by_copies, mut lost_trios) = ([0; 4], Vec::new());
     for (&trio, info) in &map.trios {
         trios_by_copies[holders(info).filter(in_touch).count().min(3)] += 1;
         lost_trios.extend(holders(info).next().is_none().then_some(trio));
-        for member in info.members.iter().filter(|member| !member.complete) {
-            let copied =
-                roster.trios(member.node).unwrap_or_default().iter().find(|it| it.0 == trio);
-            let size = sizes.get(&trio).copied().unwrap_or(0);
-            let left = size.saturating_sub(copied.map_or(0, |it| it.1));
-            bytes_to_copy = bytes_to_copy.saturating_add(left);
-        }
     }
     let is_led = |shard: &&ShardInfo| shard.leader.as_ref().is_some_and(in_touch);
     let leaderless_shards = map.shards.len() - map.shards.values().filter(is_led).count();
@@ -54,7 +95,8 @@ pub fn status(state: &State, roster: &Roster, council_leader: NodeId) -> Status 
         groups_by_voters,
         trios_by_copies,
         lost_trios,
-        bytes_to_copy,
+        bytes_to_copy: bytes_to_copy(map, roster),
+        copy_rate: progress.rate(),
         rebuild_cap: map.rebuild_cap,
         nodes: node_statuses(state, roster),
     }

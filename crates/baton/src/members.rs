@@ -1,0 +1,181 @@
+//! The commands that change a node's place in the cluster, and the pace of rebuilds.
+
+use std::{process::ExitCode, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use baton_wire::{
+    NodeId,
+    admin::{Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status},
+    map::Standing,
+};
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::admin::{Admin, Target};
+
+const POLL: Duration = Duration::from_millis(250);
+/// Leaders are handed over in a second or two, unless something is wrong.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+const BAR: &str = "{bar:30} {percent:>3}%  {msg}";
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// Move everything off a node, dead or alive, then remove it from the cluster for good
+    #[command(after_help = "\
+The cluster carries on if this command is interrupted; run it again to finish.
+
+Examples:
+  baton drain 7
+  baton drain 7 --cancel")]
+    Drain {
+        #[command(flatten)]
+        chosen: Chosen,
+        /// Leave the emptied node in the cluster, so that its mount keeps working
+        #[arg(long)]
+        keep: bool,
+        /// Put the node back into service
+        #[arg(long, conflicts_with = "keep")]
+        cancel: bool,
+    },
+    /// Let a node be stopped for a while with no rebuild; returns once it leads nothing
+    #[command(
+        after_help = "Example:\n  baton maintenance 7 && ssh node7 reboot\n  baton maintenance 7 --end"
+    )]
+    Maintenance {
+        #[command(flatten)]
+        chosen: Chosen,
+        /// Put the node back into service
+        #[arg(long)]
+        end: bool,
+    },
+    /// Fence a node's mount now: its locks are released and its unsaved writes dropped
+    #[command(
+        after_help = "If the node is alive, its mount rejoins by itself.\n\nExample:\n  baton evict 7"
+    )]
+    Evict(Chosen),
+    /// Limit how fast each node copies data for repairs and moves
+    #[command(after_help = "Examples:\n  baton rebuild-cap 50\n  baton rebuild-cap --off")]
+    RebuildCap {
+        #[command(flatten)]
+        target: Target,
+        /// In MiB a second
+        #[arg(required_unless_present = "off", value_parser = clap::value_parser!(u32).range(1..))]
+        rate: Option<u32>,
+        /// Lift the limit. Copying still gives way to programs
+        #[arg(long, conflicts_with = "rate")]
+        off: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Chosen {
+    #[command(flatten)]
+    target: Target,
+    /// The node's number, as `baton status` shows it
+    node: u32,
+}
+
+pub fn run(verb: Verb) -> Result<ExitCode> {
+    match verb {
+        Verb::Drain { chosen, cancel: true, .. } | Verb::Maintenance { chosen, end: true } => {
+            chosen.run(reinstate)
+        }
+        Verb::Drain { chosen, keep, .. } => {
+            chosen.run(async |admin, node| drain(admin, node, keep).await)
+        }
+        Verb::Maintenance { chosen, .. } => chosen.run(set_aside),
+        Verb::Evict(chosen) => chosen.run(evict),
+        Verb::RebuildCap { target, rate, .. } => target.run(async |admin| cap(&admin, rate).await),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Chosen {
+    fn run(&self, command: impl AsyncFnOnce(&Admin, NodeId) -> Result<()>) -> Result<()> {
+        self.target.run(async |admin| {
+            // The seeds may be the very nodes that are leaving, so learn of the other seats.
+            admin.map().await?;
+            command(&admin, NodeId(self.node)).await
+        })
+    }
+}
+
+async fn reinstate(admin: &Admin, node: NodeId) -> Result<()> {
+    admin.ask(&SetStanding { node, standing: Standing::Active }).await??;
+    println!("Node {node} is back in service.");
+    Ok(())
+}
+
+async fn drain(admin: &Admin, node: NodeId, keep: bool) -> Result<()> {
+    let drain = SetStanding { node, standing: Standing::Draining };
+    admin.ask(&drain).await?.with_context(|| format!("will not drain node {node}"))?;
+    let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(BAR)?);
+    let bar = bar.with_finish(ProgressFinish::AndClear);
+    loop {
+        let status = admin.ask(&GetStatus).await?;
+        let row = find(&status, node)?;
+        if row.info.standing != Standing::Draining {
+            bail!("the drain was cancelled");
+        }
+        if row.holds_nothing() {
+            break;
+        }
+        let left = (row.trios + row.shard_replicas + usize::from(row.on_council)) as u64;
+        let total = bar.length().unwrap_or(0).max(left);
+        bar.set_length(total);
+        bar.set_position(total - left);
+        let (trios, replicas, rate) = (row.trios, row.shard_replicas, HumanBytes(status.copy_rate));
+        bar.set_message(format!("{trios} trios and {replicas} shard replicas left, {rate}/s"));
+        admin.rpc.host().sleep(POLL).await;
+    }
+    drop(bar);
+    if keep {
+        println!("Node {node} holds nothing now. Run this again without --keep to remove it.");
+    } else {
+        admin.ask(&SetStanding { node, standing: Standing::Removed }).await??;
+        println!("Node {node} has been removed, and may be switched off.");
+    }
+    Ok(())
+}
+
+async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
+    let request = SetStanding { node, standing: Standing::Maintenance };
+    admin.ask(&request).await?.with_context(|| format!("node {node} cannot be spared"))?;
+    let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
+    loop {
+        let status = admin.ask(&GetStatus).await?;
+        if find(&status, node)?.shards_led == 0 && status.council_leader != node {
+            println!("Node {node} may be stopped. Afterwards: baton maintenance {node} --end");
+            return Ok(());
+        }
+        if host.now() - began > HANDOVER_PATIENCE {
+            bail!("node {node} is marked, but has not handed everything over; see `baton status`");
+        }
+        host.sleep(POLL).await;
+    }
+}
+
+async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
+    match find(&admin.ask(&GetStatus).await?, node)?.session {
+        Some(session) => {
+            admin.ask(&Evict { session }).await??;
+            println!("Node {node} is fenced: nothing that it had yet to save will be applied.");
+        }
+        None => println!("Node {node} has no session, so it holds no locks or tokens."),
+    }
+    Ok(())
+}
+
+async fn cap(admin: &Admin, rate: Option<u32>) -> Result<()> {
+    let bytes_per_second = rate.map(|rate| u64::from(rate) << 20);
+    admin.ask(&SetRebuildCap { bytes_per_second }).await?;
+    match bytes_per_second {
+        Some(bytes) => println!("Each node now copies at most {}/s.", HumanBytes(bytes)),
+        None => println!("Copying is no longer capped."),
+    }
+    Ok(())
+}
+
+fn find(status: &Status, node: NodeId) -> Result<&NodeStatus> {
+    let row = status.nodes.iter().find(|row| row.node == node);
+    row.with_context(|| format!("the cluster has no node {node}"))
+}

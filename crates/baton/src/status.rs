@@ -1,0 +1,257 @@
+//! `baton status`: whether the data is safe, then what is wrong and what to do.
+
+use std::{process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use baton_wire::{
+    admin::{GetStatus, NodeStatus, Safety, Status},
+    map::{Standing, VOTERS},
+};
+use indicatif::{HumanBytes, HumanDuration};
+use serde_json::json;
+
+use crate::admin::Target;
+
+/// In a larger cluster, only the nodes that need attention are listed unless all are asked for.
+const NODES_LISTED: usize = 24;
+/// How many nodes one sentence names.
+const NODES_NAMED: usize = 8;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Exit status: 0 safe, 1 the cluster could not be asked, 3 copies are missing but all data can be
+used, 4 some data is unavailable or lost.
+
+Examples:
+  baton status
+  baton status -c /tmp/farm --json | jq .safety")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// List every node, however many there are
+    #[arg(long)]
+    all: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let status = args.target.run(async |admin| admin.ask(&GetStatus).await)?;
+    if args.json {
+        println!("{:#}", to_json(&status));
+    } else {
+        print(&status, args.all);
+    }
+    Ok(ExitCode::from(match status.safety {
+        Safety::Safe => 0,
+        Safety::Degraded | Safety::AtRisk => 3,
+        Safety::Unavailable | Safety::Lost => 4,
+    }))
+}
+
+/// A word for programs, and a sentence for people.
+fn verdict(safety: Safety) -> (&'static str, &'static str) {
+    match safety {
+        Safety::Safe => ("safe", "The data is safe: any two nodes may fail."),
+        Safety::Degraded => ("degraded", "The data is safe, but only one more node may fail."),
+        Safety::AtRisk => {
+            ("at-risk", "The data is AT RISK: all of it can be used, but no more nodes may fail.")
+        }
+        Safety::Unavailable => {
+            ("unavailable", "Some data is UNAVAILABLE until silent nodes return. Do not wipe them.")
+        }
+        Safety::Lost => {
+            ("lost", "Some data may be LOST: every disk that held it was emptied or rolled back.")
+        }
+    }
+}
+
+fn print(status: &Status, all: bool) {
+    println!("{}", verdict(status.safety).1);
+    advice(status).iter().for_each(|line| println!("  - {line}"));
+    let stores = status.nodes.iter().filter(|node| node.info.stores);
+    let mounts = status.nodes.iter().filter(|node| node.session.is_some()).count();
+    let (in_touch, usage) = (stores.clone().filter(|node| !node.info.silent).count(), status.usage);
+    println!("\nNodes   {in_touch} of {} in touch, {mounts} mounted", stores.count());
+    println!(
+        "Space   {} free of {}, after three copies",
+        HumanBytes(usage.free),
+        HumanBytes(usage.total)
+    );
+    println!(
+        "Layout  {} shards, {} trios",
+        status.shards,
+        status.trios_by_copies.iter().sum::<usize>()
+    );
+    if let Some(cap) = status.rebuild_cap {
+        println!("Cap     {}/s of copying for each node", HumanBytes(cap));
+    }
+    let lists_all = all || status.nodes.len() <= NODES_LISTED;
+    let listed: Vec<_> =
+        status.nodes.iter().filter(|node| lists_all || needs_attention(node)).collect();
+    if !listed.is_empty() {
+        println!();
+        print_nodes(status, &listed);
+    }
+}
+
+fn print_nodes(status: &Status, nodes: &[&NodeStatus]) {
+    let heading = [
+        "NODE", "STATE", "ENDPOINT", "RACK", "STORED", "FREE", "TRIOS", "SHARDS", "LEADS",
+        "COUNCIL",
+    ];
+    let mut rows = vec![heading.map(String::from)];
+    for node in nodes {
+        let seat = if node.on_council { "seat" } else { "" };
+        rows.push([
+            node.node.to_string(),
+            state(node),
+            node.info.endpoint.clone(),
+            node.info.rack.clone(),
+            HumanBytes(node.stored).to_string(),
+            HumanBytes(node.free).to_string(),
+            node.trios.to_string(),
+            node.shard_replicas.to_string(),
+            node.shards_led.to_string(),
+            (if node.node == status.council_leader { "leader" } else { seat }).into(),
+        ]);
+    }
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: Vec<_> = (0..heading.len()).map(width).collect();
+    for row in &rows {
+        let cells: Vec<_> =
+            row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        println!("{}", cells.join("  ").trim_end());
+    }
+}
+
+fn needs_attention(node: &NodeStatus) -> bool {
+    node.info.stores && (!node.info.is_serving() || node.info.full)
+}
+
+fn state(node: &NodeStatus) -> String {
+    let words = [
+        (!node.info.stores).then(|| "workstation".into()),
+        (node.info.standing == Standing::Maintenance).then(|| "maintenance".into()),
+        (node.info.standing == Standing::Draining).then(|| "draining".into()),
+        node.info.silent.then(|| format!("silent {:#}", HumanDuration(node.silent_for))),
+        node.info.full.then(|| "full".into()),
+    ];
+    let words: Vec<String> = words.into_iter().flatten().collect();
+    if words.is_empty() { "up".into() } else { words.join(", ") }
+}
+
+fn advice(status: &Status) -> Vec<String> {
+    let about = |which: fn(&NodeStatus) -> bool, what: &str| {
+        let nodes: Vec<_> = status.nodes.iter().filter(|node| which(node)).collect();
+        (!nodes.is_empty()).then(|| format!("{}: {what}", name_nodes(&nodes)))
+    };
+    let serving = status.nodes.iter().filter(|node| node.info.is_serving()).count();
+    let short_groups: usize = status.groups_by_voters[..VOTERS].iter().sum();
+    let lines = [
+        (!status.lost_trios.is_empty())
+            .then(|| "`baton fsck` lists the files that are affected.".into()),
+        about(
+            |node| is_missing(node) && !node.holds_nothing(),
+            "silent. Start again if you can; after a minute the others make new copies.",
+        ),
+        about(
+            |node| is_missing(node) && node.holds_nothing(),
+            "silent, and no longer needed. Start again, or retire with `baton drain NODE`.",
+        ),
+        (serving < VOTERS && short_groups > 0).then(|| {
+            format!("Only {serving} storage nodes are serving. Missing replicas wait for a fifth.")
+        }),
+        (status.leaderless_shards > 0).then(|| {
+            format!(
+                "{} of {} shards are without a leader.",
+                status.leaderless_shards, status.shards
+            )
+        }),
+        about(|node| node.info.full, "full. Delete files or add nodes."),
+        about(
+            |node| node.info.standing == Standing::Maintenance,
+            "in maintenance, so nothing is rebuilt. Afterwards, run `baton maintenance NODE --end`.",
+        ),
+        about(
+            |node| node.info.standing == Standing::Draining,
+            "draining. `baton drain NODE` shows progress, and finishes the removal.",
+        ),
+        (!status.steady).then(|| copying(status)),
+    ];
+    lines.into_iter().flatten().collect()
+}
+
+fn is_missing(node: &NodeStatus) -> bool {
+    node.info.silent && node.info.standing == Standing::Active
+}
+
+fn name_nodes(nodes: &[&NodeStatus]) -> String {
+    let names: Vec<_> = nodes.iter().take(NODES_NAMED).map(|it| it.node.to_string()).collect();
+    match nodes.len() {
+        1 => format!("Node {}", names[0]),
+        ..=NODES_NAMED => format!("Nodes {}", names.join(", ")),
+        count => format!("Nodes {} and {} more", names.join(", "), count - NODES_NAMED),
+    }
+}
+
+fn copying(status: &Status) -> String {
+    let left = HumanBytes(status.bytes_to_copy);
+    match time_left(status) {
+        _ if status.bytes_to_copy == 0 => "Replicas are being moved or verified.".into(),
+        Some(time) => {
+            let rate = HumanBytes(status.copy_rate);
+            format!("Copying: {left} left at {rate}/s, about {}.", HumanDuration(time))
+        }
+        None => format!("Copying: {left} left."),
+    }
+}
+
+fn time_left(status: &Status) -> Option<Duration> {
+    (status.copy_rate > 0)
+        .then(|| Duration::from_secs(status.bytes_to_copy.div_ceil(status.copy_rate)))
+}
+
+fn to_json(status: &Status) -> serde_json::Value {
+    let node = |node: &NodeStatus| {
+        json!({
+            "node": node.node,
+            "endpoint": node.info.endpoint,
+            "rack": node.info.rack,
+            "stores": node.info.stores,
+            "standing": format!("{:?}", node.info.standing).to_lowercase(),
+            "silent_seconds": node.info.silent.then_some(node.silent_for.as_secs()),
+            "full": node.info.full,
+            "mounted": node.session.is_some(),
+            "on_council": node.on_council,
+            "shard_replicas": node.shard_replicas,
+            "shards_led": node.shards_led,
+            "trios": node.trios,
+            "capacity_bytes": node.info.capacity,
+            "stored_bytes": node.stored,
+            "free_bytes": node.free,
+        })
+    };
+    json!({
+        "safety": verdict(status.safety).0,
+        "advice": advice(status),
+        "ready": status.ready,
+        "steady": status.steady,
+        "council_leader": status.council_leader,
+        "total_bytes": status.usage.total,
+        "free_bytes": status.usage.free,
+        "shards": status.shards,
+        "leaderless_shards": status.leaderless_shards,
+        "groups_by_voters": status.groups_by_voters,
+        "trios_by_copies": status.trios_by_copies,
+        "lost_trios": status.lost_trios,
+        "rebuild": {
+            "bytes_left": status.bytes_to_copy,
+            "bytes_per_second": status.copy_rate,
+            "seconds_left": time_left(status).map(|time| time.as_secs()),
+            "cap_bytes_per_second": status.rebuild_cap,
+        },
+        "nodes": status.nodes.iter().map(node).collect::<Vec<_>>(),
+    })
+}
