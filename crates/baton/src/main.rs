@@ -4,6 +4,7 @@ mod admin;
 mod config;
 mod dev;
 mod enrol;
+mod fsck;
 mod logging;
 mod manual;
 mod members;
@@ -54,6 +55,8 @@ enum Command {
     /// Run a whole cluster on this machine, and break it on purpose
     #[command(subcommand)]
     Dev(dev::Verb),
+    /// Check that every name, link count, chunk and replica is as it should be
+    Fsck(fsck::Args),
     /// Time a workload on any mounts, and check every answer
     Bench(baton_bench::Args),
     /// Break a local cluster under load, and check what programs saw against each promise
@@ -78,6 +81,7 @@ fn main() -> ExitCode {
         Command::Warm(args) => tree::warm::run(&args),
         Command::Manual(args) => manual::write(Cli::command(), &args),
         Command::Dev(verb) => dev::run(verb),
+        Command::Fsck(args) => fsck::run(&args),
         Command::Bench(args) => baton_bench::run(args),
         Command::Check(args) => baton_check::run(args),
         Command::Supervise => node::supervise(),

@@ -1,0 +1,101 @@
+//! `baton fsck`.
+
+use std::{process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use baton_fsck::{Options, Problem, Progress, Report};
+use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+
+use crate::admin::{Admin, Target};
+
+/// The most problems that are printed. `--json` has them all.
+const PROBLEMS_SHOWN: usize = 100;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const DAMAGED: u8 = 1;
+const UNCHECKED: u8 = 2;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Exit status: 0 if all is well, 1 if anything is wrong or was just mended, \
+    2 if the check could not be made."
+)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Trust the stores' lists of chunks instead of reading every copy
+    #[arg(long)]
+    quick: bool,
+    /// While the cluster is healing, keep checking for up to this long until all is well
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u64,
+    /// Print only the paths of the files that have lost data
+    #[arg(long, conflicts_with = "json")]
+    lost: bool,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let report = match args.target.run(async |admin| check(&admin, args).await) {
+        Ok(report) => report,
+        Err(error) => {
+            eprintln!("baton: could not check the cluster: {error:#}");
+            return Ok(ExitCode::from(UNCHECKED));
+        }
+    };
+    if args.json {
+        let mut json = serde_json::to_value(&report)?;
+        json["clean"] = report.is_clean().into();
+        println!("{json:#}");
+    } else if args.lost {
+        for problem in &report.problems {
+            if let Problem::LostData { path, .. } = problem {
+                println!("{path}");
+            }
+        }
+    } else {
+        print(&report);
+    }
+    Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::from(DAMAGED) })
+}
+
+async fn check(admin: &Admin, args: &Args) -> Result<Report> {
+    let style = ProgressStyle::with_template("{msg:20} {wide_bar} {human_pos}/{human_len}")?;
+    let bar = ProgressBar::no_length().with_style(style);
+    let show = |Progress { stage, done, total }| {
+        bar.set_message(stage);
+        bar.set_length(total);
+        bar.set_position(done);
+    };
+    let (host, options) = (admin.rpc.host(), Options { quick: args.quick, ..Options::default() });
+    let deadline = host.now() + Duration::from_secs(args.wait);
+    loop {
+        let outcome = baton_fsck::check(&admin.rpc, &admin.council, &options, &show).await;
+        if outcome.as_ref().is_ok_and(Report::is_clean) || host.now() >= deadline {
+            bar.finish_and_clear();
+            return Ok(outcome?);
+        }
+        host.sleep(RETRY_AFTER).await;
+    }
+}
+
+fn print(report: &Report) {
+    let Report { files, directories, orphans, chunks, shards, shards_compared, .. } = *report;
+    let [files, directories, orphans, chunks] =
+        [files, directories, orphans, chunks].map(HumanCount);
+    let [named, garbage] = [report.chunk_bytes, report.garbage_bytes].map(HumanBytes);
+    println!("namespace  {files} files, {directories} directories, {orphans} unlinked but kept");
+    println!("chunks     {chunks} holding {named}; {garbage} of garbage awaits collection");
+    println!("shards     {shards}, of which {shards_compared} had their replicas compared\n");
+    for problem in report.problems.iter().take(PROBLEMS_SHOWN) {
+        println!("{problem}");
+    }
+    match report.problems.len() {
+        0 => println!("All is well."),
+        count => println!(
+            "\nProblems found: {count}; --json lists them all. The cluster replaces bad and missing \
+             copies by itself, and `baton status` shows how that is going."
+        ),
+    }
+}
