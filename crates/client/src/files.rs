@@ -8,7 +8,11 @@ use std::{
 
 use baton_host::{Gate, Map, Signal, Time};
 use baton_wire::{
-    Errno, Ino, SessionId, fs::Attr, shard::Query, timing::KEEP_ALIVE_EVERY, token::WriteToken,
+    Errno, Ino, SessionId,
+    fs::Attr,
+    shard::Query,
+    timing::KEEP_ALIVE_EVERY,
+    token::{Census, Token, WriteToken},
 };
 
 use crate::{Client, Result, buffer::Buffer, locks::HeldLocks, read::ReadAhead};
@@ -166,8 +170,9 @@ impl Client {
             true => Query::Stat { ino },
             false => Query::Read { ino, offset: 0, len: FIRST_READ },
         };
-        let attr = self.attr_by(ino, query).await?;
+        // From here on a census counts the file as open.
         let file = self.file(ino);
+        let attr = self.attr_by(ino, query).await?;
         Ok((attr, self.0.files.borrow_mut().open(file, access)))
     }
 
@@ -208,6 +213,18 @@ impl Client {
             }
         }
         self.unlock_at_release(file, handle).await;
+    }
+
+    pub(crate) async fn on_census(self, census: Census) -> Option<Vec<Ino>> {
+        // The answer to an earlier create may still be on its way to us.
+        let channel = self.channel(census.session, census.shard);
+        let sent_before = channel.next_seq();
+        channel.changed.until(|| channel.done_below() >= sent_before).await;
+        let (open, closed): (Vec<_>, Vec<_>) =
+            census.inos.into_iter().partition(|ino| self.file_if_open(*ino).is_some());
+        let tokens: Vec<_> = closed.into_iter().map(Token::Inode).collect();
+        self.0.cache.borrow_mut().shard(census.shard).void(&tokens);
+        self.session_is(census.session).then_some(open)
     }
 
     /// Keeps open files readable however long ago they were unlinked.

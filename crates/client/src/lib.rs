@@ -7,7 +7,7 @@
 //! | To follow | read |
 //! |---|---|
 //! | the window, notices and being fenced | `session` |
-//! | a request to a shard, and its retries | `request`, `patience` |
+//! | a request to a shard, and its retries | `request`, `detour`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
 
@@ -15,6 +15,7 @@ mod attrs;
 mod buffer;
 mod cache;
 mod commit;
+mod detour;
 mod files;
 mod kernel;
 mod locks;
@@ -79,6 +80,7 @@ struct Mount {
     session_changed: Signal,
     renew_now: Signal,
     channels: RefCell<Map<ShardId, Rc<request::Channel>>>,
+    bypasses: RefCell<Map<ShardId, detour::Bypass>>,
     cache: RefCell<cache::Cache>,
 
     /// The two names of each rename in flight.
@@ -107,6 +109,7 @@ impl Client {
             session_changed: Signal::default(),
             renew_now: Signal::default(),
             channels: RefCell::default(),
+            bypasses: RefCell::default(),
             cache: RefCell::default(),
             renames: RefCell::default(),
             files: RefCell::default(),

@@ -27,6 +27,8 @@ impl Client {
         self.0.rpc.serve(move |_, recall| client.clone().on_recall(recall));
         let client = self.clone();
         self.0.rpc.serve(move |_, recall| client.clone().on_recall_write(recall));
+        let client = self.clone();
+        self.0.rpc.serve(move |_, census| client.clone().on_census(census));
     }
 
     async fn on_recall(self, recall: Recall) -> Progress {

@@ -9,14 +9,14 @@ use std::{
 
 use baton_host::{Either, Gate, Signal, race};
 use baton_wire::{
-    Call, Errno, Ino, NodeId, SessionId, ShardId,
+    Errno, Ino, NodeId, SessionId, ShardId,
     fs::Attr,
     shard::{Answer, Ask, Change, Header, Query, Refusal, Submit, View},
     timing::HOLD,
     token::Token,
 };
 
-use crate::{Client, Result, cache::Flight, patience::Patience};
+use crate::{Client, Result, cache::Flight, detour::Routable, patience::Patience};
 
 /// A leader says that it is working after [`HOLD`], so silence for this long means trouble.
 const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(600));
@@ -236,13 +236,14 @@ impl Client {
     async fn attempt(
         &self,
         channel: &Channel,
-        request: &impl Call<Reply = std::result::Result<Answer, Refusal>>,
+        request: &impl Routable,
         retries: &mut Retries<'_>,
     ) -> Option<Answer> {
         let leader = self.leader(channel.shard);
         let replaced = || self.0.map.changed().until(|| self.leader(channel.shard) != leader);
         if let Some(node) = leader.filter(|_| self.usable_session().is_some()) {
-            match race(self.0.rpc.call(node, request, ATTEMPT), replaced()).await {
+            let reply = self.send_to_leader(channel.shard, node, request, ATTEMPT);
+            match race(reply, replaced()).await {
                 Either::Left(Ok(Ok(answer))) => {
                     let mut session = self.0.session.borrow_mut();
                     session.expiry = session.expiry.max(answer.expiry);

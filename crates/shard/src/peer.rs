@@ -1,6 +1,10 @@
-//! What one shard's leader asks of another's, to carry out a transaction.
+//! What shard roles ask of each other, mostly to carry out transactions.
 
-use baton_wire::{Ino, SessionId, ShardId, call, fs::Name, shard::Refusal};
+use baton_wire::{
+    Ino, SessionId, ShardId, call,
+    fs::Name,
+    shard::{Answer, Detour, Refusal},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{
@@ -68,3 +72,13 @@ pub enum Fate {
         commit: Option<u64>,
     },
 }
+
+/// Asks a node whether it is fit to lead. It is not while many mounts cannot reach it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer;
+call!(604, Shard, Offer => bool);
+
+/// A mount's request, passed on by a member that has checked whose it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relayed(pub Detour);
+call!(605, Shard, Relayed => Result<Answer, Refusal>);

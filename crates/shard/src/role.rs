@@ -7,17 +7,17 @@ use baton_host::{Either, Host, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
-    audit::{Digest, Scan},
+    audit::{Digest, Explain, Scan},
     council::DiskFailed,
     map::{ClusterMap, ShardInfo},
-    shard::{Ask, Condemn, Header, Refusal, Submit},
+    shard::{Ask, Condemn, Detour, Header, Refusal, Submit},
     timing::HOLD,
 };
 
 use crate::{
     Config, Error,
     leader::{Leader, Surroundings},
-    peer::{Finish, Propose, Resolve, Sight},
+    peer::{Finish, Offer, Propose, Relayed, Resolve, Sight},
     replica::Replica,
     state::ShardMachine,
 };
@@ -42,9 +42,11 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
         Ok(groups) => groups,
         Err(error) => return error.into(),
     };
-    let around = Surroundings { rpc, map: map.clone(), tokens_max: config.tokens };
+    let around =
+        Surroundings { rpc, map: map.clone(), tokens_max: config.tokens, reach: Rc::default() };
     let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas: RefCell::default() });
-    role.serve();
+    role.serve_leaders();
+    role.serve_members();
     loop {
         let changed = map.changed().wait();
         role.follow_map();
@@ -81,10 +83,7 @@ impl ShardRole {
         }
     }
 
-    fn serve(self: &Rc<Self>) {
-        let owns = |from: Address, header: &Header| {
-            (from.role == Role::Mount && from.node == header.session.node).then_some(header.shard)
-        };
+    fn serve_leaders(self: &Rc<Self>) {
         let is = |role, from: Address, shard| (from.role == role).then_some(shard);
         self.route(move |from, ask: &Ask| owns(from, &ask.header), Leader::ask);
         self.route(move |from, submit: &Submit| owns(from, &submit.header), Leader::submit);
@@ -94,6 +93,25 @@ impl ShardRole {
         self.route(move |from, p: &Propose| is(Role::Shard, from, p.shard), Leader::prepare);
         self.route(move |from, f: &Finish| is(Role::Shard, from, f.shard), Leader::finish);
         self.route(move |f, r: &Resolve| is(Role::Shard, f, r.txn.coordinator), Leader::resolve);
+        self.route(move |f, e: &Explain| is(Role::Admin, f, e.ino.shard()), Leader::explain);
+        let shard_of = move |from, Relayed(d): &_| is(Role::Shard, from, d.request.header().shard);
+        self.route(shard_of, |leader, Relayed(detour)| leader.detour(detour));
+    }
+
+    /// Serves the calls that need no leader here.
+    fn serve_members(self: &Rc<Self>) {
+        let Surroundings { rpc, reach, .. } = self.around.clone();
+        let host = rpc.host().clone();
+        rpc.serve(move |_, Offer| std::future::ready(reach.is_fit(host.now())));
+
+        self.around.rpc.serve(move |from, detour: Detour| {
+            let rpc = rpc.clone();
+            async move {
+                owns(from, detour.request.header()).ok_or(Refusal::Unavailable)?;
+                let reply = rpc.call(detour.leader, &Relayed(detour), HOLD * 2).await;
+                reply.unwrap_or(Err(Refusal::Unavailable))
+            }
+        });
 
         let role = self.clone();
         self.around.rpc.serve(move |from, Digest { shard }| {
@@ -139,6 +157,11 @@ impl ShardRole {
     fn leader(&self, shard: ShardId) -> Result<Rc<Leader>, Refusal> {
         self.replicas.borrow().get(&shard).ok_or(Refusal::NotLeader(None))?.leader()
     }
+}
+
+/// The request's shard, if the session that it names is the sender's.
+fn owns(from: Address, header: &Header) -> Option<ShardId> {
+    (from.role == Role::Mount && from.node == header.session.node).then_some(header.shard)
 }
 
 /// The replica of this shard that the node should run, if any.

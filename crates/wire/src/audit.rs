@@ -1,11 +1,11 @@
-//! What `baton fsck` asks of shards. Nothing here changes anything or grants a token.
+//! What `baton fsck` and `baton explain` ask of shards. Nothing here changes anything or grants a token.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ino, ShardId, call,
-    fs::{Attr, ChunkRef, Entry, Name},
+    Ino, SessionId, ShardId, TrioId, call,
+    fs::{Attr, ChunkRef, Entry, Lock, Name},
     shard::Refusal,
 };
 
@@ -49,3 +49,30 @@ pub struct Digest {
     pub shard: ShardId,
 }
 call!(421, Shard, Digest => Option<(u64, u64)>);
+
+/// Asks a shard's leader who is using an inode. The reply is `None` if there is no such inode.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explain {
+    pub ino: Ino,
+}
+call!(205, Shard, Explain => Result<Option<Explanation>, Refusal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explanation {
+    pub attr: Attr,
+    /// Who may be buffering writes.
+    pub writer: Option<SessionId>,
+    /// Who may be caching it.
+    pub readers: Vec<SessionId>,
+    /// It changes too often for tokens to pay, so every use goes to the leader.
+    pub contended: bool,
+    /// A transaction between shards is changing it.
+    pub in_transaction: bool,
+    pub locks: Vec<(SessionId, Lock)>,
+    /// In the order in which they will be served.
+    pub waiters: Vec<(SessionId, Lock)>,
+    /// The bytes that are stored in the shard itself.
+    pub inline: u64,
+    /// The bytes in each trio. Of a file with very many extents, only the first are counted.
+    pub trios: Vec<(TrioId, u64)>,
+}

@@ -242,3 +242,39 @@ pub struct Condemn {
     pub chunks: Vec<ChunkId>,
 }
 call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);
+
+/// A mount that cannot reach a leader sends this to another member of the shard, which passes it
+/// on. The leader grants no token that way, since its recalls would not get through either.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    pub leader: NodeId,
+    pub request: Request,
+}
+call!(203, Shard, Detour => Result<Answer, Refusal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Ask(Ask),
+    Submit(Submit),
+}
+
+impl Request {
+    pub fn header(&self) -> &Header {
+        match self {
+            Self::Ask(ask) => &ask.header,
+            Self::Submit(submit) => &submit.header,
+        }
+    }
+}
+
+impl From<Ask> for Request {
+    fn from(ask: Ask) -> Self {
+        Self::Ask(ask)
+    }
+}
+
+impl From<Submit> for Request {
+    fn from(submit: Submit) -> Self {
+        Self::Submit(submit)
+    }
+}

@@ -68,3 +68,13 @@ pub enum Progress {
     /// That session is not this mount's. Its kernel may outlive it, so this returns nothing.
     NotMine,
 }
+
+/// Asks which of these unlinked files the mount has open, or is opening. It must ask the leader
+/// before it opens any of the others. The reply is `None` if the session is not this mount's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Census {
+    pub session: SessionId,
+    pub shard: ShardId,
+    pub inos: Vec<Ino>,
+}
+call!(302, Mount, Census => Option<Vec<Ino>>);

@@ -1,12 +1,13 @@
 //! Shows an operator's tools what the shard holds.
 
-use std::rc::Rc;
+use std::{collections::BTreeMap, rc::Rc};
 
 use baton_wire::{
     Ino,
-    audit::{Record, Scan, Scanned},
+    audit::{Explain, Explanation, Record, Scan, Scanned},
     fs::{Data, Entry, Name},
     shard::Refusal,
+    token::Token,
 };
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -41,6 +42,30 @@ impl Leader {
         } else {
             Scanned::default()
         })
+    }
+
+    pub async fn explain(self: Rc<Self>, ask: Explain) -> Result<Option<Explanation>, Refusal> {
+        self.confirm().await?;
+        let (records, token) = (self.records(), Token::Inode(ask.ino));
+        let Some(inode) = records.inode(ask.ino) else { return Ok(None) };
+        let mut trios = BTreeMap::new();
+        for extent in records.extents(ask.ino, 0, u64::MAX, PAGE_RECORDS) {
+            if let Data::Chunk { chunk, len, .. } = extent.data {
+                *trios.entry(chunk.trio).or_default() += u64::from(len);
+            }
+        }
+        let locks = records.locks(ask.ino);
+        Ok(Some(Explanation {
+            attr: inode.attr,
+            writer: records.writer(&inode).map(|writer| writer.session),
+            readers: self.tokens.borrow().holders_of(&token).collect(),
+            contended: self.heat.borrow().is_contended(&token, self.host().now()),
+            in_transaction: inode.is_in_doubt(),
+            locks: locks.held.iter().map(|held| (held.session, held.lock)).collect(),
+            waiters: locks.waiting.iter().map(|(_, claim)| (claim.session, claim.lock)).collect(),
+            inline: inode.inline,
+            trios: trios.into_iter().collect(),
+        }))
     }
 
     fn page<T: DeserializeOwned>(

@@ -1,4 +1,4 @@
-//! What a leader does unasked: fences, garbage, orphans, loose ends of transactions, and keeping
+//! What a leader does unasked: fences, garbage, loose ends of transactions, and keeping
 //! its own memory small.
 
 use std::{
@@ -12,7 +12,6 @@ use baton_wire::{
     ChunkId, NodeId, SessionId,
     shard::{Condemn, Refusal},
     store::DeleteChunks,
-    timing::ORPHAN_GRACE,
 };
 use futures::future::join_all;
 
@@ -30,18 +29,19 @@ const INTENT_DELAY: Duration = Duration::from_millis(400);
 const SWEEP_BATCH: usize = 4096;
 
 /// Tells how far the log had got a fixed time ago, as long as that is within this term.
-struct Lag {
+pub struct Lag {
     delay: Duration,
     samples: VecDeque<(Time, u64)>,
     index: u64,
 }
 
 impl Lag {
-    fn new(delay: Duration) -> Self {
+    pub fn new(delay: Duration) -> Self {
         Self { delay, samples: VecDeque::new(), index: 0 }
     }
 
-    async fn tick(&mut self, leader: &Leader) -> u64 {
+    /// Waits a tick, and gives the index.
+    pub async fn tick(&mut self, leader: &Leader) -> u64 {
         let applied = leader.group.applied();
         if self.samples.back().is_none_or(|(_, index)| *index < applied) {
             self.samples.push_back((leader.host().now(), applied));
@@ -61,8 +61,10 @@ impl Leader {
         self.records().decisions().for_each(|(txn, decision)| self.spread(txn, decision));
         self.spawn(self.clone().collect_garbage());
         self.spawn(self.clone().reap_orphans());
+        self.spawn(self.clone().discard_unused_orphans());
         self.spawn(self.clone().chase_intents());
         self.spawn(self.clone().tidy());
+        self.spawn(self.clone().hand_over());
     }
 
     /// Logs each expiry as soon as the map shows it, and again when it has settled.
@@ -135,16 +137,6 @@ impl Leader {
         }
         chunks.retain(|chunk| records.is_condemned(*chunk));
         Ok(chunks)
-    }
-
-    async fn reap_orphans(self: Rc<Self>) -> Result<(), Refusal> {
-        let mut lag = Lag::new(ORPHAN_GRACE);
-        loop {
-            let through = lag.tick(&self).await;
-            while !self.records().orphans(through, 1).is_empty() {
-                self.propose(Command::Reap { through }).await?;
-            }
-        }
     }
 
     async fn chase_intents(self: Rc<Self>) {

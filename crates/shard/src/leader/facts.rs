@@ -30,13 +30,14 @@ pub struct Report<'a> {
 
 impl<'a> Report<'a> {
     pub fn new(leader: &'a Leader, session: SessionId, may_grant: bool) -> Self {
+        let now = leader.host().now();
         Self {
             leader,
             records: leader.records(),
             session,
-            may_grant,
+            may_grant: may_grant && !leader.reach.detours(session.node, now),
             serial: leader.tokens.borrow_mut().next_serial(),
-            now: leader.host().now(),
+            now,
             inline_left: UNASKED_INLINE_MAX,
             facts: Facts::default(),
         }
@@ -126,6 +127,7 @@ impl<'a> Report<'a> {
     }
 
     fn grant_inode(&mut self, inode: &Inode) -> bool {
+        self.leader.suspects.shown(inode);
         !inode.is_in_doubt()
             && self.records.other_writer(inode, self.session).is_none()
             && self.grant(Token::Inode(inode.attr.ino))

@@ -5,6 +5,7 @@ mod chores;
 mod coordinator;
 mod facts;
 mod heat;
+mod orphans;
 mod participant;
 mod query;
 mod recall;
@@ -30,7 +31,9 @@ use baton_wire::{
 use self::{
     coordinator::Transactions,
     heat::HeatMap,
+    orphans::Suspects,
     recall::Recalls,
+    steering::Reach,
     tokens::TokenTable,
     waits::{Flights, Waits},
 };
@@ -48,11 +51,13 @@ pub struct Surroundings {
     pub rpc: Rpc,
     pub map: MapWatch,
     pub tokens_max: usize,
+    pub reach: Rc<Reach>,
 }
 
 pub struct Leader {
     rpc: Rpc,
     map: MapWatch,
+    reach: Rc<Reach>,
     shard: ShardId,
     term: u64,
     group: Group<ShardMachine>,
@@ -64,6 +69,7 @@ pub struct Leader {
     heat: RefCell<HeatMap>,
     recalls: Recalls,
     transactions: Transactions,
+    suspects: Suspects,
     /// Work that goes on between a request's retries.
     changes: Flights<(SessionId, u64), Receipt>,
     prepares: Flights<TxnId, Ballot>,
@@ -96,6 +102,7 @@ impl Leader {
         let leader = Rc::new(Self {
             rpc: around.rpc,
             map: around.map,
+            reach: around.reach,
             shard,
             term,
             group,
@@ -106,6 +113,7 @@ impl Leader {
             heat: RefCell::default(),
             recalls: Recalls::default(),
             transactions: Transactions::default(),
+            suspects: Suspects::default(),
             changes: Flights::default(),
             prepares: Flights::default(),
             finishes: Flights::default(),

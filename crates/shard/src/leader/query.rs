@@ -69,6 +69,9 @@ impl Leader {
     /// Reads all that the answer must show, which leaves its footprint in the draft.
     fn survey(&self, draft: &mut Draft, session: SessionId, query: &Query) -> Result<(), Halt> {
         match *query {
+            Query::Stat { ino } | Query::Read { ino, .. } if self.suspects.is_doomed(ino) => {
+                return Err(Stall::Claimed(ino).into());
+            }
             Query::Lookup { dir, ref name, .. } => {
                 if let Some(entry) = draft.entry(dir, name)?.filter(|e| e.ino.shard() == self.shard)
                 {

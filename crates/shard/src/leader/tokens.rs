@@ -106,6 +106,11 @@ impl TokenTable {
         self.sessions.get(&session).is_some_and(|s| seq < s.done_below.max(s.seen_below))
     }
 
+    /// Every session that has been heard from and not dropped.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.keys().copied()
+    }
+
     pub fn pin(&mut self, token: Token) {
         *self.pins.entry(token).or_default() += 1;
     }

@@ -18,6 +18,8 @@ pub mod reclaim;
 pub mod records;
 pub mod sessions;
 pub mod steps;
+#[cfg(test)]
+mod tests;
 
 use baton_consensus::{Machine, Table};
 use baton_wire::{
@@ -59,6 +61,8 @@ pub enum Command {
     Overtake { ino: Ino, ticket: u64 },
     /// Restarts the grace period of these orphans.
     Spare { inos: Vec<Ino> },
+    /// Removes orphans that no mount has open. Their extents go at the next `Reap`.
+    Discard { inos: Vec<Ino> },
     /// Reclaims some of the orphans that have waited since the index `through`, or longer.
     Reap { through: u64 },
     /// The stores have been told of the garbage up to and including this.
@@ -94,12 +98,13 @@ impl Machine for ShardMachine {
             Command::Finish { txn, commit } => intents::finish(&mut draft, txn, commit),
             Command::Forget { txns } => intents::forget(draft.records, &txns),
             Command::Fence { through, sessions } => {
-                sessions::fence(draft.records, through, &sessions);
+                sessions::fence(&draft, through, &sessions);
             }
             Command::Settle { through } => sessions::settle(&mut draft, through),
             Command::Seize { token } => content::seize(&mut draft, token),
             Command::Overtake { ino, ticket } => locks::overtake(&mut draft, ino, ticket),
             Command::Spare { inos } => reclaim::spare(&mut draft, &inos),
+            Command::Discard { inos } => reclaim::discard(&mut draft, &inos),
             Command::Reap { through } => reclaim::reap(&mut draft, through),
             Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),

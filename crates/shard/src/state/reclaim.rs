@@ -7,7 +7,7 @@ use baton_wire::{ChunkId, Errno, Ino, TrioId};
 
 use super::{
     draft::Draft,
-    extents,
+    extents, locks,
     records::{Key, Records, Space},
     sessions::Floors,
 };
@@ -24,10 +24,11 @@ pub struct Garbage {
 }
 
 impl Records<'_> {
-    /// The first `limit` orphans that have waited since the index `through`, or longer.
-    pub fn orphans(self, through: u64, limit: usize) -> Vec<(u64, Ino)> {
-        let queue = Space::Orphan.key();
-        let orphans = self.scan::<()>(queue, queue.and(through).end(), limit);
+    /// The first `limit` orphans behind `after` that have waited since the index `through`, or
+    /// longer. Each comes with the index at which it began to.
+    pub fn orphans(self, after: (u64, Ino), through: u64, limit: usize) -> Vec<(u64, Ino)> {
+        let (from, to) = (orphan_key(after.0, after.1).next(), Space::Orphan.key().and(through));
+        let orphans = self.scan::<()>(from, to.end(), limit);
         orphans.into_iter().map(|(key, ())| (key.number(0), Ino(key.number(1)))).collect()
     }
 
@@ -64,9 +65,22 @@ pub fn spare(draft: &mut Draft, inos: &[Ino]) {
     }
 }
 
+pub fn discard(draft: &mut Draft, inos: &[Ino]) {
+    for &ino in inos {
+        let Some(inode) = draft.records.inode(ino).filter(|inode| inode.attr.nlink == 0) else {
+            continue;
+        };
+        remove(draft, ino);
+        draft.delete(orphan_key(inode.orphaned, ino));
+        if inode.parts > 0 {
+            draft.put(orphan_key(0, ino), &());
+        }
+    }
+}
+
 pub fn reap(draft: &mut Draft, through: u64) {
     let mut budget = REAP_MAX;
-    for (index, ino) in draft.records.orphans(through, REAP_MAX) {
+    for (index, ino) in draft.records.orphans((0, Ino(0)), through, REAP_MAX) {
         budget -= reclaim(draft, index, ino, budget);
         if budget == 0 {
             return;
@@ -78,14 +92,18 @@ pub fn reap(draft: &mut Draft, through: u64) {
 fn reclaim(draft: &mut Draft, queued_at: u64, ino: Ino, budget: usize) -> usize {
     // The inode goes first, so that a reader gets `ESTALE` and never a file with new holes.
     let shed = extents::shed(draft.records, draft.index, ino, budget);
-    draft.remove(ino);
-    super::locks::clear(draft, ino);
-    draft.outcome.freed.push(ino);
+    remove(draft, ino);
     if shed == budget {
         return budget;
     }
     draft.delete(orphan_key(queued_at, ino));
     shed + 1
+}
+
+fn remove(draft: &mut Draft, ino: Ino) {
+    draft.remove(ino);
+    locks::clear(draft, ino);
+    draft.outcome.freed.push(ino);
 }
 
 pub fn enqueue_garbage(records: Records, index: u64, chunk: ChunkId, trio: TrioId) {

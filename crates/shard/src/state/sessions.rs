@@ -36,6 +36,8 @@ struct Fence {
     released: u32,
     /// The number of the latest expiry.
     number: u64,
+    /// Where the latest fence is in the log.
+    index: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +59,11 @@ impl Records<'_> {
 
     pub fn is_released(self, session: SessionId) -> bool {
         session.incarnation <= self.fence(session.node).released
+    }
+
+    /// The index at which the node's latest expiry was logged.
+    pub fn fenced_at(self, node: NodeId) -> u64 {
+        self.fence(node).index
     }
 
     /// Who has the write token.
@@ -113,11 +120,12 @@ pub fn retire(records: Records, session: SessionId, done_below: u64) {
     records.set_floors(session, Floors { change: done_below, ..floors });
 }
 
-pub fn fence(records: Records, through: u64, sessions: &[Expired]) {
+pub fn fence(draft: &Draft, through: u64, sessions: &[Expired]) {
+    let (records, index) = (draft.records, draft.index);
     for &Expired { session, number } in sessions {
         let fence = records.fence(session.node);
         if session.incarnation > fence.fenced {
-            let fence = Fence { fenced: session.incarnation, number, ..fence };
+            let fence = Fence { fenced: session.incarnation, number, index, ..fence };
             records.put(fence_key(session.node), &fence);
         }
     }

@@ -15,7 +15,7 @@ use baton_wire::{
     council::{Join, Joined, Renew},
     fs::{Attr, Caller, Data, Entry, Extent, Kind, Name, NewInode, RenameMode},
     shard::{Answer, Ask, Change, Detail, Header, Query, Refusal, Submit},
-    token::{Progress, Recall, RecallWrite, Token, WriteToken},
+    token::{Census, Progress, Recall, RecallWrite, Token, WriteToken},
 };
 use baton_world::World;
 use bytes::Bytes;
@@ -95,6 +95,7 @@ impl Farm {
             catches_up: Cell::new(true),
             recalled: RefCell::default(),
             write_recalls: RefCell::default(),
+            open: RefCell::default(),
             numbers: RefCell::default(),
         }));
         mount.start();
@@ -150,6 +151,7 @@ pub struct MountState {
     pub catches_up: Cell<bool>,
     pub recalled: RefCell<Vec<Token>>,
     pub write_recalls: RefCell<Vec<WriteToken>>,
+    pub open: RefCell<Vec<Ino>>,
     /// For each shard, the last number drawn and those not yet answered.
     numbers: RefCell<BTreeMap<ShardId, (u64, BTreeSet<u64>)>>,
 }
@@ -168,13 +170,15 @@ impl Mount {
         self.rpc.serve(move |_, recall: Recall| {
             mount.recalled.borrow_mut().extend(recall.tokens);
             let done = mount.returns_tokens.get();
-            async move { if done { Progress::Done } else { Progress::Working(0) } }
+            async move { if done { Progress::Done { expiry: 0 } } else { Progress::Working(0) } }
         });
         let mount = self.clone();
         self.rpc.serve(move |_, recall: RecallWrite| {
             mount.write_recalls.borrow_mut().push(recall.token);
             async { Progress::Working(0) }
         });
+        let mount = self.clone();
+        self.rpc.serve(move |_, _: Census| std::future::ready(Some(mount.open.borrow().clone())));
         let mount = self.clone();
         self.rpc.host().spawn(async move {
             loop {

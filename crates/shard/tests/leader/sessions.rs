@@ -103,6 +103,7 @@ fn an_orphan_lives_while_it_is_kept_alive_and_then_its_chunks_go() {
         let chunk = chunk(&mount, ino, 1);
         let (_store, deleted) = store_of(&farm, &mount, chunk);
         append_chunk(&mount, chunk).await.unwrap();
+        mount.open.borrow_mut().push(ino);
         mount.remove(ROOT, "f", false).await.unwrap();
 
         farm.sleep(ORPHAN_GRACE / 10).await;
@@ -114,6 +115,41 @@ fn an_orphan_lives_while_it_is_kept_alive_and_then_its_chunks_go() {
         farm.sleep(ms(10_000)).await;
         assert_eq!(mount.stat(ino).await, Err(Errno::STALE));
         assert_eq!(deleted.take(), [chunk.id]);
+    });
+}
+
+#[test]
+fn an_orphan_that_no_mount_has_open_goes_within_seconds() {
+    script(async |farm| {
+        let (mount, reader) = (farm.mount().await, farm.mount().await);
+        let closed = mount.make(ROOT, "closed", Kind::File).await.unwrap();
+        let open = mount.make(ROOT, "open", Kind::File).await.unwrap();
+        let chunk = chunk(&mount, closed, 1);
+        let (_store, deleted) = store_of(&farm, &mount, chunk);
+        append_chunk(&mount, chunk).await.unwrap();
+        reader.open.borrow_mut().push(open);
+        for label in ["closed", "open"] {
+            mount.remove(ROOT, label, false).await.unwrap();
+        }
+        farm.sleep(ms(10_000)).await;
+        assert_eq!(deleted.take(), [chunk.id]);
+        assert!(reader.stat(open).await.is_ok());
+    });
+}
+
+#[test]
+fn a_mount_that_is_cut_off_keeps_only_the_orphans_that_it_may_know() {
+    script(async |farm| {
+        let (mount, absent) = (farm.mount().await, farm.mount().await);
+        let old = mount.make(ROOT, "old", Kind::File).await.unwrap();
+        farm.isolate(&[absent.session.node]);
+        mount.remove(ROOT, "old", false).await.unwrap();
+        farm.sleep(LEASE * 2).await;
+        let new = mount.make(ROOT, "new", Kind::File).await.unwrap();
+        mount.remove(ROOT, "new", false).await.unwrap();
+        farm.sleep(ms(90_000)).await;
+        assert!(mount.stat(old).await.is_ok());
+        assert_eq!(mount.stat(new).await, Err(Errno::STALE));
     });
 }
 

@@ -1,0 +1,131 @@
+//! Reclaims unlinked files: soon if no mount has them open, and otherwise after their grace period.
+//!
+//! Opening a file tells the shard nothing, so only a census of all mounts can show that an orphan
+//! is unused. It is a short cut and no more: whenever anything is unclear, the grace period decides.
+
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
+
+use baton_host::Set;
+use baton_wire::{
+    Ino, SessionId, fs::Kind, map::Standing, shard::Refusal, timing::ORPHAN_GRACE, token::Census,
+};
+use futures::future::join_all;
+
+use super::{Leader, chores::Lag};
+use crate::state::{Command, inode::Inode};
+
+/// How long after its unlink a file is asked about. Most that are open the first time are closed
+/// by the second.
+const CENSUS_AFTER: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(60)];
+/// The pause between censuses, for each mount that they ask. It keeps a leader's cost level as the
+/// cluster grows.
+const PAUSE_PER_MOUNT: Duration = Duration::from_millis(50);
+const CENSUS_PATIENCE: Duration = Duration::from_secs(2);
+const CENSUS_BATCH: usize = 4096;
+/// The most inodes that one entry removes, so that it holds up other changes briefly.
+const DISCARD_BATCH: usize = 256;
+
+/// The files of the census under way.
+#[derive(Default)]
+pub struct Suspects {
+    /// Nobody has been shown these since it began.
+    unseen: RefCell<Set<Ino>>,
+    /// Their removal is in the log, so showing them now would let an open succeed in vain.
+    doomed: RefCell<Set<Ino>>,
+}
+
+impl Suspects {
+    /// A mount is being told of this inode, and so may open it after it has answered the census.
+    pub fn shown(&self, inode: &Inode) {
+        if inode.attr.nlink == 0 {
+            self.unseen.borrow_mut().remove(&inode.attr.ino);
+        }
+    }
+
+    pub fn is_doomed(&self, ino: Ino) -> bool {
+        self.doomed.borrow().contains(&ino)
+    }
+}
+
+impl Leader {
+    pub(super) async fn reap_orphans(self: Rc<Self>) -> Result<(), Refusal> {
+        let mut lag = Lag::new(ORPHAN_GRACE);
+        loop {
+            let through = lag.tick(&self).await;
+            while !self.records().orphans((0, Ino(0)), through, 1).is_empty() {
+                self.propose(Command::Reap { through }).await?;
+            }
+        }
+    }
+
+    pub(super) async fn discard_unused_orphans(self: Rc<Self>) -> Result<(), Refusal> {
+        // This map lists every session that an earlier leader can have told of a file.
+        let term = || self.map.get().shards.get(&self.shard).map(|info| info.term);
+        self.map.changed().until(|| term() >= Some(self.term)).await;
+        let mut passes = CENSUS_AFTER.map(|delay| (Lag::new(delay), (0, Ino(0))));
+        loop {
+            for (lag, done) in &mut passes {
+                let through = lag.tick(&self).await;
+                while let batch = self.records().orphans(*done, through, CENSUS_BATCH)
+                    && let Some(&last) = batch.last()
+                    && self.take_census(batch.iter().map(|(_, ino)| *ino)).await?
+                {
+                    *done = last;
+                }
+            }
+            let mounts = self.map.get().sessions.len() as u32;
+            self.host().sleep(PAUSE_PER_MOUNT * mounts).await;
+        }
+    }
+
+    /// Discards those of the orphans that no mount has open. Gives false if one did not answer.
+    async fn take_census(&self, orphans: impl Iterator<Item = Ino>) -> Result<bool, Refusal> {
+        let (sessions, born_after) = self.possible_users();
+        let is_suspect =
+            |inode: Inode| inode.attr.kind == Kind::File && self.records().writer(&inode).is_none();
+        let inos: Vec<_> = orphans
+            .filter(|ino| *ino > born_after && self.records().inode(*ino).is_some_and(is_suspect))
+            .collect();
+        if inos.is_empty() {
+            return Ok(true);
+        }
+        self.suspects.unseen.replace(inos.iter().copied().collect());
+        let ask = async |session: SessionId| {
+            let census = Census { session, shard: self.shard, inos: inos.clone() };
+            self.rpc.call(session.node, &census, CENSUS_PATIENCE).await.ok().flatten()
+        };
+        let answers: Option<Vec<_>> =
+            join_all(sessions.into_iter().map(ask)).await.into_iter().collect();
+        let mut unused = self.suspects.unseen.take();
+        let Some(answers) = answers else { return Ok(false) };
+        for open in answers.iter().flatten() {
+            unused.remove(open);
+        }
+
+        let inos: Vec<_> = inos.into_iter().filter(|ino| unused.contains(ino)).collect();
+        self.suspects.doomed.replace(unused);
+        for batch in inos.chunks(DISCARD_BATCH) {
+            self.propose(Command::Discard { inos: batch.to_vec() }).await?;
+        }
+        self.suspects.doomed.take();
+        Ok(true)
+    }
+
+    /// The sessions to ask, and the last inode that a mount which cannot be asked may have open:
+    /// read-only handles outlive an expiry.
+    fn possible_users(&self) -> (BTreeSet<SessionId>, Ino) {
+        let (map, records) = (self.map.get(), self.records());
+        let mut sessions: BTreeSet<_> = self.tokens.borrow().sessions().collect();
+        sessions.retain(|session| !records.is_fenced(*session));
+        let mut born_after = Ino(0);
+        for (&node, info) in &map.sessions {
+            let session = SessionId { node, incarnation: info.incarnation };
+            if !records.is_fenced(session) {
+                sessions.insert(session);
+            } else if map.nodes.get(&node).is_some_and(|n| n.standing != Standing::Removed) {
+                born_after = born_after.max(Ino::new(self.shard, records.fenced_at(node)));
+            }
+        }
+        (sessions, born_after)
+    }
+}

@@ -1,0 +1,299 @@
+//! The state machine on its own: file contents against a byte array, and rules that need no leader.
+
+use std::collections::BTreeSet;
+
+use baton_wire::{
+    Errno, NodeId, SessionId, TrioId, decode, encode,
+    fs::{ChunkRef, Data, Extent, Name, NewInode, SetAttr, XattrMode},
+    shard::{Change, Detail},
+};
+use bytes::Bytes;
+use proptest::prelude::*;
+
+use super::{change::Evidence, sessions::Expired, *};
+
+const SESSION: SessionId = SessionId { node: NodeId(1), incarnation: 1 };
+const ROOT_USER: Caller = Caller { uid: 0, gid: 0 };
+
+/// A shard whose log commits at once, and whose wall clock stands still.
+struct Shard {
+    table: Table,
+    index: u64,
+}
+
+impl Shard {
+    fn new() -> Self {
+        let mut shard = Self { table: Table::in_memory(), index: 0 };
+        shard.apply(Command::MakeRoot { now: Timestamp::default() });
+        shard
+    }
+
+    fn records(&self) -> Records<'_> {
+        Records(&self.table)
+    }
+
+    fn inode(&self, ino: Ino) -> Inode {
+        self.records().inode(ino).unwrap()
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.index += 1;
+        ShardMachine(ShardId(0)).apply(&self.table, self.index, command)
+    }
+
+    fn rehearse(&self, change: Change) -> Box<Order> {
+        let (now, cleared, evidence) =
+            (Default::default(), Default::default(), Evidence::default());
+        let seq = self.index;
+        let order = Order { session: SESSION, seq, done_below: 0, now, change, evidence, cleared };
+        let mut draft = Draft::new(self.records(), ShardId(0), self.index + 1);
+        let _apply_decides = change::run(&mut draft, &order);
+        Box::new(Order { cleared: draft.footprint, ..order })
+    }
+
+    fn change(&mut self, change: Change) -> Result<Detail, Errno> {
+        self.apply(Command::Change(self.rehearse(change))).receipt.unwrap().outcome
+    }
+
+    fn make(&mut self, dir: Ino, label: &str, kind: Kind, caller: Caller) -> Ino {
+        let inode =
+            NewInode { kind, mode: 0o777, umask: 0o022, rdev: 0, target: "t".into(), caller };
+        match self.change(Change::Create { dir, name: name(label), inode, write: false }) {
+            Ok(Detail::Made { attr, .. }) => attr.ino,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn chmod(&mut self, ino: Ino, mode: u16) {
+        let set = SetAttr { mode: Some(mode), ..SetAttr::default() };
+        self.change(Change::SetAttr { ino, set }).unwrap();
+    }
+
+    /// Reads through layouts. Byte `i` of a chunk is its sequence number plus `i`.
+    fn read(&self, ino: Ino) -> Vec<Option<u8>> {
+        let inode = self.inode(ino);
+        let (mut bytes, mut from) = (vec![None; inode.attr.size as usize], 0);
+        while from < inode.attr.size {
+            let layout = self.records().layout(&inode, from, 1);
+            layout.extents.iter().for_each(|extent| lay(&mut bytes, extent));
+            from = layout.to;
+        }
+        bytes
+    }
+}
+
+fn name(label: &str) -> Name {
+    Name::new(label.as_bytes()).unwrap()
+}
+
+fn unlink(label: &str, caller: Caller) -> Change {
+    Change::Remove { dir: Ino::ROOT, name: name(label), directory: false, caller }
+}
+
+fn lay(file: &mut Vec<Option<u8>>, extent: &Extent) {
+    file.resize(file.len().max(extent.end() as usize), None);
+    for (i, byte) in file[extent.offset as usize..extent.end() as usize].iter_mut().enumerate() {
+        *byte = Some(match &extent.data {
+            Data::Inline(bytes) => bytes[i],
+            Data::Chunk { chunk, skip, .. } => (chunk.id.seq as usize + *skip as usize + i) as u8,
+        });
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Edit {
+    /// Offset, length, and whether it is inline.
+    Write(Vec<(u64, u32, bool)>),
+    Append(u32, bool),
+    Punch(u64, u64),
+    Truncate(u64),
+}
+
+fn edit() -> impl Strategy<Value = Edit> {
+    let (offset, len) = (|| 0..8000u64, || prop_oneof![1..20u32, 1..3000u32]);
+    prop_oneof![
+        4 => prop::collection::vec((offset(), len(), any::<bool>()), 1..4).prop_map(Edit::Write),
+        3 => (len(), any::<bool>()).prop_map(|(len, inline)| Edit::Append(len, inline)),
+        1 => (offset(), len()).prop_map(|(from, len)| Edit::Punch(from, from + u64::from(len))),
+        1 => offset().prop_map(Edit::Truncate),
+    ]
+}
+
+/// Applies an edit to the model, and gives the change that does the same.
+fn model(file: &mut Vec<Option<u8>>, chunks: &mut Vec<ChunkId>, ino: Ino, edit: Edit) -> Change {
+    let mut write = |file: &mut Vec<_>, offset, len: u32, inline| {
+        let id = ChunkId { session: SESSION, seq: chunks.len() as u64, ino };
+        let data = if inline {
+            Data::Inline((0..len).map(|i| (offset + u64::from(i * len)) as u8).collect())
+        } else {
+            chunks.push(id);
+            Data::whole(ChunkRef { id, trio: TrioId(0), len })
+        };
+        let extent = Extent { offset, data };
+        lay(file, &extent);
+        extent
+    };
+    match edit {
+        Edit::Write(runs) => {
+            let extents = runs.into_iter().map(|(at, len, i)| write(file, at, len, i)).collect();
+            Change::Write { ino, extents, mtime: Timestamp::default(), token: None, release: false }
+        }
+        Edit::Append(len, inline) => {
+            Change::Append { ino, data: write(file, file.len() as u64, len, inline).data }
+        }
+        Edit::Punch(from, to) => {
+            file.iter_mut().take(to as usize).skip(from as usize).for_each(|byte| *byte = None);
+            Change::Punch { ino, from, to }
+        }
+        Edit::Truncate(size) => {
+            file.resize(size as usize, None);
+            Change::SetAttr { ino, set: SetAttr { size: Some(size), ..SetAttr::default() } }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn contents_match_a_byte_array_and_garbage_is_exact(edits in prop::collection::vec(edit(), 1..60)) {
+        let mut shard = Shard::new();
+        let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+        let (mut file, mut chunks) = (Vec::new(), Vec::new());
+        for edit in edits {
+            let before = shard.inode(ino).attr;
+            shard.change(model(&mut file, &mut chunks, ino, edit)).unwrap();
+            let after = shard.inode(ino).attr;
+            prop_assert!(after.mtime > before.mtime);
+            prop_assert_eq!(after.content_version, before.content_version + 1);
+            prop_assert_eq!(after.allocated as usize, file.iter().flatten().count());
+        }
+        prop_assert!(shard.read(ino) == file);
+
+        let extents = shard.records().extents(ino, 0, u64::MAX, usize::MAX);
+        prop_assert_eq!(shard.inode(ino).parts as usize, extents.len());
+        let mut unnamed: BTreeSet<_> = chunks.into_iter().collect();
+        for extent in extents {
+            if let Data::Chunk { chunk, .. } = extent.data {
+                unnamed.remove(&chunk.id);
+            }
+        }
+        let garbage = shard.records().garbage(u64::MAX, usize::MAX);
+        prop_assert_eq!(garbage.iter().map(|g| g.chunk).collect::<BTreeSet<_>>(), unnamed);
+    }
+
+    /// Damages well-formed changes a few bytes at a time, which reaches further than noise would.
+    #[test]
+    fn no_request_makes_apply_panic(
+        requests in prop::collection::vec((edit(), prop::collection::vec(any::<(usize, u8)>(), 1..4)), 1..60),
+    ) {
+        let mut shard = Shard::new();
+        let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+        for (edit, damage) in requests {
+            let mut bytes = encode(&model(&mut Vec::new(), &mut Vec::new(), ino, edit));
+            bytes.resize(bytes.len().max(64), 1);
+            damage.into_iter().for_each(|(at, byte)| bytes[at % 24] = byte >> (at % 5));
+            if let Ok(change) = decode(&bytes) {
+                shard.apply(Command::Change(shard.rehearse(change)));
+            }
+        }
+        prop_assert!(!shard.table.is_poisoned());
+    }
+}
+
+#[test]
+fn a_change_that_touches_more_than_was_recalled_has_no_effect() {
+    let mut shard = Shard::new();
+    shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    let early = Order { seq: 1000, ..*shard.rehearse(unlink("f", ROOT_USER)) };
+    shard.change(unlink("f", ROOT_USER)).unwrap();
+    let second = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    assert!(shard.apply(Command::Change(Box::new(early))).receipt.is_none());
+    assert_eq!(shard.inode(second).attr.nlink, 1);
+}
+
+#[test]
+fn a_change_that_reaches_the_log_after_its_fence_has_no_effect() {
+    let mut shard = Shard::new();
+    let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    let order = shard.rehearse(unlink("f", ROOT_USER));
+    shard.apply(Command::Fence {
+        through: 1,
+        sessions: vec![Expired { session: SESSION, number: 1 }],
+    });
+    assert!(shard.apply(Command::Change(order)).receipt.is_none());
+    assert_eq!(shard.inode(ino).attr.nlink, 1);
+}
+
+#[test]
+fn sticky_and_setgid_directories() {
+    let mut shard = Shard::new();
+    shard.chmod(Ino::ROOT, 0o3777);
+    let (alice, bob) = (Caller { uid: 1, gid: 1 }, Caller { uid: 2, gid: 2 });
+    let dir = shard.make(Ino::ROOT, "d", Kind::Dir, alice);
+    assert_eq!((shard.inode(dir).attr.gid, shard.inode(dir).attr.mode), (0, 0o2755));
+    shard.make(Ino::ROOT, "f", Kind::File, alice);
+    assert_eq!(shard.change(unlink("f", bob)), Err(Errno::PERM));
+    assert_eq!(shard.change(unlink("f", alice)), Ok(Detail::Done));
+}
+
+#[test]
+fn a_default_acl_replaces_the_umask_and_its_mask_follows_chmod() {
+    let acl = |owner, mask, other| -> Bytes {
+        let rules = [(1, owner), (2, 7), (4, 5), (0x10, mask), (0x20, other)];
+        let rules = rules.into_iter().flat_map(|(tag, bits)| [tag, 0, bits, 0, 9, 0, 0, 0]);
+        [2, 0, 0, 0].into_iter().chain(rules).collect()
+    };
+    let mut shard = Shard::new();
+    let (name, value) = ("system.posix_acl_default".into(), Some(acl(7, 7, 0)));
+    shard.change(Change::SetXattr { ino: Ino::ROOT, name, value, mode: XattrMode::Any }).unwrap();
+    let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    assert_eq!(shard.inode(ino).attr.mode, 0o770);
+    shard.chmod(ino, 0o644);
+    let xattrs = shard.records().xattrs(&shard.inode(ino));
+    assert_eq!(xattrs, [("system.posix_acl_access".into(), acl(6, 4, 4))]);
+}
+
+#[test]
+fn one_appender_is_asked_to_compact_and_a_rewrite_voids_that() {
+    let mut shard = Shard::new();
+    let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    let append = Change::Append { ino, data: Data::Inline(vec![1; 1024].into()) };
+    let asked: Vec<_> = (0..300)
+        .filter_map(|_| match shard.change(append.clone()) {
+            Ok(Detail::Appended { compact, .. }) => compact,
+            other => panic!("{other:?}"),
+        })
+        .collect();
+    assert_eq!(asked, [(0, 256 * 1024)]);
+
+    let content_version = shard.inode(ino).attr.content_version;
+    let compact = |seq| {
+        let id = ChunkId { session: SESSION, seq, ino };
+        let data = Data::whole(ChunkRef { id, trio: TrioId(0), len: 256 * 1024 });
+        Change::Compact { ino, content_version, extent: Extent { offset: 0, data } }
+    };
+    shard.change(append).unwrap();
+    shard.change(compact(1)).unwrap();
+    assert_eq!(shard.inode(ino).inline, 45 * 1024);
+    shard.change(Change::Punch { ino, from: 0, to: 1 }).unwrap();
+    assert_eq!(shard.change(compact(2)), Err(Errno::AGAIN));
+}
+
+#[test]
+fn deleting_everything_leaves_only_the_root_and_the_session() {
+    let mut shard = Shard::new();
+    let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    let mut chunks = Vec::new();
+    for _ in 0..1000 {
+        shard.change(model(&mut Vec::new(), &mut chunks, ino, Edit::Append(1, false))).unwrap();
+    }
+    shard.change(unlink("f", ROOT_USER)).unwrap();
+    shard.apply(Command::Discard { inos: vec![ino] });
+    while !shard.records().orphans((0, Ino(0)), 0, 1).is_empty() {
+        shard.apply(Command::Reap { through: 0 });
+    }
+    let garbage = shard.records().garbage(u64::MAX, usize::MAX);
+    assert_eq!(garbage.len(), 1000);
+    shard.apply(Command::Collected { index: garbage[999].index, chunk: garbage[999].chunk });
+    sessions::retire(shard.records(), SESSION, u64::MAX);
+    assert_eq!(shard.table.range(&[], &[u8::MAX], usize::MAX).len(), 2);
+}
