@@ -5,13 +5,21 @@ use baton_wire::{
     Errno, Role,
     council::{Renew, WatchMap},
     fs::{Kind, LockMode},
-    shard::{Ask, Change, Submit},
+    shard::{Ask, Change, Detour, Request, Submit},
     token::Recall,
 };
-use baton_world::Verdict;
+use baton_world::{Envelope, Verdict};
 use futures::{StreamExt, stream};
 
 use crate::script::*;
+
+/// The change that a mount sends in this packet, straight to a leader or by a detour.
+fn change_in(packet: &Envelope) -> Option<Change> {
+    match packet.request::<Detour>() {
+        Some(Detour { request: Request::Submit(submit), .. }) => Some(submit.change),
+        _ => packet.request::<Submit>().map(|submit| submit.change),
+    }
+}
 
 #[test]
 fn outside_its_window_a_mount_asks_the_shards_and_caches_nothing() {
@@ -144,9 +152,7 @@ fn an_abandoned_write_cannot_land_after_the_unlock() {
         let handle = s.a.open(ino, true).await.unwrap();
         s.a.lock(handle, whole_file(1, LockMode::Exclusive), SECOND).await.unwrap();
         s.intercept(Verdict::Hold, |packet| {
-            packet
-                .request::<Submit>()
-                .is_some_and(|submit| matches!(submit.change, Change::Write { .. }))
+            change_in(packet).is_some_and(|change| matches!(change, Change::Write { .. }))
         });
         assert_eq!(s.a.write(ino, handle, 0, text("bad")).await, Err(Errno::IO));
         s.a.lock(handle, whole_file(1, LockMode::Unlock), SECOND).await.unwrap();
