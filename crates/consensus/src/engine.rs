@@ -12,12 +12,13 @@ use std::{
 
 use baton_host::{Either, Host, race};
 use baton_rpc::Rpc;
-use baton_wire::{Address, ReplicaId};
+use baton_wire::{Address, ReplicaId, Role, council::DiskRolledBack};
 
 use crate::{
     Machine,
     membership::raft_id,
     message::{Batch, Body, Envelope, Outbox},
+    node::LostEntry,
     replica::Replica,
     store::Store,
 };
@@ -30,13 +31,15 @@ pub(crate) struct Engine<M: Machine> {
     /// Copied on write, so that a machine may start or erase groups while it is being run.
     running: RefCell<Rc<Running<M>>>,
     is_flush_due: Cell<bool>,
+    /// The replicas that were on the disk when it turned out to have been rolled back.
+    distrusted: RefCell<Vec<(u32, ReplicaId)>>,
 }
 
 impl<M: Machine> Engine<M> {
     /// It runs until the last handle on it is dropped.
     pub fn start(rpc: Rpc, store: Rc<Store>) -> Rc<Self> {
-        let (running, is_flush_due) = Default::default();
-        let engine = Rc::new(Self { rpc, store, running, is_flush_due });
+        let (running, is_flush_due, distrusted) = Default::default();
+        let engine = Rc::new(Self { rpc, store, running, is_flush_due, distrusted });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
         engine.rpc.listen(move |from, Batch(envelopes)| {
@@ -53,6 +56,11 @@ impl<M: Machine> Engine<M> {
 
     pub fn replica(&self, group: u32) -> Option<Rc<Replica<M>>> {
         self.running.borrow().get(&group).cloned()
+    }
+
+    /// False for a replica that may have forgotten how it voted (I8).
+    pub fn may_run(&self, group: u32, me: ReplicaId) -> bool {
+        !self.store.has_erased(group, me) && !self.distrusted.borrow().contains(&(group, me))
     }
 
     pub fn add(&self, replica: Rc<Replica<M>>) {
@@ -118,7 +126,12 @@ impl<M: Machine> Engine<M> {
             return tracing::warn!(?sender, envelope.group, "dropped a malformed Raft message");
         }
         match envelope.body {
-            Body::Raft(message) => replica.node.borrow_mut().receive(from, envelope.term, message),
+            Body::Raft(message) => {
+                let received = replica.node.borrow_mut().receive(from, envelope.term, message);
+                if let Err(LostEntry(index)) = received {
+                    self.distrust_disk(envelope.group, index);
+                }
+            }
             Body::Piece(piece) => self.receive_piece(&replica, from, envelope.term, *piece),
             // Attempts are numbered afresh after a restart, but a term has only one life.
             Body::Receipt { attempt, next } if envelope.term == replica.node.borrow().term() => {
@@ -126,6 +139,33 @@ impl<M: Machine> Engine<M> {
             }
             Body::Receipt { .. } => {}
         }
+    }
+
+    /// Any replica here may have forgotten a vote, so none runs again (I8). The agent has the disk
+    /// registered anew, after which the role erases them and starts their successors.
+    fn distrust_disk(&self, group: u32, index: u64) {
+        tracing::error!(
+            group,
+            index,
+            "this disk has lost an entry that it had acknowledged, so it was rolled back or it \
+             ignores syncs: stopping its replicas until they are replaced"
+        );
+        self.distrusted.replace(self.store.replicas());
+        self.stop_all();
+        self.report_rollback();
+    }
+
+    fn report_rollback(&self) {
+        let mut distrusted = self.distrusted.borrow_mut();
+        distrusted.retain(|(group, replica)| !self.store.has_erased(*group, *replica));
+        if let Some(replica) = distrusted.iter().map(|(_, replica)| *replica).max() {
+            let agent = Address { node: replica.node, role: Role::Council };
+            self.rpc.cast(agent, &DiskRolledBack { replica });
+        }
+    }
+
+    fn stop_all(&self) {
+        self.running.take().values().for_each(|replica| replica.stop());
     }
 
     async fn keep_time(weak: Weak<Self>) {
@@ -138,7 +178,7 @@ impl<M: Machine> Engine<M> {
             let woken = race(health.failed(), host.sleep(pause)).await;
             let Some(engine) = weak.upgrade() else { return };
             match woken {
-                Either::Left(_) => return engine.running.take().values().for_each(|it| it.stop()),
+                Either::Left(_) => return engine.stop_all(),
                 Either::Right(()) => engine.tick(),
             }
             pause = tick;
@@ -153,5 +193,6 @@ impl<M: Machine> Engine<M> {
         }
         self.flush();
         self.store.checkpoint_if_due();
+        self.report_rollback();
     }
 }

@@ -38,7 +38,9 @@ impl<M: Machine> Groups<M> {
     /// stored, a founder starts from an empty table, and any other replica waits to be added.
     ///
     /// Serials must rise. A replica that was erased here has forgotten its votes, so it stays
-    /// stopped; one whose disk was lost must not be started at all (I8).
+    /// stopped; one whose disk was lost must not be started at all (I8). If a leader finds that
+    /// the disk was rolled back, all its replicas stop, and the node's agent is sent
+    /// [`DiskRolledBack`](baton_wire::council::DiskRolledBack) until they have been erased.
     pub fn start(
         &self,
         group: u32,
@@ -49,8 +51,8 @@ impl<M: Machine> Groups<M> {
         let (engine, store) = (self.0.clone(), &self.0.store);
         let run =
             |stored| Rc::new(Replica::new(engine.host().clone(), store.clone(), stored, machine));
-        if store.has_erased(group, me) {
-            tracing::warn!(group, ?me, "not starting a replica that was erased");
+        if !engine.may_run(group, me) {
+            tracing::warn!(group, ?me, "not starting a replica that has lost its past");
             let replica = run(store.placeholder(group, me));
             replica.stop();
             return Group { engine, replica };

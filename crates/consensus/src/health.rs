@@ -12,11 +12,6 @@ pub enum Error {
     Disk(String),
     #[error("the metadata on this disk is corrupt: {0}")]
     Corrupt(String),
-    #[error(
-        "this disk has lost entry {index} of group {group}, which it had acknowledged: it was \
-         rolled back, or it ignores syncs"
-    )]
-    RolledBack { group: u32, index: u64 },
 }
 
 impl Error {

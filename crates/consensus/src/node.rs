@@ -16,6 +16,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 
+pub(crate) use self::inbound::LostEntry;
 use crate::{
     Error,
     log::{Entry, HardState, Point, RaftStorage},

@@ -8,31 +8,33 @@ use raft::{
 
 use super::Node;
 use crate::{
-    Error,
     log::{Applied, Point},
     membership::raft_id,
     message::Raft,
 };
 
+/// The index of an entry that this replica acknowledged, and does not have.
+pub(crate) struct LostEntry(pub u64);
+
 impl Node {
     /// Takes a message whose envelope is sound.
-    pub fn receive(&mut self, from: ReplicaId, term: u64, message: Raft) {
+    pub fn receive(&mut self, from: ReplicaId, term: u64, message: Raft) -> Result<(), LostEntry> {
         let from = raft_id(from);
         if let Raft::Heartbeat { commit, .. } = message
             && term >= self.term()
             && self.has_lost(commit)
         {
-            let (group, index) = (self.stored.group, commit.index);
-            return self.store.health.fail(Error::RolledBack { group, index });
+            return Err(LostEntry(commit.index));
         }
         if !self.admits(from, term, &message) {
-            return;
+            return Ok(());
         }
         if self.is_leader() && term == self.term() && self.raw.raft.prs().get(from).is_some() {
             self.heard.insert(from, self.ticks);
         }
         // The only errors are for replies from replicas that have been removed.
         let _ = self.raw.step(message.into_raft(from, raft_id(self.me), term));
+        Ok(())
     }
 
     /// Offers a snapshot that has arrived whole. If it is taken, the caller must restore it in the

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, ops::Range, rc::Rc};
 
-use baton_wire::NodeId;
+use baton_wire::{Cast, NodeId, council::DiskRolledBack};
 use baton_world::{DiskFaults, Rng, Weather};
 
 use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, ids};
@@ -64,6 +64,7 @@ fn run(seed: u64) -> u64 {
         chaos.relent();
         cluster.settle(&chaos.wanted);
     }
+    assert!(!world.counters().requests.contains_key(&DiskRolledBack::METHOD), "a false alarm");
     world.shutdown();
     assert_eq!(world.leaks(), []);
     world.trace()

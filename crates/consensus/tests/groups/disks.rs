@@ -1,7 +1,10 @@
 //! Disks that fail, rot, lose files or go back in time.
 
+use std::{cell::Cell, rc::Rc};
+
 use baton_consensus::{Config, Error};
-use baton_wire::NodeId;
+use baton_rpc::Rpc;
+use baton_wire::{NodeId, Role, council::DiskRolledBack};
 use baton_world::{DiskFaults, Snapshot};
 
 use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, others};
@@ -82,9 +85,20 @@ fn a_follower_whose_disk_was_rolled_back_says_so() {
     cluster.settle(&FOUNDERS);
     cluster.world.roll_back(NodeId(node), &disk);
     cluster.start(node);
-    cluster.await_that("the failure", || cluster.failure(node).is_some());
-    assert!(matches!(cluster.failure(node), Some(Error::RolledBack { group: 0, .. })));
-    cluster.write(0, 1);
+    let report = Rc::new(Cell::new(None));
+    let agent = Rpc::new(cluster.world.host(NodeId(node), Role::Council));
+    let heard = report.clone();
+    agent.listen(move |_, DiskRolledBack { replica }| heard.set(Some(replica)));
+    cluster.await_that("the report", || report.get() == Some(cluster.replica(node)));
+
+    // From then on it neither follows nor votes.
+    let (stopped, leader) = (cluster.group(node, 0).unwrap(), cluster.await_leader(0).1);
+    let applied = stopped.applied();
+    cluster.write(0, 5);
+    let accomplice = others(leader).into_iter().find(|other| *other != node).unwrap();
+    [leader, accomplice].into_iter().for_each(|node| cluster.world.kill(NodeId(node)));
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!((cluster.claimants(0), stopped.applied()), (vec![], applied));
 }
 
 #[test]
