@@ -28,6 +28,8 @@ pub struct Roster {
 #[derive(Default)]
 struct Heard {
     silence: Duration,
+    /// The part of the silence since the node was last in maintenance.
+    absence: Duration,
     last: Option<Report>,
     trios: Option<Vec<(TrioId, u64)>>,
 }
@@ -35,7 +37,7 @@ struct Heard {
 impl Roster {
     pub fn hear(&mut self, node: NodeId, mut report: Report) {
         let heard = self.agents.entry(node).or_default();
-        heard.silence = Duration::ZERO;
+        (heard.silence, heard.absence) = (Duration::ZERO, Duration::ZERO);
         if let Some(trios) = report.trios.take() {
             heard.trios = Some(trios);
         }
@@ -56,7 +58,10 @@ impl Roster {
             if info.standing == Standing::Removed {
                 self.agents.remove(&node);
             } else if info.stores {
-                self.agents.entry(node).or_default().silence += listened;
+                let heard = self.agents.entry(node).or_default();
+                let is_excused = info.standing == Standing::Maintenance;
+                heard.silence += listened;
+                heard.absence = if is_excused { Duration::ZERO } else { heard.absence + listened };
             }
         }
     }
@@ -86,6 +91,11 @@ impl Roster {
 
     pub fn silence(&self, node: NodeId) -> Duration {
         self.agents.get(&node).map_or(Duration::ZERO, |heard| heard.silence)
+    }
+
+    /// For how long the node has been silent when it should not have been.
+    pub fn absence(&self, node: NodeId) -> Duration {
+        self.agents.get(&node).map_or(Duration::ZERO, |heard| heard.absence)
     }
 
     pub fn last_report(&self, node: NodeId) -> Option<&Report> {

@@ -39,7 +39,7 @@ pub type At = usize;
 pub struct Site<'a> {
     pub node: NodeId,
     pub info: &'a NodeInfo,
-    pub silence: Duration,
+    absence: Duration,
     rack: usize,
     /// Its capacity, relative to the mean.
     pub weight: f64,
@@ -68,7 +68,7 @@ impl Site<'_> {
 
     /// Silent for this long, and not expected back.
     pub fn is_missing_for(&self, time: Duration) -> bool {
-        self.info.silent && self.silence >= time && self.info.standing != Standing::Maintenance
+        self.info.silent && self.absence >= time
     }
 
     pub fn is_dead(&self) -> bool {
@@ -240,7 +240,7 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
     let site = |(at, (&node, info)): (At, (_, &'a NodeInfo))| Site {
         node,
         info,
-        silence: roster.silence(node),
+        absence: roster.absence(node),
         rack: if info.rack.is_empty() { at } else { *racks.entry(&info.rack).or_insert(at) },
         weight: if info.capacity == 0 { 1.0 } else { info.capacity as f64 / mean_capacity },
         shards: Vec::new(),

@@ -26,18 +26,20 @@ const TRIOS_MAX: usize = 64;
 pub struct Evening {
     is_under_way: bool,
     skewed_rounds: u32,
-    serving: Option<usize>,
+    /// How many nodes were serving, or had left their data behind for a while.
+    members: Option<usize>,
 }
 
 impl Evening {
     pub fn even_out_trios(&mut self, layout: &mut Layout) {
-        let serving = layout.serving().count();
+        let members =
+            layout.sites.iter().filter(|it| it.is_serving() || !it.trios.is_empty()).count();
         let mean = layout.mean_fill();
         let is_off = |at: At| (layout.sites[at].fill() - mean).abs() > mean * TOO_FAR;
         let is_skewed = mean >= FILL_MIN && layout.serving().any(is_off);
         // A new leader takes moves in progress as a sign that its predecessor was at it.
         let has_grown =
-            self.serving.replace(serving).map_or(layout.closed_trios > 0, |was| was < serving);
+            self.members.replace(members).map_or(layout.closed_trios > 0, |was| was < members);
         self.skewed_rounds = if is_skewed { self.skewed_rounds + 1 } else { 0 };
         if is_skewed && (has_grown || self.skewed_rounds >= SKEW_ROUNDS) {
             (self.is_under_way, self.skewed_rounds) = (true, 0);

@@ -1,6 +1,7 @@
 //! Whole clusters in the simulated world: random seeds, and races told as scripts.
 
 mod differential;
+mod healing;
 mod leases;
 mod script;
 mod seeds;
