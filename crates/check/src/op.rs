@@ -178,12 +178,18 @@ pub struct Saved {
 
 /// Two directories and a few names, in use for a short time. Each is searched on its own, which
 /// bounds the number of unanswered calls that a search must try.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Arena {
     /// A hot arena changes too fast to be cached. A cool one is cached between changes.
     pub hot: bool,
     pub lane: u32,
     pub period: u64,
+}
+
+impl fmt::Debug for Arena {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}-{}", if self.hot { "hot" } else { "cool" }, self.lane, self.period)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

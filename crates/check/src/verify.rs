@@ -22,8 +22,9 @@ use crate::history::{Call, History};
 use crate::linearize::{self, Model, Timed};
 pub use availability::Measurement;
 
-/// How many breaches of one promise are kept as evidence.
-const EXAMPLES: usize = 5;
+/// How many breaches of one promise are kept as evidence, and how many of those may be alike.
+const EXAMPLES: usize = 10;
+const EXAMPLES_ALIKE: usize = 3;
 /// How many situations one linearizability search may visit.
 const SEARCH_BUDGET: usize = 3_000_000;
 
@@ -111,7 +112,8 @@ impl Finding {
         calls: impl IntoIterator<Item = &'a Call>,
     ) {
         self.breaches += 1;
-        if self.evidence.len() < EXAMPLES {
+        let alike = self.evidence.iter().filter(|text| text.starts_with(what)).count();
+        if self.evidence.len() < EXAMPLES && alike < EXAMPLES_ALIKE {
             let calls: String =
                 calls.into_iter().map(|call| format!("\n  {}", history.describe(call))).collect();
             self.evidence.push(format!("{what}{calls}"));

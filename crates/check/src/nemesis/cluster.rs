@@ -75,6 +75,14 @@ impl Cluster {
         status["council_leader"].as_u64().context("the council has no leader")
     }
 
+    /// Gives repairs time to finish, since a fault may just have cost some copies.
+    pub fn fsck(&self) -> anyhow::Result<()> {
+        let wait = format!("--wait={}", PATIENCE.as_secs());
+        let fsck = self
+            .start("fsck", |baton| baton.args(["fsck", &wait, "-c"]).arg(self.path("cluster")))?;
+        fsck.finish(2 * PATIENCE).map(drop)
+    }
+
     fn disk_and_copy(&self, node: u32) -> (PathBuf, PathBuf) {
         (self.path(&format!("cluster/data/{node}")), self.path(&format!("old-disk-{node}")))
     }

@@ -106,7 +106,11 @@ impl Trial<'_> {
         );
         let audited =
             finish_all(self.on_every_node(|node| self.record("audit", node, |baton| baton))?);
-        Ok(vec![rendered, finding("every node can read everything afterwards", audited)])
+        Ok(vec![
+            rendered,
+            finding("every node can read everything afterwards", audited),
+            finding("fsck finds no damage", self.cluster.fsck()),
+        ])
     }
 
     fn on_every_node<T>(&self, start: impl Fn(u32) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {

@@ -23,12 +23,12 @@ pub fn programs() -> Vec<Program> {
 }
 
 fn arena_path(arena: Arena) -> String {
-    format!("names/{}-{}-{}", arena.hot, arena.lane, arena.period)
+    format!("names/{arena:?}")
 }
 
 fn parse_arena(name: &str) -> Option<Arena> {
     let [hot, lane, period] = name.split('-').collect::<Vec<_>>()[..] else { return None };
-    Some(Arena { hot: hot.parse().ok()?, lane: lane.parse().ok()?, period: period.parse().ok()? })
+    Some(Arena { hot: hot == "hot", lane: lane.parse().ok()?, period: period.parse().ok()? })
 }
 
 /// The arena that is in use now, and when its time is up.

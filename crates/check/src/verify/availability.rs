@@ -42,7 +42,8 @@ pub fn check(history: &History) -> Finding {
         }
         finding.checked += 1;
         if failed(call) {
-            finding.breach(history, "a call failed", [call]);
+            let what = call.errno().map_or("a call hung".into(), |errno| format!("errno {errno}"));
+            finding.breach(history, &what, [call]);
         } else if call.end - call.start > LIMIT {
             finding.breach(history, "a call waited too long", [call]);
         }

@@ -1,0 +1,98 @@
+//! Every fault scenario of `baton check`, on real mounts and under load, with a fresh seed each time.
+//!
+//! `docs/promises.md` says which promise each one aims at. A failure prints its seed and its evidence,
+//! and leaves its logs and histories behind.
+
+use std::process::Command;
+use std::sync::{Condvar, Mutex};
+
+/// A cluster and its programs get this many cores. Fewer would test the machine, not the file system.
+const CORES_PER_TRIAL: usize = 8;
+
+static CORES_IN_USE: Mutex<usize> = Mutex::new(0);
+static CORES_FREED: Condvar = Condvar::new();
+
+fn trial_on(cores: usize, scenario: &str, options: &[&str]) {
+    let all = std::thread::available_parallelism().map_or(1, usize::from);
+    let cores = cores.min(all);
+    *CORES_FREED.wait_while(CORES_IN_USE.lock().unwrap(), |used| *used + cores > all).unwrap() +=
+        cores;
+
+    let dir = std::env::temp_dir().join(format!("baton-{scenario}-{}", std::process::id()));
+    let mut baton = Command::new(env!("CARGO_BIN_EXE_baton"));
+    let output = baton.args(["check", "run", scenario]).arg(dir).args(options).output();
+
+    *CORES_IN_USE.lock().unwrap() -= cores;
+    CORES_FREED.notify_all();
+    let output = output.unwrap();
+    println!(
+        "{}{}",
+        String::from_utf8_lossy(&output.stdout),
+        String::from_utf8_lossy(&output.stderr)
+    );
+    assert!(output.status.success(), "a promise was broken");
+}
+
+fn trial(scenario: &str, options: &[&str]) {
+    trial_on(CORES_PER_TRIAL, scenario, options);
+}
+
+#[test]
+fn the_council_leader_is_killed() {
+    trial("kill-one", &["--leader"]);
+}
+
+#[test]
+fn two_of_five_nodes_are_killed() {
+    trial("kill-two", &[]);
+}
+
+#[test]
+fn a_node_is_silently_cut_off() {
+    trial("isolate-one", &[]);
+}
+
+#[test]
+fn a_minority_is_cut_off_with_the_council_leader() {
+    trial("isolate-two", &["--leader"]);
+}
+
+#[test]
+fn a_paused_node_serves_no_old_data() {
+    trial("pause", &[]);
+}
+
+#[test]
+fn a_stalled_holder_of_20000_files_is_fenced() {
+    trial("stalled-holder", &[]);
+}
+
+#[test]
+fn a_pause_of_five_seconds_costs_no_error() {
+    trial("blinking-holder", &[]);
+}
+
+#[test]
+fn two_nodes_return_with_empty_disks() {
+    trial("wipe", &[]);
+}
+
+#[test]
+fn two_nodes_return_with_older_disks() {
+    trial("roll-back", &[]);
+}
+
+#[test]
+fn a_majority_and_then_every_node_is_killed() {
+    trial("blackout", &[]);
+}
+
+#[test]
+fn busy_cores_cost_no_lease() {
+    trial_on(usize::MAX, "saturate", &["--seconds=15"]);
+}
+
+#[test]
+fn random_faults_on_seven_nodes() {
+    trial("random", &["--nodes=7", "--seconds=40"]);
+}
