@@ -1,0 +1,198 @@
+//! Names and attributes that change while another mount's kernel has them cached.
+
+use std::{
+    fs::{self, File, OpenOptions, Permissions},
+    io::ErrorKind,
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
+
+use crate::{Progress, common::Cluster, rounds, while_checking};
+
+const CHANGES: u64 = 6;
+
+/// A fresh directory, as seen from two mounts.
+fn directory(cluster: &Cluster, round: u64) -> [PathBuf; 2] {
+    let paths = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+    fs::create_dir(&paths[1]).unwrap();
+    paths
+}
+
+/// Replaces the file with one whose length is this number.
+fn replace(path: &Path, number: u64) {
+    let temporary = path.with_extension("new");
+    fs::write(&temporary, vec![1; number as usize]).unwrap();
+    fs::rename(&temporary, path).unwrap();
+}
+
+fn length(path: &Path) -> u64 {
+    fs::metadata(path).unwrap().len()
+}
+
+fn exists(path: &Path) -> u64 {
+    path.try_exists().unwrap().into()
+}
+
+#[test]
+fn a_replaced_name_means_the_new_file_while_local_creates_hold_the_directory() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        replace(&there.join("scene"), 0);
+        let (progress, scene, made) = (Progress::at(0), here.join("scene"), AtomicU64::new(0));
+        let stat = || progress.check("stat", || length(&scene));
+        let read = || progress.check("read", || fs::read(&scene).unwrap().len() as u64);
+        let create =
+            || drop(File::create(here.join(made.fetch_add(1, SeqCst).to_string())).unwrap());
+        while_checking(&[&stat, &read, &create], || {
+            (1..=CHANGES).for_each(|n| progress.step(n, || replace(&there.join("scene"), n)));
+        });
+    });
+}
+
+#[test]
+fn a_missing_name_appears_and_a_removed_one_goes() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        fs::write(there.join("old"), "").unwrap();
+        fs::create_dir(there.join("old-dir")).unwrap();
+        let [created, removed, moved] = [0; 3].map(Progress::at);
+        let look = || {
+            created.check("a new name", || exists(&here.join("new")));
+            removed.check("a removed name", || 1 - exists(&here.join("old")));
+            moved.check("a directory's old name", || 1 - exists(&here.join("old-dir")));
+            moved.check("a directory's new name", || exists(&here.join("new-dir")));
+        };
+        look();
+        let changes: [&dyn Fn(); 3] = [
+            &|| created.step(1, || fs::write(there.join("new"), "").unwrap()),
+            &|| removed.step(1, || fs::remove_file(there.join("old")).unwrap()),
+            &|| moved.step(1, || fs::rename(there.join("old-dir"), there.join("new-dir")).unwrap()),
+        ];
+        let in_turn = changes.iter().cycle().skip(round as usize % 3).take(3);
+        while_checking(&[&look], || in_turn.for_each(|change| change()));
+    });
+}
+
+#[test]
+fn attributes_are_current_even_at_the_first_lookup() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let names: Vec<_> = (0..20).map(|number: u32| number.to_string()).collect();
+        for name in &names {
+            OpenOptions::new()
+                .write(true)
+                .create_new(true)
+                .mode(0o0)
+                .open(there.join(name))
+                .unwrap();
+        }
+        let (modes, current) = (names.iter().map(|_| Progress::at(0)), AtomicU64::new(0));
+        let modes: Vec<_> = modes.collect();
+        let stat = || {
+            let index = current.load(SeqCst) as usize;
+            let mode = || fs::metadata(here.join(&names[index])).unwrap().mode() & 0o777;
+            modes[index].check("stat", || mode().into());
+        };
+        while_checking(&[&stat], || {
+            for (index, name) in names.iter().enumerate() {
+                current.store(index as u64, SeqCst);
+                for mode in 1..=2 {
+                    let set =
+                        || fs::set_permissions(there.join(name), Permissions::from_mode(mode));
+                    modes[index].step(mode.into(), || set().unwrap());
+                }
+            }
+        });
+    });
+}
+
+#[test]
+fn a_renamed_name_is_recalled_under_its_new_spelling() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let target = ["b", "sub/b"][round as usize % 2];
+        fs::create_dir(there.join("sub")).unwrap();
+        replace(&there.join("a"), 1);
+        assert_eq!(length(&here.join("a")), 1);
+        fs::rename(here.join("a"), here.join(target)).unwrap();
+        replace(&there.join(target), 2);
+        assert_eq!(length(&here.join(target)), 2);
+    });
+}
+
+#[test]
+fn a_rename_that_races_a_replacement_of_its_source_caches_the_right_file() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let target = ["b", "sub/b"][round as usize % 2];
+        fs::create_dir(there.join("sub")).unwrap();
+        fs::write(there.join("a"), "1").unwrap();
+        fs::write(there.join("next"), "22").unwrap();
+        assert_eq!(length(&here.join("a")), 1);
+        thread::scope(|scope| {
+            scope.spawn(|| fs::rename(there.join("next"), there.join("a")).unwrap());
+            thread::sleep(Duration::from_micros(round * 97 % 1500));
+            fs::rename(here.join("a"), here.join(target)).unwrap();
+        });
+        let untouched = cluster.mount(2).join(round.to_string());
+        assert_eq!(length(&here.join(target)), length(&untouched.join(target)));
+        assert_eq!(exists(&here.join("a")), exists(&untouched.join("a")));
+    });
+}
+
+#[test]
+fn opening_with_create_succeeds_whoever_makes_the_file() {
+    let cluster = Cluster::up();
+    let open = |node| {
+        let path = cluster.mount(node).join("shared");
+        OpenOptions::new().append(true).create(true).open(&path).unwrap();
+        if let Err(error) = fs::remove_file(&path) {
+            assert_eq!(error.kind(), ErrorKind::NotFound);
+        }
+    };
+    while_checking(&[&|| open(0), &|| open(1)], || rounds(|_| open(2)));
+}
+
+#[test]
+fn losing_the_race_to_create_does_not_open_another_users_file() {
+    const NOBODY: u32 = 65534;
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        fs::set_permissions(&there, Permissions::from_mode(0o777)).unwrap();
+        let open = |dir: &Path| {
+            OpenOptions::new().append(true).create(true).mode(0o600).open(dir.join("secret"))
+        };
+        assert_eq!(exists(&here.join("secret")) + exists(&here.join("secret")), 0);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                // SAFETY: it changes only this thread's identity.
+                unsafe { libc::setfsuid(NOBODY) };
+                thread::sleep(Duration::from_micros(round * 97 % 1500));
+                match open(&here) {
+                    Ok(file) => assert_eq!(file.metadata().unwrap().uid(), NOBODY),
+                    Err(error) => assert_eq!(error.kind(), ErrorKind::PermissionDenied),
+                }
+            });
+            open(&there).unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_recall_leaves_working_directories_alone() {
+    Cluster::up().sh("mkdir -p mnt/1/shots/first/kept
+         other=$PWD/mnt/1
+         cd mnt/0/shots/first
+         stat ../first >/dev/null
+         rmdir --ignore-fail-on-non-empty $other/shots/first
+         [[ $(readlink /proc/$$/cwd) == */first ]]");
+}

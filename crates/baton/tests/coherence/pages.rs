@@ -1,0 +1,157 @@
+//! Files that change while another mount has them open and cached.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::{Seek, SeekFrom},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::atomic::Ordering::SeqCst,
+    time::Duration,
+};
+
+use crate::{
+    Mapping, Progress,
+    common::{Cluster, within},
+    rounds, while_checking,
+};
+
+const CHANGES: u64 = 12;
+const LARGEST: usize = 64 << 10;
+
+/// No byte is zero, so padding cannot pass for data.
+fn pattern(from: u64, to: u64) -> Vec<u8> {
+    (from..to).map(|offset| (offset % 251) as u8 + 1).collect()
+}
+
+fn writer(path: &Path) -> File {
+    OpenOptions::new().write(true).open(path).unwrap()
+}
+
+fn write_durably(file: &File, offset: u64, bytes: &[u8]) {
+    file.write_all_at(bytes, offset).unwrap();
+    file.sync_data().unwrap();
+}
+
+/// Reads the whole file in one call, checks its bytes, and gives its length.
+fn checked_length(file: &File) -> u64 {
+    let mut bytes = vec![0; LARGEST];
+    let len = file.read_at(&mut bytes, 0).unwrap();
+    let wrong =
+        bytes[..len].iter().zip(pattern(0, len as u64)).position(|(got, want)| *got != want);
+    assert_eq!(wrong.map(|at| (at, bytes[at])), None, "a wrong byte among {len}");
+    len as u64
+}
+
+#[test]
+fn a_growing_file_never_ends_early() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, pattern(0, 100)).unwrap();
+        let (size, reader, writer) =
+            (Progress::at(100), File::open(&here).unwrap(), writer(&there));
+        let read = || size.check("read", || checked_length(&reader));
+        let stat = || size.check("fstat", || reader.metadata().unwrap().len());
+        let seek = || size.check("lseek", || (&reader).seek(SeekFrom::End(0)).unwrap());
+        while_checking(&[&read, &stat, &seek], || {
+            for change in 0..CHANGES {
+                let from = size.done.load(SeqCst);
+                let to = from + 1 + (round + change) * 1237 % 5000;
+                size.step(to, || write_durably(&writer, from, &pattern(from, to)));
+            }
+        });
+    });
+}
+
+#[test]
+fn a_shrinking_file_is_never_padded() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        // Every other round the truncation comes from the readers' own mount.
+        let nodes = [0, round as usize % 2];
+        let [here, there] = nodes.map(|node| cluster.mount(node).join(round.to_string()));
+        let size_after = |change: u64| match change % 2 {
+            0 => LARGEST as u64 - change,
+            _ => (round + change) * 4093 % 30_000,
+        };
+        fs::write(&there, pattern(0, size_after(0))).unwrap();
+        let (changes, reader, writer) =
+            (Progress::at(0), File::open(&here).unwrap(), writer(&there));
+        let read = || {
+            let before = changes.done.load(SeqCst);
+            let len = checked_length(&reader);
+            if changes.begun.load(SeqCst) == before {
+                assert_eq!(len, size_after(before), "the length after change {before}");
+            }
+        };
+        while_checking(&[&read], || {
+            for change in 1..=CHANGES {
+                let (from, to) = (size_after(change - 1), size_after(change));
+                changes.step(change, || match from < to {
+                    true => write_durably(&writer, from, &pattern(from, to)),
+                    false => writer.set_len(to).unwrap(),
+                });
+            }
+        });
+    });
+}
+
+fn version(number: u64) -> Vec<u8> {
+    number.to_le_bytes().repeat(LARGEST / 8)
+}
+
+fn last_word(file: &File) -> u64 {
+    let mut word = [0; 8];
+    file.read_exact_at(&mut word, LARGEST as u64 - 8).unwrap();
+    u64::from_le_bytes(word)
+}
+
+#[test]
+fn overwritten_pages_are_never_read_again() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, version(0)).unwrap();
+        let (progress, reader) = (Progress::at(0), File::open(&here).unwrap());
+        let writers = [writer(&there), writer(&there), writer(&here)];
+        let modified = reader.metadata().unwrap().modified().unwrap();
+        let read = || progress.check("read", || last_word(&reader));
+        let open = || progress.check("open", || last_word(&File::open(&here).unwrap()));
+        let map =
+            || progress.check("mmap", || Mapping::new(&File::open(&here).unwrap(), 8).first_word());
+        while_checking(&[&read, &open, &map], || {
+            for (number, writer) in (1..=CHANGES).zip(writers.iter().cycle()) {
+                progress.step(number, || {
+                    write_durably(writer, 0, &version(number));
+                    // With the same size and time, the kernel sees no change by itself.
+                    writer.set_modified(modified).unwrap();
+                });
+            }
+        });
+    });
+}
+
+#[test]
+fn a_mapping_follows_changes_soon_and_under_a_lock_at_once() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, version(0)).unwrap();
+        let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+        let mapping = Mapping::new(&reader, LARGEST);
+        while_checking(&[&|| assert!(mapping.first_word() <= CHANGES)], || {
+            for number in 1..=CHANGES {
+                write_durably(&writer, 0, &version(number));
+                if number % 4 == 0 {
+                    within(Duration::from_secs(2), || {
+                        (mapping.first_word() == number).then_some(())
+                    });
+                } else {
+                    reader.lock_shared().unwrap();
+                    assert_eq!(mapping.first_word(), number);
+                    reader.unlock().unwrap();
+                }
+            }
+        });
+    });
+}

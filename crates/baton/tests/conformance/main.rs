@@ -1,0 +1,37 @@
+//! The standard POSIX suites, on one real mount. `scripts/set-up tests` installs them.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+use common::Cluster;
+
+const SETTINGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance");
+
+/// Runs one fsx for each seed, side by side, each on its own file and spread over the mounts.
+fn fsx(cluster: &Cluster, seeds: u32, operations_each: u32) {
+    cluster.sh(&format!(
+        "for seed in $(seq {seeds}); do
+           fsx -f {SETTINGS}/fsx.toml -N {operations_each} -S $seed -P . \\
+             mnt/$((seed % 5))/fsx-$seed >fsx-$seed.log 2>&1 &
+           runs[seed]=$!
+         done
+         for seed in $(seq {seeds}); do
+           wait ${{runs[seed]}} || {{ tail -n 50 fsx-$seed.log; exit 1; }}
+           cmp mnt/$((seed % 5))/fsx-$seed mnt/$(((seed + 1) % 5))/fsx-$seed
+         done"
+    ));
+}
+
+#[test]
+fn pjdfstest_passes() {
+    let report = Cluster::up().sh(&format!(
+        "mkdir mnt/0/suite elsewhere
+         pjdfstest -c {SETTINGS}/pjdfstest.toml -p $PWD/mnt/0/suite -s $PWD/elsewhere"
+    ));
+    assert!(report.contains(" 0 failed"), "{report}");
+}
+
+#[test]
+fn fsx_passes_a_million_operations_with_mmap() {
+    fsx(&Cluster::up(), 20, 50_000);
+}
