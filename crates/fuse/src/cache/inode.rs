@@ -119,7 +119,7 @@ impl Inode {
     }
 
     pub fn has_pages(&self) -> bool {
-        self.pages.is_some()
+        self.pages.is_some() || self.purging > 0
     }
 
     pub fn has_pages_older_than(&self, attr: &Attr) -> bool {

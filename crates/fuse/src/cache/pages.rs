@@ -141,7 +141,7 @@ impl Caches {
     /// Drops the pages that a write past the page cache has made wrong. `len` 0 means all the rest.
     pub async fn purge_written(&self, ino: Ino, offset: u64, len: u64) {
         self.purge_if_closed(ino, |_| true);
-        if self.with_inode(ino, |inode| inode.has_pages() || inode.purging > 0) == Some(true) {
+        if self.with_inode(ino, |inode| inode.has_pages()) == Some(true) {
             self.page_threads.run(move |device| device.drop_pages(ino, offset, len)).await;
         }
     }
