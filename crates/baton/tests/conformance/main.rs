@@ -8,10 +8,13 @@ use common::Cluster;
 const SETTINGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance");
 
 /// Runs one fsx for each seed, side by side, each on its own file and spread over the mounts.
+/// The odd ones leave mapped pages dirty instead of syncing them.
 fn fsx(cluster: &Cluster, seeds: u32, operations_each: u32) {
     cluster.sh(&format!(
-        "for seed in $(seq {seeds}); do
-           fsx -f {SETTINGS}/fsx.toml -N {operations_each} -S $seed -P . \\
+        "cp {SETTINGS}/fsx.toml 0.toml
+         echo 'nomsyncafterwrite = true' | cat - 0.toml >1.toml
+         for seed in $(seq {seeds}); do
+           fsx -f $((seed % 2)).toml -N {operations_each} -S $seed -P . \\
              mnt/$((seed % 5))/fsx-$seed >fsx-$seed.log 2>&1 &
            runs[seed]=$!
          done
@@ -33,5 +36,5 @@ fn pjdfstest_passes() {
 
 #[test]
 fn fsx_passes_a_million_operations_with_mmap() {
-    fsx(&Cluster::up(), 20, 50_000);
+    fsx(&Cluster::up(), 50, 20_000);
 }
