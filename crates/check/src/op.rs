@@ -10,6 +10,8 @@ use crate::content::{Seen, Version};
 pub const RECORD: usize = 104;
 /// The length of a locked range. Neighbours share pages, and one straddles two.
 pub const RANGE: usize = 1496;
+/// A hoard spans many directories, and so every shard.
+pub const HOARDED_PER_DIR: u32 = 500;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
@@ -144,7 +146,7 @@ impl File {
         match self {
             Self::Own(node, style) => format!("files/{node}-{style:?}"),
             Self::Shared(index) => format!("files/shared-{index}"),
-            Self::Hoarded(index) => format!("hoard/{index}"),
+            Self::Hoarded(index) => format!("hoard/{}/{index}", index / HOARDED_PER_DIR),
         }
     }
 

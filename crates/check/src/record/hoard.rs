@@ -11,11 +11,12 @@ use super::files::{overwrite, read};
 use super::site::{Site, Step, close};
 use crate::content::{Version, encode, fresh_version};
 use crate::history::{SECOND, Time};
-use crate::op::{File, Op};
+use crate::op::{File, HOARDED_PER_DIR, Op};
 
 const FILES: u32 = 20_000;
 const SIZE: u64 = 512;
-const THREADS: u32 = 16;
+/// One for each directory, since the kernel makes one name at a time in each.
+const THREADS: u32 = FILES / HOARDED_PER_DIR;
 /// A write that takes this long has met the stall.
 const STALL: Time = 4 * SECOND;
 
@@ -29,6 +30,7 @@ pub fn hold(site: &mut Site) -> Step {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     site.prepare(&["hoard".into()], &[])?;
+    site.prepare(&(0..THREADS).map(|dir| format!("hoard/{dir}")).collect::<Vec<_>>(), &[])?;
     let mut hoard = in_parallel(0..FILES, |file| {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
         let opened = site.act(Op::Prepare, || site.open_file(&file.path(), flags))?;
