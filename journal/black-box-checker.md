@@ -1,0 +1,37 @@
+# What the black-box checker can demand of POSIX calls
+
+**Problem.** The promises say "linearizable", but a program's call is not one operation. The kernel resolves a path one
+name at a time and answers some calls by itself, and a call that fails may still take effect. A checker that ignores this
+raises false alarms, and one that forgives too much finds nothing. It was written without reading the implementation.
+
+**What we chose, and what we set aside.**
+
+- *Names.* Paths with two changing parts would need a model of the kernel's walk. Instead, directories that come and go are
+  reached through descriptors, and files are told apart by inode number. A refusal needs only its own reason to hold.
+- *Unanswered calls* stay possible for ever, and each can double the search. So programs move to a fresh arena every 3 s
+  (or 20 s, for names that should get cached), and a thread makes no more changes in an arena after one has failed there.
+- *Locks.* A read/write register would accept two holders at once. Each write therefore names the value that was read under
+  the same lock, and is modelled as a compare-and-swap that cannot fail.
+- *Freshness* is not linearizability: unsynced data may be seen and then lost. It has its own rule, which also catches a
+  fenced write that lands on its successor's.
+- *Stale windows are short*, so watchers poll every millisecond or so, and note little more than the first and last of each
+  run of equal answers. Dropping reads can hide a breach but never invent one.
+- *Separate machines.* Intervals are widened by the clock error, and a thread waits twice that between calls, so that its own
+  order survives the widening.
+
+**Is it sharp?** The search agrees with trying every order on 30,000 random histories, and tmpfs passes. In 15 s on three
+MooseFS 3.0.117 mounts with their default caches, it reported 27 stale reads and sizes among 2,311, and no valid order for 15
+locked ranges and 5 arenas. (MooseFS does not promise those things. That run ended with calls still hanging, cause unknown.)
+
+**Wrong guesses.** Both false alarms on tmpfs were the test's own: recorders run as threads share their POSIX locks, and
+after unsharing the descriptor table, `/proc/self/fd` is the wrong table. And the first stalled holder made its 20,000
+files in one directory, where the kernel allows one create at a time; on a machine at load 100 it had not finished after
+180 s. They are now spread over 40 directories, which also brings every shard's fence into the test.
+
+**What it found.** We expected the faults to find the bugs. The first runs of every fault scenario were clean but for two
+bugs that need no fault, only directories renamed from two nodes at once. Both are in the kernel's picture of the tree,
+which the simulator does not have:
+
+1. `ESTALE` from a plain `stat` or `rename` of a directory that another node had moved, about once a second in that workload.
+2. A live directory that answered `ENOENT` for every name on one mount, because the kernel believed that a rename had
+   replaced it when the shard had in fact replaced another. It showed about once in 10,000 calls.
