@@ -26,6 +26,10 @@ pub(crate) struct Membership {
     /// The former voters, while a swap needs a majority of them as well (joint consensus).
     pub outgoing: Replicas,
     pub learners: Replicas,
+    /// The voters that the last swap removed. That a swap's end was committed reaches the disks
+    /// only with a later entry, and a group that restarts before then needs their votes again. So
+    /// they count as members, and keep their logs, until one more change has been committed.
+    pub retiring: Replicas,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -51,7 +55,8 @@ impl Membership {
 
     pub fn members(&self) -> Members {
         let voters = self.voters.union(&self.outgoing).copied().collect();
-        Members { index: self.index, voters, learners: self.learners.iter().copied().collect() }
+        let learners = self.learners.union(&self.retiring).copied().collect();
+        Members { index: self.index, voters, learners }
     }
 
     /// Whether raft-rs can take this. A lone voter would elect itself before its log was synced,
@@ -115,7 +120,11 @@ impl Membership {
             if !self.voters.contains(&leader) {
                 return self.voters.intersection(healthy).next().copied().map(Step::HandOver);
             }
-            return Some(Step::Change(Self { outgoing: Replicas::new(), ..self.clone() }));
+            let (outgoing, retiring) = (Replicas::new(), &self.outgoing - &self.voters);
+            return Some(Step::Change(Self { outgoing, retiring, ..self.clone() }));
+        }
+        if !self.retiring.is_empty() {
+            return Some(Step::Change(Self { retiring: Replicas::new(), ..self.clone() }));
         }
         if wanted.is_empty() {
             return None;
@@ -149,7 +158,7 @@ impl Membership {
         let can_commit = voters.intersection(healthy).count() * 2 > voters.len();
         (voters != self.voters && can_commit).then(|| {
             let (outgoing, learners) = (self.voters.clone(), &self.learners - &promoted);
-            Step::Change(Self { index: self.index, voters, outgoing, learners })
+            Step::Change(Self { voters, outgoing, learners, ..self.clone() })
         })
     }
 }

@@ -115,7 +115,8 @@ impl Liar {
 
     fn membership(&mut self) -> Membership {
         let mut some = |chance| (0..5).filter(|_| self.rng.chance(chance)).map(replica).collect();
-        Membership { index: 1, voters: some(0.6), outgoing: some(0.1), learners: some(0.1) }
+        let (voters, outgoing, learners, retiring) = (some(0.6), some(0.1), some(0.1), some(0.1));
+        Membership { index: 1, voters, outgoing, learners, retiring }
     }
 
     fn entry(&mut self) -> Entry {

@@ -67,6 +67,7 @@ impl Node {
         if !self.raw.raft.apply_to_current_term()
             || (membership.outgoing.is_empty()
                 && membership.learners.is_empty()
+                && membership.retiring.is_empty()
                 && membership.voters == self.wanted)
         {
             return;

@@ -75,7 +75,8 @@ impl Leader {
     pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<bool> {
         let Announce { shard, term } = announce;
         let latest = || self.council.state().map().shards.get(&shard).map(|info| info.term);
-        if latest().is_some_and(|latest| latest < term) {
+        // Only a deposed leader can be ignorant of a shard, and its "no" would be final.
+        if latest().ok_or(NotLeader)? < term {
             self.commit(Command::Announce(node, announce)).await?;
         }
         let notice = self.council.state().announced_at.get(&shard).copied();

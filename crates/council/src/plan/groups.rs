@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_wire::{
-    ShardId,
+    ReplicaId, ShardId,
     map::{Seats, VOTERS},
 };
 
@@ -185,8 +185,13 @@ impl Layout<'_> {
 
     fn pick_voter(&self, seats: &Seats, others: &[At]) -> Option<At> {
         self.pick(others, PER_RACK, |_, site| {
-            let is_new = seats.members.iter().chain(&seats.wanted).all(|it| it.node != site.node);
-            is_new.then_some((site.info.full, site.shards.len()))
+            let lacks = |replicas: &[ReplicaId]| replicas.iter().all(|it| it.node != site.node);
+            // A member that was to make way for a node that has since died needs no catching up.
+            lacks(&seats.wanted).then_some((
+                lacks(&seats.members),
+                site.info.full,
+                site.shards.len(),
+            ))
         })
     }
 

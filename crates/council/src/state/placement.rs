@@ -100,10 +100,14 @@ impl Writer<'_> {
     fn move_seat(&mut self, group: GroupId, from: NodeId, to: NodeId) {
         if let Some(mut seats) = self.seats(group).cloned()
             && let Some(place) = seats.wanted.iter().position(|replica| replica.node == from)
-            && seats.wanted.iter().chain(&seats.members).all(|replica| replica.node != to)
+            && seats.wanted.iter().all(|replica| replica.node != to)
             && self.all_accept(&[to])
         {
-            seats.wanted[place] = self.new_replica(to);
+            // A member that was on its way out stays. The map has named it all along, so it has
+            // not been erased.
+            let first_serial = self.map().nodes.get(&to).map_or(0, |info| info.first_serial);
+            let member = seats.members.iter().find(|it| it.node == to && it.serial >= first_serial);
+            seats.wanted[place] = member.copied().unwrap_or_else(|| self.new_replica(to));
             self.set_seats(group, seats);
         }
     }

@@ -1,5 +1,7 @@
 //! Whole clusters in the simulated world: random seeds, and races told as scripts.
 
+mod costs;
+mod damage;
 mod differential;
 mod healing;
 mod leases;

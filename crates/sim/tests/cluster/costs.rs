@@ -1,0 +1,134 @@
+//! What each operation costs in round trips and syncs. A count that rises is a regression that no
+//! benchmark on a noisy machine would show; one that falls should be lowered here.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use baton_sim::name;
+use baton_wire::{
+    NodeId, Role,
+    fs::{Kind, LockMode, RenameMode},
+};
+use baton_world::{DiskFaults, Verdict, Weather};
+
+use crate::script::*;
+
+const HOP: Duration = Duration::from_millis(1);
+const DISK: Duration = Duration::from_micros(10);
+
+/// For each operation: the network round trips that its caller waits through, the requests that
+/// mounts and shard leaders send for it, and the syncs on all disks together.
+const BUDGET: &[(&str, [u64; 3])] = &[
+    ("first lookup", [1, 1, 0]),
+    ("cached absence", [0, 0, 0]),
+    ("cached stat", [0, 0, 0]),
+    ("cached read", [0, 0, 0]),
+    ("first read, inline", [1, 1, 0]),
+    ("first read, chunk", [2, 2, 0]),
+    ("create", [2, 1, 5]),
+    ("buffered write", [0, 0, 0]),
+    ("create, write inline, close", [4, 2, 10]),
+    ("create, write a chunk, close", [5, 5, 13]),
+    ("append", [2, 1, 5]),
+    ("truncate what another caches", [3, 2, 5]),
+    ("lock", [2, 1, 5]),
+    ("unlock", [2, 1, 5]),
+    ("unlink", [2, 1, 5]),
+    ("rename", [2, 1, 5]),
+    ("rename across shards", [6, 4, 15]),
+];
+
+struct Meter<'a> {
+    stage: &'a Stage,
+    requests: Rc<RefCell<u64>>,
+    costs: RefCell<BTreeMap<&'static str, [u64; 3]>>,
+}
+
+impl<'a> Meter<'a> {
+    fn new(stage: &'a Stage) -> Self {
+        let requests = Rc::new(RefCell::new(0));
+        let (world, counter) = (&stage.world, requests.clone());
+        world.set_weather(Weather { delay: HOP..HOP, ..Weather::default() });
+        for node in (0..5).map(NodeId) {
+            world
+                .set_disk_faults(node, DiskFaults { latency: DISK..DISK, ..DiskFaults::default() });
+        }
+        world.set_filter(move |packet| {
+            let is_routine =
+                packet.to.role == Role::Council || [102, 500].contains(&packet.method());
+            *counter.borrow_mut() += u64::from(!packet.is_reply() && !is_routine);
+            Verdict::Pass
+        });
+        Self { stage, requests, costs: RefCell::default() }
+    }
+
+    /// Keeps the least cost of all tries, since some meet the cluster's own housekeeping.
+    async fn measure<T>(&self, operation: &'static str, work: impl Future<Output = T>) -> T {
+        let world = &self.stage.world;
+        world.sleep(1300 * MILLI).await;
+        world.reset_counters();
+        self.requests.take();
+        let start = world.now();
+        let outcome = work.await;
+        let round_trips = (world.now() - start).div_duration_f64(2 * HOP).round() as u64;
+        world.sleep(6 * HOP).await;
+        let cost = [round_trips, self.requests.take(), world.counters().syncs];
+        let mut costs = self.costs.borrow_mut();
+        let least = costs.entry(operation).or_insert(cost);
+        *least = std::array::from_fn(|index| least[index].min(cost[index]));
+        outcome
+    }
+
+    async fn measure_all(&self, round: usize) -> Result<(), baton_wire::Errno> {
+        let Stage { a, b, c, .. } = self.stage;
+        let (f, g, replace) = (name("f"), name("g"), RenameMode::Replace);
+        let dir = c.make(ROOT, &name(&format!("round-{round}")), Kind::Dir, 0).await?;
+        self.measure("first lookup", a.lookup(dir, &f)).await?;
+        self.measure("cached absence", a.lookup(dir, &g)).await?;
+        let (ino, handle) = self.measure("create", a.create(dir, &f, 0)).await?;
+        self.measure("buffered write", a.write(ino, handle, 0, text("x"))).await?;
+        a.close(handle).await?;
+        let small = self
+            .measure("create, write inline, close", a.put(dir, &name("s"), 0, text("x")))
+            .await?;
+        let large =
+            self.measure("create, write a chunk, close", a.put(dir, &name("l"), 0, big(1))).await?;
+        self.measure("rename", a.rename((dir, &f), (dir, &g), replace)).await?;
+        self.measure("first read, inline", b.get(small)).await?;
+        self.measure("first read, chunk", b.get(large)).await?;
+        self.measure("cached read", b.get(large)).await?;
+        self.measure("cached stat", b.stat(large)).await?;
+        self.measure("truncate what another caches", a.truncate(large, 1)).await?;
+        let handle = a.open(ino, true).await?;
+        self.measure("append", a.append(ino, handle, text("x"))).await?;
+        self.measure("lock", a.lock(handle, whole_file(1, LockMode::Exclusive), SECOND)).await?;
+        self.measure("unlock", a.lock(handle, whole_file(1, LockMode::Unlock), SECOND)).await?;
+        a.close(handle).await?;
+        self.measure("unlink", a.remove(dir, &g, false)).await?;
+        let mut far = dir;
+        while far.shard() == dir.shard() {
+            far =
+                c.make(ROOT, &name(&format!("{:?}", self.stage.world.now())), Kind::Dir, 0).await?;
+        }
+        a.put(dir, &f, 0, text("x")).await?;
+        self.measure("rename across shards", a.rename((dir, &f), (far, &g), replace)).await?;
+        Ok(())
+    }
+}
+
+#[test]
+fn no_operation_costs_more_than_it_did() {
+    play_once(0, async |stage| {
+        let meter = Meter::new(stage);
+        for round in 0..3 {
+            meter.measure_all(round).await.unwrap();
+        }
+        let costs = meter.costs.take();
+        costs.iter().for_each(|cost| println!("{cost:?},"));
+        assert_eq!(costs.len(), BUDGET.len());
+        for (operation, budget) in BUDGET {
+            let cost = costs[operation];
+            let is_within = cost.iter().zip(budget).all(|(cost, budget)| cost <= budget);
+            assert!(is_within, "{operation}: {cost:?} is over {budget:?}");
+        }
+    });
+}
