@@ -74,13 +74,14 @@ pub struct Nudge {
 cast!(102, Nudge);
 
 /// A shard has a new leader, the sender. The reply comes once the notice has settled, and is
-/// false if a later term has been announced.
+/// `None` if a later term has been announced. Otherwise it is the latest expiry number, which
+/// mounts may have known while they used the old tokens: the leader logs those fences first (I3).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce {
     pub shard: ShardId,
     pub term: u64,
 }
-call!(103, Council, Announce => Led<bool>);
+call!(103, Council, Announce => Led<Option<u64>>);
 
 /// A recall has not reached this session. The reply comes once every read token that it was
 /// granted before the first request with this `nonce` was sent is void. It is the latest expiry

@@ -72,7 +72,7 @@ impl Leader {
         })
     }
 
-    pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<bool> {
+    pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<Option<u64>> {
         let Announce { shard, term } = announce;
         let latest = || self.council.state().map().shards.get(&shard).map(|info| info.term);
         // Only a deposed leader can be ignorant of a shard, and its "no" would be final.
@@ -83,7 +83,7 @@ impl Leader {
         if let Some(notice) = notice.filter(|_| latest() == Some(term)) {
             self.settle(notice).await;
         }
-        Ok(latest() == Some(term))
+        Ok((latest() == Some(term)).then(|| self.council.state().map().expiry))
     }
 
     pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<u64> {

@@ -20,10 +20,10 @@ fn an_announcement_settles_at_once_when_all_mounts_answer() {
     let cluster = Cluster::start(1, 7);
     cluster.link(Role::Shard).suggest(cluster.leader());
     let began = cluster.world.now();
-    assert!(cluster.ask(Role::Shard, &announce(5)));
+    assert!(cluster.ask(Role::Shard, &announce(5)).is_some());
     assert!(cluster.world.now() - began < secs(0.05));
     assert!(cluster.mounts.values().all(|it| it.map.borrow().shards[&ShardId(0)].term == 5));
-    assert!(!cluster.ask(Role::Shard, &announce(4)));
+    assert!(cluster.ask(Role::Shard, &announce(4)).is_none());
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn a_dead_mount_delays_a_notice_until_its_window_ends_and_no_longer() {
     let cluster = Cluster::start(2, 7);
     cluster.world.isolate(&[READER]);
     cluster.world.run_for(secs(1.0));
-    assert!(cluster.ask(Role::Shard, &announce(5)));
+    assert!(cluster.ask(Role::Shard, &announce(5)).is_some());
     let window_end = cluster.mounts[&READER].window_end.get();
     assert!((window_end..window_end + secs(0.2)).contains(&cluster.world.now()));
 }
@@ -41,7 +41,7 @@ fn a_mount_that_never_acknowledges_delays_a_notice_for_one_window() {
     let cluster = Cluster::start(3, 7);
     cluster.mounts[&READER].withholds_acknowledgement.set(true);
     let window_end = cluster.mounts[&READER].window_end.get();
-    assert!(cluster.ask(Role::Shard, &announce(5)));
+    assert!(cluster.ask(Role::Shard, &announce(5)).is_some());
     assert!((window_end..window_end + secs(0.7)).contains(&cluster.world.now()));
 }
 
@@ -52,7 +52,7 @@ fn a_new_leader_waits_out_the_windows_that_the_old_one_opened() {
         cluster.link(Role::Shard);
         // The reader can go on talking to the old leader, which does not know that it is deposed.
         cluster.world.isolate(&[cluster.leader(), READER]);
-        assert!(cluster.ask(Role::Shard, &announce(5)));
+        assert!(cluster.ask(Role::Shard, &announce(5)).is_some());
         assert!(!cluster.has_window(READER));
         for _ in 0..50 {
             cluster.world.run_for(secs(0.1));

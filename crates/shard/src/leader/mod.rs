@@ -165,7 +165,8 @@ impl Leader {
             self.propose(Command::MakeRoot { now: self.host().wall_clock() }).await?;
         }
         let announce = Announce { shard: self.shard, term: self.term };
-        if self.map.council().call(&announce).await {
+        if let Some(expiry) = self.map.council().call(&announce).await {
+            self.know_expiry(expiry).await;
             self.check()?;
             tracing::debug!(shard = %self.shard, term = self.term, "serving as leader");
             self.phase.set(Phase::Serving);
