@@ -1,0 +1,57 @@
+//! With all its rules the protocol is safe, and without any one of them it is not.
+
+use super::{Fault::*, NO_LATE_WRITE, NO_STALE_READ, READER, Rule::*, Tokens, WRITER};
+use crate::{refute, verify};
+
+#[test]
+fn safe_for_a_reader_through_every_fault_at_once() {
+    let faults = vec![Revocation, NewShardLeader, NewCouncilLeader, Expiry];
+    verify(Tokens { caching: READER, faults, without: None });
+}
+
+#[test]
+fn safe_for_the_writer_through_a_change_of_shard_leader() {
+    verify(Tokens {
+        caching: WRITER,
+        faults: vec![NewShardLeader, NewCouncilLeader],
+        without: None,
+    });
+}
+
+#[test]
+fn safe_for_the_writer_through_the_other_faults() {
+    let faults = vec![Revocation, NewCouncilLeader, Expiry];
+    verify(Tokens { caching: WRITER, faults, without: None });
+}
+
+#[test]
+fn every_rule_is_needed() {
+    let cases = [
+        (RecallFirst, READER, vec![], NO_STALE_READ),
+        (GrantNothingMeanwhile, READER, vec![], NO_STALE_READ),
+        (ReturnAfterKernel, READER, vec![], NO_STALE_READ),
+        (KillGrantsInFlight, READER, vec![], NO_STALE_READ),
+        (RecallWhoIsAhead, WRITER, vec![], NO_STALE_READ),
+        (KernelWithinWindow, READER, vec![Revocation], NO_STALE_READ),
+        (WindowFromSending, READER, vec![Revocation], NO_STALE_READ),
+        (AcknowledgeAfterKernel, READER, vec![Revocation], NO_STALE_READ),
+        (RevokeWithUnseenNotice, READER, vec![Revocation], NO_STALE_READ),
+        (CouncilAssumesTheWorst, READER, vec![Revocation, NewCouncilLeader], NO_STALE_READ),
+        (SettleTerm, READER, vec![NewShardLeader], NO_STALE_READ),
+        (RefuseEarlierTerms, READER, vec![NewShardLeader], NO_STALE_READ),
+        (ConfirmOutsideWindow, READER, vec![NewShardLeader], NO_STALE_READ),
+        (FenceInApply, READER, vec![Expiry], NO_LATE_WRITE),
+        (ExpiryInRequests, READER, vec![Expiry], NO_LATE_WRITE),
+        (ExpiryInReturns, READER, vec![Expiry], NO_LATE_WRITE),
+        (ExpiryInAnnouncements, READER, vec![Expiry, NewShardLeader], NO_LATE_WRITE),
+        (SettleExpiry, WRITER, vec![Expiry], NO_STALE_READ),
+    ];
+    for (rule, caching, faults, broken) in cases {
+        print!("without {rule:?}, ");
+        assert_eq!(
+            refute(Tokens { caching, faults, without: Some(rule) }),
+            Some(broken),
+            "{rule:?}"
+        );
+    }
+}
