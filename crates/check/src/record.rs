@@ -55,7 +55,7 @@ pub struct Args {
     /// Without it, all recorders must be on one machine.
     #[arg(long, value_name = "MS")]
     pub clock_error: Option<u32>,
-    /// Which share of the files a raid rewrites, counting from 0.
+    /// Which share of the files this hoard or raid takes, counting from 0.
     #[arg(long, default_value_t = 0)]
     pub part: u32,
     /// How many shares there are.

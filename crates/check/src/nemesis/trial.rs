@@ -1,5 +1,6 @@
 //! One trial, from an empty directory to a verdict.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -21,6 +22,8 @@ const REJOIN: Duration = Duration::from_secs(30);
 const REJOIN_POLL: Duration = Duration::from_millis(100);
 /// Jobs end when their marker is removed. This ends them if the nemesis itself is killed.
 const JOB_MARGIN_SECONDS: u64 = 600;
+/// Programs that share a hoard. One process may not be allowed 20,000 descriptors.
+const HOARDERS: u32 = 2;
 
 pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
     let cluster = Cluster::up(&args.dir, args.nodes)?;
@@ -61,7 +64,7 @@ struct Trial<'a> {
 /// A process that runs until its marker file is removed.
 struct Job {
     process: Process,
-    marker: std::path::PathBuf,
+    marker: PathBuf,
 }
 
 impl Job {
@@ -75,6 +78,14 @@ impl Job {
     }
 }
 
+fn all_under_way(jobs: Vec<Job>) -> anyhow::Result<Vec<Job>> {
+    jobs.into_iter().map(Job::under_way).collect()
+}
+
+fn stop_all(jobs: Vec<Job>) -> anyhow::Result<()> {
+    finish_all(jobs.into_iter().map(Job::stop).collect::<anyhow::Result<_>>()?)
+}
+
 fn finish_all(processes: Vec<Process>) -> anyhow::Result<()> {
     let results: Vec<_> =
         processes.into_iter().map(|process| process.finish(PATIENCE).map(drop)).collect();
@@ -84,9 +95,8 @@ fn finish_all(processes: Vec<Process>) -> anyhow::Result<()> {
 impl Trial<'_> {
     fn conduct(&self, plan: &[Blow]) -> anyhow::Result<Vec<Finding>> {
         let render = self.start_render(plan)?.under_way()?;
-        let recorders = self.on_every_node(|node| self.start_job("mix", node))?;
         let recorders =
-            recorders.into_iter().map(Job::under_way).collect::<anyhow::Result<Vec<_>>>()?;
+            all_under_way(self.on_every_node(|node| self.start_job("mix", node, &[]))?)?;
         thread::sleep(if self.args.scenario == Scenario::Calm {
             Duration::from_secs(self.args.seconds.into())
         } else {
@@ -98,7 +108,7 @@ impl Trial<'_> {
             thread::sleep(CALM);
         }
         let render = render.stop()?;
-        finish_all(recorders.into_iter().map(Job::stop).collect::<anyhow::Result<_>>()?)?;
+        stop_all(recorders)?;
         let outage = plan.iter().any(|blow| blow.victims.len() > TOLERATED);
         let rendered = finding(
             "the render job got no wrong answer, and no error on a healthy node",
@@ -140,12 +150,23 @@ impl Trial<'_> {
         format!("--seconds={}", 2 * u64::from(self.args.seconds) + JOB_MARGIN_SECONDS)
     }
 
-    fn start_job(&self, job: &str, node: u32) -> anyhow::Result<Job> {
-        let marker = self.cluster.path(&format!("{job}-{node}.running"));
+    fn start_job(&self, job: &str, node: u32, options: &[String]) -> anyhow::Result<Job> {
+        let marker = self.cluster.path(&format!("{job}-{node}{}.running", options.concat()));
         let process = self.record(job, node, |baton| {
-            baton.arg(self.longest_job()).arg("--while-exists").arg(&marker)
+            baton.args(options).arg(self.longest_job()).arg("--while-exists").arg(&marker)
         })?;
         Ok(Job { process, marker })
+    }
+
+    fn start_hoard(&self, node: u32) -> anyhow::Result<Vec<Job>> {
+        let start = |part| {
+            self.start_job(
+                "hoard",
+                node,
+                &[format!("--part={part}"), format!("--parts={HOARDERS}")],
+            )
+        };
+        all_under_way((0..HOARDERS).map(start).collect::<anyhow::Result<_>>()?)
     }
 
     fn start_render(&self, plan: &[Blow]) -> anyhow::Result<Job> {
@@ -168,10 +189,7 @@ impl Trial<'_> {
     }
 
     fn strike(&self, blow: &Blow) -> anyhow::Result<()> {
-        let hoarder = blow
-            .hoard
-            .then(|| self.start_job("hoard", blow.victims[0])?.under_way())
-            .transpose()?;
+        let hoarders = if blow.hoard { self.start_hoard(blow.victims[0])? } else { Vec::new() };
         let from = Clock::Shared.now();
         let mut episode = Episode {
             fault: blow.fault,
@@ -186,7 +204,7 @@ impl Trial<'_> {
         episode.until = Clock::Shared.now();
         self.episodes.write(&Line::Episode(episode))?;
         finish_all(raiders?)?;
-        finish_all(hoarder.map(Job::stop).into_iter().collect::<anyhow::Result<_>>()?)
+        stop_all(hoarders)
     }
 
     /// Returns the processes that are rewriting the hoard, if there is one.

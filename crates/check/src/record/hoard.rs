@@ -31,7 +31,7 @@ pub fn hold(site: &mut Site) -> Step {
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
     site.prepare(&["hoard".into()], &[])?;
     site.prepare(&(0..THREADS).map(|dir| format!("hoard/{dir}")).collect::<Vec<_>>(), &[])?;
-    let mut hoard = in_parallel(0..FILES, |file| {
+    let mut hoard = in_parallel(own_part(site), |file| {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
         let opened = site.act(Op::Prepare, || site.open_file(&file.path(), flags))?;
         Ok(Held { file, opened, version: 0 })
@@ -68,7 +68,6 @@ fn soil(site: &Site, held: &mut Held) -> Step {
 }
 
 pub fn raid(site: &mut Site) -> Step {
-    let share = (site.recorder.args.part..FILES).step_by(site.recorder.args.parts as usize);
     let rewrite = |file| {
         let version = fresh_version();
         let opened = site.act(Op::Write { file, version, size: SIZE }, || {
@@ -76,7 +75,7 @@ pub fn raid(site: &mut Site) -> Step {
         })?;
         site.act(Op::Seal { file, version }, || close(opened))
     };
-    in_parallel(share, rewrite).map(drop)
+    in_parallel(own_part(site), rewrite).map(drop)
 }
 
 pub fn audit(site: &mut Site) -> Step {
@@ -85,6 +84,10 @@ pub fn audit(site: &mut Site) -> Step {
     }
     let share = (site.next_node()..FILES).step_by(site.nodes as usize);
     in_parallel(share, |file| site.call(Op::Read(file), || read(site, file))).map(drop)
+}
+
+fn own_part(site: &Site) -> impl Iterator<Item = u32> + use<> {
+    (site.recorder.args.part..FILES).step_by(site.recorder.args.parts as usize)
 }
 
 fn in_parallel<T: Send>(
