@@ -24,6 +24,7 @@ pub struct Config {
     pub listen: SocketAddr,
     pub mount: Option<PathBuf>,
     pub data_dir: PathBuf,
+    pub disk_cache_gib: Option<u32>,
     pub rack: Option<String>,
     #[serde(default)]
     pub credentials: PathBuf,
@@ -98,8 +99,8 @@ impl Config {
         data_dir: PathBuf,
         seeds: BTreeMap<u32, Endpoint>,
     ) -> Self {
-        let (mount, rack, credentials, memory) = Default::default();
-        Self { endpoint, listen, mount, data_dir, rack, credentials, memory, seeds }
+        let (mount, disk_cache_gib, rack, credentials, memory) = Default::default();
+        Self { endpoint, listen, mount, data_dir, disk_cache_gib, rack, credentials, memory, seeds }
     }
 
     pub fn load(path: &Path) -> Result<Self> {

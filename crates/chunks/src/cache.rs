@@ -39,6 +39,10 @@ impl Run {
         }
     }
 
+    pub fn ready(&self) -> Option<Bytes> {
+        self.image.get()?.clone().ok()
+    }
+
     fn key(&self) -> (ChunkId, u32) {
         (self.blocks.chunk.id, self.blocks.first)
     }
@@ -93,7 +97,8 @@ impl Cache {
         run.filled.notify();
     }
 
-    fn find(&self, chunk: ChunkId, block: u32) -> Option<Rc<Run>> {
+    /// The run that holds this block, or will.
+    pub fn find(&self, chunk: ChunkId, block: u32) -> Option<Rc<Run>> {
         let runs = self.runs.borrow();
         let (_, run) = runs.range((chunk, 0)..=(chunk, block)).next_back()?;
         (block < run.blocks.end).then(|| {

@@ -7,8 +7,9 @@ use baton_rpc::Rpc;
 use baton_wire::{
     NodeId,
     block::Blocks,
-    store::{ReadBlocks, ReadRefusal},
-    timing::PATIENCE,
+    fs::ChunkRef,
+    store::{BorrowBlocks, IsGone, Purpose, ReadBlocks, ReadRefusal},
+    timing::{HOLD, PATIENCE},
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -85,6 +86,21 @@ impl Fetcher {
         }
     }
 
+    /// Whether this node's own store has a copy, which makes caching it on the same disk pointless.
+    pub fn is_local(&self, chunk: ChunkRef) -> bool {
+        let us = self.rpc.host().node();
+        self.atlas.with(|map| {
+            map.trios.get(&chunk.trio).is_some_and(|trio| trio.members.iter().any(|m| m.node == us))
+        })
+    }
+
+    /// A cheap guess at whether the chunk has been deleted.
+    pub async fn is_gone(&self, chunk: ChunkRef) -> bool {
+        let holders = self.holders(Blocks::all(chunk)).map(|(_, holders)| holders);
+        let Some(&node) = holders.iter().flatten().next() else { return true };
+        self.rpc.call(node, &IsGone { chunk }, TIMEOUT_MIN).await == Ok(true)
+    }
+
     /// An incomplete member's "not here" proves nothing. Nor does one complete member's, since a
     /// disk can lose a file, unless nobody is left to ask.
     fn proves_absence(&self, round: &Round) -> bool {
@@ -132,7 +148,38 @@ impl Fetcher {
         blocks: Blocks,
         timeout: Duration,
     ) -> Result<Bytes, ReadRefusal> {
-        let (request, asked) = (ReadBlocks { blocks, background: false }, self.now());
+        let asked = self.now();
+        let image = match self
+            .ask_store(node, ReadBlocks { blocks, purpose: Purpose::Program }, timeout)
+            .await
+        {
+            Err(ReadRefusal::AskPeer(peer)) => match self.borrow(peer, blocks).await {
+                Some(image) => image,
+                None => {
+                    self.ask_store(node, ReadBlocks { blocks, purpose: Purpose::Insist }, timeout)
+                        .await?
+                }
+            },
+            reply => reply?,
+        };
+        self.hedger.record(image.len(), self.now() - asked);
+        Ok(image)
+    }
+
+    async fn borrow(&self, peer: NodeId, blocks: Blocks) -> Option<Bytes> {
+        (self.peers.health(peer, self.now()) != Health::Down).then_some(())?;
+        let request = BorrowBlocks { blocks };
+        let (_, image) = self.rpc.call_with(peer, &request, Bytes::new(), HOLD).await.ok()?;
+        blocks.verify(&image).then_some(image)
+    }
+
+    async fn ask_store(
+        &self,
+        node: NodeId,
+        request: ReadBlocks,
+        timeout: Duration,
+    ) -> Result<Bytes, ReadRefusal> {
+        let blocks = request.blocks;
         let Ok((reply, image)) = self.rpc.call_with(node, &request, Bytes::new(), timeout).await
         else {
             self.peers.suspect(node);
@@ -143,7 +190,6 @@ impl Fetcher {
             tracing::warn!(%node, chunk = ?blocks.chunk, "blocks were damaged on their way here");
             return Err(ReadRefusal::Damaged);
         }
-        self.hedger.record(image.len(), self.now() - asked);
         Ok(image)
     }
 
@@ -170,7 +216,7 @@ impl Fetcher {
 impl Round {
     fn note(&mut self, node: NodeId, refusal: ReadRefusal, our_epoch: u64) {
         match refusal {
-            ReadRefusal::Busy => return,
+            ReadRefusal::Busy | ReadRefusal::AskPeer(_) => return,
             ReadRefusal::Damaged => self.damaged += 1,
             ReadRefusal::Absent { epoch, complete } => {
                 self.is_behind |= epoch > our_epoch;

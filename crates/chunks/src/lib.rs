@@ -11,20 +11,25 @@ mod fetch;
 mod hedge;
 mod peers;
 mod place;
+mod spill;
 mod write;
 
 use std::rc::Rc;
 
 use baton_host::{Gate, Host, Permit};
 use baton_rpc::{MapWatch, Rpc};
-use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef};
+use baton_wire::{
+    Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks, timing::HOLD,
+};
 use bytes::Bytes;
+use futures::future::join;
 
 use crate::{
     atlas::Atlas,
     cache::{Cache, Run},
     fetch::Fetcher,
     peers::Peers,
+    spill::Spill,
     write::Writer,
 };
 
@@ -35,11 +40,13 @@ const PREFETCH_MAX: u64 = 32 << 20;
 pub struct Config {
     /// The most bytes of chunks to keep in memory.
     pub memory_bytes: u64,
+    /// The most to keep on the local disk. The cache shrinks by itself as the disk fills.
+    pub disk_bytes: u64,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { memory_bytes: 256 << 20 }
+        Self { memory_bytes: 256 << 20, disk_bytes: 128 << 30 }
     }
 }
 
@@ -61,6 +68,7 @@ struct Parts {
     writer: Writer,
     fetcher: Fetcher,
     cache: Cache,
+    spill: Spill,
     prefetching: Gate,
 }
 
@@ -68,13 +76,24 @@ impl Chunks {
     pub fn new(rpc: Rpc, map: MapWatch, config: Config) -> Self {
         let atlas = Atlas::new(rpc.clone(), map);
         let peers = Peers::new(rpc.clone(), atlas.clone());
-        Self(Rc::new(Parts {
+        let parts = Rc::new(Parts {
             host: rpc.host().clone(),
             writer: Writer::new(rpc.clone(), atlas.clone(), peers.clone()),
-            fetcher: Fetcher::new(rpc, atlas, peers),
+            fetcher: Fetcher::new(rpc.clone(), atlas, peers),
             cache: Cache::new(config.memory_bytes),
+            spill: Spill::new(rpc.host().clone(), config.disk_bytes),
             prefetching: Gate::new(PREFETCH_MAX),
-        }))
+        });
+        let keeper = parts.clone();
+        rpc.host().spawn(async move {
+            join(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher)).await;
+        });
+        let lender = parts.clone();
+        rpc.serve_with(move |_, BorrowBlocks { blocks }, _| {
+            let lender = lender.clone();
+            async move { ((), lender.lend(blocks).await.unwrap_or_default()) }
+        });
+        Self(parts)
     }
 
     /// Stores the parts, which add up to between 1 and `CHUNK_MAX` bytes, as one chunk. It returns
@@ -123,8 +142,31 @@ impl Chunks {
     fn load(&self, run: Rc<Run>, permit: Option<Rc<Permit>>) {
         let parts = self.0.clone();
         self.0.host.spawn(async move {
-            parts.cache.fill(&run, parts.fetcher.fetch(run.blocks).await);
+            parts.fill(run).await;
             drop(permit);
         });
+    }
+}
+
+impl Parts {
+    async fn fill(&self, run: Rc<Run>) {
+        if let Some(image) = self.spill.read(run.blocks).await {
+            return self.cache.fill(&run, Ok(image));
+        }
+        self.cache.fill(&run, self.fetcher.fetch(run.blocks).await);
+        if !self.fetcher.is_local(run.blocks.chunk) {
+            self.spill.offer(&run);
+        }
+    }
+
+    /// The blocks' image for another mount, if one run in memory has them all or soon will.
+    async fn lend(&self, blocks: Blocks) -> Option<Bytes> {
+        let run = self.cache.find(blocks.chunk.id, blocks.first)?;
+        let has_all =
+            blocks.is_valid() && blocks.chunk == run.blocks.chunk && blocks.end <= run.blocks.end;
+        has_all.then_some(())?;
+        let image = self.host.timeout(HOLD, run.image()).await.ok()?.ok()?;
+        let skip = blocks.span().start - run.blocks.span().start;
+        Some(image.slice(skip..skip + blocks.span().len()))
     }
 }

@@ -36,6 +36,9 @@ const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking a busy store again, and before looking for a trio again.
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(320);
+/// Sequence numbers start at random below this, so that a cache left from another cluster, or from
+/// before a restore of this one, has no chunk of the same name.
+const FIRST_SEQ_MAX: u64 = 1 << 35;
 /// How many acknowledgements make a write durable.
 const ACKS_NEEDED: usize = if cfg!(sabotage = "third-sync") { COPIES - 1 } else { COPIES };
 
@@ -75,7 +78,8 @@ enum Failure {
 impl Writer {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
         let (hedger, in_flight) = (Hedger::new(HEDGE_FLOOR), Gate::new(IN_FLIGHT_MAX));
-        let (next_seq, last_success) = (Cell::new(1), Cell::default());
+        let (next_seq, last_success) =
+            (Cell::new(rpc.host().random_below(FIRST_SEQ_MAX)), Cell::default());
         Self { rpc, atlas, peers, hedger, in_flight, next_seq, last_success }
     }
 

@@ -19,7 +19,7 @@ use baton_wire::{
     council::{WatchMap, Watched},
     fs::ChunkRef,
     map::{ClusterMap, MapUpdate, TrioInfo, TrioMember},
-    store::{DeleteChunks, Ping, PutChunk, ReadBlocks},
+    store::{DeleteChunks, Ping, Purpose, PutChunk, ReadBlocks},
 };
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -73,7 +73,8 @@ async fn load(rpc: Rpc) -> Result<()> {
         time(&format!("write {kib} KiB x{writers}"), count, writers, put).await?;
         let read = async |_| {
             let blocks = Blocks { chunk: chunk(rpc.host().random_below(count)), first: 0, end: 1 };
-            let reply = rpc.call(NODE, &ReadBlocks { blocks, background: false }, TIMEOUT).await?;
+            let reply =
+                rpc.call(NODE, &ReadBlocks { blocks, purpose: Purpose::Program }, TIMEOUT).await?;
             reply.map(drop).ok().context("a read was refused")
         };
         time("  read a block", 2000, 1, read).await?;

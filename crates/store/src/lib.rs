@@ -8,6 +8,7 @@
 //! - it replaces any copy that turns out bad or absent (`mend`);
 //! - it gives back the space of what nobody needs (`sweep`).
 
+mod crowd;
 mod inventory;
 mod mend;
 mod pace;
@@ -25,7 +26,7 @@ use baton_host::{Gate, Host};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{Address, Cast, NodeId, Role, TrioId, council::DiskFailed, map::TrioInfo};
 
-use crate::{mend::Suspects, pace::Pacer, seal::Seal, shelf::Shelf};
+use crate::{crowd::Crowds, mend::Suspects, pace::Pacer, seal::Seal, shelf::Shelf};
 
 /// How often the agent is told what the store holds, or that its disk has failed.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -62,6 +63,7 @@ struct Store {
     seal: Seal,
     pacer: Pacer,
     suspects: Suspects,
+    crowds: Crowds,
     /// The bytes of writes that have been let in and are not yet synced.
     writes: Gate,
     /// The bytes of reads that are waiting for the disk.
@@ -83,6 +85,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     let store = Rc::new(Store {
         pacer: Pacer::new(host.clone(), map.clone()),
         suspects: Suspects::default(),
+        crowds: Crowds::default(),
         writes: Gate::new(serve::WRITES_MAX),
         reads: Gate::new(serve::READS_MAX),
         config,

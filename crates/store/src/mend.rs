@@ -7,7 +7,7 @@ use baton_wire::{
     NodeId, TrioId,
     block::Blocks,
     fs::ChunkRef,
-    store::{Condition, ReadBlocks, ReadRefusal},
+    store::{Condition, Purpose, ReadBlocks, ReadRefusal},
 };
 use bytes::Bytes;
 
@@ -115,7 +115,7 @@ impl Store {
     /// The blocks' image from the first of these stores that has it. The shelf will verify it.
     async fn fetch(&self, blocks: Blocks, sources: Vec<NodeId>) -> Result<Bytes, Refusals> {
         let (request, mut refusals) =
-            (ReadBlocks { blocks, background: true }, Refusals::default());
+            (ReadBlocks { blocks, purpose: Purpose::Repair }, Refusals::default());
         let our_epoch = self.trio(blocks.chunk.trio, |info| info.epoch);
         for node in sources {
             match self.rpc.call_with(node, &request, Bytes::new(), READ_TIMEOUT).await {
@@ -129,7 +129,9 @@ impl Store {
                     refusals.denied |= complete && epoch >= our_epoch;
                 }
                 Ok((Err(ReadRefusal::Damaged), _)) => refusals.damaged = true,
-                Ok((Err(ReadRefusal::Busy), _)) | Err(_) => refusals.unheard = true,
+                Ok((Err(ReadRefusal::Busy | ReadRefusal::AskPeer(_)), _)) | Err(_) => {
+                    refusals.unheard = true
+                }
             }
         }
         Err(refusals)

@@ -1,13 +1,13 @@
 //! Answering requests.
 
-use std::rc::Rc;
+use std::{future::ready, rc::Rc};
 
 use baton_wire::{
-    Address, Role, TrioId,
+    Address, NodeId, Role, TrioId,
     block::Blocks,
     store::{
-        COPIES, Condition, DeleteChunks, INVENTORY_MAX, Inventory, ListChunks, Ping, PutChunk,
-        PutRefusal, ReadBlocks, ReadRefusal, Served, VerifyChunks,
+        COPIES, Condition, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks, Ping,
+        Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Served, VerifyChunks,
     },
     timing::HOLD,
 };
@@ -29,10 +29,10 @@ impl Store {
             async move { (store.put(request, image).await, Bytes::new()) }
         });
         let store = self.clone();
-        self.rpc.serve_with(move |_, request: ReadBlocks, _| {
+        self.rpc.serve_with(move |from, request: ReadBlocks, _| {
             let store = store.clone();
             async move {
-                match store.read(request).await {
+                match store.read(from.node, request).await {
                     Ok(image) => (Ok(Served { in_use: store.pacer.is_in_use() }), image),
                     Err(refusal) => (Err(refusal), Bytes::new()),
                 }
@@ -44,7 +44,11 @@ impl Store {
             async {}
         });
         let store = self.clone();
-        self.rpc.serve(move |_, _: Ping| std::future::ready(!store.shelf.has_failed()));
+        self.rpc.serve(move |_, IsGone { chunk }| {
+            ready(store.is_complete(chunk.trio) && !store.shelf.has(chunk))
+        });
+        let store = self.clone();
+        self.rpc.serve(move |_, _: Ping| ready(!store.shelf.has_failed()));
         let store = self.clone();
         self.rpc.serve(move |_, request: ListChunks| store.clone().list(request));
         let store = self.clone();
@@ -86,13 +90,18 @@ impl Store {
         self.host().timeout(HOLD, self.map.changed().until(is_known)).await.is_ok()
     }
 
-    async fn read(&self, request: ReadBlocks) -> Result<Bytes, ReadRefusal> {
-        let ReadBlocks { blocks, background } = request;
+    async fn read(&self, reader: NodeId, request: ReadBlocks) -> Result<Bytes, ReadRefusal> {
+        let ReadBlocks { blocks, purpose } = request;
         if !blocks.is_valid() {
             return Err(ReadRefusal::Damaged);
         }
+        if purpose == Purpose::Program
+            && let Some(peer) = self.peer_for(reader, blocks)
+        {
+            return Err(ReadRefusal::AskPeer(peer));
+        }
         // A repair's large reads are not worth holding up this thread for.
-        if !background {
+        if purpose != Purpose::Repair {
             self.pacer.note_use();
             if let Some(image) = self.shelf.read_cached(blocks) {
                 return Ok(image);
@@ -103,7 +112,7 @@ impl Store {
         self.shelf.read(blocks).await.map_err(|condition| {
             let trio = blocks.chunk.trio;
             // Two stores that both lack a chunk must not set each other looking for it for ever.
-            if !background {
+            if purpose != Purpose::Repair {
                 self.suspect(blocks.chunk);
             }
             let (epoch, complete) = (self.trio(trio, |info| info.epoch), self.is_complete(trio));
@@ -112,6 +121,13 @@ impl Store {
                 _ => ReadRefusal::Damaged,
             }
         })
+    }
+
+    /// Workstations are left out of crowds: they may be far away, or behind a firewall.
+    fn peer_for(&self, reader: NodeId, blocks: Blocks) -> Option<NodeId> {
+        let host = self.host();
+        let is_near = reader != host.node() && self.map.get().nodes.get(&reader)?.stores;
+        is_near.then(|| self.crowds.join(blocks, reader, host.now(), host.random()))?
     }
 
     /// A mount may take back only what it wrote itself.

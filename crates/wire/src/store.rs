@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, TrioId, block::Blocks, call, fs::ChunkRef};
+use crate::{ChunkId, NodeId, TrioId, block::Blocks, call, fs::ChunkRef};
 
 /// How many stores hold each chunk.
 pub const COPIES: usize = 3;
@@ -45,10 +45,18 @@ pub enum PutRefusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadBlocks {
     pub blocks: Blocks,
-    /// It is for a repair, and no program is waiting.
-    pub background: bool,
+    pub purpose: Purpose,
 }
 call!(402, Store, ReadBlocks => Result<Served, ReadRefusal>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// A program is waiting. The store may answer [`ReadRefusal::AskPeer`].
+    Program,
+    /// A program is waiting, and a peer has let it down.
+    Insist,
+    Repair,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Served {
@@ -67,7 +75,24 @@ pub enum ReadRefusal {
     },
     /// This copy is bad. The store is repairing it.
     Damaged,
+    /// Many nodes want these blocks, and that one asked earlier.
+    AskPeer(NodeId),
 }
+
+/// Asks another mount for blocks that it has in memory, or is fetching. Their image rides beside
+/// the reply, and is empty if it has not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BorrowBlocks {
+    pub blocks: Blocks,
+}
+call!(406, Mount, BorrowBlocks => ());
+
+/// Asks whether a complete member lacks the chunk, which nearly always means that it was deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsGone {
+    pub chunk: ChunkRef,
+}
+call!(407, Store, IsGone => bool);
 
 /// Asks whether a store is there. The reply is false if its disk has failed.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -64,6 +64,9 @@ pub fn start_mount(
     if let Some(mib) = config.memory.read_cache_mib {
         client.chunks.memory_bytes = u64::from(mib) * MIB;
     }
+    if let Some(gib) = config.disk_cache_gib {
+        client.chunks.disk_bytes = u64::from(gib) * 1024 * MIB;
+    }
     let context = format!("cannot serve the mount at {}", options.mountpoint.display());
     let role = start(machine, Role::Mount, async |host| {
         baton_fuse::serve(host, client, options).await.context(context)

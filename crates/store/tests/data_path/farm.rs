@@ -115,13 +115,18 @@ impl Farm {
         rpc.listen(move |_, _: DiskFailed| script.failed_disks.borrow_mut().extend([node]));
     }
 
+    /// With no cache, every read goes to a store.
     pub fn mount(&self, node: NodeId) -> Mount {
+        self.mount_with(node, baton_chunks::Config { memory_bytes: 0, disk_bytes: 0 })
+    }
+
+    pub fn mount_with(&self, node: NodeId, config: baton_chunks::Config) -> Mount {
         let rpc = Rpc::new(self.world.host(node, Role::Mount));
         let map = self.world.block_on(MapWatch::follow_agent(rpc.clone()));
         let session = SessionId { node, incarnation: self.incarnation.get() + 1 };
         self.incarnation.set(session.incarnation);
-        // With no memory to speak of, every read goes to a store.
-        let chunks = Chunks::new(rpc, map, baton_chunks::Config { memory_bytes: 0 });
+
+        let chunks = Chunks::new(rpc, map, config);
         Mount { world: self.world.clone(), session, chunks }
     }
 

@@ -1,5 +1,6 @@
 //! Real stores and real mounts' data paths on simulated machines, under a scripted council.
 
+mod caches;
 mod farm;
 mod integrity;
 mod reads;

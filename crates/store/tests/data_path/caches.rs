@@ -1,0 +1,112 @@
+//! The disk cache, and mounts that serve each other.
+
+use std::{cell::Cell, rc::Rc};
+
+use baton_chunks::Config;
+use baton_wire::{
+    Call, NodeId,
+    store::{DeleteChunks, ReadBlocks},
+};
+use baton_world::{DiskFaults, Verdict};
+use futures::future::join_all;
+
+use crate::farm::*;
+
+/// It stores none of the trio's chunks.
+const READER: NodeId = NodeId(3);
+
+fn cached(farm: &Farm) -> Vec<(String, u64)> {
+    farm.world.files(READER).into_iter().filter(|(path, _)| path.starts_with("cache")).collect()
+}
+
+fn store_reads(farm: &Farm) -> u64 {
+    farm.world.counters().requests.get(&ReadBlocks::METHOD).copied().unwrap_or(0)
+}
+
+/// A farm whose reader has cached some chunks.
+fn warmed(seed: u64, config: Config) -> (Farm, Vec<Written>) {
+    let farm = Farm::new(seed, 4, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(8, MIB + 5000);
+    farm.mount_with(READER, config).assert_reads(&written);
+    farm.world.run_for(secs(3));
+    (farm, written)
+}
+
+fn restart(farm: &Farm) -> Mount {
+    farm.world.power_cut(READER);
+    farm.start(READER.0);
+    let mount = farm.mount_with(READER, Config::default());
+    farm.world.run_for(secs(1));
+    farm.world.reset_counters();
+    mount
+}
+
+#[test]
+fn the_disk_cache_survives_a_restart_and_serves_any_range() {
+    let (farm, written) = warmed(1, Config::default());
+    farm.world.disk(READER).sync_dir("cache").unwrap();
+    let mount = restart(&farm);
+    let (chunk, data) = &written[0];
+    let across_runs = farm.world.block_on(mount.chunks.get(*chunk, 900_000, 150_000));
+    assert!(across_runs.unwrap().concat() == data[900_000..1_050_000]);
+    mount.assert_reads(&written);
+    assert_eq!(store_reads(&farm), 0);
+}
+
+#[test]
+fn rot_in_the_disk_cache_is_only_a_miss() {
+    for seed in 0..20 {
+        let (farm, written) = warmed(seed, Config::default());
+        let mut rng = farm.world.rng();
+        for (path, size) in cached(&farm) {
+            farm.world.flip_byte(READER, &path, rng.below(size));
+            farm.world.flip_byte(READER, &path, rng.below(40));
+        }
+        restart(&farm).assert_reads(&written);
+    }
+}
+
+#[test]
+fn the_disk_cache_keeps_to_its_size_and_gives_way_as_the_disk_fills() {
+    let (farm, _) = warmed(1, Config { disk_bytes: 4 * MIB as u64, ..Config::default() });
+    assert!((3 * MIB..6 * MIB).contains(&farm.used(READER.0)), "{:?}", cached(&farm));
+    let capacity = 2 * MIB as u64;
+    farm.world.set_disk_faults(READER, DiskFaults { capacity, ..DiskFaults::default() });
+    farm.world.run_for(secs(2));
+    assert!(farm.used(READER.0) < 2 * MIB * 9 / 10, "{:?}", cached(&farm));
+}
+
+#[test]
+fn the_disk_cache_lets_go_of_deleted_chunks() {
+    let (farm, written) = warmed(1, Config::default());
+    farm.world.run_for(secs(130));
+    assert_eq!(cached(&farm).len(), 1);
+    let request = DeleteChunks { chunks: written.iter().map(|(c, _)| (c.trio, c.id)).collect() };
+    (0..3).for_each(|node| farm.call(node, &request));
+    farm.world.run_for(secs(70));
+    assert_eq!(cached(&farm), []);
+}
+
+#[test]
+fn a_crowd_gets_a_hot_chunk_mostly_from_itself_even_if_some_of_it_vanishes() {
+    let farm = Farm::new(1, 203, &[[0, 1, 2]]);
+    let (chunk, data) = farm.mount(HEAD).write(1, 256 * KIB).remove(0);
+    let mounts: Vec<_> = (3..203).map(|n| farm.mount_with(NodeId(n), Config::default())).collect();
+    let from_stores = Rc::new(Cell::new(0));
+    let count = from_stores.clone();
+    farm.world.set_filter(move |envelope| {
+        count.set(count.get() + usize::from(matches!(envelope.reply::<ReadBlocks>(), Some(Ok(_)))));
+        Verdict::Pass
+    });
+    let read_all = |mounts: &[Mount]| {
+        let reads = mounts.iter().map(|mount| mount.chunks.get(chunk, 0, chunk.len));
+        for pieces in farm.world.block_on(join_all(reads)) {
+            assert!(pieces.unwrap().concat() == data);
+        }
+    };
+    read_all(&mounts[..150]);
+    assert!(from_stores.get() <= 30, "{}", from_stores.get());
+    (3..53).for_each(|node| farm.world.power_cut(NodeId(node)));
+    let times = mounts[199].times(1, |_| read_all(&mounts[150..]));
+    assert!(times[0] < ms(400), "{times:?}");
+}
