@@ -1,6 +1,6 @@
 //! A cluster map with its latest changes, from which others' copies are brought up to date.
 
-use std::collections::VecDeque;
+use std::{cell::OnceCell, collections::VecDeque};
 
 use baton_wire::map::{ClusterMap, MapChange, MapUpdate};
 
@@ -9,11 +9,13 @@ pub struct History {
     recent: VecDeque<MapChange>,
     /// How many changes are kept. A copy that is further behind gets the whole map.
     depth: usize,
+    /// A recent version, encoded. It is dropped long before the changes since then are.
+    whole: OnceCell<MapUpdate>,
 }
 
 impl History {
     pub fn new(map: ClusterMap, depth: usize) -> Self {
-        Self { map, recent: VecDeque::new(), depth }
+        Self { map, recent: VecDeque::new(), depth, whole: OnceCell::new() }
     }
 
     pub fn map(&self) -> &ClusterMap {
@@ -26,32 +28,35 @@ impl History {
         }
         self.recent.push_back(change.clone());
         self.map.apply(change);
+        if self.whole.get().is_some_and(|it| self.map.version - it.after > self.depth as u64 / 8) {
+            self.whole.take();
+        }
     }
 
     /// Like [`ClusterMap::update`].
     pub fn update(&mut self, update: MapUpdate) {
-        match update {
-            MapUpdate::Whole(map) if map.version > self.map.version => {
-                *self = Self::new(*map, self.depth);
-            }
-            MapUpdate::Changes { after, changes } if after <= self.map.version => {
-                let known = (self.map.version - after) as usize;
-                changes.into_iter().skip(known).for_each(|change| self.apply(change));
-            }
-            _ => {}
+        let (base, changes) = update.news_since(self.map.version);
+        if let Some(base) = base {
+            *self = Self::new(base, self.depth);
         }
+        changes.into_iter().for_each(|change| self.apply(change));
     }
 
     /// What takes a copy at version `have` to this map.
     pub fn since(&self, have: u64) -> MapUpdate {
-        let behind = self.map.version.saturating_sub(have);
-        match (self.recent.len() as u64).checked_sub(behind) {
-            Some(known) if have > 0 => MapUpdate::Changes {
-                after: self.map.version - behind,
-                changes: self.recent.range(known as usize..).cloned().collect(),
-            },
-            _ => MapUpdate::Whole(Box::new(self.map.clone())),
+        let after = have.min(self.map.version);
+        if have > 0
+            && let Some(changes) = self.changes_after(after)
+        {
+            return MapUpdate { base: None, after, changes };
         }
+        let whole = self.whole.get_or_init(|| MapUpdate::whole(&self.map));
+        MapUpdate { changes: self.changes_after(whole.after).unwrap_or_default(), ..whole.clone() }
+    }
+
+    fn changes_after(&self, version: u64) -> Option<Vec<MapChange>> {
+        let known = (self.recent.len() as u64).checked_sub(self.map.version - version)?;
+        Some(self.recent.range(known as usize..).cloned().collect())
     }
 }
 
@@ -61,17 +66,17 @@ mod tests {
 
     #[test]
     fn a_copy_of_any_age_catches_up() {
-        let mut history = History::new(ClusterMap::default(), 3);
+        let mut history = History::new(ClusterMap::default(), 16);
         let mut copies = vec![history.map().clone()];
-        for number in 1..=8 {
+        for number in 1..=40 {
             history.apply(MapChange::ExpirySettled(number));
             copies.push(history.map().clone());
-        }
-        for mut copy in copies {
-            let update = history.since(copy.version);
-            assert_eq!(matches!(update, MapUpdate::Whole(_)), copy.version < 5);
-            copy.update(update);
-            assert_eq!(&copy, history.map());
+            for mut copy in copies.clone() {
+                let update = history.since(copy.version);
+                assert_eq!(update.base.is_some(), copy.version == 0 || copy.version + 16 < number);
+                copy.update(update);
+                assert_eq!(&copy, history.map());
+            }
         }
     }
 }

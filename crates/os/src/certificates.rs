@@ -87,7 +87,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate() -> Result<Self, CertificateError> {
-        Self::with_key(KeyPair::generate()?)
+        Self::with_key(new_key()?)
     }
 
     /// The same secret gives the same authority. So two machines that share nothing but a secret
@@ -124,13 +124,19 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, format!("BatonFS node {node}"));
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Credentials {
             authority: self.certificate.clone(),
             certificate: params.signed_by(&key, &self.issuer)?.pem(),
             key: key.serialize_pem(),
         })
     }
+}
+
+/// The library's default, P-384, makes a handshake many times dearer, and a council seat has three
+/// to do for every node when a cluster starts.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params() -> CertificateParams {

@@ -6,4 +6,4 @@ mod map;
 
 pub use council::{CouncilLink, Seed};
 pub use endpoint::{CallError, Rpc};
-pub use map::MapWatch;
+pub use map::{MapWatch, introduce};

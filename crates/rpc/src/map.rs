@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Signal, Time};
+use baton_host::{Host, Signal, Time};
 use baton_wire::{
+    NodeId,
     council::WatchMap,
-    map::{ClusterMap, MapChange, MapUpdate},
+    map::{ClusterMap, MapUpdate},
     timing::{CUT_OFF, HOLD},
 };
 
@@ -72,19 +73,10 @@ impl MapWatch {
         if update.version() <= self.get().version {
             return;
         }
-        let moves_nodes = match &update {
-            MapUpdate::Whole(_) => true,
-            MapUpdate::Changes { changes, .. } => {
-                changes.iter().any(|change| matches!(change, MapChange::Node(..)))
-            }
-        };
+        let moved = update.nodes();
         self.0.map.borrow_mut().update(update);
         let map = self.get();
-        if moves_nodes {
-            for (node, info) in &map.nodes {
-                self.0.rpc.host().introduce(*node, &info.endpoint);
-            }
-        }
+        introduce(self.0.rpc.host(), &map, moved);
         self.0.council.observe(&map);
         self.0.changed.notify();
     }
@@ -104,6 +96,15 @@ impl MapWatch {
                 }
                 _ => host.sleep(RETRY).await,
             }
+        }
+    }
+}
+
+/// Tells the host where these nodes listen, or with `None`, where all do.
+pub fn introduce(host: &Host, map: &ClusterMap, nodes: Option<Vec<NodeId>>) {
+    for node in nodes.unwrap_or_else(|| map.nodes.keys().copied().collect()) {
+        if let Some(info) = map.nodes.get(&node) {
+            host.introduce(node, &info.endpoint);
         }
     }
 }

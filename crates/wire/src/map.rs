@@ -6,9 +6,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId};
+use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, decode, encode};
 
 /// The voters in each Raft group, and so the fewest storage nodes that can keep the promises.
 pub const VOTERS: usize = 5;
@@ -123,13 +124,13 @@ pub enum MapChange {
 
 /// Brings a map up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum MapUpdate {
-    /// Each change raises the version by one, starting from `after`.
-    Changes {
-        after: u64,
-        changes: Vec<MapChange>,
-    },
-    Whole(Box<ClusterMap>),
+pub struct MapUpdate {
+    /// For a copy that is far behind: the whole map at version `after`. It travels encoded, so
+    /// that the council can encode it once for all the nodes that start together.
+    pub base: Option<Bytes>,
+    pub after: u64,
+    /// Each raises the version by one.
+    pub changes: Vec<MapChange>,
 }
 
 impl NodeInfo {
@@ -158,14 +159,11 @@ impl ClusterMap {
 
     /// Takes what is new in the update. One that is late, repeated or leaves a gap does no harm.
     pub fn update(&mut self, update: MapUpdate) {
-        match update {
-            MapUpdate::Whole(map) if map.version > self.version => *self = *map,
-            MapUpdate::Changes { after, changes } if after <= self.version => {
-                let known = (self.version - after) as usize;
-                changes.into_iter().skip(known).for_each(|change| self.apply(change));
-            }
-            _ => {}
+        let (base, changes) = update.news_since(self.version);
+        if let Some(base) = base {
+            *self = base;
         }
+        changes.into_iter().for_each(|change| self.apply(change));
     }
 
     pub fn has_expired(&self, session: SessionId) -> bool {
@@ -174,11 +172,33 @@ impl ClusterMap {
 }
 
 impl MapUpdate {
+    pub fn whole(map: &ClusterMap) -> Self {
+        Self { base: Some(encode(map).into()), after: map.version, changes: Vec::new() }
+    }
+
     /// The version of a map that has taken this update.
     pub fn version(&self) -> u64 {
-        match self {
-            Self::Changes { after, changes } => after.saturating_add(changes.len() as u64),
-            Self::Whole(map) => map.version,
+        self.after.saturating_add(self.changes.len() as u64)
+    }
+
+    /// The nodes whose entries it may change, or `None` if that could be any.
+    pub fn nodes(&self) -> Option<Vec<NodeId>> {
+        let node = |change: &MapChange| match change {
+            MapChange::Node(node, _) => Some(*node),
+            _ => None,
+        };
+        self.base.is_none().then(|| self.changes.iter().filter_map(node).collect())
+    }
+
+    /// What a map at this version lacks: perhaps a map to start from, and then changes.
+    pub fn news_since(mut self, version: u64) -> (Option<ClusterMap>, Vec<MapChange>) {
+        if let Some(known) = version.checked_sub(self.after) {
+            self.changes.drain(..self.changes.len().min(known as usize));
+            return (None, self.changes);
+        }
+        match self.base.and_then(|base| decode::<ClusterMap>(&base).ok()) {
+            Some(base) if base.version == self.after => (Some(base), self.changes),
+            _ => (None, Vec::new()),
         }
     }
 }

@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// The node's other roles follow closely, so few changes need keeping for them.
-const HISTORY_DEPTH: usize = 1024;
+const HISTORY_DEPTH: usize = 256;
 
 /// The result of a task that ends only if the node must stop serving.
 type Forever = Result<Infallible, Error>;

@@ -3,10 +3,10 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use baton_host::{Either, Signal, race};
+use baton_rpc::introduce;
 use baton_wire::{
     Address, NodeId, Role, TrioId,
     council::{DiskFailed, DiskRolledBack, Nudge, StoreLoad, WatchMap, Watched},
-    map::{MapChange, MapUpdate},
     timing::HOLD,
 };
 
@@ -123,27 +123,11 @@ impl Agent {
     fn take_briefing(&self, briefing: Briefing) {
         self.seat_counts.replace(briefing.seat_counts);
         if briefing.update.version() > self.version() {
-            self.introduce_nodes(&briefing.update);
+            let moved = briefing.update.nodes();
             self.history.borrow_mut().update(briefing.update);
+            introduce(self.host(), self.history.borrow().map(), moved);
             self.link.observe(self.history.borrow().map());
             self.changed.notify();
-        }
-    }
-
-    fn introduce_nodes(&self, update: &MapUpdate) {
-        match update {
-            MapUpdate::Whole(map) => {
-                map.nodes
-                    .iter()
-                    .for_each(|(&node, info)| self.host().introduce(node, &info.endpoint));
-            }
-            MapUpdate::Changes { changes, .. } => {
-                for change in changes {
-                    if let MapChange::Node(node, info) = change {
-                        self.host().introduce(*node, &info.endpoint);
-                    }
-                }
-            }
         }
     }
 }

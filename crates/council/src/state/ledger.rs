@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{GroupId, Seated};
 use crate::{history::History, messages::Stamp};
 
-/// Enough for every node of a large cluster to join and every shard to elect, between two renewals.
-const HISTORY_DEPTH: usize = 8192;
+/// Beyond about this many changes, it is cheaper to send the whole map.
+const HISTORY_DEPTH: usize = 1024;
 
 pub struct State {
     pub history: History,

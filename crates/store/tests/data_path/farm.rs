@@ -101,7 +101,7 @@ impl Farm {
                 host.sleep(ms(if request.have == 0 { 1 } else { 100 })).await;
                 let stale = script.stale.borrow().get(&node).cloned();
                 let map = stale.unwrap_or_else(|| script.map.borrow().clone());
-                Some(Watched { update: MapUpdate::Whole(map.into()), heard_ago: Duration::ZERO })
+                Some(Watched { update: MapUpdate::whole(&map), heard_ago: Duration::ZERO })
             }
         });
         let script = self.script.clone();
@@ -230,7 +230,7 @@ impl Script {
         if let Some(members) = fit.first_chunk().filter(|_| is_needed) {
             self.edit(|map| add_trio(map, *members));
         }
-        MapUpdate::Whole(self.map.borrow().clone().into())
+        MapUpdate::whole(&self.map.borrow())
     }
 }
 
