@@ -60,10 +60,30 @@ struct Lookout {
     sighted: Cell<Option<[NodeId; 2]>>,
     /// The nodes whose disks the council has checked since they were last taken out of here.
     checked: RefCell<BTreeSet<NodeId>>,
+    snares: RefCell<Vec<Snare>>,
     news: Signal,
 }
 
+/// Holds up or loses one kind of packet, to or from one node.
+#[derive(Clone, Debug, PartialEq)]
+struct Snare {
+    node: NodeId,
+    methods: RangeInclusive<u16>,
+    replies: bool,
+    verdict: Verdict,
+}
+
 impl Lookout {
+    fn judge(&self, envelope: &Envelope) -> Verdict {
+        self.see(envelope);
+        let catches = |snare: &&Snare| {
+            [envelope.from.node, envelope.to.node].contains(&snare.node)
+                && snare.methods.contains(&envelope.method())
+                && snare.replies == envelope.is_reply()
+        };
+        self.snares.borrow().iter().find(catches).map_or(Verdict::Pass, |snare| snare.verdict)
+    }
+
     fn see(&self, envelope: &Envelope) {
         let node = envelope.from.node;
         if !self.checked.borrow().contains(&node)
@@ -96,10 +116,7 @@ impl Nemesis {
     pub fn new(cluster: &Cluster, pace: &Rc<Pace>) -> Self {
         let (world, lookout) = (cluster.world.clone(), Rc::<Lookout>::default());
         let watcher = lookout.clone();
-        world.set_filter(move |envelope| {
-            watcher.see(envelope);
-            Verdict::Pass
-        });
+        world.set_filter(move |envelope| watcher.judge(envelope));
         let (cluster, pace, rng) = (cluster.clone(), pace.clone(), RefCell::new(world.rng()));
         let (faults, seized, injured, over, ended) = Default::default();
         Self(Rc::new(Schemes {
@@ -238,6 +255,7 @@ impl Nemesis {
         self.over.set(true);
         self.ended.notify();
         self.world.heal();
+        self.lookout.snares.take();
         self.world.set_weather(Default::default());
         for node in self.cluster.nodes() {
             self.world.set_disk_faults(node, DiskFaults::default());

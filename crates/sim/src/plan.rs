@@ -14,6 +14,8 @@ pub struct Plan {
     pub workstations: u32,
     /// Each job, and how many programs run it.
     pub jobs: Vec<(Job, u64)>,
+    /// How many more programs only watch each job. They look often, and mostly hit their caches.
+    pub watchers: u64,
     /// The longest that a program idles between operations.
     pub idle: Duration,
     pub trouble: Trouble,
@@ -52,7 +54,8 @@ impl Plan {
             seed,
             storage_nodes: rng.pick(&[5, 5, 5, 5, 6, 7]),
             workstations: rng.pick(&[0, 0, 1, 2]),
-            jobs: jobs[..count].iter().map(|job| (*job, rng.within(2..6))).collect(),
+            jobs: jobs[..count].iter().map(|job| (*job, rng.within(1..6))).collect(),
+            watchers: rng.pick(&[0, 1, 2, 3]),
             idle: Duration::from_millis(rng.within(200..900) * count as u64 * slowness),
             trouble,
             // Cramped limits make calls fail, which only chaos allows.

@@ -63,8 +63,12 @@ async fn exercise(
     for (job, count) in &plan.jobs {
         let workload = job.set_up(&mut installer).await;
         let workload = workload.map_err(|error| Violation::new("set-up", error))?;
-        for _ in 0..*count {
-            let program = Program::new(cluster, rng.pick(&nodes), pace);
+        let mut node = rng.pick(&nodes);
+        for number in 0..count + plan.watchers {
+            // Programs that share a mount have races of their own.
+            node = if rng.chance(0.25) { node } else { rng.pick(&nodes) };
+            let mut program = Program::new(cluster, node, pace);
+            program.only_watches = number >= *count;
             programs.push(world.run_on(cluster.operator().host(), program.run(workload.clone())));
         }
         workloads.push(workload);

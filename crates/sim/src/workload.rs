@@ -92,6 +92,7 @@ pub struct Program {
     pub cluster: Cluster,
     pub mount: Mount,
     pub rng: Rng,
+    pub only_watches: bool,
     pace: Rc<Pace>,
     rushes_seen: u64,
     rush_left: u32,
@@ -100,7 +101,15 @@ pub struct Program {
 impl Program {
     pub fn new(cluster: &Cluster, node: NodeId, pace: &Rc<Pace>) -> Self {
         let (mount, rng, pace) = (cluster.mount(node), cluster.world.rng(), pace.clone());
-        Self { cluster: cluster.clone(), mount, rng, pace, rushes_seen: 0, rush_left: 0 }
+        Self {
+            cluster: cluster.clone(),
+            mount,
+            rng,
+            only_watches: false,
+            pace,
+            rushes_seen: 0,
+            rush_left: 0,
+        }
     }
 
     /// It keeps to a dead mount until that fails it, as a program with a working directory does.
@@ -130,7 +139,7 @@ impl Program {
             self.rush_left = RUSH_STEPS;
         }
         let longest = match self.rush_left {
-            0 if self.rng.chance(0.6) => self.pace.idle,
+            0 if self.rng.chance(0.6) => self.pace.idle / if self.only_watches { 3 } else { 1 },
             _ => RUSH_PAUSE,
         };
         self.rush_left = self.rush_left.saturating_sub(1);

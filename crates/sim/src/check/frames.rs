@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use baton_wire::Errno;
+
 use crate::history::{Event, FrameOp, History, is_failure};
 
 #[derive(Clone, Copy)]
@@ -43,7 +45,8 @@ pub fn are_durable_and_whole(history: &History) -> Result<(), String> {
         (FrameOp::Fetch { frame, cells: Some(cells) }, None) => is_whole(&lives, *frame, cells),
         (FrameOp::Fetch { frame, .. }, error) => {
             let must_exist = |life: &Life| life.published < event.start && event.end < life.retired;
-            error.is_none() && !lives.get(frame).is_some_and(must_exist)
+            // Linux takes ESTALE from an open as its cue to look the name up again.
+            matches!(error, None | Some(Errno::STALE)) && !lives.get(frame).is_some_and(must_exist)
         }
         _ => true,
     };

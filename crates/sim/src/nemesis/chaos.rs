@@ -1,15 +1,15 @@
 //! Overlapping faults of processes, networks and clocks, with no limit on how many nodes they hit.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use baton_wire::{NodeId, Role};
-use baton_world::{DRIFT_MAX_PPM, DiskFaults, Weather};
+use baton_world::{DRIFT_MAX_PPM, DiskFaults, Verdict, Weather};
 
-use super::{Nemesis, millis};
+use super::{Nemesis, Snare, millis};
 
 type Fault = fn(&Nemesis, NodeId, NodeId);
 
-const FAULTS: [Fault; 22] = [
+const FAULTS: [Fault; 27] = [
     Nemesis::kill,
     Nemesis::power_cut,
     Nemesis::power_cut_mid_write,
@@ -22,6 +22,11 @@ const FAULTS: [Fault; 22] = [
     Nemesis::cut_links,
     |nemesis, a, b| nemesis.flap(a, b, nemesis.span()),
     Nemesis::storm,
+    Nemesis::snare,
+    Nemesis::snare,
+    Nemesis::snare,
+    Nemesis::depose,
+    Nemesis::depose,
     Nemesis::upset_clock,
     Nemesis::slow_disk,
     Nemesis::wipe,
@@ -32,6 +37,25 @@ const FAULTS: [Fault; 22] = [
     Nemesis::join,
     Nemesis::set_aside,
     Nemesis::evict,
+];
+
+/// Methods: renewals, notices, the agent's map, queries, changes, all of a mount's requests,
+/// recalls of each kind, the stores', Raft's, and the steps of a transaction.
+const SNARED: [RangeInclusive<u16>; 14] = [
+    100..=101,
+    102..=107,
+    108..=108,
+    200..=200,
+    201..=201,
+    200..=299,
+    201..=299,
+    300..=300,
+    300..=399,
+    400..=419,
+    500..=599,
+    600..=601,
+    602..=603,
+    600..=699,
 ];
 
 impl Nemesis {
@@ -164,6 +188,26 @@ impl Nemesis {
         };
         self.note("storm", &weather).set_weather(weather);
         self.after(self.span() * 2, |this| this.world.set_weather(Weather::default()));
+    }
+
+    /// Many races need one kind of message to be late while all else goes on.
+    fn snare(&self, node: NodeId, _: NodeId) {
+        let verdict =
+            if self.chance(0.3) { Verdict::Drop } else { Verdict::Delay(self.span() / 2) };
+        let snare = Snare { node, methods: self.pick(&SNARED), replies: self.chance(0.5), verdict };
+        self.note("snare", &snare);
+        self.lookout.snares.borrow_mut().push(snare.clone());
+        self.after(self.span() * 2, move |this| {
+            this.lookout.snares.borrow_mut().retain(|s| *s != snare)
+        });
+    }
+
+    /// Starves a node's replicas for just long enough that others are elected.
+    fn depose(&self, node: NodeId, _: NodeId) {
+        let role = self.pick(&[Role::Council, Role::Shard, Role::Shard]);
+        self.seize(node, self.duration(900..1500), || {
+            self.note("depose", (node, role)).pause_role(node, role)
+        });
     }
 
     fn upset_clock(&self, node: NodeId, _: NodeId) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_client::Handle;
 use baton_wire::{
     Errno, Ino,
-    fs::{Lock, LockFamily, LockMode},
+    fs::{Kind, Lock, LockFamily, LockMode},
 };
 use futures::future::LocalBoxFuture;
 
@@ -21,6 +21,8 @@ const PATIENCES: [Duration; 4] =
 
 pub struct Counters {
     file: Shared,
+    /// The file that is locked: `file` itself, or one in another directory.
+    guard: Ino,
     cells: u64,
     family: LockFamily,
 }
@@ -29,10 +31,22 @@ impl Counters {
     pub async fn new(program: &mut Program, dir: Ino) -> Result<Self, Errno> {
         let file = Shared::new(program, dir, &[8, 8, 17_000]).await?;
         let family = program.rng.pick(&[LockFamily::Range, LockFamily::Range, LockFamily::Flock]);
-        Ok(Self { file, cells: program.rng.within(1..3), family })
+        let guard = match program.rng.chance(0.3) {
+            true => {
+                let elsewhere = program.make(dir, "locks", Kind::Dir).await?;
+                program.make(elsewhere, "lock", Kind::File).await?
+            }
+            false => file.ino,
+        };
+        Ok(Self { file, guard, cells: program.rng.within(1..3), family })
     }
 
-    async fn count(&self, program: &mut Program, handle: Handle) -> Result<(), Errno> {
+    async fn count(
+        &self,
+        program: &mut Program,
+        handle: Handle,
+        data: Handle,
+    ) -> Result<(), Errno> {
         let cell = program.rng.below(self.cells) as usize;
         let (start, end) = match self.family {
             LockFamily::Range => (self.file.offset(cell), self.file.offset(cell + 1) - 1),
@@ -44,7 +58,7 @@ impl Counters {
             Err(Errno::AGAIN | Errno::INTR) => return Ok(()),
             outcome => outcome?,
         }
-        self.swap(program, handle, cell).await?;
+        self.swap(program, data, cell).await?;
         if program.rng.chance(0.3) {
             // The close will unlock.
             return Ok(());
@@ -62,7 +76,7 @@ impl Counters {
         }
         let mut outcome = program.mount.write(ino, handle, offset, cells::fill(to, unit, 1)).await;
         // Only a byte-range lock promises that a write is durable when it returns.
-        if outcome.is_ok() && self.family == LockFamily::Flock {
+        if outcome.is_ok() && (self.family == LockFamily::Flock || self.guard != ino) {
             outcome = program.mount.sync(handle).await;
         }
         let place = self.file.record(program, start, FileOp::Swap { cell, from, to }, &outcome);
@@ -73,11 +87,18 @@ impl Counters {
 impl Workload for Counters {
     fn step<'a>(&'a self, program: &'a mut Program) -> LocalBoxFuture<'a, Result<(), Errno>> {
         Box::pin(async move {
-            if program.rng.chance(0.2) {
+            if program.only_watches || program.rng.chance(0.2) {
                 return self.file.audit(program).await;
             }
-            let handle = program.mount.open(self.file.ino, true).await?;
-            self.count(program, handle).await.and(program.mount.close(handle).await)
+            let data = program.mount.open(self.file.ino, true).await?;
+            let counted = async {
+                if self.guard == self.file.ino {
+                    return self.count(program, data, data).await;
+                }
+                let guard = program.mount.open(self.guard, true).await?;
+                self.count(program, guard, data).await.and(program.mount.close(guard).await)
+            };
+            counted.await.and(program.mount.close(data).await)
         })
     }
 

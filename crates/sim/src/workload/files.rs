@@ -180,8 +180,8 @@ impl Workload for Sharing {
     fn step<'a>(&'a self, program: &'a mut Program) -> LocalBoxFuture<'a, Result<(), Errno>> {
         let file = program.rng.pick(&self.files);
         match program.rng.below(10) {
-            0..4 => Box::pin(self.edit(program, file)),
-            4..7 => Box::pin(self.watch(program, file)),
+            0..4 if !program.only_watches => Box::pin(self.edit(program, file)),
+            0..7 => Box::pin(self.watch(program, file)),
             _ => Box::pin(file.stat(program)),
         }
     }

@@ -1,6 +1,6 @@
 //! Files that are written once, published by a rename, read elsewhere, and unlinked while open.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, time::Duration};
 
 use baton_client::Handle;
 use baton_wire::{
@@ -12,6 +12,7 @@ use futures::future::LocalBoxFuture;
 use super::{Program, Workload, failure};
 use crate::{cells, history::FrameOp, name};
 
+const LINGER: Duration = Duration::from_secs(6);
 const UNIT: usize = 6000;
 /// In cells: empty, kept in the shard, and stored in a chunk.
 const SIZES: [usize; 5] = [0, 1, 3, 4, 7];
@@ -29,7 +30,7 @@ fn final_name(frame: u32) -> Name {
 
 fn record<T>(
     program: &Program,
-    start: std::time::Duration,
+    start: Duration,
     op: FrameOp,
     outcome: Result<T, Errno>,
 ) -> Result<(), Errno> {
@@ -66,6 +67,9 @@ impl Frames {
         };
         if linger {
             program.think().await;
+            // Long enough for an unlinked file to be reclaimed, if nobody knew that it was open.
+            let long = if program.rng.chance(0.03) { LINGER } else { Duration::ZERO };
+            program.cluster.world.sleep(long).await;
         }
         let outcome = program.mount.read(handle, 0, u32::MAX).await;
         let cells = outcome.as_ref().map_or(Vec::new(), |bytes| cells::parse(bytes, UNIT));
@@ -97,7 +101,10 @@ impl Workload for Frames {
         match (program.rng.below(10), frame) {
             (0..3, Some(frame)) => Box::pin(self.fetch(program, frame, false)),
             (3..5, Some(frame)) => Box::pin(self.fetch(program, frame, true)),
-            (5, Some(frame)) => Box::pin(self.retire(program, frame)),
+            (_, frame) if program.only_watches => {
+                Box::pin(self.fetch(program, frame.unwrap_or(0), false))
+            }
+            (5 | 6, Some(frame)) => Box::pin(self.retire(program, frame)),
             _ => Box::pin(self.publish(program)),
         }
     }

@@ -76,7 +76,9 @@ impl Races {
         let modes =
             [RenameMode::Replace, RenameMode::Replace, RenameMode::NoReplace, RenameMode::Exchange];
         let stat = |ino| NameOp::Stat { ino, links: 0, parent: None };
-        match (program.rng.below(100), file) {
+        let roll = program.rng.below(100);
+        let is_change = (20..70).contains(&roll);
+        match (if is_change && program.only_watches { 70 } else { roll }, file) {
             (0..10, _) => NameOp::List { dir: hot.0, found: Vec::new() },
             (10..15, Some(ino)) => stat(ino),
             (15..20, _) => stat(any.0),

@@ -10,8 +10,13 @@ use bytes::Bytes;
 fn the_namespace_agrees_with_its_model() {
     for seed in 0..6 {
         let idle = std::time::Duration::from_millis(5);
-        let plan =
-            Plan { jobs: vec![(Job::Names, 1)], trouble: Trouble::Calm, idle, ..Plan::new(seed) };
+        let plan = Plan {
+            jobs: vec![(Job::Names, 1)],
+            trouble: Trouble::Calm,
+            idle,
+            watchers: 0,
+            ..Plan::new(seed)
+        };
         let report = run(&plan);
         assert_eq!(report.violations, [], "seed {seed}");
         assert!(report.calls > 500);
