@@ -115,9 +115,6 @@ impl KernelCache {
         attr: impl Fn(Ino) -> bool + 'static,
         name: impl Fn(&Key, bool) -> bool,
     ) -> LocalBoxFuture<'static, ()> {
-        if cfg!(sabotage = "kernel-invalidation") {
-            return Box::pin(async {});
-        }
         let (state, now) = (self.state.borrow(), self.host.now());
         let names = state.names.iter().map(|(key, d)| (key, d.ino.is_none(), d.until));
         let incoming = state.incoming.iter().map(|(key, until)| (key, false, *until));

@@ -25,19 +25,21 @@ fn the_namespace_agrees_with_its_model() {
 
 #[test]
 fn a_file_agrees_with_a_vector_of_bytes() {
-    for seed in 0..6 {
+    // Within the shard, in small chunks, and across the boundaries of whole ones.
+    let sizes = [(3_000, 500), (60_000, 500), (300_000, 300), (3_000_000, 40)];
+    for (seed, (scale, steps)) in (0..).zip(sizes) {
         let cluster = Cluster::new(seed, 5);
         let mounts = [0, 1].map(|node| cluster.mount(NodeId(node)));
-        cluster.world.block_on(exercise(&mounts, Rng::new(seed)));
+        cluster.world.block_on(exercise(&mounts, Rng::new(seed), scale, steps));
         cluster.world.shutdown();
     }
 }
 
-async fn exercise([mount, other]: &[Mount; 2], mut rng: Rng) {
+async fn exercise([mount, other]: &[Mount; 2], mut rng: Rng, scale: u64, steps: usize) {
     let (ino, mut handle) = mount.create(Ino::ROOT, &name("file"), 0).await.unwrap();
-    let (mut model, scale) = (Vec::<u8>::new(), rng.pick(&[3_000, 60_000, 300_000]));
-    for step in 0..500 {
-        let (from, len) = (rng.below(scale), 1 + (rng.below(scale) >> rng.below(8)));
+    let mut model = Vec::<u8>::new();
+    for step in 0..steps {
+        let (from, len) = (rng.below(2 * scale), 1 + (rng.below(scale) >> rng.pick(&[0, 0, 3, 7])));
         let range = from as usize..(from + len) as usize;
         let present = range.start.min(model.len())..range.end.min(model.len());
         let salt = rng.draw();

@@ -246,3 +246,45 @@ fn a_pause_of_five_seconds_costs_no_error() {
         assert_eq!((s.a.close(handle).await, s.expiries().await), (Ok(()), 0));
     });
 }
+
+/// The old leader's followers are silent, so it cannot know that it has been replaced.
+#[test]
+fn a_deposed_council_leader_opens_no_window() {
+    play(async |s| {
+        let (ino, file) = (s.quiet_file("f", text("old")).await, name("f"));
+        let old = s.status().await.council_leader;
+        assert_eq!(s.a.lookup(ROOT, &file).await, Ok(Some(ino)));
+        s.world.pause_role(old, Role::Council);
+        s.intercept(Verdict::Drop, move |packet| {
+            let ends = [packet.from, packet.to];
+            let with_old = ends.iter().any(|end| (end.node, end.role) == (old, Role::Council));
+            let with_a = ends.iter().any(|end| end.node == A);
+            let is_local = packet.from.node == packet.to.node;
+            with_old != with_a && !is_local
+        });
+        s.b.remove(ROOT, &file, false).await.unwrap();
+        s.world.resume_role(old, Role::Council);
+        for _ in 0..100 {
+            assert_eq!(s.world.timeout(10 * MILLI, s.a.lookup(ROOT, &file)).await, None);
+        }
+    });
+}
+
+/// The revocation is logged, and its leader dies before the mount has heard of it.
+#[test]
+fn a_notice_outlives_the_council_leader() {
+    play(async |s| {
+        let (ino, file) = (s.quiet_file("f", text("old")).await, name("f"));
+        assert_eq!(s.a.lookup(ROOT, &file).await, Ok(Some(ino)));
+        s.intercept(Verdict::Drop, |packet| packet.to.node == A);
+        s.b.remove(ROOT, &file, false).await.unwrap();
+        let (leader, shard_leader) = (s.status().await.council_leader, s.leader_of(ROOT).await);
+        s.world.pause_role(leader, Role::Council);
+        s.intercept(Verdict::Drop, |packet| {
+            packet.to.node == A && packet.request::<Recall>().is_some()
+        });
+        s.world.sleep(3 * SECOND).await;
+        assert_eq!(s.leader_of(ROOT).await, shard_leader, "a new term would void the token too");
+        assert_eq!(s.a.lookup(ROOT, &file).await, Ok(None));
+    });
+}

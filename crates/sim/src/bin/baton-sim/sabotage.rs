@@ -6,13 +6,16 @@ use std::{env, process::Command};
 
 use anyhow::{Context, ensure};
 
+/// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
+const NEEDS_MOUNTS: &str = "kernel-invalidation";
+
 /// Each switch, and what it removes.
 const SWITCHES: [(&str, &str); 5] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
     ("duplicates", "the table of requests that have been applied"),
     ("third-sync", "the wait for a chunk's third copy"),
-    ("kernel-invalidation", "the invalidation of the kernel's caches"),
+    (NEEDS_MOUNTS, "the invalidation of the kernel's caches (this one mounts, so it needs root)"),
 ];
 
 #[derive(clap::Args)]
@@ -34,7 +37,8 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     for (name, safeguard) in SWITCHES {
         if args.switches.is_empty() || args.switches.iter().any(|chosen| chosen == name) {
             eprintln!("building without {safeguard}");
-            let caught = first_failure(name, args)?;
+            let caught =
+                if name == NEEDS_MOUNTS { failed_test()? } else { failed_seed(name, args)? };
             all_caught &= caught.is_some();
             println!("{name}: {}", caught.map_or("MISSED".into(), |by| format!("caught by {by}")));
         }
@@ -42,20 +46,39 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     Ok(all_caught)
 }
 
-fn first_failure(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
-    // A directory of its own keeps the ordinary build free of the defect, and from being redone.
-    let target = env::current_exe()?.with_file_name("sabotage");
-    let output = Command::new(env!("CARGO"))
+fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
+    let mut soak = cargo(switch)?;
+    soak.args(["run", "--release", "--", "soak", "--failures=1"])
+        .arg(format!("--seeds={}", args.seeds))
+        .args(args.jobs.map(|jobs| format!("--jobs={jobs}")));
+    let output = output_of(soak, "seeds passed")?;
+    Ok(output.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+}
+
+fn failed_test() -> anyhow::Result<Option<String>> {
+    let mut tests = cargo(NEEDS_MOUNTS)?;
+    tests.args(["test", "--release", "--package=baton", "--test=coherence"]);
+    let output = output_of(tests, "test result:")?;
+    let failed = output.lines().filter_map(|line| line.strip_suffix(" ... FAILED"));
+    let failed: Vec<_> = failed.collect();
+    ensure!(output.contains(" ... ok"), "no test passed, so perhaps none could mount:\n{output}");
+    Ok((!failed.is_empty()).then(|| failed.join(", ")))
+}
+
+fn cargo(switch: &str) -> anyhow::Result<Command> {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .env("RUSTFLAGS", format!("--cfg sabotage=\"{switch}\""))
-        .env("CARGO_TARGET_DIR", target)
-        .args(["run", "--quiet", "--release", "--", "soak", "--failures=1"])
-        .arg(format!("--seeds={}", args.seeds))
-        .args(args.jobs.map(|jobs| format!("--jobs={jobs}")))
-        .output()
-        .context("cannot run cargo")?;
-    let text = String::from_utf8_lossy(&output.stdout);
-    let errors = String::from_utf8_lossy(&output.stderr);
-    ensure!(text.contains("seeds passed"), "the soak did not run:\n{errors}");
-    Ok(text.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
+        // A directory of its own keeps the defect out of the ordinary build.
+        .env("CARGO_TARGET_DIR", env::current_exe()?.with_file_name("sabotage"));
+    Ok(cargo)
+}
+
+/// `sign` shows that the command got as far as running, so that a failed build catches nothing.
+fn output_of(mut command: Command, sign: &str) -> anyhow::Result<String> {
+    let output = command.output().context("cannot run cargo")?;
+    let text = String::from_utf8_lossy(&output.stdout).into_owned();
+    ensure!(text.contains(sign), "it did not run:\n{}", String::from_utf8_lossy(&output.stderr));
+    Ok(text)
 }
