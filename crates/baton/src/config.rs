@@ -26,6 +26,7 @@ pub struct Config {
     pub data_dir: PathBuf,
     pub disk_cache_gib: Option<u32>,
     pub rack: Option<String>,
+    pub http: Option<SocketAddr>,
     #[serde(default)]
     pub credentials: PathBuf,
     #[serde(default)]
@@ -99,8 +100,19 @@ impl Config {
         data_dir: PathBuf,
         seeds: BTreeMap<u32, Endpoint>,
     ) -> Self {
-        let (mount, disk_cache_gib, rack, credentials, memory) = Default::default();
-        Self { endpoint, listen, mount, data_dir, disk_cache_gib, rack, credentials, memory, seeds }
+        let (mount, disk_cache_gib, rack, http, credentials, memory) = Default::default();
+        Self {
+            endpoint,
+            listen,
+            mount,
+            data_dir,
+            disk_cache_gib,
+            rack,
+            http,
+            credentials,
+            memory,
+            seeds,
+        }
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -132,6 +144,7 @@ impl Config {
             ("mount", self.mount.as_deref().map(path), "/mnt/baton"),
             ("data_dir", Some(path(&self.data_dir)), ""),
             ("rack", self.rack.clone(), "rack-1"),
+            ("http", self.http.map(|address| address.to_string()), "127.0.0.1:7449"),
         ];
         let quote = |text: &str| toml::Value::from(text).to_string();
         let seeds = self.seeds.iter().map(|(node, at)| format!("{node} = {}\n", quote(&at.0)));

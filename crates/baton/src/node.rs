@@ -1,15 +1,19 @@
 //! `baton node`: the one process that each machine runs.
 
 mod roles;
+mod web;
 
 use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result};
 use baton_os::{DataDir, Listener, Machine, Rights};
+use baton_rpc::Rpc;
+use baton_wire::Role;
 use futures::{FutureExt, future::select_all};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
+    admin::Admin,
     config::{self, Config},
     logging,
 };
@@ -40,8 +44,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         .listen(config.listen)
         .with_context(|| format!("cannot listen on {}", config.listen))?;
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(serve(args, &config, &machine, listener))?;
+    // This thread takes the handshakes and the signals, and serves the web page.
+    machine.run(Role::Admin, async |host| {
+        if let Some(address) = config.http {
+            let admin = Admin::new(Rpc::new(host.clone()), &config);
+            let site =
+                web::Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
+            host.spawn(site.serve(address));
+        }
+        serve(args, &config, &machine, listener).await
+    })??;
     Ok(ExitCode::SUCCESS)
 }
 

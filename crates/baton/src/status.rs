@@ -51,7 +51,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 /// A word for programs, and a sentence for people.
-fn verdict(safety: Safety) -> (&'static str, &'static str) {
+pub fn verdict(safety: Safety) -> (&'static str, &'static str) {
     match safety {
         Safety::Safe => ("safe", "The data is safe: any two nodes may fail."),
         Safety::Degraded => ("degraded", "The data is safe, but only one more node may fail."),
@@ -213,7 +213,7 @@ fn time_left(status: &Status) -> Option<Duration> {
         .then(|| Duration::from_secs(status.bytes_to_copy.div_ceil(status.copy_rate)))
 }
 
-fn to_json(status: &Status) -> serde_json::Value {
+pub fn to_json(status: &Status) -> serde_json::Value {
     let node = |node: &NodeStatus| {
         json!({
             "node": node.node,

@@ -2,7 +2,13 @@
 
 mod common;
 
-use std::{fs, process::Command, time::Duration};
+use std::{
+    fs,
+    io::{self, Write},
+    net::TcpStream,
+    process::Command,
+    time::Duration,
+};
 
 use common::{BATON, Cluster, process_figure, within};
 
@@ -153,4 +159,24 @@ fn an_idle_node_is_small_and_unmounts_on_sigterm() {
 
     cluster.sh("kill -TERM $(cat pid/node-0.pid)");
     within(TAKEOVER, || (mounts(&cluster) == 4).then_some(()));
+}
+
+#[test]
+fn each_node_serves_its_health_and_metrics() {
+    let cluster = Cluster::up();
+    let address = cluster.status()["nodes"][1]["http"].as_str().unwrap().to_owned();
+    let get = |path: &str| {
+        let mut socket = TcpStream::connect(&address).unwrap();
+        write!(socket, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+        io::read_to_string(socket).unwrap()
+    };
+    write(&cluster, 1, "frame", "pixels");
+    assert!(get("/health").starts_with("HTTP/1.1 200"));
+    assert!(get("/metrics").contains("\nbaton_mount_written_bytes_total 6\n"));
+    assert!(get("/metrics/cluster").contains("\nbaton_storage_nodes 5\n"));
+    assert!(get("/overview.json").contains(r#""written":6"#));
+    assert!(get("/../node.key").starts_with("HTTP/1.1 404"));
+
+    cluster.dev("isolate", &["1"]);
+    within(TAKEOVER, || get("/health").starts_with("HTTP/1.1 503").then_some(()));
 }

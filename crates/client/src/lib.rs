@@ -131,6 +131,15 @@ impl Client {
         self.0.session.borrow().usage
     }
 
+    pub fn is_in_window(&self) -> bool {
+        self.window().is_some()
+    }
+
+    /// The mount role's end of the network, for serving calls that are not the client's own.
+    pub fn rpc(&self) -> &Rpc {
+        &self.0.rpc
+    }
+
     fn spawn<F: Future<Output = ()> + 'static>(&self, task: impl FnOnce(Self) -> F) {
         self.0.host.spawn(task(self.clone()));
     }

@@ -5,13 +5,14 @@ mod create;
 mod files;
 mod listing;
 mod locks;
+mod meter;
 mod names;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_client::Client;
 use baton_host::{Host, Map, Task};
-use baton_wire::{Errno, Ino};
+use baton_wire::{Errno, Ino, activity::Activity};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
@@ -27,6 +28,7 @@ type Result<T = ()> = std::result::Result<T, Errno>;
 pub struct Filesystem {
     client: Client,
     caches: Rc<Caches>,
+    activity: Rc<RefCell<Activity>>,
     files: RefCell<Map<u64, files::OpenFile>>,
     listings: RefCell<listing::Listings>,
     /// The lock requests that a signal can end, by their unique numbers.
@@ -36,7 +38,8 @@ pub struct Filesystem {
 impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
         let (files, listings, lock_waiters) = Default::default();
-        Rc::new(Self { client, caches, files, listings, lock_waiters })
+        let activity = meter::publish(&client);
+        Rc::new(Self { client, caches, activity, files, listings, lock_waiters })
     }
 
     pub fn host(&self) -> &Host {
@@ -56,8 +59,13 @@ impl Filesystem {
     }
 
     pub async fn serve(self: Rc<Self>, request: Request, op: Op) {
+        let (work, began) = (meter::work(&op), self.host().now());
         if let Err(error) = self.dispatch(&request, op).await {
             self.caches.device.fail(request.unique, error);
+            self.activity.borrow_mut().failures += u64::from(error == Errno::IO);
+        }
+        if let Some(work) = work {
+            self.activity.borrow_mut().times[work as usize].record(self.host().now() - began);
         }
     }
 

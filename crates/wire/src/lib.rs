@@ -3,6 +3,7 @@
 //! Everything is encoded with postcard, which has no field numbers. Once a format is released, add
 //! enum variants only at the end, and raise [`WIRE_VERSION`] for any other change.
 
+pub mod activity;
 pub mod admin;
 pub mod audit;
 pub mod block;

@@ -118,6 +118,7 @@ impl Cluster {
         let config = Config {
             mount: mounts.then(|| format!("../../mnt/{node}").into()),
             rack: Some(self.rack(node)),
+            http: Some(self.web_address(node)),
             ..Config::new(address.into(), address, data_dir, seeds)
         };
         Ok(fs::write(self.config_file(node), config.to_text())?)
@@ -150,6 +151,10 @@ impl Cluster {
 
     pub fn address(&self, node: usize) -> SocketAddr {
         (Ipv4Addr::from_bits(self.block.to_bits() + 1 + id(node).0), self.port).into()
+    }
+
+    pub fn web_address(&self, node: usize) -> SocketAddr {
+        (self.address(node).ip(), self.port + 1).into()
     }
 
     fn rack(&self, node: usize) -> String {

@@ -87,6 +87,7 @@ fn report(cluster: &Cluster) {
     let mounts = cluster.members.iter().filter(|member| member.mounts).count();
     let place = cluster.dir.join("mnt");
     eprintln!("{stores} storage nodes are ready, with {mounts} mounts in {}", place.display());
+    eprintln!("Watch them at http://{}/", cluster.web_address(0));
 }
 
 pub fn add(dir: &Path, count: usize, stores: bool) -> Result<()> {

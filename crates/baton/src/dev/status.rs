@@ -30,6 +30,8 @@ struct Node {
     state: &'static str,
     pid: Option<i32>,
     endpoint: String,
+    /// The address of the web page, `/metrics` and `/health`.
+    http: String,
     stores: bool,
     isolated: bool,
     mount: Option<PathBuf>,
@@ -87,6 +89,7 @@ fn gather(cluster: &Cluster) -> Result<Report> {
             },
             pid: process.as_ref().map(|process| process.pid),
             endpoint: cluster.address(node).to_string(),
+            http: cluster.web_address(node).to_string(),
             stores: member.stores,
             isolated: cluster.is_isolated(node),
             mount: member.mounts.then(|| cluster.mountpoint(node)),

@@ -16,6 +16,8 @@ use baton_os::{Credentials, DataDir};
 use super::protocol::{Admission, Apply};
 use crate::config::{self, Config, Endpoint};
 
+const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
+
 /// Where a new node keeps things.
 #[derive(clap::Args)]
 pub struct Place {
@@ -77,6 +79,7 @@ impl Place {
         let config = Config {
             mount,
             rack: self.rack.clone(),
+            http: Some(WEB_ADDRESS),
             ..Config::new(me.endpoint.clone(), listen, data_dir, seeds.clone())
         };
         let mut file = File::create_new(&self.config)?;

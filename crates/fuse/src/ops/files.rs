@@ -129,6 +129,7 @@ impl Filesystem {
             _ => self.client.read(Handle(args.handle), args.offset, args.size).await?,
         };
         self.caches.device.reply_in_parts(request.unique, &parts);
+        self.activity.borrow_mut().bytes_read += parts.iter().map(Bytes::len).sum::<usize>() as u64;
         Ok(())
     }
 
@@ -195,6 +196,7 @@ impl Filesystem {
 
     pub(super) async fn write(&self, request: &Request, args: &abi::IoIn, data: Bytes) -> Result {
         let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
+        self.activity.borrow_mut().bytes_written += len;
         let written = abi::SizeOut { size: args.size, padding: 0 };
         if args.io_flags & flag::WRITE_CACHE != 0 {
             // Dirty pages of a mapping. A purge may be waiting for this.

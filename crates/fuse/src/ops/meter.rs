@@ -1,0 +1,38 @@
+//! Counts and times requests.
+
+use std::{cell::RefCell, rc::Rc};
+
+use baton_client::Client;
+use baton_wire::{
+    Role,
+    activity::{Activity, GetActivity, Work},
+};
+
+use crate::kernel::request::Op;
+
+/// Starts answering questions about the totals, which the caller keeps up.
+pub(super) fn publish(client: &Client) -> Rc<RefCell<Activity>> {
+    let activity = Rc::<RefCell<Activity>>::default();
+    let (totals, mount) = (activity.clone(), client.clone());
+    client.rpc().serve(move |from, GetActivity| {
+        let now = Activity { in_window: mount.is_in_window(), ..totals.borrow().clone() };
+        std::future::ready((from.role == Role::Admin).then_some(now))
+    });
+    activity
+}
+
+/// `None` for what no program waits for, and for locks, whose time is another program's.
+pub(super) fn work(op: &Op) -> Option<Work> {
+    match op {
+        Op::Lookup(..) | Op::GetAttr(..) | Op::ReadLink | Op::Open(..) => Some(Work::Look),
+        Op::ReadDir { .. } | Op::GetXattr { .. } | Op::ListXattr { .. } => Some(Work::Look),
+        Op::Read(..) => Some(Work::Read),
+        Op::Write(..) | Op::Fallocate(..) => Some(Work::Write),
+        Op::Create(..) | Op::Mknod(..) | Op::Symlink { .. } | Op::Link(..) => Some(Work::Change),
+        Op::Remove { .. } | Op::Rename(..) | Op::SetAttr(..) | Op::SetXattr { .. } => {
+            Some(Work::Change)
+        }
+        Op::Flush(..) | Op::Fsync { .. } => Some(Work::Sync),
+        _ => None,
+    }
+}
