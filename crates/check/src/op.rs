@@ -50,6 +50,14 @@ pub enum Op {
         before: Seen,
     },
 
+    /// `chmod` or `utimensat`.
+    Set(Attribute, u64),
+    Get(Attribute),
+    /// The modification time of the directory in which one node saves files.
+    DirTime {
+        node: u32,
+    },
+
     /// Writes one record with `O_APPEND`, then calls `close` or `fsync`.
     Append {
         log: u8,
@@ -77,6 +85,7 @@ pub enum Answer {
     /// Names in order, with their inode numbers.
     Listing(Vec<(char, u64)>),
     Size(u64),
+    Value(u64),
     Data(Seen),
     /// `None` is a torn record.
     Records(Vec<Option<Version>>),
@@ -100,6 +109,7 @@ impl Op {
             Self::Prepare | Self::Name(..) | Self::Inventory { .. } | Self::Reread { .. } => {
                 Holder::Nobody
             }
+            Self::Set(..) | Self::Get(_) | Self::DirTime { .. } => Holder::Nobody,
             Self::Open(holder) => *holder,
             Self::Lock(_) | Self::Unlock(_) | Self::ReadRange(_) | Self::WriteRange { .. } => {
                 Holder::Anyone
@@ -114,6 +124,13 @@ impl Op {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Attribute {
+    FileMode,
+    FileTime,
+    DirMode,
+}
+
 /// A file that is rewritten over and over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum File {
@@ -121,6 +138,8 @@ pub enum File {
     Own(u32, Style),
     /// Overwritten in place by every node, always at one size.
     Shared(u8),
+    /// One node's part of a file that all write at once, without locks. Neighbours share pages.
+    Stripe(u32),
     /// One of the many that a stalled holder has open. Always one size.
     Hoarded(u32),
 }
@@ -146,6 +165,7 @@ impl File {
         match self {
             Self::Own(node, style) => format!("files/{node}-{style:?}"),
             Self::Shared(index) => format!("files/shared-{index}"),
+            Self::Stripe(_) => "files/striped".into(),
             Self::Hoarded(index) => format!("hoard/{}/{index}", index / HOARDED_PER_DIR),
         }
     }

@@ -4,10 +4,12 @@
 //! outlives its node's crashes and remounts. It starts no child, which would block on a paused mount
 //! while closing the descriptors that it inherited.
 
+mod attributes;
 mod files;
 mod hoard;
 mod locks;
 mod logs;
+mod mapping;
 mod names;
 mod saves;
 mod site;
@@ -107,7 +109,15 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         Job::Mix => mix(&recorder),
         Job::Audit => once(
             &recorder,
-            [names::audit, locks::audit, files::audit, logs::audit, saves::audit, hoard::audit],
+            [
+                names::audit,
+                attributes::audit,
+                locks::audit,
+                files::audit,
+                logs::audit,
+                saves::audit,
+                hoard::audit,
+            ],
         ),
         Job::Probe => once(&recorder, [saves::probe]),
         Job::Hoard => once(&recorder, [hoard::hold]),
@@ -143,9 +153,13 @@ fn once<const N: usize>(
 }
 
 fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
-    once(recorder, [locks::prepare, files::prepare, logs::prepare, saves::prepare])?;
+    once(
+        recorder,
+        [attributes::prepare, locks::prepare, files::prepare, logs::prepare, saves::prepare],
+    )?;
     let programs = [
         names::programs(),
+        attributes::programs(),
         locks::programs(),
         files::programs(),
         logs::programs(),

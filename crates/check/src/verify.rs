@@ -3,6 +3,7 @@
 //! A call that failed or never returned may have taken effect, or not. Every checker allows for both.
 
 mod appends;
+mod attributes;
 mod availability;
 mod durability;
 mod fencing;
@@ -81,6 +82,7 @@ pub fn judge(history: &History) -> Verdict {
         names::check,
         locks::check,
         freshness::check,
+        attributes::check,
         appends::check,
         durability::check,
         availability::check,

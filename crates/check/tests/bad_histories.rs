@@ -4,8 +4,8 @@ use baton_check::content::{Seen, Version};
 use baton_check::episode::{Episode, Fault};
 use baton_check::history::{Call, History, SECOND};
 use baton_check::op::{
-    Answer, Arena, Dir, File, LockFile, NameOp, Op, Outcome, Place, RANGE, Range, RenameMode,
-    Saved, Style,
+    Answer, Arena, Attribute, Dir, File, LockFile, NameOp, Op, Outcome, Place, RANGE, Range,
+    RenameMode, Saved, Style,
 };
 use baton_check::verify::judge;
 use libc::{EEXIST, EIO, ENOENT};
@@ -263,4 +263,20 @@ fn only_victims_may_fail_or_hang() {
     assert!(!under(Fault::Kill, &[0], 1, 12, Err(EIO)) && !under(Fault::Kill, &[0], 1, 42, DONE));
     assert!(under(Fault::Kill, &[0, 1, 2], 4, 12, Err(EIO)));
     assert!(!under(Fault::Blink, &[0], 0, 12, Err(EIO)));
+}
+
+#[test]
+fn modes_and_directory_times_are_fresh() {
+    let look = |at, op, value| call(1, at, at + 1, op, Ok(Answer::Value(value)));
+    let (get, time) = (Op::Get(Attribute::FileMode), Op::DirTime { node: 0 });
+    let chmod =
+        [look(1, get.clone(), 0o644), call(0, 3, 4, Op::Set(Attribute::FileMode, 0o700), DONE)];
+    assert!(keeps("modes", &[&chmod, &[look(5, get.clone(), 0o700)]]));
+    assert!(!keeps("modes", &[&chmod, &[look(5, get, 0o644)]]));
+    let create = [
+        look(1, time.clone(), 7),
+        call(0, 3, 4, Op::Save(Saved { node: 0, version: 1, size: 8 }), DONE),
+    ];
+    assert!(keeps("modes", &[&create, &[look(5, time.clone(), 8)]]));
+    assert!(!keeps("modes", &[&create, &[look(5, time, 7)]]));
 }

@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{AtFlags, OFlags};
 
 use super::site::{Site, Step, close, read_whole};
-use super::{Program, program};
-use crate::content::{Version, encode, fresh_version};
+use super::{Program, mapping, program};
+use crate::content::{Seen, Version, encode, fresh_version};
 use crate::history::{SECOND, Time};
 use crate::op::{Answer, File, Op, Style};
 
@@ -16,7 +16,8 @@ const LARGEST: usize = 600 << 10;
 const SHARED_SIZE: u64 = 70_000;
 /// The first is contended. The second passes from node to node with its write token.
 const SHARED: [File; 2] = [File::Shared(0), File::Shared(1)];
-const WATCHERS: usize = 8;
+const STRIPE: u64 = 1496;
+const WATCHERS: usize = 10;
 /// Long enough that most watchers of a paused node have their answer cached when it stops.
 const STINT: Time = 12 * SECOND;
 
@@ -26,6 +27,7 @@ pub fn programs() -> Vec<Program> {
     let sharers = [
         program(|site| rewrite(site, SHARED[0], 5.0, 500.0)),
         program(|site| rewrite(site, SHARED[1], 1000.0, 8000.0)),
+        program(|site| rewrite(site, File::Stripe(site.node), 5.0, 4000.0)),
     ];
     let watchers = (0..WATCHERS).map(|_| program(watch));
     owners
@@ -39,7 +41,10 @@ pub fn programs() -> Vec<Program> {
 /// A node's own files, the previous two nodes', and the shared ones.
 fn files_in_view(site: &Site) -> Vec<File> {
     let owners = (0..3).map(|back| (site.node + 2 * site.nodes - back) % site.nodes);
-    owners.flat_map(|node| Style::ALL.map(|style| File::Own(node, style))).chain(SHARED).collect()
+    let files_of = |node| {
+        Style::ALL.map(|style| File::Own(node, style)).into_iter().chain([File::Stripe(node)])
+    };
+    owners.flat_map(files_of).chain(SHARED).collect()
 }
 
 pub fn prepare(site: &mut Site) -> Step {
@@ -53,7 +58,11 @@ fn rewrite(site: &mut Site, file: File, least_rest_ms: f64, most_rest_ms: f64) -
     let (mut kept, until) = (None, site.now() + STINT);
     while site.now() < until && !site.stopping() {
         let version = fresh_version();
-        let size = if SHARED.contains(&file) { SHARED_SIZE } else { site.some_size(LARGEST) };
+        let size = match file {
+            File::Shared(_) => SHARED_SIZE,
+            File::Stripe(_) => STRIPE,
+            _ => site.some_size(LARGEST),
+        };
         let write = Op::Write { file, version, size };
         if file.style() == Style::Replaced {
             site.act(write, || replace(site, file, version, size))?;
@@ -90,8 +99,12 @@ pub fn overwrite(
     if matches!(file, File::Own(..)) && opened.metadata()?.len() > size {
         opened.set_len(size)?;
     }
-    opened.write_all_at(&encode(version, size as usize), 0)?;
+    opened.write_all_at(&encode(version, size as usize), offset(file))?;
     Ok(opened)
+}
+
+fn offset(file: File) -> u64 {
+    if let File::Stripe(node) = file { u64::from(node) * STRIPE } else { 0 }
 }
 
 fn replace(site: &Site, file: File, version: Version, size: u64) -> io::Result<()> {
@@ -107,33 +120,59 @@ fn open(site: &Site, file: File) -> io::Result<fs::File> {
 }
 
 pub fn read(site: &Site, file: File) -> io::Result<Answer> {
-    read_whole(&open(site, file)?)
+    read_open(&open(site, file)?, file)
+}
+
+fn read_open(opened: &fs::File, file: File) -> io::Result<Answer> {
+    let File::Stripe(_) = file else { return read_whole(opened) };
+    let mut bytes = [0; STRIPE as usize];
+    let count = opened.read_at(&mut bytes, offset(file))?;
+    // Until its first write, a stripe is a hole or lies beyond the end.
+    let blank = bytes.iter().all(|&byte| byte == 0);
+    Ok(Answer::Data(Seen::decode(&bytes[..if blank { 0 } else { count }])))
 }
 
 fn stat(site: &Site, file: File) -> io::Result<Answer> {
     Ok(Answer::Size(rustix::fs::statat(&site.root, file.path(), AtFlags::empty())?.st_size as u64))
 }
 
-/// Looks at one file in one way: by path, or through a descriptor that stays open.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Stat,
+    Read,
+    /// These two use a descriptor that stays open.
+    StatOpen,
+    ReadOpen,
+    /// Opens and maps the file anew each time. Not for files that shrink, which would fault.
+    Map,
+}
+
+fn ways_to_see(file: File) -> &'static [Way] {
+    use Way::{Map, Read, ReadOpen, Stat, StatOpen};
+    match file {
+        File::Own(_, Style::Replaced) => &[Stat, Read, Map],
+        File::Own(..) => &[Stat, StatOpen, Read, Read, ReadOpen, ReadOpen],
+        File::Stripe(_) => &[Read, ReadOpen],
+        File::Shared(_) | File::Hoarded(_) => &[Read, ReadOpen, Map],
+    }
+}
+
+/// Looks at one file in one way, over and over.
 fn watch(site: &mut Site) -> Step {
     let file = site.rng.choice(files_in_view(site)).expect("there are files");
-    let (by_stat, by_path) =
-        (site.rng.u8(..3) == 0, site.rng.bool() || file.style() == Style::Replaced);
+    let way = *site.rng.choice(ways_to_see(file)).expect("there are ways");
     let until = site.now() + site.rng.u64(STINT / 2..STINT);
-    let kept =
-        if by_path { None } else { Some(site.act(Op::Open(file.holder()), || open(site, file))?) };
-    let op = if by_stat { Op::Stat(file) } else { Op::Read(file) };
-    site.watch(
-        &op,
-        until,
-        |_| false,
-        || match (&kept, by_stat) {
-            (None, true) => stat(site, file),
-            (None, false) => read(site, file),
-            (Some(kept), true) => Ok(Answer::Size(kept.metadata()?.len())),
-            (Some(kept), false) => read_whole(kept),
-        },
-    )
+    let keeps = matches!(way, Way::StatOpen | Way::ReadOpen);
+    let kept = keeps.then(|| site.act(Op::Open(file.holder()), || open(site, file))).transpose()?;
+    let look = || match (way, &kept) {
+        (Way::Stat, _) => stat(site, file),
+        (Way::Map, _) => Ok(Answer::Data(Seen::decode(&mapping::read(&open(site, file)?)?))),
+        (Way::StatOpen, Some(kept)) => Ok(Answer::Size(kept.metadata()?.len())),
+        (_, Some(kept)) => read_open(kept, file),
+        (_, None) => read(site, file),
+    };
+    let op = if matches!(way, Way::Stat | Way::StatOpen) { Op::Stat(file) } else { Op::Read(file) };
+    site.watch(&op, until, |_| false, look)
 }
 
 /// An open file stays readable after another node has renamed over it.
@@ -150,7 +189,9 @@ fn outlive_replacement(site: &mut Site) -> Step {
 
 pub fn audit(site: &mut Site) -> Step {
     files_in_view(site).into_iter().try_for_each(|file| {
-        site.call(Op::Stat(file), || stat(site, file))?;
+        if ways_to_see(file).contains(&Way::Stat) {
+            site.call(Op::Stat(file), || stat(site, file))?;
+        }
         site.call(Op::Read(file), || read(site, file)).map(drop)
     })
 }

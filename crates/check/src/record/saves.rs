@@ -18,7 +18,7 @@ pub fn programs() -> Vec<Program> {
     vec![program(saver), program(load_some)]
 }
 
-fn dir(node: u32) -> String {
+pub fn dir(node: u32) -> String {
     format!("saved{node}")
 }
 
@@ -27,7 +27,7 @@ fn path(Saved { node, version, size }: Saved) -> String {
 }
 
 pub fn prepare(site: &mut Site) -> Step {
-    site.prepare(&[dir(site.node)], &[])
+    site.prepare(&[dir(site.node), dir(site.next_node())], &[])
 }
 
 pub fn probe(site: &mut Site) -> Step {

@@ -132,6 +132,10 @@ fn size_flaw(file: File, look: &Call, size: u64, in_play: &[&Rewrite]) -> Option
 
 fn data_flaw(file: File, seen: &Seen, in_play: &[&Rewrite]) -> Option<&'static str> {
     let is_whole = |rewrite: &&Rewrite| *seen == Seen::whole(rewrite.version, rewrite.size);
+    // Only a rewrite that was cut short by a fault can leave a hole, but a stripe starts as one.
+    let leaves_hole = |rewrite: &&Rewrite| {
+        rewrite.sealed == Time::MAX || (rewrite.write.is_none() && matches!(file, File::Stripe(_)))
+    };
     if seen.garbage {
         Some("bytes that nobody wrote there")
     } else if !seen
@@ -142,8 +146,7 @@ fn data_flaw(file: File, seen: &Seen, in_play: &[&Rewrite]) -> Option<&'static s
         Some("stale data")
     } else if file.style() == Style::Replaced && seen.len > 0 && !in_play.iter().any(is_whole) {
         Some("a file that is only ever replaced was not all one version")
-    } else if seen.zeros && in_play.iter().all(|rewrite| rewrite.sealed != Time::MAX) {
-        // Only a rewrite that was cut short by a fault can leave a hole.
+    } else if seen.zeros && !in_play.iter().any(leaves_hole) {
         Some("zeros that nobody wrote")
     } else {
         None
