@@ -8,7 +8,9 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use baton_os::{Machine, Rights};
 use baton_rpc::{CouncilLink, Rpc};
-use baton_wire::{Call, Role, admin::GetMap, council::Led, map::ClusterMap};
+use baton_wire::{
+    Call, Role, ShardId, admin::GetMap, council::Led, map::ClusterMap, shard::Refusal,
+};
 
 use crate::{
     config::{self, Config},
@@ -17,6 +19,7 @@ use crate::{
 
 /// Long enough for an election.
 const COUNCIL_PATIENCE: Duration = Duration::from_secs(10);
+const SHARD_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Flatten this into the arguments of any command that talks to a cluster.
 #[derive(clap::Args)]
@@ -69,6 +72,19 @@ impl Admin {
                  of reach from here",
                 COUNCIL_PATIENCE.as_secs()
             )
+        })
+    }
+
+    /// Asks the leader that the map names for a shard, once.
+    pub async fn ask_shard<C, T>(&self, map: &ClusterMap, shard: ShardId, request: &C) -> Result<T>
+    where
+        C: Call<Reply = Result<T, Refusal>>,
+    {
+        let leader = map.shards.get(&shard).and_then(|info| info.leader);
+        let leader = leader.ok_or_else(|| anyhow!("shard {shard} has no leader"))?;
+        let reply = self.rpc.call(leader, request, SHARD_PATIENCE).await;
+        reply.ok().and_then(Result::ok).ok_or_else(|| {
+            anyhow!("node {leader} does not answer for shard {shard}; see `baton status`")
         })
     }
 

@@ -4,12 +4,14 @@ mod admin;
 mod config;
 mod dev;
 mod enrol;
+mod explain;
 mod fsck;
 mod logging;
 mod manual;
 mod members;
 mod node;
 mod status;
+mod top;
 mod tree;
 
 use std::process::ExitCode;
@@ -46,6 +48,10 @@ enum Command {
     Node(node::Args),
     /// Say whether the data is safe, what is wrong and what to do
     Status(status::Args),
+    /// Show the busiest files, directories and shards, live
+    Top(top::Args),
+    /// Say why a file is slow or stuck: its copies, tokens, locks and waiters
+    Explain(explain::Args),
     #[command(flatten)]
     Members(members::Verb),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
@@ -76,6 +82,8 @@ fn main() -> ExitCode {
         Command::Join(args) => enrol::join(&args),
         Command::Node(args) => node::run(&args),
         Command::Status(args) => status::run(&args),
+        Command::Top(args) => top::run(&args),
+        Command::Explain(args) => explain::run(&args),
         Command::Members(verb) => members::run(verb),
         Command::Import(args) => tree::import::run(&args),
         Command::Warm(args) => tree::warm::run(&args),

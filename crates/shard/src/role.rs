@@ -7,7 +7,7 @@ use baton_host::{Either, Host, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
-    audit::{Digest, Explain, Scan},
+    audit::{Digest, Explain, GetBusy, Locate, Scan},
     council::DiskFailed,
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Header, Refusal, Submit},
@@ -85,8 +85,8 @@ impl ShardRole {
 
     fn serve_leaders(self: &Rc<Self>) {
         let is = |role, from: Address, shard| (from.role == role).then_some(shard);
-        self.route(move |from, ask: &Ask| owns(from, &ask.header), Leader::ask);
-        self.route(move |from, submit: &Submit| owns(from, &submit.header), Leader::submit);
+        self.route_at_once(move |from, ask: &Ask| owns(from, &ask.header), Leader::ask);
+        self.route_at_once(move |from, submit: &Submit| owns(from, &submit.header), Leader::submit);
         self.route(move |from, c: &Condemn| is(Role::Store, from, c.shard), Leader::condemn);
         self.route(move |from, scan: &Scan| is(Role::Admin, from, scan.shard), Leader::scan);
         self.route(move |from, s: &Sight| is(Role::Shard, from, s.ino.shard()), Leader::sight);
@@ -94,8 +94,10 @@ impl ShardRole {
         self.route(move |from, f: &Finish| is(Role::Shard, from, f.shard), Leader::finish);
         self.route(move |f, r: &Resolve| is(Role::Shard, f, r.txn.coordinator), Leader::resolve);
         self.route(move |f, e: &Explain| is(Role::Admin, f, e.ino.shard()), Leader::explain);
+        self.route(move |f, l: &Locate| is(Role::Admin, f, l.ino.shard()), Leader::locate);
+        self.route(move |from, b: &GetBusy| is(Role::Admin, from, b.shard), Leader::busy);
         let shard_of = move |from, Relayed(d): &_| is(Role::Shard, from, d.request.header().shard);
-        self.route(shard_of, |leader, Relayed(detour)| leader.detour(detour));
+        self.route_at_once(shard_of, |leader, Relayed(detour)| leader.detour(detour));
     }
 
     /// Serves the calls that need no leader here.
@@ -121,9 +123,24 @@ impl ShardRole {
         });
     }
 
+    /// Like [`Self::route_at_once`], but a new leader first waits for its notice to settle.
+    fn route<C, T, F>(
+        self: &Rc<Self>,
+        shard_of: impl Fn(Address, &C) -> Option<ShardId> + 'static,
+        handler: impl FnOnce(Rc<Leader>, C) -> F + Copy + 'static,
+    ) where
+        C: Call<Reply = Result<T, Refusal>>,
+        F: Future<Output = Result<T, Refusal>> + 'static,
+    {
+        self.route_at_once(shard_of, move |leader, request| async move {
+            leader.ready().await?;
+            handler(leader, request).await
+        });
+    }
+
     /// Serves a call that only a leader can answer. `shard_of` gives `None` if the sender has no
     /// right to make it.
-    fn route<C, T, F>(
+    fn route_at_once<C, T, F>(
         self: &Rc<Self>,
         shard_of: impl Fn(Address, &C) -> Option<ShardId> + 'static,
         handler: impl FnOnce(Rc<Leader>, C) -> F + Copy + 'static,
@@ -142,11 +159,7 @@ impl ShardRole {
             };
             async move {
                 let leader = leader?;
-                let work = async {
-                    leader.ready().await?;
-                    handler(leader.clone(), request).await
-                };
-                let reply = leader.host().timeout(HOLD, work).await;
+                let reply = leader.host().timeout(HOLD, handler(leader.clone(), request)).await;
                 // A handler may have read the table after another leader's entries reached it.
                 leader.check()?;
                 reply.unwrap_or_else(|_| Err(leader.excuse()))

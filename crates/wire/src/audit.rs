@@ -1,4 +1,6 @@
-//! What `baton fsck` and `baton explain` ask of shards. Nothing here changes anything or grants a token.
+//! What `baton fsck`, `explain` and `top` ask of shards. Nothing here changes anything or grants a token.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,17 +64,66 @@ pub struct Explanation {
     pub attr: Attr,
     /// Who may be buffering writes.
     pub writer: Option<SessionId>,
+    /// How long others have been waiting for the writer.
+    pub writer_awaited: Option<Duration>,
     /// Who may be caching it.
     pub readers: Vec<SessionId>,
+    /// Those of the readers that a change is waiting for.
+    pub recalled: Vec<SessionId>,
     /// It changes too often for tokens to pay, so every use goes to the leader.
     pub contended: bool,
     /// A transaction between shards is changing it.
     pub in_transaction: bool,
     pub locks: Vec<(SessionId, Lock)>,
-    /// In the order in which they will be served.
-    pub waiters: Vec<(SessionId, Lock)>,
+    /// In the order in which they will be served, each with how long it has waited.
+    pub waiters: Vec<(SessionId, Lock, Duration)>,
     /// The bytes that are stored in the shard itself.
     pub inline: u64,
     /// The bytes in each trio. Of a file with very many extents, only the first are counted.
     pub trios: Vec<(TrioId, u64)>,
+}
+
+/// Asks where an inode was last given a name, and for the name at a cookie within it. Repeated up
+/// to the root, this gives a path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Locate {
+    pub ino: Ino,
+    pub cookie: Option<u64>,
+}
+call!(206, Shard, Locate => Result<Located, Refusal>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Located {
+    /// A directory and a cookie. It is a hint: that name may have been removed since.
+    pub place: Option<(Ino, u64)>,
+    pub child: Option<(Name, Entry)>,
+}
+
+/// Asks a shard's leader what it is busy with. It counts only while it is being asked, so the first
+/// second's replies are empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBusy {
+    pub shard: ShardId,
+}
+call!(207, Shard, GetBusy => Result<Busy, Refusal>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Busy {
+    pub over: Duration,
+    pub total: Tally,
+    /// The busiest, first.
+    pub inodes: Vec<(Ino, Tally)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub queries: u64,
+    pub changes: u64,
+    pub recalls: u64,
+}
+
+impl Tally {
+    pub fn sum(&self) -> u64 {
+        self.queries + self.changes + self.recalls
+    }
 }

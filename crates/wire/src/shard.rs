@@ -1,8 +1,9 @@
 //! What a mount asks of a shard's leader.
 //!
-//! A leader answers nothing until the notice of its term has settled. From then on, a mount that
-//! is inside its window and has heard of no later term knows that no later leader has answered
-//! anyone, so it can believe an answer that no quorum confirmed.
+//! Until the notice of its term has settled, a leader changes nothing, and shows only inodes that
+//! its predecessor had logged as calm: their last change was applied there and was in its sender's
+//! caches. So a mount that is inside its window and has heard of no later term knows that no later
+//! leader has shown anyone anything newer, and can believe an answer that no quorum confirmed.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,20 +1,21 @@
 //! Shows an operator's tools what the shard holds.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
     Ino,
-    audit::{Explain, Explanation, Record, Scan, Scanned},
+    audit::{Busy, Explain, Explanation, GetBusy, Locate, Located, Record, Scan, Scanned},
     fs::{Data, Entry, Name},
     shard::Refusal,
-    token::Token,
+    token::{Token, WriteToken},
 };
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use super::Leader;
 use crate::state::{
-    inode::Inode,
+    inode::{Inode, Writer},
+    locks::Waiter,
     records::{Key, Space},
 };
 
@@ -54,18 +55,42 @@ impl Leader {
                 *trios.entry(chunk.trio).or_default() += u64::from(len);
             }
         }
-        let locks = records.locks(ask.ino);
+        let (locks, writer, now) =
+            (records.locks(ask.ino), records.writer(&inode), self.host().now());
+        let write_token = writer.map(|Writer { number, .. }| WriteToken { ino: ask.ino, number });
+        let awaited_since = write_token.and_then(|token| self.recalls.writer_awaited_since(token));
+        let wall_clock = self.host().wall_clock();
+        let waited = |waiter: &Waiter| {
+            let secs = wall_clock.secs.saturating_sub(waiter.since.secs).max(0);
+            (waiter.claim.session, waiter.claim.lock, Duration::from_secs(secs as u64))
+        };
+        let tokens = self.tokens.borrow();
         Ok(Some(Explanation {
             attr: inode.attr,
-            writer: records.writer(&inode).map(|writer| writer.session),
-            readers: self.tokens.borrow().holders_of(&token).collect(),
-            contended: self.heat.borrow().is_contended(&token, self.host().now()),
+            writer: writer.map(|writer| writer.session),
+            writer_awaited: awaited_since.map(|since| now - since),
+            readers: tokens.holders_of(&token).collect(),
+            recalled: tokens.recalled_from(&token).collect(),
+            contended: self.heat.borrow().is_contended(&token, now),
             in_transaction: inode.is_in_doubt(),
             locks: locks.held.iter().map(|held| (held.session, held.lock)).collect(),
-            waiters: locks.waiting.iter().map(|(_, claim)| (claim.session, claim.lock)).collect(),
+            waiters: locks.waiting.iter().map(waited).collect(),
             inline: inode.inline,
             trios: trios.into_iter().collect(),
         }))
+    }
+
+    pub async fn locate(
+        self: Rc<Self>,
+        Locate { ino, cookie }: Locate,
+    ) -> Result<Located, Refusal> {
+        let records = self.records();
+        let child = cookie.and_then(|cookie| records.get(Space::Entry.of(ino).and(cookie)));
+        Ok(Located { place: records.inode(ino).and_then(|inode| inode.place), child })
+    }
+
+    pub async fn busy(self: Rc<Self>, _: GetBusy) -> Result<Busy, Refusal> {
+        Ok(self.activity.report(self.host().now()))
     }
 
     fn page<T: DeserializeOwned>(

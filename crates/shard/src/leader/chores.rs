@@ -64,6 +64,7 @@ impl Leader {
         self.spawn(self.clone().discard_unused_orphans());
         self.spawn(self.clone().chase_intents());
         self.spawn(self.clone().tidy());
+        self.spawn(self.clone().mark_calm());
         self.spawn(self.clone().hand_over());
     }
 
@@ -151,6 +152,7 @@ impl Leader {
         loop {
             self.host().sleep(TICK).await;
             self.heat.borrow_mut().sweep(self.host().now());
+            self.activity.stop_if_unwatched(self.host().now());
             let evicted = self.tokens.borrow_mut().sweep(SWEEP_BATCH);
             self.recall(evicted);
             let txns = self.transactions.finished.take();

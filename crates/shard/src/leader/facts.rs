@@ -109,6 +109,7 @@ impl<'a> Report<'a> {
         let is_there = self.facts.views.first().is_some_and(|view| view.attr.ino == ino);
         if !is_there
             && let Some(inode) = self.records.inode(ino)
+            && self.leader.may_show(&inode)
             && self.grant_inode(&inode)
         {
             let layout = self.small_layout(&inode, true);

@@ -1,6 +1,8 @@
 //! A shard's leader for one term. All that it keeps is in memory, and ends with the term.
 
+mod activity;
 mod audit;
+mod calm;
 mod chores;
 mod coordinator;
 mod facts;
@@ -29,6 +31,7 @@ use baton_wire::{
 };
 
 use self::{
+    activity::Activity,
     coordinator::Transactions,
     heat::HeatMap,
     orphans::Suspects,
@@ -70,6 +73,7 @@ pub struct Leader {
     recalls: Recalls,
     transactions: Transactions,
     suspects: Suspects,
+    activity: Activity,
     /// Work that goes on between a request's retries.
     changes: Flights<(SessionId, u64), Receipt>,
     prepares: Flights<TxnId, Ballot>,
@@ -114,6 +118,7 @@ impl Leader {
             recalls: Recalls::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),
+            activity: Activity::default(),
             changes: Flights::default(),
             prepares: Flights::default(),
             finishes: Flights::default(),

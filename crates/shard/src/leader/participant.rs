@@ -84,7 +84,12 @@ impl Leader {
                     if waited_for.is_empty() {
                         let (seq, changed) = (proposal.own_seq, &draft.footprint.changed);
                         let moves = Some(Moves::Across);
-                        self.tokens.borrow_mut().keep(sender, seq.unwrap_or(0), changed, moves);
+                        self.tokens.borrow_mut().keep(
+                            sender,
+                            (seq.unwrap_or(0), self.group.applied()),
+                            changed,
+                            moves,
+                        );
                         self.note_heat(session, &draft.footprint, &recalled);
                         prepare.cleared = draft.footprint;
                         self.propose(Command::Prepare(Box::new(prepare))).await?;

@@ -27,6 +27,11 @@ impl Leader {
         if ask.confirm {
             self.confirm().await?;
         }
+        if let Query::TestLock { .. } | Query::AwaitLock { .. } | Query::KeepAlive { .. } =
+            ask.query
+        {
+            self.ready().await?;
+        }
         let outcome = match ask.query {
             Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
             Query::AwaitLock { ino, ticket } => self.await_lock(session, ino, ticket).await?,
@@ -52,10 +57,14 @@ impl Leader {
                 Err(Stall::Writer(ino, writer)) => self.await_writer(ino, writer).await,
                 Err(Stall::Claimed(ino)) => self.await_claims(ino).await,
                 Err(_) => return Err(Refusal::Unavailable),
+                Ok(_) if !self.may_show_all(&draft) => self.ready().await?,
                 Ok(found) => {
                     let sender = Sender::keeping_all(session);
                     if self.clear(sender, &draft.footprint, &mut pins).await.is_empty() {
                         drop(pins);
+                        if let Some(subject) = draft.footprint.seen.first() {
+                            self.activity.count(subject, |tally| tally.queries += 1);
+                        }
                         let mut report = Report::new(self, session, may_grant);
                         let outcome = found.and_then(|()| fill(&mut report, &mut draft, query));
                         return Ok(report.finish(outcome));

@@ -6,7 +6,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use baton_host::{Map, Set, Signal, race};
+use baton_host::{Map, Set, Signal, Time, race};
 use baton_wire::{
     Ino, SessionId,
     council::Revoke,
@@ -35,7 +35,14 @@ pub struct Recalls {
     unsent: RefCell<BTreeMap<SessionId, Vec<Token>>>,
     /// For each session that is being revoked, the serial through which that is needed.
     revoking: RefCell<Map<SessionId, u64>>,
-    writers: RefCell<Set<WriteToken>>,
+    /// The write tokens that are being recalled, and since when.
+    writers: RefCell<Map<WriteToken, Time>>,
+}
+
+impl Recalls {
+    pub fn writer_awaited_since(&self, token: WriteToken) -> Option<Time> {
+        self.writers.borrow().get(&token).copied()
+    }
 }
 
 /// Tokens that are not granted for as long as this lives.
@@ -97,6 +104,7 @@ impl Leader {
         let was_idle = unsent.is_empty();
         for (session, token) in grants {
             if table.start_recall(&token, session) {
+                self.activity.count(&token, |tally| tally.recalls += 1);
                 unsent.entry(session).or_default().push(token);
             }
         }
@@ -189,7 +197,9 @@ impl Leader {
     pub(super) async fn await_writer(self: &Rc<Self>, ino: Ino, writer: Writer) {
         self.heat.borrow_mut().wanted(ino, self.host().now());
         let token = WriteToken { ino, number: writer.number };
-        if self.recalls.writers.borrow_mut().insert(token) {
+        if self.recalls.writer_awaited_since(token).is_none() {
+            self.recalls.writers.borrow_mut().insert(token, self.host().now());
+            self.activity.count(&Token::Inode(ino), |tally| tally.recalls += 1);
             let leader = self.clone();
             self.spawn(async move {
                 let is_over = || {

@@ -26,6 +26,7 @@ use crate::state::{
 impl Leader {
     pub async fn submit(self: Rc<Self>, submit: Submit) -> Result<Answer, Refusal> {
         let (session, seq) = (submit.header.session, submit.seq);
+        self.ready().await?;
         self.admit(&submit.header).await?;
         let receipt = match self.records().receipt(session, seq) {
             Some(receipt) => receipt,
@@ -118,7 +119,12 @@ impl Leader {
             _ => None,
         };
         let sender = Sender::keeping_all(order.session);
-        self.tokens.borrow_mut().keep(sender, order.seq, &footprint.changed, moves);
+        self.tokens.borrow_mut().keep(
+            sender,
+            (order.seq, self.group.applied()),
+            &footprint.changed,
+            moves,
+        );
         self.note_heat(order.session, footprint, recalled);
     }
 
@@ -126,6 +132,9 @@ impl Leader {
         let (mut heat, now) = (self.heat.borrow_mut(), self.host().now());
         for token in &footprint.changed {
             heat.changed(token, session, recalled.contains(token), now);
+            if let Token::Inode(_) = token {
+                self.activity.count(token, |tally| tally.changes += 1);
+            }
         }
     }
 

@@ -56,8 +56,15 @@ struct SessionState {
     seen_below: u64,
     /// Its grants up to this serial are void. They are left for the sweep to remove.
     void_through: u64,
-    /// The tokens that it is ahead on, by the number of the change.
-    ahead: BTreeMap<u64, Vec<Token>>,
+    /// By the number of the change.
+    ahead: BTreeMap<u64, Ahead>,
+}
+
+/// What a session kept through one change.
+struct Ahead {
+    /// The change comes after this index in the log.
+    after: u64,
+    tokens: Vec<Token>,
 }
 
 pub struct TokenTable {
@@ -93,7 +100,7 @@ impl TokenTable {
         state.seen_below = state.seen_below.max(header.seen_below);
         let before = self.ahead.len();
         while let Some(first) = state.ahead.first_entry().filter(|e| *e.key() < state.seen_below) {
-            let (seq, tokens) = first.remove_entry();
+            let (seq, Ahead { tokens, .. }) = first.remove_entry();
             for token in tokens {
                 self.ahead.remove(&(token, header.session, seq));
             }
@@ -180,12 +187,19 @@ impl TokenTable {
         holders.filter(|holder| self.is_live(holder)).map(|holder| holder.session)
     }
 
-    /// The sender's change number `seq` is about to be proposed: it is ahead on what it keeps.
+    /// The sender's change number `seq` is about to be proposed, with the log applied up to
+    /// `after`. The sender is ahead on what it keeps.
     ///
     /// A kernel that renames moves its cached name to the new one, lifetime and all. So the sender
     /// becomes a holder of both names if it has anything cached that the rename touches, or if
     /// the other name is on another shard. That also gives whoever sees either something to recall.
-    pub fn keep(&mut self, sender: Sender, seq: u64, changed: &[Token], rename: Option<Moves>) {
+    pub fn keep(
+        &mut self,
+        sender: Sender,
+        (seq, after): (u64, u64),
+        changed: &[Token],
+        rename: Option<Moves>,
+    ) {
         let session = sender.session;
         let kept = || changed.iter().filter(|token| sender.keeps(token));
         if rename.is_some_and(|m| m == Moves::Across || kept().any(|t| self.holds(t, session))) {
@@ -196,7 +210,8 @@ impl TokenTable {
         let held: Vec<_> = kept().filter(|token| self.holds(token, session)).cloned().collect();
         if !held.is_empty() {
             self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
-            self.sessions.entry(session).or_default().ahead.entry(seq).or_default().extend(held);
+            let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
+            ahead.or_insert(Ahead { after, tokens: Vec::new() }).tokens.extend(held);
         }
     }
 
@@ -215,6 +230,12 @@ impl TokenTable {
         obstacles
     }
 
+    /// If anyone is ahead, an index in the log that comes before all such changes.
+    pub fn oldest_ahead(&self) -> Option<u64> {
+        let changes = self.sessions.values().flat_map(|state| state.ahead.values());
+        changes.map(|ahead| ahead.after).min()
+    }
+
     /// The names in a directory that another session is ahead on.
     pub fn names_ahead(&self, dir: Ino, session: SessionId) -> Vec<Token> {
         let first = (Token::Name(dir, Name(Default::default())), SessionId::default(), 0);
@@ -224,6 +245,13 @@ impl TokenTable {
             .filter(|(token, other, _)| *other != session && self.holds(token, *other))
             .map(|(token, ..)| token.clone())
             .collect()
+    }
+
+    pub fn recalled_from(&self, token: &Token) -> impl Iterator<Item = SessionId> {
+        let holders = self.holders.get(token).into_iter().flatten();
+        holders
+            .filter(|holder| holder.recalled && self.is_live(holder))
+            .map(|holder| holder.session)
     }
 
     /// Notes that a grant is being recalled. Gives false if it was already.

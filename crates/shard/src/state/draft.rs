@@ -246,7 +246,8 @@ impl<'a> Draft<'a> {
         {
             extents::splice(self.records, self.index, &mut loaded.inode, splice);
         }
-        for (ino, loaded) in self.inodes.iter().filter(|(_, loaded)| loaded.dirty) {
+        for (ino, loaded) in self.inodes.iter_mut().filter(|(_, loaded)| loaded.dirty) {
+            loaded.inode.changed_at = self.index;
             self.records.put(Space::Inode.of(*ino), &loaded.inode);
         }
         for (key, value) in self.writes {

@@ -35,6 +35,10 @@ pub struct Inode {
     pub rewritten: u64,
     /// With no links left, its place in the queue of orphans.
     pub orphaned: u64,
+    /// The index of the last entry that altered this record.
+    pub changed_at: u64,
+    /// The directory and cookie of the last name that it was given. Only operators' tools use it.
+    pub place: Option<(Ino, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +77,8 @@ impl Inode {
             tail: 0,
             rewritten: 0,
             orphaned: 0,
+            changed_at: 0,
+            place: None,
         }
     }
 

@@ -7,7 +7,7 @@
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{Lock, LockFamily, LockMode},
+    fs::{Lock, LockFamily, LockMode, Timestamp},
     shard::Detail,
 };
 use serde::{Deserialize, Serialize};
@@ -54,12 +54,20 @@ impl Claim {
     }
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Waiter {
+    pub ticket: u64,
+    pub claim: Claim,
+    /// Only shown to operators.
+    pub since: Timestamp,
+}
+
 /// The locks on one file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Locks {
     pub held: Vec<Claim>,
-    /// With their tickets, oldest first.
-    pub waiting: Vec<(u64, Claim)>,
+    /// Oldest first.
+    pub waiting: Vec<Waiter>,
 }
 
 impl Locks {
@@ -69,14 +77,14 @@ impl Locks {
     }
 
     pub fn waiter(&self, ticket: u64) -> Option<&Claim> {
-        self.waiting.iter().find(|(other, _)| *other == ticket).map(|(_, claim)| claim)
+        self.waiting.iter().find(|waiter| waiter.ticket == ticket).map(|waiter| &waiter.claim)
     }
 
     /// Whether the claim can be granted with the first `ahead` waiters in front of it.
     fn admits(&self, claim: &Claim, ahead: usize) -> bool {
         self.obstacle(claim).is_none()
             && (self.held.iter().any(|held| held.same_owner(claim))
-                || !self.waiting[..ahead].iter().any(|(_, waiter)| waiter.conflicts(claim)))
+                || !self.waiting[..ahead].iter().any(|waiter| waiter.claim.conflicts(claim)))
     }
 
     /// Replaces what the owner has in the claim's range, splitting and merging as POSIX says.
@@ -103,14 +111,15 @@ impl Locks {
 
     /// Grants all that can be granted. A grant may be a downgrade, which frees an earlier waiter.
     fn serve(&mut self, records: Records, served: &mut Vec<u64>) {
-        while let Some(next) = (0..self.waiting.len()).find(|&i| self.admits(&self.waiting[i].1, i))
+        while let Some(next) =
+            (0..self.waiting.len()).find(|&i| self.admits(&self.waiting[i].claim, i))
         {
             self.grant(records, next, served);
         }
     }
 
     fn grant(&mut self, records: Records, position: usize, served: &mut Vec<u64>) {
-        let (ticket, claim) = self.waiting.remove(position);
+        let Waiter { ticket, claim, .. } = self.waiting.remove(position);
         served.push(ticket);
         if !records.is_fenced(claim.session) {
             self.set(claim);
@@ -137,7 +146,7 @@ pub fn request(
     if lock.start > lock.end {
         return Err(Errno::INVAL.into());
     }
-    let (claim, ticket) = (Claim { session, lock }, draft.index);
+    let (claim, ticket, since) = (Claim { session, lock }, draft.index, draft.now);
     if lock.mode == LockMode::Unlock {
         edit(draft, ino, |locks| locks.set(claim));
         return Ok(Detail::Done);
@@ -155,7 +164,7 @@ pub fn request(
             locks.set(claim);
             Ok(Detail::Done)
         } else if wait {
-            locks.waiting.push((ticket, claim));
+            locks.waiting.push(Waiter { ticket, claim, since });
             Ok(Detail::Queued { ticket })
         } else {
             Err(Errno::AGAIN)
@@ -169,14 +178,14 @@ pub fn cancel(draft: &mut Draft, session: SessionId, ino: Ino, ticket: u64) -> D
         return Detail::Done;
     }
     draft.outcome.served.push(ticket);
-    edit(draft, ino, |locks| locks.waiting.retain(|(other, _)| *other != ticket));
+    edit(draft, ino, |locks| locks.waiting.retain(|waiter| waiter.ticket != ticket));
     Detail::Cancelled
 }
 
 pub fn overtake(draft: &mut Draft, ino: Ino, ticket: u64) {
     let (records, mut served) = (draft.records, Vec::new());
     edit(draft, ino, |locks| {
-        let can_pass = |(other, claim): &_| *other == ticket && locks.obstacle(claim).is_none();
+        let can_pass = |w: &Waiter| w.ticket == ticket && locks.obstacle(&w.claim).is_none();
         if let Some(position) = locks.waiting.iter().position(can_pass) {
             locks.grant(records, position, &mut served);
         }
@@ -189,7 +198,7 @@ pub fn serve_all(draft: &mut Draft) {
     let records = draft.records;
     for (key, ()) in records.under(Space::Queue.key(), usize::MAX) {
         edit(draft, Ino(key.number(0)), |locks| {
-            locks.waiting.retain(|(_, waiter)| !records.is_fenced(waiter.session));
+            locks.waiting.retain(|waiter| !records.is_fenced(waiter.claim.session));
         });
     }
 }
@@ -197,7 +206,7 @@ pub fn serve_all(draft: &mut Draft) {
 /// The file is gone.
 pub fn clear(draft: &mut Draft, ino: Ino) {
     if let Some(locks) = draft.records.get::<Locks>(Space::Locks.of(ino)) {
-        draft.outcome.served.extend(locks.waiting.iter().map(|(ticket, _)| ticket));
+        draft.outcome.served.extend(locks.waiting.iter().map(|waiter| waiter.ticket));
         draft.delete(Space::Locks.of(ino));
         draft.delete(Space::Queue.of(ino));
     }

@@ -34,7 +34,7 @@ use self::{
     draft::Draft,
     inode::Inode,
     intents::{Prepare, TxnId},
-    records::Records,
+    records::{Records, Space},
     sessions::Expired,
 };
 
@@ -69,6 +69,8 @@ pub enum Command {
     Collected { index: u64, chunk: ChunkId },
     /// Makes sure that none of these chunks can be committed, unless it already is.
     Condemn { chunks: Vec<ChunkId> },
+    /// Lets the next leader show at once whatever has not changed since the index `through`.
+    Calm { through: u64 },
 }
 
 /// What the leader learns from an applied command.
@@ -108,6 +110,7 @@ impl Machine for ShardMachine {
             Command::Reap { through } => reclaim::reap(&mut draft, through),
             Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
+            Command::Calm { through } => draft.put(Space::Calm.key(), &through),
         }
         draft.commit()
     }

@@ -30,7 +30,7 @@ pub fn create(
     writer: Option<SessionId>,
 ) -> Result<Detail, Halt> {
     require_vacant(draft, place)?;
-    let seed = inherit(draft, place.0, new)?;
+    let seed = inherit(draft, place, new)?;
     let shard = evidence.home.filter(|_| new.kind == Kind::Dir).unwrap_or(draft.shard);
     // Until the other shard has prepared, any number will do: the plan stalls before it is used.
     let born_elsewhere = evidence.prepared.as_ref().and_then(Prepared::made);
@@ -96,11 +96,11 @@ pub fn rename(
         vec![bind(to, other, other)]
     } else {
         let owner = required_owner(&draft.load(from.0)?.attr, caller);
-        let mut steps = vec![Step::Move { ino: moved.ino, parent: to.0, owner }];
+        let mut steps = vec![Step::Move { ino: moved.ino, to: (to.0, to.1.cookie()), owner }];
         // The victim goes before the names do: it may be the very directory that `moved` leaves.
         let owner = required_owner(&to_dir, caller);
         steps.extend(other.map(|Entry { ino, .. }| match mode {
-            RenameMode::Exchange => Step::Move { ino, parent: from.0, owner },
+            RenameMode::Exchange => Step::Move { ino, to: (from.0, from.1.cookie()), owner },
             _ => Step::Unlink { ino, owner },
         }));
         steps.push(bind(from, Some(moved), other.filter(|_| mode == RenameMode::Exchange)));
@@ -178,7 +178,7 @@ fn sight(
     Ok((attr.ok_or(Errno::STALE)?, entry))
 }
 
-fn inherit(draft: &mut Draft, dir: Ino, new: &NewInode) -> Result<Seed, Errno> {
+fn inherit(draft: &mut Draft, (dir, name): Place, new: &NewInode) -> Result<Seed, Errno> {
     let records = draft.records;
     let parent = draft.load(dir)?;
     let mut seed = Seed {
@@ -186,7 +186,7 @@ fn inherit(draft: &mut Draft, dir: Ino, new: &NewInode) -> Result<Seed, Errno> {
         mode: new.mode & PERMISSION_BITS,
         owner: new.caller,
         rdev: new.rdev,
-        parent: dir,
+        place: (dir, name.cookie()),
         target: Default::default(),
         xattrs: Vec::new(),
     };

@@ -48,6 +48,8 @@ pub enum Space {
     Decision = 14,
     /// The transaction that may move directories. Only the root's shard has it.
     MoveLock = 15,
+    /// The index up to which every change had reached its leader's state and its sender's caches.
+    Calm = 16,
 }
 
 const NUMBERS_MAX: usize = 4;
@@ -172,6 +174,10 @@ impl Records<'_> {
         for (key, _) in self.0.range(from.as_slice(), to.as_slice(), usize::MAX) {
             self.0.delete(&key);
         }
+    }
+
+    pub fn calm_through(self) -> u64 {
+        self.get(Space::Calm.key()).unwrap_or(0)
     }
 
     pub fn inode(self, ino: Ino) -> Option<Inode> {

@@ -32,8 +32,8 @@ pub enum Step {
     Link { ino: Ino },
     /// Counts one name fewer. A directory must be empty.
     Unlink { ino: Ino, owner: Option<u32> },
-    /// Notes that the inode is now named in `parent`.
-    Move { ino: Ino, parent: Ino, owner: Option<u32> },
+    /// Notes that the inode is now named in that directory, at that cookie.
+    Move { ino: Ino, to: (Ino, u64), owner: Option<u32> },
     /// Does nothing, but only one transaction in the cluster can have it prepared.
     LockMoves,
 }
@@ -45,7 +45,8 @@ pub struct Seed {
     pub mode: u16,
     pub owner: Caller,
     pub rdev: u32,
-    pub parent: Ino,
+    /// Its directory, and its name's cookie.
+    pub place: (Ino, u64),
     pub target: Bytes,
     pub xattrs: Xattrs,
 }
@@ -105,11 +106,12 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
         Step::Link { ino } => return Ok(Some(link(draft, *ino)?)),
         Step::Bind { dir, name, was, to } => bind(draft, *dir, name, *was, *to)?,
         Step::Unlink { ino, owner } => unlink(draft, *ino, *owner)?,
-        Step::Move { ino, parent, owner } => {
+        Step::Move { ino, to, owner } => {
             check_owner(draft.load(*ino)?, *owner)?;
-            let attr = &mut draft.modify(*ino)?.attr;
-            if attr.kind == Kind::Dir {
-                attr.parent = *parent;
+            let inode = draft.modify(*ino)?;
+            inode.place = Some(*to);
+            if inode.attr.kind == Kind::Dir {
+                inode.attr.parent = to.0;
             }
         }
         Step::LockMoves => {}
@@ -120,8 +122,9 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
 fn bear(draft: &mut Draft, seed: &Seed) -> Attr {
     let ino = draft.new_ino();
     let mut inode = Inode::new(ino, seed.kind, seed.mode, seed.owner, draft.now);
+    inode.place = Some(seed.place);
     match seed.kind {
-        Kind::Dir => inode.attr.parent = seed.parent,
+        Kind::Dir => inode.attr.parent = seed.place.0,
         Kind::CharDevice | Kind::BlockDevice => inode.attr.rdev = seed.rdev,
         Kind::Symlink => {
             let len = seed.target.len() as u64;

@@ -9,6 +9,7 @@ use std::{
 };
 
 use baton_council::Founder;
+use baton_host::{Either, race};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
     Call, Errno, Ino, NodeId, Role, SessionId, ShardId,
@@ -223,9 +224,11 @@ impl Mount {
         C: Call<Reply = Result<Answer, Refusal>>,
     {
         loop {
-            match self.rpc.call(self.leader(shard), request, ATTEMPT).await {
-                Ok(reply @ (Ok(_) | Err(Refusal::Fenced))) => return reply,
-                Ok(Err(Refusal::Working)) => {}
+            let leader = self.leader(shard);
+            let replaced = self.map.changed().until(|| self.leader(shard) != leader);
+            match race(self.rpc.call(leader, request, ATTEMPT), replaced).await {
+                Either::Left(Ok(reply @ (Ok(_) | Err(Refusal::Fenced)))) => return reply,
+                Either::Left(Ok(Err(Refusal::Working))) | Either::Right(()) => {}
                 _ => self.rpc.host().sleep(ms(20)).await,
             }
         }

@@ -145,7 +145,7 @@ fn a_holder_that_renews_but_makes_no_progress_loses_that_token_alone() {
 }
 
 #[test]
-fn a_new_leader_answers_nothing_while_old_tokens_may_be_in_use() {
+fn a_new_leader_changes_nothing_while_old_tokens_may_be_in_use() {
     script(async |farm| {
         let (writer, holder) = (farm.mount().await, farm.mount().await);
         let ino = writer.make(ROOT, "f", Kind::File).await.unwrap();
@@ -163,6 +163,27 @@ fn a_new_leader_answers_nothing_while_old_tokens_may_be_in_use() {
         let (_, took) = farm.timed(writer.append(ino, "x")).await;
         assert_eq!(holder.map.get().shards[&ROOT.shard()].term, term);
         assert!(took >= WINDOW - ms(200), "{took:?}");
+    });
+}
+
+#[test]
+fn a_new_leader_shows_at_once_what_is_calm_but_not_what_a_sender_was_ahead_on() {
+    script(async |farm| {
+        let (sender, reader) = (farm.mount().await, farm.mount().await);
+        let calm = sender.make(ROOT, "calm", Kind::File).await.unwrap();
+        let stirred = sender.make(ROOT, "stirred", Kind::File).await.unwrap();
+        assert!(sender.is_granted(stirred).await);
+        sender.catches_up.set(false);
+        sender.append(stirred, "x").await.unwrap();
+        farm.sleep(ms(2000)).await;
+
+        let died = farm.now();
+        farm.power_cut(reader.leader(ROOT.shard()));
+        farm.power_cut(sender.session.node);
+        assert!(reader.is_granted(calm).await);
+        assert!(farm.now() - died < WINDOW - ms(500), "{:?}", farm.now() - died);
+        assert_eq!(reader.stat(stirred).await.unwrap().size, 1);
+        assert!(farm.now() - died >= WINDOW - ms(200));
     });
 }
 

@@ -1,0 +1,154 @@
+//! `baton explain`: why a file is slow or stuck.
+
+use std::{fmt::Display, path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use baton_wire::{
+    Ino, NodeId, SessionId,
+    audit::{Explain, Explanation},
+    fs::{Lock, LockFamily, LockMode},
+    map::ClusterMap,
+};
+use indicatif::HumanBytes;
+use serde_json::{Value, json};
+
+use crate::admin::Target;
+
+/// What `statfs` gives as the type of any FUSE file system.
+const FUSE_MAGIC: u64 = 0x6573_5546;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  baton explain /mnt/baton/shots/010/manifest
+  baton explain -c /tmp/farm /tmp/farm/mnt/0/out --json | jq .waiters")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// A file or directory on a mount of the cluster
+    path: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let path = args.path.display();
+    // A `stat` never waits for a writer or a lock, so it works on a file that is stuck.
+    let stat = rustix::fs::stat(&args.path).with_context(|| format!("cannot look at {path}"))?;
+    let is_fuse = rustix::fs::statfs(&args.path)?.f_type as u64 == FUSE_MAGIC;
+    ensure!(is_fuse, "{path} is not on a BatonFS mount");
+    let ino = Ino(stat.st_ino);
+    let (map, found) = args.target.run(async |admin| {
+        let map = admin.map().await?;
+        let found = admin.ask_shard(&map, ino.shard(), &Explain { ino }).await?;
+        Ok((map, found))
+    })?;
+    let found = found.with_context(|| format!("this cluster does not have {path}"))?;
+    match args.json {
+        true => println!("{:#}", to_json(&map, &found)),
+        false => print(&map, &found),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The first thing that would keep a program waiting.
+fn verdict(map: &ClusterMap, found: &Explanation) -> String {
+    let nodes = |sessions: &[SessionId]| list(sessions.iter().map(|s| label(map, s.node)));
+    if let (Some(writer), Some(waited)) = (found.writer, found.writer_awaited) {
+        format!(
+            "Others have waited {waited:.1?} for node {} to save its writes. If it has died they \
+             go on when its lease ends; `baton evict {}` ends it now.",
+            label(map, writer.node),
+            writer.node
+        )
+    } else if let Some((.., waited)) = found.waiters.first() {
+        format!("Waiting for a lock: {}, the first for {waited:.0?}.", found.waiters.len())
+    } else if !found.recalled.is_empty() {
+        format!("A change is waiting for node {} to drop its cache.", nodes(&found.recalled))
+    } else if found.in_transaction {
+        "A rename, link or removal that involves another shard is under way.".into()
+    } else if found.contended {
+        "It changes too often to be cached, so every use costs a trip to its leader.".into()
+    } else {
+        "Nothing is waiting for it.".into()
+    }
+}
+
+fn print(map: &ClusterMap, found: &Explanation) {
+    let (attr, shard) = (found.attr, found.attr.ino.shard());
+    println!("{}\n", verdict(map, found));
+    println!("inode    {}: {:?}, {}", attr.ino, attr.kind, HumanBytes(attr.size));
+    if let Some(info) = map.shards.get(&shard) {
+        let members = list(info.seats.members.iter().map(|seat| label(map, seat.node)));
+        println!("shard    {shard}, on nodes {members}; led by {}", list(info.leader));
+    }
+    if found.inline > 0 {
+        println!("data     {} in the shard itself", HumanBytes(found.inline));
+    }
+    for (trio, bytes) in &found.trios {
+        let members = map.trios.get(trio).into_iter().flat_map(|info| &info.members);
+        let copies = members.map(|member| {
+            label(map, member.node) + if member.complete { "" } else { " (rebuilding)" }
+        });
+        println!("data     {} on nodes {}", HumanBytes(*bytes), list(copies));
+    }
+    println!("writer   {}", list(found.writer.map(|session| label(map, session.node))));
+    println!("cached   {}", list(found.readers.iter().map(|session| label(map, session.node))));
+    for (session, lock) in &found.locks {
+        println!("lock     {}", describe(map, *session, lock));
+    }
+    for (session, lock, waited) in &found.waiters {
+        println!("waiting  {}, for {waited:.0?}", describe(map, *session, lock));
+    }
+}
+
+fn to_json(map: &ClusterMap, found: &Explanation) -> Value {
+    let nodes = |sessions: &[SessionId]| sessions.iter().map(|s| s.node).collect::<Vec<_>>();
+    let locks =
+        found.locks.iter().map(|(session, lock)| json!({"node": session.node, "lock": lock}));
+    let waiters = found.waiters.iter().map(|(session, lock, waited)| {
+        json!({"node": session.node, "lock": lock, "seconds": waited.as_secs()})
+    });
+    let data = found.trios.iter().map(|(trio, bytes)| {
+        json!({"trio": trio, "bytes": bytes, "copies": map.trios.get(trio).map(|t| &t.members)})
+    });
+    let shard = found.attr.ino.shard();
+    json!({
+        "verdict": verdict(map, found),
+        "inode": found.attr.ino,
+        "size": found.attr.size,
+        "shard": shard,
+        "leader": map.shards.get(&shard).and_then(|info| info.leader),
+        "inline_bytes": found.inline,
+        "data": data.collect::<Vec<_>>(),
+        "writer": found.writer.map(|session| session.node),
+        "writer_awaited_seconds": found.writer_awaited.map(|waited| waited.as_secs_f64()),
+        "readers": nodes(&found.readers),
+        "recalled": nodes(&found.recalled),
+        "contended": found.contended,
+        "in_transaction": found.in_transaction,
+        "locks": locks.collect::<Vec<_>>(),
+        "waiters": waiters.collect::<Vec<_>>(),
+    })
+}
+
+fn describe(map: &ClusterMap, session: SessionId, lock: &Lock) -> String {
+    let mode = if lock.mode == LockMode::Shared { "shared" } else { "exclusive" };
+    let what = match lock.family {
+        LockFamily::Flock => "flock".into(),
+        LockFamily::Range if lock.end >= i64::MAX as u64 => format!("from byte {}", lock.start),
+        LockFamily::Range => format!("bytes {} to {}", lock.start, lock.end),
+    };
+    format!("{mode}, {what}: process {} on node {}", lock.pid, label(map, session.node))
+}
+
+fn label(map: &ClusterMap, node: NodeId) -> String {
+    let is_silent = map.nodes.get(&node).is_some_and(|info| info.silent);
+    format!("{node}{}", if is_silent { " (silent)" } else { "" })
+}
+
+fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "none".into() } else { items.join(", ") }
+}

@@ -1,0 +1,144 @@
+//! `baton top`: what the shards' leaders are busy with. Whatever a mount serves from its cache
+//! never reaches them, so this shows exactly the work that caching does not save.
+
+use std::{
+    io::{IsTerminal, Write},
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::Result;
+use baton_wire::{
+    Ino, ShardId,
+    audit::{Busy, GetBusy, Locate, Tally},
+    map::ClusterMap,
+};
+use futures::future::join_all;
+use serde::Serialize;
+
+use crate::admin::{Admin, Target};
+
+const REFRESH: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+/// A path is not followed further up than this.
+const DEPTH_MAX: usize = 64;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Figures are per second. Without a terminal, it prints once.
+
+Examples:
+  baton top
+  baton top -c /tmp/farm --json | jq '.files[0]'")]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// How many files, and how many shards, to list
+    #[arg(long, short = 'n', default_value_t = 12)]
+    rows: usize,
+    /// Print one JSON object and stop
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+pub struct Busiest {
+    pub files: Vec<Row>,
+    pub shards: Vec<Row>,
+    pub unanswered: Vec<ShardId>,
+}
+
+/// Rates per second.
+#[derive(Serialize)]
+pub struct Row {
+    pub name: String,
+    pub queries: f64,
+    pub changes: f64,
+    pub recalls: f64,
+}
+
+impl Row {
+    fn new(name: String, tally: Tally, over: Duration) -> Self {
+        let rate = |count: u64| (count as f64 / over.as_secs_f64().max(1.0)).round();
+        let [queries, changes, recalls] = [tally.queries, tally.changes, tally.recalls].map(rate);
+        Self { name, queries, changes, recalls }
+    }
+
+    fn busier_first(&self, other: &Self) -> std::cmp::Ordering {
+        let sum = |row: &Self| row.queries + row.changes + row.recalls;
+        sum(other).total_cmp(&sum(self))
+    }
+}
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let is_live = !args.json && std::io::stdout().is_terminal();
+    args.target.run(async |admin| {
+        // Leaders start counting when they are first asked.
+        busiest(&admin, &admin.map().await?, 0).await;
+        loop {
+            admin.rpc.host().sleep(REFRESH).await;
+            let busiest = busiest(&admin, &admin.map().await?, args.rows).await;
+            let screen = match args.json {
+                true => serde_json::to_string_pretty(&busiest)?,
+                false => render(&busiest),
+            };
+            writeln!(std::io::stdout(), "{}{screen}", if is_live { CLEAR_SCREEN } else { "" })?;
+            if !is_live {
+                return Ok(ExitCode::SUCCESS);
+            }
+        }
+    })
+}
+
+/// Asks every shard what it has done since it was last asked.
+pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize) -> Busiest {
+    let ask = async |&shard| (shard, admin.ask_shard(map, shard, &GetBusy { shard }).await);
+    let (mut busiest, mut files) = (Busiest::default(), Vec::new());
+    for (shard, reply) in join_all(map.shards.keys().map(ask)).await {
+        let (Ok(Busy { over, total, inodes }), Some(leader)) = (reply, map.shards[&shard].leader)
+        else {
+            busiest.unanswered.push(shard);
+            continue;
+        };
+        busiest.shards.push(Row::new(format!("{shard}, led by node {leader}"), total, over));
+        files.extend(inodes.into_iter().map(|(ino, n)| (ino, Row::new(String::new(), n, over))));
+    }
+    busiest.shards.sort_by(Row::busier_first);
+    busiest.shards.truncate(rows);
+    files.sort_by(|(_, a), (_, b)| a.busier_first(b));
+    let named = files.into_iter().take(rows).map(async |(ino, row)| {
+        let path = path_of(admin, map, ino).await;
+        Row { name: path.unwrap_or_else(|| format!("(inode {ino})")), ..row }
+    });
+    busiest.files = join_all(named).await;
+    busiest
+}
+
+/// Gives nothing if the inode's latest name has been removed.
+async fn path_of(admin: &Admin, map: &ClusterMap, mut ino: Ino) -> Option<String> {
+    let locate = async |ino: Ino, cookie| {
+        admin.ask_shard(map, ino.shard(), &Locate { ino, cookie }).await.ok()
+    };
+    let (mut path, mut place) = (String::new(), locate(ino, None).await?.place);
+    for _ in 0..DEPTH_MAX {
+        let Some((dir, cookie)) = place else { break };
+        let parent = locate(dir, Some(cookie)).await?;
+        let (name, _) = parent.child.filter(|(_, entry)| entry.ino == ino)?;
+        path = format!("/{}{path}", String::from_utf8_lossy(&name.0).escape_debug());
+        (ino, place) = (dir, parent.place);
+    }
+    (ino == Ino::ROOT).then(|| if path.is_empty() { "/".into() } else { path })
+}
+
+fn render(busiest: &Busiest) -> String {
+    let mut lines = Vec::new();
+    for (title, rows) in [("FILE OR DIRECTORY", &busiest.files), ("SHARD", &busiest.shards)] {
+        lines.push(format!("{:>9} {:>9} {:>9}  {title}", "QUERIES/s", "CHANGES/s", "RECALLS/s"));
+        for Row { name, queries, changes, recalls } in rows {
+            lines.push(format!("{queries:>9} {changes:>9} {recalls:>9}  {name}"));
+        }
+        lines.push(String::new());
+    }
+    lines.extend(busiest.unanswered.iter().map(|shard| format!("Shard {shard} did not answer.")));
+    lines.join("\n")
+}
