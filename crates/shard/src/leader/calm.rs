@@ -13,8 +13,10 @@ use baton_wire::{shard::Refusal, token::Token};
 use super::{Leader, Phase};
 use crate::state::{Command, draft::Draft, inode::Inode};
 
-/// How often a shard that is changing logs how far it is calm.
-const MARK_EVERY: Duration = Duration::from_millis(500);
+/// While changes flow, one of them carries a mark this often.
+const RIDE_EVERY: Duration = Duration::from_millis(50);
+/// When none has for this long, the mark gets an entry of its own.
+const MARK_AFTER: Duration = Duration::from_millis(500);
 
 impl Leader {
     pub(super) fn may_show(&self, inode: &Inode) -> bool {
@@ -29,14 +31,26 @@ impl Leader {
             })
     }
 
+    /// A mark for the change that is about to be proposed, if one is due.
+    pub(super) fn calm_mark(&self) -> Option<u64> {
+        let now = self.host().now();
+        (now - self.calm_marked_at.get() >= RIDE_EVERY).then(|| {
+            self.calm_marked_at.set(now);
+            self.calm_through()
+        })
+    }
+
+    fn calm_through(&self) -> u64 {
+        self.tokens.borrow().oldest_ahead().unwrap_or(self.group.applied())
+    }
+
     pub(super) async fn mark_calm(self: Rc<Self>) -> Result<(), Refusal> {
         // The mark is an entry too, and alone no reason for another.
         let mut marked = 0;
         loop {
-            self.host().sleep(MARK_EVERY).await;
-            let applied = self.group.applied();
-            let through = self.tokens.borrow().oldest_ahead().unwrap_or(applied);
-            if through > marked {
+            self.host().sleep(MARK_AFTER).await;
+            let (applied, through) = (self.group.applied(), self.calm_through());
+            if through > marked && self.host().now() - self.calm_marked_at.get() >= MARK_AFTER {
                 self.propose(Command::Calm { through }).await?;
                 let is_alone = through == applied && self.group.applied() == applied + 1;
                 marked = through + u64::from(is_alone);

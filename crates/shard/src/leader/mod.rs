@@ -22,7 +22,7 @@ use std::{
 };
 
 use baton_consensus::Group;
-use baton_host::{Host, Signal, race};
+use baton_host::{Host, Signal, Time, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Ino, SessionId, ShardId,
@@ -74,6 +74,8 @@ pub struct Leader {
     transactions: Transactions,
     suspects: Suspects,
     activity: Activity,
+    /// When a change last carried the mark of how far the log is calm.
+    calm_marked_at: Cell<Time>,
     /// Work that goes on between a request's retries.
     changes: Flights<(SessionId, u64), Receipt>,
     prepares: Flights<TxnId, Ballot>,
@@ -119,6 +121,7 @@ impl Leader {
             transactions: Transactions::default(),
             suspects: Suspects::default(),
             activity: Activity::default(),
+            calm_marked_at: Cell::default(),
             changes: Flights::default(),
             prepares: Flights::default(),
             finishes: Flights::default(),

@@ -67,7 +67,11 @@ impl Leader {
             match stall {
                 None => {
                     self.note_change(&order, &footprint, &std::mem::take(&mut recalled));
-                    let order = Box::new(Order { cleared: footprint, ..order.clone() });
+                    let order = Box::new(Order {
+                        cleared: footprint,
+                        calm: self.calm_mark(),
+                        ..order.clone()
+                    });
                     if let Some(receipt) = self.propose(Command::Change(order)).await?.receipt {
                         return Ok(receipt);
                     }
@@ -91,6 +95,7 @@ impl Leader {
             change,
             evidence: Evidence { home, ..Evidence::default() },
             cleared: Footprint::default(),
+            calm: None,
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Order {
     /// What the leader recalled for. A name may come to mean another inode before the order is
     /// applied; it then touches more than this, and has no effect (I4).
     pub cleared: Footprint,
+    /// A [`Command::Calm`](super::Command::Calm) that rides along.
+    pub calm: Option<u64>,
 }
 
 /// What a change needs from other shards.
@@ -71,6 +73,9 @@ impl Receipt {
 
 pub fn apply(draft: &mut Draft, order: &Order) {
     let (records, session) = (draft.records, order.session);
+    if let Some(through) = order.calm {
+        records.set_calm_through(through);
+    }
     if records.is_fenced(session) {
         return;
     }

@@ -34,7 +34,7 @@ use self::{
     draft::Draft,
     inode::Inode,
     intents::{Prepare, TxnId},
-    records::{Records, Space},
+    records::Records,
     sessions::Expired,
 };
 
@@ -110,7 +110,7 @@ impl Machine for ShardMachine {
             Command::Reap { through } => reclaim::reap(&mut draft, through),
             Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
-            Command::Calm { through } => draft.put(Space::Calm.key(), &through),
+            Command::Calm { through } => draft.records.set_calm_through(through),
         }
         draft.commit()
     }

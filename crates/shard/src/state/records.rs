@@ -180,6 +180,10 @@ impl Records<'_> {
         self.get(Space::Calm.key()).unwrap_or(0)
     }
 
+    pub fn set_calm_through(self, index: u64) {
+        self.put(Space::Calm.key(), &index);
+    }
+
     pub fn inode(self, ino: Ino) -> Option<Inode> {
         self.get(Space::Inode.of(ino))
     }

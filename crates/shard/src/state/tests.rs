@@ -45,7 +45,16 @@ impl Shard {
         let (now, cleared, evidence) =
             (Default::default(), Default::default(), Evidence::default());
         let seq = self.index;
-        let order = Order { session: SESSION, seq, done_below: 0, now, change, evidence, cleared };
+        let order = Order {
+            session: SESSION,
+            seq,
+            done_below: 0,
+            now,
+            change,
+            evidence,
+            cleared,
+            calm: None,
+        };
         let mut draft = Draft::new(self.records(), ShardId(0), self.index + 1);
         let _apply_decides = change::run(&mut draft, &order);
         Box::new(Order { cleared: draft.footprint, ..order })
