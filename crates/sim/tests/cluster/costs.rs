@@ -118,6 +118,11 @@ impl<'a> Meter<'a> {
 #[test]
 fn no_operation_costs_more_than_it_did() {
     play_once(0, async |stage| {
+        // A store's first chunk costs it one more sync, for the name of a new segment.
+        for file in 0..20 {
+            let file = name(&format!("warm-{file}"));
+            stage.c.put(ROOT, &file, 0, vec![1; 100_000].into()).await.unwrap();
+        }
         let meter = Meter::new(stage);
         for round in 0..3 {
             meter.measure_all(round).await.unwrap();
