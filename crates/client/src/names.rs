@@ -29,18 +29,16 @@ pub struct Listing {
 impl Client {
     /// Until when the kernel may keep this meaning of a name. Ask with no await before the reply.
     pub fn trust_name(&self, dir: Ino, name: &Name, ino: Option<Ino>) -> Option<Time> {
-        let end = self.window()?;
-        let cache = self.0.cache.borrow();
-        // Recalling a listing drops only absences from the kernel, so it vouches only for those.
-        let absent = || cache.listed(dir, name, end).filter(Option::is_none);
-        let entry = cache.name(dir, name, end).or_else(absent)?;
-        (entry.map(|entry| entry.ino) == ino).then_some(end)
+        let entry = self.cached_entry(dir, name)?;
+        self.window().filter(|_| entry.map(|entry| entry.ino) == ino)
     }
 
+    /// Recalling a listing drops only absences from the kernel, so it vouches only for those. A
+    /// present name that lacks its own token is asked for again, which brings one.
     fn cached_entry(&self, dir: Ino, name: &Name) -> Option<Option<Entry>> {
         let end = self.window()?;
         let cache = self.0.cache.borrow();
-        cache.name(dir, name, end).or_else(|| cache.listed(dir, name, end))
+        cache.name(dir, name, end).or_else(|| cache.listed(dir, name, end).filter(Option::is_none))
     }
 
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Result<Option<Attr>> {
@@ -65,7 +63,8 @@ impl Client {
     /// Gives the attributes too, if they came with the name.
     async fn ask_for_name(&self, dir: Ino, name: &Name) -> Result<(Option<Entry>, Option<Attr>)> {
         let commits = self.0.commits.get();
-        let query = Query::Lookup { dir, name: name.clone(), whole: true };
+        let whole = self.cached(dir, |inode| inode.entries.as_ref().map(drop)).is_none();
+        let query = Query::Lookup { dir, name: name.clone(), whole };
         let answer = match self.ask(dir.shard(), query).await {
             // A removed directory is empty for those who are still in it.
             Err(Errno::STALE) => return Ok((None, None)),
