@@ -6,7 +6,7 @@ use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Data, Kind, SetAttr, XattrMode},
-    shard::{Change, Detail, Query},
+    shard::{Answer, Change, Detail, Query},
 };
 use bytes::Bytes;
 
@@ -14,7 +14,7 @@ use crate::{
     Client, Result,
     buffer::Unsaved,
     cache::{Inode, Xattrs},
-    request::{attr_of, unexpected},
+    request::{attr_of, unexpected, view_of},
 };
 
 impl Client {
@@ -53,18 +53,40 @@ impl Client {
         }
         let before = self.unsaved(ino);
         let answer = self.ask(ino.shard(), query).await?;
-        Ok(self.with_unsaved(attr_of(&answer, ino)?, before))
+        self.attr_in(&answer, ino, before)
     }
 
+    /// What is buffered, unless its write token is known to have ended: then it has been either
+    /// committed or refused, and the shard has the last word.
     pub(crate) fn unsaved(&self, ino: Ino) -> Option<Unsaved> {
-        self.file_if_open(ino)?.buffer.borrow().as_ref()?.unsaved()
+        let file = self.file_if_open(ino)?;
+        let unsaved = file.buffer.borrow().as_ref()?.unsaved()?;
+        (unsaved.token >= file.write_floor.get()).then_some(unsaved)
+    }
+
+    /// Notes which write tokens an answer shows to have ended, before its views are used.
+    pub(crate) fn note_write_floors(&self, answer: &Answer) {
+        for view in &answer.facts.views {
+            if let Some(file) = self.file_if_open(view.attr.ino) {
+                file.write_floor.update(|floor| floor.max(view.write_floor));
+                let buffer = file.buffer.borrow().as_ref().map(|buffer| buffer.token.number);
+                if buffer.is_some_and(|token| token < view.write_floor) {
+                    self.give_back(&file);
+                }
+            }
+        }
+    }
+
+    fn attr_in(&self, answer: &Answer, ino: Ino, before: Option<Unsaved>) -> Result<Attr> {
+        let view = view_of(answer, ino)?;
+        Ok(self.with_unsaved(view.attr, before.filter(|before| before.token >= view.write_floor)))
     }
 
     /// `before` is what was buffered when `attr` was asked for. If that has been committed since,
     /// the answer may still be from before the commit.
     pub(crate) fn with_unsaved(&self, mut attr: Attr, before: Option<Unsaved>) -> Attr {
         if attr.kind == Kind::File
-            && let Some(Unsaved { size, mtime, bytes }) = self.unsaved(attr.ino).or(before)
+            && let Some(Unsaved { size, mtime, bytes, .. }) = self.unsaved(attr.ino).or(before)
         {
             attr.size = size;
             attr.allocated = attr.allocated.saturating_add(bytes).min(size);
@@ -81,7 +103,7 @@ impl Client {
             return attr_of(&self.change_content(ino, None, change).await?, ino);
         }
         let answer = self.change(self.session().await?, ino, change).await?;
-        Ok(self.with_unsaved(attr_of(&answer, ino)?, before))
+        self.attr_in(&answer, ino, before)
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {

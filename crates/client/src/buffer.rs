@@ -47,6 +47,8 @@ pub(crate) struct Batch {
 /// How buffered writes change a file's attributes.
 #[derive(Clone, Copy)]
 pub(crate) struct Unsaved {
+    /// The number of the write token.
+    pub(crate) token: u64,
     pub(crate) size: u64,
     pub(crate) mtime: Timestamp,
     pub(crate) bytes: u64,
@@ -96,7 +98,7 @@ impl Buffer {
     pub(crate) fn unsaved(&self) -> Option<Unsaved> {
         let mtime = self.batches().last()?.mtime;
         let bytes = self.batches().map(|batch| batch.bytes as u64).sum();
-        Some(Unsaved { size: self.size, mtime, bytes })
+        Some(Unsaved { token: self.token.number, size: self.size, mtime, bytes })
     }
 
     /// What is buffered within `from..to`, oldest first.

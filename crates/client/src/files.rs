@@ -48,6 +48,8 @@ pub(crate) struct File {
     pub(crate) turn: Gate,
     /// There while this mount has the write token.
     pub(crate) buffer: RefCell<Option<Buffer>>,
+    /// The highest [`View::write_floor`](baton_wire::shard::View) that has been seen.
+    pub(crate) write_floor: Cell<u64>,
     /// The leader found rival writers, so the token is not worth asking for until then.
     pub(crate) contended_until: Cell<Time>,
     pub(crate) locks: RefCell<HeldLocks>,
@@ -143,6 +145,7 @@ impl Client {
             ino,
             turn: Gate::new(1),
             buffer: RefCell::default(),
+            write_floor: Cell::default(),
             contended_until: Cell::default(),
             locks: RefCell::default(),
             writers: Cell::default(),

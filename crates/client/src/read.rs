@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 
 use crate::{
     Client, Handle, Result,
-    files::Open,
+    files::{File, Open},
     request::{unexpected, view_of},
     runs::Runs,
 };
@@ -69,17 +69,11 @@ impl Client {
         let (ino, to) = (open.file.ino, offset.saturating_add(len.into()));
         let mut failed_version = None;
         for _ in 0..READ_TRIES {
-            // The buffer is copied first. If it is committed meanwhile, the extents found next may
-            // lack it, but the copy does not.
-            let unsaved = self.unsaved(ino);
-            let buffered = open.file.buffer.borrow().as_ref().map(|b| b.within(offset, to));
-            let (attr, mut runs) = self.committed_runs(ino, offset, to).await?;
+            let (attr, size, runs) = self.current_runs(&open.file, offset, to).await?;
             open.check()?;
             if attr.kind == Kind::Dir {
                 return Err(Errno::ISDIR);
             }
-            buffered.into_iter().flatten().for_each(|extent| runs.lay(extent));
-            let size = unsaved.map_or(attr.size, |unsaved| unsaved.size);
             self.read_ahead(&open, offset, to, attr.size);
             match self.fetch(&runs, offset, to.min(size)).await {
                 Ok(parts) => return Ok(parts),
@@ -93,6 +87,27 @@ impl Client {
         }
         tracing::error!(%ino, offset, "EIO: no store could supply a good copy of a chunk");
         Err(Errno::IO)
+    }
+
+    /// The committed attributes, and the size and extents with the buffered writes laid over them.
+    async fn current_runs(&self, file: &File, from: u64, to: u64) -> Result<(Attr, u64, Runs)> {
+        if self.unsaved(file.ino).is_some() {
+            // The copy goes stale if this mount, or another, changes the file before the extents
+            // arrive. The turn rules out the first, and the write floor shows the second.
+            let _turn = file.turn.enter(1).await;
+            // The buffer is copied first. If it is committed meanwhile, the extents found next may
+            // lack it, but the copy does not.
+            let buffered = file.buffer.borrow().as_ref().map(|buffer| buffer.within(from, to));
+            if let Some((unsaved, buffered)) = self.unsaved(file.ino).zip(buffered) {
+                let (attr, mut runs) = self.committed_runs(file.ino, from, to).await?;
+                if unsaved.token >= file.write_floor.get() {
+                    buffered.into_iter().for_each(|extent| runs.lay(extent));
+                    return Ok((attr, unsaved.size, runs));
+                }
+            }
+        }
+        let (attr, runs) = self.committed_runs(file.ino, from, to).await?;
+        Ok((attr, attr.size, runs))
     }
 
     /// The committed extents within `from..to`, all of one version of the file if it holds still

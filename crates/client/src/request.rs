@@ -153,6 +153,7 @@ impl Client {
             // Inside the window, a later leader cannot have answered anyone unless we know of it.
             let believable = confirm || self.window().is_some();
             if self.learn_term(shard, answer.stamp.term) && believable {
+                self.note_write_floors(&answer);
                 flight.learn(&answer, self.0.host.now());
                 return answer.outcome.clone().map(|_| answer);
             }
@@ -193,6 +194,7 @@ impl Client {
             let flight = Flight::begin(&self.0.cache, shard);
             if let Some(answer) = self.attempt(channel, &submit, &mut retries).await {
                 self.learn_term(shard, answer.stamp.term);
+                self.note_write_floors(&answer);
                 flight.learn_own(&answer, &pending.touched, self.0.host.now());
                 if answer.outcome.is_ok() {
                     answer.facts.views.iter().for_each(|view| self.0.kernel.changed(view.attr.ino));

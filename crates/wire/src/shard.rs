@@ -176,6 +176,9 @@ pub struct View {
     pub layout: Option<Layout>,
     /// [`Token::Inode`] comes with it. Never while another session has the write token.
     pub granted: bool,
+    /// The file's write tokens with lower numbers have ended. Their holders may not know that, and
+    /// must not lay what they still have buffered over this view: others may have written since.
+    pub write_floor: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

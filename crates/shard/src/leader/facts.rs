@@ -55,7 +55,7 @@ impl<'a> Report<'a> {
             Kind::Symlink => Some(self.records.layout(inode, 0, u64::MAX)),
             _ => self.small_layout(inode, granted),
         };
-        self.facts.views.push(View { attr: inode.attr, layout, granted });
+        self.push_view(inode, layout, granted);
     }
 
     pub fn view_for_read(&mut self, inode: &Inode, offset: u64, len: u64) {
@@ -64,7 +64,7 @@ impl<'a> Report<'a> {
             Kind::Dir => Layout { from: offset, to: u64::MAX, extents: Vec::new() },
             _ => self.records.layout(inode, offset, len),
         };
-        self.facts.views.push(View { attr: inode.attr, layout: Some(layout), granted });
+        self.push_view(inode, Some(layout), granted);
     }
 
     pub fn binding(&mut self, dir: &Inode, name: &Name, entry: Option<Entry>) {
@@ -104,6 +104,13 @@ impl<'a> Report<'a> {
         self.facts.page = Some(Page { dir: dir.attr.ino, after, entries, last });
     }
 
+    fn push_view(&mut self, inode: &Inode, layout: Option<Layout>, granted: bool) {
+        // A write token's number is its place in the log.
+        let next = self.leader.group.applied() + 1;
+        let write_floor = self.records.writer(inode).map_or(next, |writer| writer.number);
+        self.facts.views.push(View { attr: inode.attr, layout, granted, write_floor });
+    }
+
     fn view_if_granted(&mut self, ino: Ino) {
         // The one that was looked up, if any, comes first.
         let is_there = self.facts.views.first().is_some_and(|view| view.attr.ino == ino);
@@ -113,7 +120,7 @@ impl<'a> Report<'a> {
             && self.grant_inode(&inode)
         {
             let layout = self.small_layout(&inode, true);
-            self.facts.views.push(View { attr: inode.attr, layout, granted: true });
+            self.push_view(&inode, layout, true);
         }
     }
 

@@ -6,7 +6,7 @@ use baton_sim::name;
 use baton_wire::{
     Call, Errno, Role,
     fs::{Kind, RenameMode},
-    shard::Ask,
+    shard::{Ask, Submit},
     token::{Recall, RecallWrite},
 };
 use baton_world::Verdict;
@@ -185,5 +185,22 @@ fn an_unlinked_file_lives_as_long_as_it_is_open_and_no_longer() {
         s.a.close(handle).await.unwrap();
         s.world.sleep(12 * MINUTE).await;
         assert_eq!(s.b.stat(ino).await, Err(Errno::STALE));
+    });
+}
+
+#[test]
+fn a_mount_does_not_lay_its_buffer_over_what_another_wrote_after_its_token_ended() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.a.write(ino, handle, 0, text("old and long")).await.unwrap();
+        // The commit that gives the token back is applied, but `a` does not hear so.
+        s.intercept(Verdict::Drop, |packet| {
+            packet.to.node == A && packet.reply::<Submit>().is_some()
+        });
+        let other = s.b.open(ino, true).await.unwrap();
+        s.b.truncate(ino, 0).await.unwrap();
+        s.b.write(ino, other, 0, text("new")).await.and(s.b.close(other).await).unwrap();
+        assert_eq!(s.a.read(handle, 0, 99).await.unwrap(), b"new");
+        assert_eq!(s.a.stat(ino).await.unwrap().size, 3);
     });
 }
