@@ -6,9 +6,12 @@
 //! checks those first, and we drop old pages before we tell the kernel of a newer version.
 
 mod door;
+mod eviction;
+mod identity;
 mod inode;
 mod lifetime;
 mod names;
+mod nodes;
 mod pages;
 mod recall;
 
@@ -21,7 +24,7 @@ use std::{
 };
 
 use baton_host::{Host, Map, Signal, Time};
-use baton_wire::{Ino, fs::Attr};
+use baton_wire::Ino;
 
 pub use door::{DOOR, Door};
 pub use inode::{Inode, Need, Tick};
@@ -48,6 +51,7 @@ pub struct Caches {
     /// Every inode that the kernel has, or is about to have.
     inodes: RefCell<Map<Ino, Inode>>,
     names: RefCell<names::Names>,
+    nodes: RefCell<nodes::Nodes>,
     watch: RefCell<Watch>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
@@ -71,6 +75,7 @@ impl Caches {
             guard: Guard::new()?,
             inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
             names: RefCell::default(),
+            nodes: RefCell::default(),
             watch: RefCell::new(watch),
             clock: Cell::default(),
             progress: Signal::default(),
@@ -84,22 +89,6 @@ impl Caches {
 
     pub fn with_inode<T>(&self, ino: Ino, action: impl FnOnce(&mut Inode) -> T) -> Option<T> {
         self.inodes.borrow_mut().get_mut(&ino).map(action)
-    }
-
-    /// Counts a reply that gives the kernel a reference to this inode.
-    pub fn looked_up(&self, attr: &Attr) {
-        self.inodes.borrow_mut().entry(attr.ino).or_insert_with(|| Inode::new(*attr)).lookups += 1;
-    }
-
-    pub fn forgotten(&self, ino: Ino, lookups: u64) {
-        let left = self.with_inode(ino, |inode| {
-            inode.lookups = inode.lookups.saturating_sub(lookups);
-            inode.lookups
-        });
-        if left == Some(0) && ino != Ino::ROOT {
-            self.inodes.borrow_mut().remove(&ino);
-            self.progress.notify();
-        }
     }
 
     /// Take this before fetching attributes, and pass it on with them.
@@ -118,6 +107,7 @@ impl Caches {
 
     pub fn tidy(&self) {
         self.names.borrow_mut().sweep(self.host.now());
+        self.nodes.borrow_mut().sweep(self.host.now());
         self.watch.borrow_mut().check();
     }
 

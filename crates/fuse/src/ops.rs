@@ -17,7 +17,7 @@ use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
     cache::{Caches, DOOR},
-    kernel::request::{Op, Request},
+    kernel::request::{Node, Op, Request},
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -58,8 +58,9 @@ impl Filesystem {
         })
     }
 
-    pub async fn serve(self: Rc<Self>, request: Request, op: Op) {
+    pub async fn serve(self: Rc<Self>, mut request: Request, op: Op) {
         let (work, began) = (meter::work(&op), self.host().now());
+        request.ino = self.caches.ino_of(request.node);
         if let Err(error) = self.dispatch(&request, op).await {
             self.caches.device.fail(request.unique, error);
             self.activity.borrow_mut().failures += u64::from(error == Errno::IO);
@@ -73,7 +74,7 @@ impl Filesystem {
     async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
         match op {
             Op::Forget(list) => {
-                list.iter().for_each(|item| self.caches.forgotten(Ino(item.node), item.lookups));
+                list.iter().for_each(|item| self.caches.forgotten(Node(item.node), item.lookups));
                 Ok(())
             }
             Op::Interrupt { unique } => self.interrupt(unique),
@@ -85,7 +86,7 @@ impl Filesystem {
             Op::ReadLink => Box::pin(self.read_link(request)).await,
             Op::Symlink { name, target } => Box::pin(self.symlink(request, &name, target)).await,
             Op::Mknod(args, name) => Box::pin(self.mknod(request, &args, &name)).await,
-            Op::Link(ino, name) => Box::pin(self.link(request, ino, &name)).await,
+            Op::Link(node, name) => Box::pin(self.link(request, node, &name)).await,
             Op::Remove { name, directory } => {
                 Box::pin(self.remove(request, &name, directory)).await
             }

@@ -196,3 +196,50 @@ fn a_recall_leaves_working_directories_alone() {
          rmdir --ignore-fail-on-non-empty $other/shots/first
          [[ $(readlink /proc/$$/cwd) == */first ]]");
 }
+
+/// Gives whether it was done. Anything but losing a race is a failure.
+fn try_rename(from: &Path, to: &Path) -> bool {
+    match fs::rename(from, to) {
+        Err(error) if error.kind() != ErrorKind::NotFound => panic!("rename to {to:?}: {error}"),
+        outcome => outcome.is_ok(),
+    }
+}
+
+#[test]
+fn only_one_of_two_mounts_wins_the_same_rename() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        match round % 2 {
+            0 => fs::write(there.join("free"), "").unwrap(),
+            _ => fs::create_dir(there.join("free")).unwrap(),
+        }
+        let claim = |dir: &Path| try_rename(&dir.join("free"), &dir.join("taken"));
+        thread::scope(|scope| {
+            let rival = scope.spawn(|| claim(&there));
+            thread::sleep(Duration::from_micros(round * 97 % 3000));
+            assert_ne!(claim(&here), rival.join().unwrap());
+        });
+    });
+}
+
+#[test]
+fn a_directory_that_every_mount_moves_about_stays_alive() {
+    let cluster = Cluster::up();
+    let place = |node, parent: u64| cluster.mount(node).join(format!("{}/shot", parent % 3));
+    (0..3).for_each(|parent| fs::create_dir(place(0, parent).parent().unwrap()).unwrap());
+    fs::create_dir(place(0, 0)).unwrap();
+    fs::write(place(0, 0).join("frame"), "").unwrap();
+    let turn = AtomicU64::new(0);
+    let shuffle = |node| {
+        let turn = turn.fetch_add(1, SeqCst);
+        try_rename(&place(node, turn), &place(node, turn / 3));
+    };
+    rounds(|_| {
+        while_checking(&[&|| shuffle(0), &|| shuffle(1)], || (0..5).for_each(|_| shuffle(2)));
+        for node in 0..3 {
+            let frames = (0..3).map(|parent| exists(&place(node, parent).join("frame")));
+            assert_eq!(frames.sum::<u64>(), 1, "on node {node}");
+        }
+    });
+}

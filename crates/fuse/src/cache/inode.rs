@@ -41,8 +41,9 @@ impl Content {
 
 #[derive(Debug)]
 pub struct Inode {
-    /// References that the kernel has not given back.
+    /// References that the kernel has not given back: under any id, and under the inode's own.
     pub lookups: u64,
+    pub own_lookups: u64,
     /// The end of the last lifetime given to its attributes.
     pub attr_until: Time,
     pub recalled_at: Option<Time>,
@@ -85,6 +86,7 @@ impl Inode {
     pub fn new(attr: Attr) -> Self {
         Self {
             lookups: 0,
+            own_lookups: 0,
             attr_until: Time::default(),
             recalled_at: None,
             readers: 0,

@@ -3,12 +3,10 @@
 use std::{cell::Cell, time::Duration};
 
 use baton_host::Time;
-use baton_wire::{
-    Ino,
-    fs::{Attr, Kind, Name},
-};
+use baton_wire::fs::{Attr, Entry, Kind, Name};
 
 use super::{Caches, WAKE_MARGIN, names::Lease};
+use crate::kernel::request::Node;
 
 /// The lifetimes of one reply. Nothing may be awaited between making it and sending it, so that no
 /// recall can come between the client's word and the record.
@@ -27,30 +25,29 @@ impl Caches {
 
 impl Lifetimes<'_> {
     /// `trusted` is the end of the window, if the attributes are held under a token.
-    pub fn of_attr(&self, attr: &Attr, trusted: Option<Time>) -> Duration {
+    pub fn of_attr(&self, node: Node, attr: &Attr, trusted: Option<Time>) -> Duration {
         let Some(end) = trusted else { return Duration::ZERO };
-        if attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(attr.ino) {
+        let is_barred = attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(node);
+        if is_barred || self.caches.is_spare(node) {
             return Duration::ZERO;
         }
         let known = self.caches.with_inode(attr.ino, |inode| inode.attr_until = end);
         known.map_or(Duration::ZERO, |()| self.until(end))
     }
 
-    /// `kind` is `None` if the name is absent.
     pub fn of_name(
         &self,
-        (dir, name): (Ino, &Name),
-        kind: Option<Kind>,
+        (dir, name): (Node, &Name),
+        entry: Option<Entry>,
         trusted: Option<Time>,
     ) -> Duration {
         let mut names = self.caches.names.borrow_mut();
-        let worthwhile = kind.is_some() || names.missed_before(dir, name);
-        let Some(until) = trusted.filter(|_| worthwhile && !names.is_hot(dir, self.now)) else {
-            return Duration::ZERO;
-        };
-        let absent_until = if kind.is_none() { until } else { Time::default() };
-        let directory_at = (kind == Some(Kind::Dir)).then_some(self.now);
-        names.record(dir, name, Lease { until, absent_until, directory_at });
+        let worthwhile = (entry.is_some() || names.missed_before(dir, name))
+            && !names.is_hot(dir, self.now)
+            && !self.caches.is_spare(dir);
+        let Some(until) = trusted.filter(|_| worthwhile) else { return Duration::ZERO };
+        let absent_until = if entry.is_none() { until } else { Time::default() };
+        names.record(dir, name, Lease { until, absent_until, entry, told_at: self.now });
         self.until(until)
     }
 

@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use baton_host::{Map, Time};
-use baton_wire::{Ino, fs::Name};
+use baton_wire::fs::{Entry, Name};
 
-use super::AFTERLIFE;
+use super::{AFTERLIFE, nodes};
+use crate::kernel::request::Node;
 
 /// How long after a recall a directory's names go without lifetimes.
 const COOL_DOWN: Duration = Duration::from_secs(5);
@@ -20,15 +21,17 @@ pub struct Lease {
     pub until: Time,
     /// The end of the last lifetime that was given to the name's absence.
     pub absent_until: Time,
-    /// When it was last given a lifetime as a directory.
-    pub directory_at: Option<Time>,
+    /// What the name was last said to mean, unless that was nothing, and when.
+    pub entry: Option<Entry>,
+    pub told_at: Time,
 }
 
 impl Lease {
     pub fn merge(&mut self, other: Self) {
         self.until = self.until.max(other.until);
         self.absent_until = self.absent_until.max(other.absent_until);
-        self.directory_at = self.directory_at.max(other.directory_at);
+        self.entry = other.entry.or(self.entry);
+        self.told_at = self.told_at.max(other.told_at);
     }
 }
 
@@ -47,7 +50,7 @@ pub struct Directory {
 }
 
 pub struct Names {
-    pub directories: Map<Ino, Directory>,
+    pub directories: Map<Node, Directory>,
     /// Fingerprints of names that were looked up and absent.
     misses: Box<[u32]>,
 }
@@ -59,29 +62,29 @@ impl Default for Names {
 }
 
 impl Names {
-    pub fn is_hot(&self, dir: Ino, now: Time) -> bool {
+    pub fn is_hot(&self, dir: Node, now: Time) -> bool {
         self.directories.get(&dir).is_some_and(|directory| directory.hot_until > now)
     }
 
-    pub fn is_barred(&self, dir: Ino) -> bool {
+    pub fn is_barred(&self, dir: Node) -> bool {
         self.directories.get(&dir).is_some_and(|directory| directory.barred)
     }
 
-    pub fn recalled(&mut self, dir: Ino, now: Time) -> &mut Directory {
+    pub fn recalled(&mut self, dir: Node, now: Time) -> &mut Directory {
         let directory = self.directories.entry(dir).or_default();
         directory.hot_until = now + COOL_DOWN;
         directory
     }
 
     /// Notes a miss. A name that is missed only once is most likely about to be created.
-    pub fn missed_before(&mut self, dir: Ino, name: &Name) -> bool {
-        let hash = (name.cookie() ^ dir.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    pub fn missed_before(&mut self, dir: Node, name: &Name) -> bool {
+        let hash = nodes::hash((dir, name));
         let fingerprint = (hash >> 8) as u32 | 1;
         let slot = &mut self.misses[(hash >> 40) as usize % MISSES];
         std::mem::replace(slot, fingerprint) == fingerprint
     }
 
-    pub fn record(&mut self, dir: Ino, name: &Name, lease: Lease) {
+    pub fn record(&mut self, dir: Node, name: &Name, lease: Lease) {
         let leases = &mut self.directories.entry(dir).or_default().leases;
         match leases.get_mut(name) {
             Some(known) => known.merge(lease),
@@ -105,20 +108,20 @@ mod tests {
     #[test]
     fn only_a_second_miss_in_the_same_directory_counts() {
         let (mut names, name) = (Names::default(), Name::new(b"texture.tx").unwrap());
-        assert!(!names.missed_before(Ino(2), &name));
-        assert!(!names.missed_before(Ino(3), &name));
-        assert!(names.missed_before(Ino(2), &name));
+        assert!(!names.missed_before(Node(2), &name));
+        assert!(!names.missed_before(Node(3), &name));
+        assert!(names.missed_before(Node(2), &name));
     }
 
     #[test]
     fn a_directory_is_forgotten_once_it_has_cooled_and_its_lifetimes_are_over() {
         let (mut names, start) = (Names::default(), Time(0));
         let lease = Lease { until: start + COOL_DOWN, ..Lease::default() };
-        names.record(Ino(2), &Name::new(b"a").unwrap(), lease);
-        names.recalled(Ino(2), start);
-        assert!(names.is_hot(Ino(2), start));
+        names.record(Node(2), &Name::new(b"a").unwrap(), lease);
+        names.recalled(Node(2), start);
+        assert!(names.is_hot(Node(2), start));
         names.sweep(start + COOL_DOWN);
-        assert!(!names.is_hot(Ino(2), start + COOL_DOWN) && !names.directories.is_empty());
+        assert!(!names.is_hot(Node(2), start + COOL_DOWN) && !names.directories.is_empty());
         names.sweep(start + COOL_DOWN + AFTERLIFE);
         assert!(names.directories.is_empty());
     }

@@ -99,7 +99,7 @@ impl Caches {
             let Some(check) = unsure.flatten() else { return true };
             if voided.replace(check.resizes) != Some(check.resizes) {
                 // No reply with an earlier size can land after this.
-                self.device.drop_attr(ino);
+                self.device.drop_attr(ino.into());
             }
             let knock = self.door.knock(ino);
             knocks.push(async move { (check, knock.await) });

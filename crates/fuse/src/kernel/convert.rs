@@ -61,10 +61,15 @@ pub fn attr_out(attr: abi::Attr, ttl: Duration) -> abi::AttrOut {
     abi::AttrOut { secs: ttl.as_secs(), nanos: ttl.subsec_nanos(), padding: 0, attr }
 }
 
-/// Default attributes, with inode number 0, say that the name is absent.
-pub fn entry_out(attr: abi::Attr, name_ttl: Duration, attr_ttl: Duration) -> abi::EntryOut {
+/// Node 0 says that the name is absent.
+pub fn entry_out(
+    node: u64,
+    attr: abi::Attr,
+    name_ttl: Duration,
+    attr_ttl: Duration,
+) -> abi::EntryOut {
     abi::EntryOut {
-        node: attr.ino,
+        node,
         generation: 0,
         name_secs: name_ttl.as_secs(),
         attr_secs: attr_ttl.as_secs(),
@@ -72,6 +77,10 @@ pub fn entry_out(attr: abi::Attr, name_ttl: Duration, attr_ttl: Duration) -> abi
         attr_nanos: attr_ttl.subsec_nanos(),
         attr,
     }
+}
+
+pub fn without_lifetimes(entry: &abi::EntryOut) -> abi::EntryOut {
+    entry_out(entry.node, entry.attr, Duration::ZERO, Duration::ZERO)
 }
 
 pub fn set_attr(args: &abi::SetAttrIn) -> SetAttr {

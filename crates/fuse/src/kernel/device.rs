@@ -9,7 +9,10 @@ use baton_wire::{Errno, Ino, fs::Name};
 use rustix::io::Errno as OsError;
 use zerocopy::IntoBytes;
 
-use super::abi::{self, flag, notify};
+use super::{
+    abi::{self, flag, notify},
+    request::Node,
+};
 
 const HEADER_LEN: usize = size_of::<abi::OutHeader>();
 
@@ -41,8 +44,8 @@ impl Device {
 
     /// Makes the kernel ask again for attributes, and discard the replies that are on their way.
     /// It never blocks. False if the kernel has no such inode, or has not built it yet.
-    pub fn drop_attr(&self, ino: Ino) -> bool {
-        let args = abi::InvalInode { node: ino.0, offset: -1, len: 0 };
+    pub fn drop_attr(&self, node: Node) -> bool {
+        let args = abi::InvalInode { node: node.0, offset: -1, len: 0 };
         self.notify(notify::INVAL_INODE, [args.as_bytes(), &[]])
     }
 
@@ -55,17 +58,17 @@ impl Device {
     }
 
     /// Drops a name and all below it. It waits for whoever has the directory locked.
-    pub fn drop_name(&self, dir: Ino, name: &Name) {
+    pub fn drop_name(&self, dir: Node, name: &Name) {
         self.invalidate_entry(dir, name, 0);
     }
 
     /// Ends a name's lifetime, and keeps it if the next lookup confirms it. A reply that is on its
     /// way starts the lifetime again. It waits for whoever has the directory locked.
-    pub fn expire_name(&self, dir: Ino, name: &Name) {
+    pub fn expire_name(&self, dir: Node, name: &Name) {
         self.invalidate_entry(dir, name, flag::ENTRY_EXPIRE_ONLY);
     }
 
-    fn invalidate_entry(&self, dir: Ino, name: &Name, flags: u32) {
+    fn invalidate_entry(&self, dir: Node, name: &Name, flags: u32) {
         let args = abi::InvalEntry { dir: dir.0, name_len: name.0.len() as u32, flags };
         self.notify(notify::INVAL_ENTRY, [args.as_bytes(), &[&name.0, &b"\0"[..]].concat()]);
     }

@@ -9,10 +9,22 @@ use zerocopy::FromBytes;
 
 use super::abi::{self, opcode};
 
-/// Who asks, and about which inode. The kernel's node ids are our inode numbers.
+/// The kernel's name for an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Node(pub u64);
+
+impl From<Ino> for Node {
+    fn from(ino: Ino) -> Self {
+        Self(ino.0)
+    }
+}
+
+/// Who asks, and about which inode.
 #[derive(Clone, Copy, Debug)]
 pub struct Request {
     pub unique: u64,
+    pub node: Node,
+    /// What the node stands for. Decoding assumes the usual case, in which they are one number.
     pub ino: Ino,
     pub caller: Caller,
     /// The calling thread, or 0 if it is outside our pid namespace.
@@ -35,7 +47,7 @@ pub enum Op {
         target: Bytes,
     },
     Mknod(abi::MknodIn, Name),
-    Link(Ino, Name),
+    Link(Node, Name),
     Remove {
         name: Name,
         directory: bool,
@@ -93,6 +105,7 @@ pub fn decode(message: &[u8]) -> Option<(Request, Op)> {
     let (header, body) = abi::InHeader::read_from_prefix(message).ok()?;
     let request = Request {
         unique: header.unique,
+        node: Node(header.node),
         ino: Ino(header.node),
         caller: Caller { uid: header.uid, gid: header.gid },
         pid: header.pid,
@@ -121,7 +134,7 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
             let mode = mode | libc::S_IFDIR;
             Op::Mknod(abi::MknodIn { mode, umask, ..Default::default() }, body.name()?)
         }
-        opcode::LINK => Op::Link(Ino(body.take()?), body.name()?),
+        opcode::LINK => Op::Link(Node(body.take()?), body.name()?),
         opcode::UNLINK => Op::Remove { name: body.name()?, directory: false },
         opcode::RMDIR => Op::Remove { name: body.name()?, directory: true },
         opcode::RENAME => {

@@ -61,11 +61,11 @@ impl Filesystem {
             None => Box::pin(self.client.stat(request.ino)).await?,
         };
         if attr.kind == Kind::Dir {
-            self.caches.unbarred(attr.ino).await;
+            self.caches.unbarred(request.node).await;
         }
         let attr = self.tellable(attr, since, Need::Size).await?;
         let lifetimes = self.caches.lifetimes();
-        let ttl = lifetimes.of_attr(&attr, self.client.trust_attr(&attr));
+        let ttl = lifetimes.of_attr(request.node, &attr, self.client.trust_attr(&attr));
         let with = |ttl| convert::attr_out(convert::attr(&attr), ttl);
         let without = || with(Duration::ZERO).as_bytes().to_vec();
         lifetimes.send(request.unique, with(ttl).as_bytes(), without);
@@ -75,7 +75,7 @@ impl Filesystem {
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
         let (set, since) = (convert::set_attr(args), self.caches.now());
         let attr = match set.size {
-            Some(_) => self.truncate(request.ino, set).await?,
+            Some(_) => self.truncate(self.own_file(request)?, set).await?,
             None => {
                 let attr = self.client.set_attr(request.ino, set).await?;
                 self.tellable(attr, since, Need::Reply).await?

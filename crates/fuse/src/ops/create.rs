@@ -30,7 +30,7 @@ impl Filesystem {
                 self.client.create(request.ino, name, inode.clone(), flags.access()).await;
             let (attr, opened) = match created {
                 Ok((attr, handle)) => {
-                    self.caches.looked_up(&attr);
+                    self.caches.looked_up(attr.ino.into(), &attr);
                     (attr, self.adopt(&attr, handle, flags))
                 }
                 Err(Errno::EXIST) if !flags.has(libc::O_EXCL) => {
@@ -43,7 +43,7 @@ impl Filesystem {
             };
             self.answer_entry(request, name, Some(&attr), Occasion::Made, opened.as_bytes())?;
             // The reply has counted the kernel's reference, so ours can go.
-            self.caches.forgotten(attr.ino, 1);
+            self.caches.forgotten(attr.ino.into(), 1);
             return Ok(());
         }
         Err(Errno::STALE)
@@ -63,10 +63,10 @@ impl Filesystem {
         if found.kind != Kind::File || !plainly_allowed(&found, request, flags) {
             return Err(Errno::STALE);
         }
-        self.caches.looked_up(&found);
+        self.caches.looked_up(found.ino.into(), &found);
         let opened = self.open_file(found.ino, flags).await;
         if opened.is_err() {
-            self.caches.forgotten(found.ino, 1);
+            self.caches.forgotten(found.ino.into(), 1);
         }
         match opened {
             Err(Errno::STALE) => Ok(None),

@@ -71,8 +71,17 @@ pub(super) struct OpenFile {
 impl Filesystem {
     pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
-        let (_, opened) = self.open_file(request.ino, flags).await?;
+        let (_, opened) = self.open_file(self.own_file(request)?, flags).await?;
         self.answer(request, &opened)
+    }
+
+    /// A file's pages and size are kept under its own id alone.
+    pub(super) fn own_file(&self, request: &Request) -> Result<Ino> {
+        if self.caches.is_spare(request.node) {
+            self.caches.send_back(request);
+            return Err(Errno::STALE);
+        }
+        Ok(request.ino)
     }
 
     pub(super) async fn open_file(

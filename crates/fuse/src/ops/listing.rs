@@ -3,7 +3,7 @@
 //! An offset is the cookie of the last name returned, so it stays right whatever changes. A handle
 //! keeps the page that it is in, so a directory of one page is listed as it was at one instant.
 
-use std::{rc::Rc, time::Duration};
+use std::rc::Rc;
 
 use baton_client::Listing;
 use baton_host::Map;
@@ -79,7 +79,8 @@ impl Filesystem {
             }
             if plus {
                 starts.push(reply.len());
-                let known = (cookie > DOT_DOT).then(|| self.known(&lifetimes, dir, name, entry));
+                let known =
+                    (cookie > DOT_DOT).then(|| self.known(&lifetimes, request, name, entry));
                 reply.extend_from_slice(known.flatten().unwrap_or_default().as_bytes());
             }
             let (name_len, kind) = (name.0.len() as u32, convert::type_bits(entry.kind) >> 12);
@@ -111,21 +112,21 @@ impl Filesystem {
     fn known(
         &self,
         lifetimes: &Lifetimes,
-        dir: Ino,
+        request: &Request,
         name: &Name,
         entry: &Entry,
     ) -> Option<abi::EntryOut> {
-        self.client.trust_name(dir, name, Some(entry.ino))?;
+        self.client.trust_name(request.ino, name, Some(entry.ino))?;
         let attr = self.client.cached_attr(entry.ino)?;
         let tellable = self.caches.try_tell(&attr, self.caches.now(), Need::Reply);
-        tellable.then(|| self.entry(lifetimes, (dir, name), Some(&attr), Occasion::Found))
+        tellable.then(|| self.entry(lifetimes, request, name, Some(&attr), Occasion::Listed))
     }
 }
 
 fn without_lifetimes(mut reply: Vec<u8>, starts: &[usize]) -> Vec<u8> {
     for &start in starts {
         if let Ok((entry, _)) = abi::EntryOut::read_from_prefix(&reply[start..]) {
-            let entry = convert::entry_out(entry.attr, Duration::ZERO, Duration::ZERO);
+            let entry = convert::without_lifetimes(&entry);
             reply[start..][..size_of_val(&entry)].copy_from_slice(entry.as_bytes());
         }
     }

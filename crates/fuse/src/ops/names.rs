@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_wire::{
-    Errno, Ino,
-    fs::{Attr, Kind, Name, NewInode, RenameMode},
+    Errno,
+    fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
@@ -14,7 +14,7 @@ use crate::{
     cache::{Door, Lifetimes, Need},
     kernel::{
         abi, convert,
-        request::{Op, Request},
+        request::{Node, Op, Request},
     },
 };
 
@@ -25,6 +25,7 @@ const DOOR_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Occasion {
     Found,
+    Listed,
     /// The kernel keeps the attributes in this reply even if a recall has overtaken them.
     Made,
 }
@@ -33,7 +34,7 @@ impl Filesystem {
     pub(super) async fn lookup(&self, request: &Request, name: &Name) -> Result {
         if self.caches.door.is_named(request.ino, name) {
             let door = convert::attr(&Door::attr());
-            return self.answer(request, &convert::entry_out(door, DOOR_TTL, DOOR_TTL));
+            return self.answer(request, &convert::entry_out(door.ino, door, DOOR_TTL, DOOR_TTL));
         }
         let since = self.caches.now();
         let attr = match self.client.lookup(request.ino, name).await? {
@@ -52,9 +53,12 @@ impl Filesystem {
                 let told = |ino| self.caches.with_inode(ino, |inode| *inode.told());
                 let attr = Door::file_named(&name).and_then(told);
                 let attr = attr.filter(|attr| attr.kind == Kind::File).ok_or(Errno::NOENT)?;
-                self.caches.looked_up(&attr);
+                self.caches.looked_up(attr.ino.into(), &attr);
                 let attr = convert::attr(&attr);
-                self.answer(request, &convert::entry_out(attr, Duration::ZERO, Duration::ZERO))
+                self.answer(
+                    request,
+                    &convert::entry_out(attr.ino, attr, Duration::ZERO, Duration::ZERO),
+                )
             }
             _ => Err(Errno::ACCES),
         }
@@ -64,18 +68,26 @@ impl Filesystem {
     pub(super) fn entry(
         &self,
         lifetimes: &Lifetimes,
-        (dir, name): (Ino, &Name),
+        request: &Request,
+        name: &Name,
         attr: Option<&Attr>,
         occasion: Occasion,
     ) -> abi::EntryOut {
-        attr.inspect(|attr| self.caches.looked_up(attr));
-        let trusted = self.client.trust_name(dir, name, attr.map(|attr| attr.ino));
-        let name_ttl = lifetimes.of_name((dir, name), attr.map(|attr| attr.kind), trusted);
-        let can_revoke = occasion == Occasion::Found && self.caches.features.safe_lookup_attrs;
-        let attr_ttl = attr
-            .filter(|_| can_revoke)
-            .map_or(Duration::ZERO, |attr| lifetimes.of_attr(attr, self.client.trust_attr(attr)));
-        convert::entry_out(attr.map(convert::attr).unwrap_or_default(), name_ttl, attr_ttl)
+        let place = (request.node, name);
+        let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
+        let Some(attr) = attr else {
+            let ttl = lifetimes.of_name(place, None, trusted);
+            return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
+        };
+        let node =
+            self.caches.name(place, attr, (occasion == Occasion::Found).then_some(request.pid));
+        let entry = Entry { ino: attr.ino, kind: attr.kind };
+        let name_ttl =
+            lifetimes.of_name(place, Some(entry), trusted.filter(|_| !self.caches.is_spare(node)));
+        let can_revoke = occasion != Occasion::Made && self.caches.features.safe_lookup_attrs;
+        let attr_ttl =
+            lifetimes.of_attr(node, attr, self.client.trust_attr(attr).filter(|_| can_revoke));
+        convert::entry_out(node.0, convert::attr(attr), name_ttl, attr_ttl)
     }
 
     pub(super) fn answer_entry(
@@ -86,12 +98,13 @@ impl Filesystem {
         occasion: Occasion,
         trailer: &[u8],
     ) -> Result {
+        if occasion == Occasion::Made {
+            self.caches.changed_name((request.node, name));
+        }
         let lifetimes = self.caches.lifetimes();
-        let entry = self.entry(&lifetimes, (request.ino, name), attr, occasion);
-        lifetimes.send(request.unique, &[entry.as_bytes(), trailer].concat(), || {
-            [convert::entry_out(entry.attr, Duration::ZERO, Duration::ZERO).as_bytes(), trailer]
-                .concat()
-        });
+        let entry = self.entry(&lifetimes, request, name, attr, occasion);
+        let without = || [convert::without_lifetimes(&entry).as_bytes(), trailer].concat();
+        lifetimes.send(request.unique, &[entry.as_bytes(), trailer].concat(), without);
         Ok(())
     }
 
@@ -115,20 +128,19 @@ impl Filesystem {
         self.answer_entry(request, name, Some(&attr), Occasion::Made, &[])
     }
 
-    pub(super) async fn link(&self, request: &Request, ino: Ino, name: &Name) -> Result {
+    pub(super) async fn link(&self, request: &Request, node: Node, name: &Name) -> Result {
         let since = self.caches.now();
-        let attr = self.client.link(ino, request.ino, name).await?;
+        let attr = self.client.link(self.caches.ino_of(node), request.ino, name).await?;
         let attr = self.tellable(attr, since, Need::Reply).await?;
         self.answer_entry(request, name, Some(&attr), Occasion::Made, &[])
     }
 
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
         self.client.remove(request.ino, name, directory, request.caller).await?;
+        self.caches.removed((request.node, name));
         self.done(request)
     }
 
-    /// The kernel moves whichever inode it believed to have the old name. If another node has just
-    /// changed that name, the belief has no lifetime left, or `Caches::renamed` revokes it.
     pub(super) async fn rename(
         &self,
         request: &Request,
@@ -142,12 +154,11 @@ impl Filesystem {
             libc::RENAME_EXCHANGE => RenameMode::Exchange,
             _ => return Err(Errno::INVAL),
         };
-        let (from, to) = ((request.ino, name), (Ino(args.to_dir), to_name));
+        let to_dir = Node(args.to_dir);
+        let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let (moved, other) = self.client.rename(from, to, mode, request.caller).await?;
-        self.caches.renamed(from, to, moved.kind);
-        if let Some(other) = other.filter(|_| mode == RenameMode::Exchange) {
-            self.caches.renamed(to, from, other.kind);
-        }
+        let swapped = other.filter(|_| mode == RenameMode::Exchange);
+        self.caches.renamed(request, [(request.node, name), (to_dir, to_name)], moved, swapped);
         self.done(request)
     }
 }

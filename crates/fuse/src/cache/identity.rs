@@ -1,0 +1,130 @@
+//! Counting the kernel's references, and choosing the id under which it gets each inode.
+
+use std::rc::Rc;
+
+use baton_host::Time;
+use baton_wire::{
+    Ino,
+    fs::{Attr, Entry, Kind, Name},
+};
+
+use super::{Caches, Inode, eviction::Manner};
+use crate::kernel::request::{Node, Request};
+
+impl Caches {
+    pub fn ino_of(&self, node: Node) -> Ino {
+        self.nodes.borrow().ino(node)
+    }
+
+    pub fn own_node(&self, ino: Ino) -> Node {
+        self.nodes.borrow().own(ino)
+    }
+
+    pub fn is_spare(&self, node: Node) -> bool {
+        self.nodes.borrow().is_spare(node)
+    }
+
+    /// Picks the id for a reply that names this inode, and counts the reference. `seeker` is the
+    /// thread, if it is looking up this one name.
+    pub fn name(self: &Rc<Self>, place: (Node, &Name), attr: &Attr, seeker: Option<u32>) -> Node {
+        let before = self.own_node(attr.ino);
+        let node = match (attr.kind, seeker) {
+            (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
+            (_, Some(thread)) => {
+                self.nodes.borrow_mut().for_file(attr, place, thread, self.host.now())
+            }
+            (_, None) => before,
+        };
+        if self.own_node(attr.ino) != before {
+            self.retire(attr.ino, before);
+        }
+        self.looked_up(node, attr);
+        node
+    }
+
+    pub fn looked_up(&self, node: Node, attr: &Attr) {
+        self.nodes.borrow_mut().looked_up(node);
+        let mut inodes = self.inodes.borrow_mut();
+        let inode = inodes.entry(attr.ino).or_insert_with(|| Inode::new(*attr));
+        inode.lookups += 1;
+        inode.own_lookups += u64::from(node == self.own_node(attr.ino));
+    }
+
+    pub fn forgotten(&self, node: Node, count: u64) {
+        let (ino, is_own) = (self.ino_of(node), !self.is_spare(node));
+        if ino == Ino::ROOT {
+            return;
+        }
+        self.nodes.borrow_mut().forgotten(node, count);
+        let left = self.with_inode(ino, |inode| {
+            inode.lookups = inode.lookups.saturating_sub(count);
+            inode.own_lookups = inode.own_lookups.saturating_sub(if is_own { count } else { 0 });
+            if inode.own_lookups == 0 {
+                inode.attr_until = Time::default();
+            }
+            inode.lookups
+        });
+        if left == Some(0) {
+            self.inodes.borrow_mut().remove(&ino);
+            self.nodes.borrow_mut().remove(ino);
+            self.progress.notify();
+        }
+    }
+
+    /// Recalls will no longer reach what is cached under this id, so it goes now.
+    fn retire(self: &Rc<Self>, ino: Ino, node: Node) {
+        self.with_inode(ino, |inode| (inode.own_lookups, inode.attr_until) = Default::default());
+        let batch =
+            self.names.borrow_mut().directories.get_mut(&node).map(|d| d.leases.drain().collect());
+        self.evict(node, batch.unwrap_or_default(), Manner::Drop);
+        self.bar(node);
+    }
+
+    /// Call it before refusing a request on a file's spare id with `ESTALE`, which makes the kernel
+    /// walk the path again.
+    pub fn send_back(&self, request: &Request) {
+        self.nodes.borrow_mut().trust_next_lookup(request.pid, request.ino, self.host.now());
+    }
+
+    /// Call it before answering any change to a name. The kernel updates only the id that it used.
+    pub fn changed_name(self: &Rc<Self>, (dir, name): (Node, &Name)) {
+        let own = self.own_node(self.ino_of(dir));
+        if own == dir {
+            return;
+        }
+        let lease = self.names.borrow_mut().recalled(own, self.host.now()).leases.remove(name);
+        self.evict(
+            own,
+            lease.map(|lease| (name.clone(), lease)).into_iter().collect(),
+            Manner::Drop,
+        );
+        self.bar(own);
+    }
+
+    pub fn removed(self: &Rc<Self>, (dir, name): (Node, &Name)) {
+        self.nodes.borrow_mut().vacate(&(dir, name.clone()));
+        self.changed_name((dir, name));
+    }
+
+    /// The kernel moves, and kills, whichever inodes it believed to have the two names. `swapped`
+    /// is what an exchange has moved the other way.
+    pub fn renamed(
+        self: &Rc<Self>,
+        request: &Request,
+        [from, to]: [(Node, &Name); 2],
+        moved: Entry,
+        swapped: Option<Entry>,
+    ) {
+        {
+            let mut nodes = self.nodes.borrow_mut();
+            let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
+            let [at_target, at_source] = [&to, &from].map(|place| nodes.vacate(place));
+            nodes.arrive(&at_source, moved.ino, to);
+            swapped.inspect(|swapped| nodes.arrive(&at_target, swapped.ino, from));
+            nodes.trust_next_lookup(request.pid, moved.ino, self.host.now());
+        }
+        self.move_lease(from, to, moved);
+        swapped.inspect(|swapped| self.move_lease(to, from, *swapped));
+        [from, to].into_iter().for_each(|place| self.changed_name(place));
+    }
+}

@@ -1,0 +1,250 @@
+//! The ids by which the kernel knows inodes. This is bookkeeping alone, with no I/O.
+//!
+//! An inode's node id is normally its number. But the kernel draws conclusions from ids, which go
+//! wrong when another node changes names between the kernel's lookups and its request:
+//!
+//! - It keeps a directory under one name. Finding it under another, it tries to move it, and fails
+//!   the call if it cannot get the locks.
+//! - It marks as dead the directory that it believes `rmdir` or `rename` has removed.
+//! - It reports success, without asking, for a rename whose two names had the same id.
+//!
+//! In those cases the inode gets a fresh id, and the kernel builds a second inode, with the same
+//! `st_ino`. Only an inode's *own* id is given lifetimes or pages. The others are *spares*.
+
+use std::time::Duration;
+
+use baton_host::{Map, Time};
+use baton_wire::{
+    Ino,
+    fs::{Attr, Kind, Name},
+};
+
+use crate::kernel::request::Node;
+
+/// No inode number is this high.
+const FRESH_IDS: u64 = 1 << 63;
+/// Longer than any request may keep a thread between two lookups.
+const LAST_FOUND_FOR: Duration = Duration::from_secs(60);
+
+pub type Place = (Node, Name);
+
+/// A directory's own id, and the name under which the kernel has it, unless that is in doubt.
+struct Home {
+    node: Node,
+    place: Option<Place>,
+}
+
+/// The file that a thread looked up last.
+struct Found {
+    ino: Ino,
+    /// A hash of the name. `None` if the thread has been sent back to look again.
+    place: Option<u64>,
+    at: Time,
+}
+
+#[derive(Default)]
+pub struct Nodes {
+    issued: u64,
+    /// What each fresh id stands for, and the kernel's references to it.
+    fresh: Map<Node, (Ino, u64)>,
+    homes: Map<Ino, Home>,
+    /// The directories whose home is at a place. All but one have since lost that name.
+    residents: Map<Place, Vec<Ino>>,
+    last_found: Map<u32, Found>,
+    /// Hashes of the names of files that the kernel has been told to drop, and may still have.
+    leaving: Map<Ino, Vec<u64>>,
+}
+
+impl Nodes {
+    pub fn ino(&self, node: Node) -> Ino {
+        self.fresh.get(&node).map_or(Ino(node.0), |(ino, _)| *ino)
+    }
+
+    pub fn own(&self, ino: Ino) -> Node {
+        self.homes.get(&ino).map_or(Node(ino.0), |home| home.node)
+    }
+
+    pub fn is_spare(&self, node: Node) -> bool {
+        self.own(self.ino(node)) != node
+    }
+
+    /// The id under which to tell the kernel of a directory. It may become the directory's own.
+    pub fn for_directory(&mut self, ino: Ino, (parent, name): (Node, &Name)) -> Node {
+        let home = self.homes.get(&ino);
+        let is_here = |place: &Place| place.0 == parent && place.1 == *name;
+        if let Some(home) = home.filter(|home| home.place.as_ref().is_some_and(is_here)) {
+            return home.node;
+        }
+        let node =
+            if home.is_some() || self.is_spare(parent) { self.issue(ino) } else { Node(ino.0) };
+        if !self.is_spare(parent) {
+            self.unplace(ino);
+            self.settle(ino, node, (parent, name.clone()));
+        }
+        node
+    }
+
+    /// The id under which to tell a thread of anything else that it has looked up.
+    ///
+    /// If the file has one name, and the thread may have just got it under another, this may be the
+    /// second lookup of a rename whose source is gone. A spare id makes the kernel ask.
+    pub fn for_file(&mut self, attr: &Attr, place: (Node, &Name), thread: u32, now: Time) -> Node {
+        debug_assert_ne!(attr.kind, Kind::Dir);
+        let (ino, here) = (attr.ino, hash(place));
+        let has_another_name = match self.last_found.get(&thread).filter(|found| found.ino == ino) {
+            Some(found) => found.place.is_some_and(|place| place != here),
+            None => self.leaving.get(&ino).is_some_and(|names| !names.contains(&here)),
+        };
+        if has_another_name && attr.nlink <= 1 {
+            return self.issue(ino);
+        }
+        self.last_found.insert(thread, Found { ino, place: Some(here), at: now });
+        Node(ino.0)
+    }
+
+    /// The thread's next lookup of this file is a fresh start, and gets the file's own id.
+    pub fn trust_next_lookup(&mut self, thread: u32, ino: Ino, now: Time) {
+        self.last_found.insert(thread, Found { ino, place: None, at: now });
+    }
+
+    pub fn begin_leaving(&mut self, ino: Ino, place: (Node, &Name)) {
+        self.leaving.entry(ino).or_default().push(hash(place));
+    }
+
+    pub fn end_leaving(&mut self, ino: Ino, place: (Node, &Name)) {
+        let Some(names) = self.leaving.get_mut(&ino) else { return };
+        names.iter().position(|name| *name == hash(place)).map(|at| names.swap_remove(at));
+        if names.is_empty() {
+            self.leaving.remove(&ino);
+        }
+    }
+
+    /// Our own change has removed this name. The kernel may kill any directory that it had there.
+    pub fn vacate(&mut self, place: &Place) -> Vec<Ino> {
+        let residents = self.residents.remove(place).unwrap_or_default();
+        for ino in &residents {
+            self.homes.entry(*ino).and_modify(|home| home.place = None);
+        }
+        residents
+    }
+
+    /// Our own rename has moved `moved` away from a place that had these residents. It keeps its id
+    /// only if the kernel cannot have moved another in its stead.
+    pub fn arrive(&mut self, residents: &[Ino], moved: Ino, place: Place) {
+        if residents == [moved] {
+            self.settle(moved, self.own(moved), place);
+        }
+    }
+
+    pub fn looked_up(&mut self, node: Node) {
+        self.fresh.entry(node).and_modify(|(_, lookups)| *lookups += 1);
+    }
+
+    pub fn forgotten(&mut self, node: Node, count: u64) {
+        let Some((ino, lookups)) = self.fresh.get_mut(&node) else { return };
+        *lookups = lookups.saturating_sub(count);
+        if *lookups == 0 {
+            let ino = *ino;
+            self.fresh.remove(&node);
+            if self.own(ino) == node {
+                self.unplace(ino);
+            }
+        }
+    }
+
+    /// The kernel no longer has the inode under any id.
+    pub fn remove(&mut self, ino: Ino) {
+        self.unplace(ino);
+        self.homes.remove(&ino);
+    }
+
+    pub fn sweep(&mut self, now: Time) {
+        self.last_found.retain(|_, found| now - found.at < LAST_FOUND_FOR);
+    }
+
+    fn issue(&mut self, ino: Ino) -> Node {
+        self.issued += 1;
+        let node = Node(FRESH_IDS + self.issued);
+        self.fresh.insert(node, (ino, 0));
+        node
+    }
+
+    fn settle(&mut self, ino: Ino, node: Node, place: Place) {
+        self.residents.entry(place.clone()).or_default().push(ino);
+        self.homes.insert(ino, Home { node, place: Some(place) });
+    }
+
+    fn unplace(&mut self, ino: Ino) {
+        let Some(place) = self.homes.get_mut(&ino).and_then(|home| home.place.take()) else {
+            return;
+        };
+        if let Some(residents) = self.residents.get_mut(&place) {
+            residents.retain(|resident| *resident != ino);
+            if residents.is_empty() {
+                self.residents.remove(&place);
+            }
+        }
+    }
+}
+
+pub fn hash((dir, name): (Node, &Name)) -> u64 {
+    (name.cookie() ^ dir.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cache::inode::blank;
+
+    const ROOT: Node = Node(1);
+    const X: Ino = Ino(7);
+    const Y: Ino = Ino(8);
+
+    fn names() -> [Name; 2] {
+        [b"a", b"b"].map(|name| Name::new(name).unwrap())
+    }
+
+    #[test]
+    fn a_directory_that_another_node_moved_gets_a_fresh_id() {
+        let (mut nodes, [a, b]) = (Nodes::default(), names());
+        let first = nodes.for_directory(X, (ROOT, &a));
+        assert_eq!(nodes.for_directory(X, (ROOT, &a)), first);
+        let second = nodes.for_directory(X, (ROOT, &b));
+        assert!(nodes.is_spare(first) && !nodes.is_spare(second));
+        assert_eq!(nodes.ino(second), X);
+    }
+
+    #[test]
+    fn a_walk_below_the_old_id_does_not_take_a_child_from_its_home() {
+        let (mut nodes, [a, b]) = (Nodes::default(), names());
+        let [old, new] = [&a, &b].map(|name| nodes.for_directory(X, (ROOT, name)));
+        let child = nodes.for_directory(Y, (new, &a));
+        assert_ne!(nodes.for_directory(Y, (old, &a)), child);
+        assert_eq!(nodes.own(Y), child);
+    }
+
+    #[test]
+    fn our_own_rename_keeps_the_id_unless_the_name_had_changed_hands() {
+        let (mut nodes, [a, b]) = (Nodes::default(), names());
+        let id = nodes.for_directory(X, (ROOT, &a));
+        let residents = nodes.vacate(&(ROOT, a.clone()));
+        nodes.arrive(&residents, X, (ROOT, b.clone()));
+        assert_eq!(nodes.for_directory(X, (ROOT, &b)), id);
+
+        nodes.for_directory(Y, (ROOT, &b));
+        let residents = nodes.vacate(&(ROOT, b));
+        nodes.arrive(&residents, X, (ROOT, a.clone()));
+        assert_ne!(nodes.for_directory(X, (ROOT, &a)), id);
+    }
+
+    #[test]
+    fn a_thread_that_finds_one_file_under_two_names_gets_two_ids() {
+        let (mut nodes, [a, b], file) = (Nodes::default(), names(), blank(X, Kind::File));
+        let mut find = |name, thread| nodes.for_file(&file, (ROOT, name), thread, Time(0));
+        let own = find(&a, 1);
+        assert_ne!(find(&b, 1), own);
+        assert_eq!(find(&b, 2), own);
+        nodes.trust_next_lookup(1, X, Time(0));
+        assert_eq!(nodes.for_file(&file, (ROOT, &b), 1, Time(0)), own);
+    }
+}
