@@ -16,7 +16,8 @@ const MAX_PAGES_PER_REQUEST: u16 = 256;
 const MAX_BACKGROUND: u16 = 8192;
 
 /// Without these, caches or locks would not be coherent between nodes.
-const REQUIRED: u64 = AUTO_INVAL_DATA | POSIX_LOCKS | FLOCK_LOCKS | ATOMIC_O_TRUNC;
+const REQUIRED: u64 = AUTO_INVAL_DATA | POSIX_LOCKS | FLOCK_LOCKS;
+/// Not `ATOMIC_O_TRUNC`: the kernel checks only after that open whether the file is being executed.
 const WANTED: u64 = REQUIRED
     | ASYNC_READ
     | BIG_WRITES

@@ -89,6 +89,7 @@ impl Filesystem {
         ino: Ino,
         flags: OpenFlags,
     ) -> Result<(Attr, abi::OpenOut)> {
+        // Only `CREATE` carries this flag.
         if flags.has(libc::O_TRUNC) {
             let drop_privileges = flags.unprivileged;
             self.truncate(ino, SetAttr { size: Some(0), drop_privileges, ..Default::default() })
