@@ -8,7 +8,8 @@ const MIB: u64 = 1024 * 1024;
 pub struct Config {
     /// The state file's page cache.
     pub cache_bytes: u64,
-    /// The time between heartbeats. A follower stands for election after six to nine silent ticks.
+    /// The time between a busy group's heartbeats. A follower stands for election after seven to ten
+    /// silent ticks, or at once if its connection to the leader breaks.
     pub tick: Duration,
     /// A checkpoint starts when the log, or the tables' recent writes, have grown by about this
     /// much. At eight times this, new entries wait for it.

@@ -42,6 +42,10 @@ impl<M: Machine> Engine<M> {
         let engine = Rc::new(Self { rpc, store, running, is_flush_due, distrusted });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
+        let watcher = weak.clone();
+        engine.rpc.on_unreachable(move |peer| {
+            watcher.upgrade().inspect(|engine| engine.lose_contact(peer));
+        });
         engine.rpc.listen(move |from, Batch(envelopes)| {
             let Some(engine) = weak.upgrade() else { return };
             envelopes.into_iter().for_each(|envelope| engine.deliver(from, envelope));
@@ -141,6 +145,23 @@ impl<M: Machine> Engine<M> {
         }
     }
 
+    fn lose_contact(self: &Rc<Self>, peer: Address) {
+        if peer.role != self.host().address().role {
+            return;
+        }
+        for replica in self.running.borrow().values() {
+            let Some(turn) = replica.node.borrow_mut().lose_contact(peer.node) else { continue };
+            let (engine, replica) = (self.clone(), replica.clone());
+            self.host().spawn(async move {
+                engine.host().sleep(turn).await;
+                if replica.is_running() {
+                    replica.node.borrow_mut().take_turn();
+                    engine.flush();
+                }
+            });
+        }
+    }
+
     /// Any replica here may have forgotten a vote, so none runs again (I8). The agent has the disk
     /// registered anew, after which the role erases them and starts their successors.
     fn distrust_disk(&self, group: u32, index: u64) {
@@ -174,21 +195,21 @@ impl<M: Machine> Engine<M> {
         let Some((host, health, tick)) = weak.upgrade().map(parts) else { return };
         // Nodes that started together should not time out together.
         let mut pause = tick * host.random_below(1000) as u32 / 1000;
-        loop {
+        for beat in 0.. {
             let woken = race(health.failed(), host.sleep(pause)).await;
             let Some(engine) = weak.upgrade() else { return };
             match woken {
                 Either::Left(_) => return engine.stop_all(),
-                Either::Right(()) => engine.tick(),
+                Either::Right(()) => engine.tick(beat),
             }
             pause = tick;
         }
     }
 
-    fn tick(self: &Rc<Self>) {
+    fn tick(self: &Rc<Self>, beat: u64) {
         let now = self.host().now();
         for replica in self.running.borrow().values() {
-            replica.node.borrow_mut().tick();
+            replica.node.borrow_mut().tick(beat);
             replica.transfers.expire(now);
         }
         self.flush();

@@ -68,6 +68,7 @@ pub(crate) enum Raft {
     Heartbeat {
         commit: Point,
         read: Bytes,
+        answer: bool,
     },
     Alive {
         read: Bytes,
@@ -153,7 +154,7 @@ impl Raft {
             MessageType::MsgAppendResponse => Self::Appended { index: at.index },
             MessageType::MsgHeartbeat => {
                 let commit = Point { term: term_at(commit.index).unwrap_or(0), ..commit };
-                Self::Heartbeat { commit, read: message.context }
+                Self::Heartbeat { commit, read: message.context, answer: true }
             }
             MessageType::MsgHeartbeatResponse => Self::Alive { read: message.context },
             MessageType::MsgRequestPreVote => campaign(Campaign::Trial),
@@ -186,7 +187,7 @@ impl Raft {
                     (true, index, hint.index, hint.term);
                 MessageType::MsgAppendResponse
             }
-            Self::Heartbeat { commit, read } => {
+            Self::Heartbeat { commit, read, .. } => {
                 (m.commit, m.context) = (commit.index, read);
                 MessageType::MsgHeartbeat
             }

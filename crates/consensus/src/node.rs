@@ -4,6 +4,7 @@
 //! the records that it vouches for are durable. So a leader replicates while it syncs, and its own
 //! copy counts towards a majority only once it is synced (I1).
 
+mod elections;
 mod inbound;
 mod leading;
 
@@ -16,6 +17,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 
+use self::elections::{ELECTION_TICKS, LOYAL_TICKS};
 pub(crate) use self::inbound::LostEntry;
 use crate::{
     Error,
@@ -25,12 +27,6 @@ use crate::{
     store::{Store, Stored},
 };
 
-/// For this many ticks after hearing from a leader, a follower votes for no one else.
-const LOYAL_TICKS: usize = 5;
-/// A follower stands for election after a number of silent ticks drawn from this range. They are
-/// counted, not read from a clock, so a process that was paused or starved does not wake up
-/// believing that its leader has gone.
-const ELECTION_TICKS: std::ops::Range<usize> = 6..10;
 const MESSAGE_BYTES: u64 = 512 * 1024;
 const MESSAGES_IN_FLIGHT: usize = 128;
 
@@ -52,12 +48,16 @@ pub(crate) struct Node {
     election_ticks: usize,
     /// It stands for election at every tick before this one, if there is no leader.
     eager_until: u64,
+    /// Its leader's connection has broken, and it will stand unless another does first.
+    awaits_turn: bool,
 
     pub wanted: Replicas,
     /// The tick at which each peer was last heard from, while leading.
     heard: Map<u64, u64>,
     /// The commit index a tick ago: a follower that has it is keeping up.
     earlier_commit: u64,
+    /// The heartbeats of this tick need no answer.
+    is_murmuring: bool,
     hand_over_began: u64,
     congested_ticks: u64,
 }
@@ -101,9 +101,11 @@ impl Node {
             ticks: 0,
             election_ticks: ELECTION_TICKS.start,
             eager_until: 0,
+            awaits_turn: false,
             wanted: Replicas::new(),
             heard: Map::default(),
             earlier_commit: 0,
+            is_murmuring: false,
             hand_over_began: 0,
             congested_ticks: 0,
             host,
@@ -128,28 +130,15 @@ impl Node {
         (raft.leader_id != raft::INVALID_ID && is_heard).then(|| replica_id(raft.leader_id))
     }
 
-    pub fn tick(&mut self) {
+    /// `beat` counts the role's ticks, so that its groups' heartbeats fall together.
+    pub fn tick(&mut self, beat: u64) {
         self.ticks += 1;
         self.trim();
         if self.is_leader() {
-            return self.tick_as_leader();
+            self.tick_as_leader(beat);
+        } else {
+            self.tick_as_follower();
         }
-        if self.ticks < self.eager_until && self.raw.raft.state != StateRole::Candidate {
-            self.stand();
-        }
-        if self.raw.raft.election_elapsed == 0 {
-            let extra = self.host.random_below(ELECTION_TICKS.len() as u64);
-            self.election_ticks = ELECTION_TICKS.start + extra as usize;
-        }
-        // raft-rs draws from a generator of its own, which would keep a seed from replaying.
-        self.raw.raft.set_randomized_election_timeout(self.election_ticks);
-        self.raw.tick();
-    }
-
-    /// Stands now, and keeps at it for a moment in case the other replicas are still starting.
-    pub fn campaign(&mut self) {
-        self.eager_until = self.ticks + LOYAL_TICKS as u64;
-        self.stand();
     }
 
     /// Passes on what raft-rs has to store and to say.
@@ -193,12 +182,6 @@ impl Node {
 
     pub fn envelope(&self, to: ReplicaId, term: u64, body: Body) -> Envelope {
         Envelope { group: self.stored.group, from: self.me.serial, to, term, body }
-    }
-
-    fn stand(&mut self) {
-        if self.leader().is_none() && self.raw.raft.promotable() {
-            let _ = self.raw.campaign();
-        }
     }
 
     fn note_syncs(&mut self) {
@@ -252,8 +235,15 @@ impl Node {
         const HELD_MAX: usize = 4096;
 
         let (to, term) = (replica_id(message.to), message.term);
-        let log = self.stored.log.borrow();
-        let Some(message) = Raft::from_raft(message, |index| log.term(index)) else { return };
+        let term_at = |index| self.stored.log.borrow().term(index);
+        let Some(mut message) = Raft::from_raft(message, term_at) else { return };
+        match &mut message {
+            Raft::Heartbeat { read, answer, .. } => {
+                *answer = !self.is_murmuring || !read.is_empty()
+            }
+            Raft::Ballot { granted: true, .. } => self.give_way(),
+            _ => {}
+        }
         let needs = match message {
             // It vouches for nothing on disk, so a slow disk does not look like a dead follower.
             Raft::Alive { .. } => 0,

@@ -31,6 +31,8 @@ pub enum CallError {
 
 type Handler = Rc<dyn Fn(Address, u64, Packet) -> Result<(), DecodeError>>;
 
+type Watcher = Rc<dyn Fn(Address)>;
+
 /// One role's end of the network. Clones are the same endpoint.
 #[derive(Clone)]
 pub struct Rpc(Rc<Endpoint>);
@@ -40,6 +42,7 @@ struct Endpoint {
     next_call: Cell<u64>,
     calls: RefCell<Map<u64, (Address, oneshot::Sender<Packet>)>>,
     handlers: RefCell<Map<u16, Handler>>,
+    watcher: RefCell<Option<Watcher>>,
 }
 
 /// Forgets a call whose caller has gone.
@@ -63,7 +66,7 @@ impl Receiver {
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        drop(self.0.handlers.take());
+        drop((self.0.handlers.take(), self.0.watcher.take()));
     }
 }
 
@@ -71,8 +74,9 @@ impl Rpc {
     pub fn new(host: Host) -> Self {
         // A random start keeps a reply to this node's previous life from matching a new call.
         let next_call = Cell::new(host.random() >> 1);
-        let (calls, handlers) = Default::default();
-        let endpoint = Rc::new(Endpoint { host: host.clone(), next_call, calls, handlers });
+        let (calls, handlers, watcher) = Default::default();
+        let endpoint =
+            Rc::new(Endpoint { host: host.clone(), next_call, calls, handlers, watcher });
         let receiver = Receiver(endpoint.clone());
         host.on_net_event(Box::new(move |event| receiver.receive(event)));
         Self(endpoint)
@@ -150,9 +154,14 @@ impl Rpc {
         });
     }
 
+    /// Hears of each connection that is refused or breaks. There is one such watcher for a role.
+    pub fn on_unreachable(&self, watcher: impl Fn(Address) + 'static) {
+        assert!(self.0.watcher.replace(Some(Rc::new(watcher))).is_none(), "a second watcher");
+    }
+
     /// Stops serving. Handlers hold their role's state, so this is also what frees it.
     pub fn close(&self) {
-        drop(self.0.handlers.take());
+        drop((self.0.handlers.take(), self.0.watcher.take()));
     }
 
     fn register(
@@ -169,7 +178,11 @@ impl Endpoint {
     fn receive(&self, event: NetEvent) {
         match event {
             NetEvent::Packet { from, packet } => self.dispatch(from, packet),
-            NetEvent::Unreachable(peer) => self.calls.borrow_mut().retain(|_, (to, _)| *to != peer),
+            NetEvent::Unreachable(peer) => {
+                self.calls.borrow_mut().retain(|_, (to, _)| *to != peer);
+                let watcher = self.watcher.borrow().clone();
+                watcher.inspect(|watcher| watcher(peer));
+            }
         }
     }
 

@@ -32,8 +32,18 @@ impl Node {
         if self.is_leader() && term == self.term() && self.raw.raft.prs().get(from).is_some() {
             self.heard.insert(from, self.ticks);
         }
+        if matches!(message, Raft::Campaign { .. }) && self.is_leader() {
+            // A follower has lost touch. The sooner it is back, the fewer can be lost at once.
+            self.is_murmuring = false;
+            self.raw.ping();
+        }
+        let wants_no_answer = matches!(message, Raft::Heartbeat { answer: false, .. });
         // The only errors are for replies from replicas that have been removed.
         let _ = self.raw.step(message.into_raft(from, raft_id(self.me), term));
+        self.raw
+            .raft
+            .msgs
+            .pop_if(|it| wants_no_answer && it.msg_type == MessageType::MsgHeartbeatResponse);
         Ok(())
     }
 

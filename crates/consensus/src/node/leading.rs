@@ -12,7 +12,7 @@ use crate::{
 /// Proposals wait while this many entries are uncommitted.
 const UNCOMMITTED_MAX: u64 = 8192;
 /// A follower that has been silent for longer is neither promoted nor handed the lead.
-const SILENT_TICKS: u64 = 3;
+const SILENT_TICKS: u64 = 5;
 /// Proposals wait during a hand-over, so one that takes longer is called off...
 const HAND_OVER_TICKS: u64 = 3;
 /// ...and the next begins no sooner than this after the last.
@@ -94,7 +94,7 @@ impl Node {
         self.raw.report_snapshot(raft_id(peer), status);
     }
 
-    pub(super) fn tick_as_leader(&mut self) {
+    pub(super) fn tick_as_leader(&mut self, beat: u64) {
         if self.ticks >= self.hand_over_began + HAND_OVER_TICKS {
             self.raw.raft.abort_leader_transfer();
         }
@@ -103,17 +103,30 @@ impl Node {
             self.transfer(None);
         }
         self.steer();
+        let is_idle = self.is_idle();
         self.earlier_commit = self.raw.raft.raft_log.committed;
         let (now, progress) = (self.ticks, self.raw.raft.prs());
         self.heard.retain(|peer, at| now - *at <= SILENT_TICKS && progress.get(*peer).is_some());
         // raft-rs has one period for a follower's loyalty and for a leader's check that it still
         // has a majority. The first sets the time of a failover; the second is better long, since
         // a false alarm costs an election. So a leader's clock runs at half speed.
-        if self.ticks.is_multiple_of(2) {
+        if beat.is_multiple_of(2) {
             self.raw.tick();
-        } else {
+        } else if !is_idle {
             self.raw.ping();
         }
+        // Waking up is all that an idle node does. So an idle group has half the heartbeats, and
+        // only half of those are answered.
+        self.is_murmuring = is_idle && !beat.is_multiple_of(4);
+    }
+
+    /// Whether nothing has happened for a tick, and every follower that answers is up to date.
+    fn is_idle(&self) -> bool {
+        let raft = &self.raw.raft;
+        let last = raft.raft_log.last_index();
+        last == self.earlier_commit
+            && raft.pending_read_count() == 0
+            && raft.prs().iter().all(|(id, peer)| peer.matched == last || !self.answers(*id))
     }
 
     /// The index after which some follower needs entries, and whether one is getting a snapshot.

@@ -20,11 +20,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::Error;
 
 const SECTOR: u64 = 512;
+const PAGE: u64 = 4096;
 /// The log's id (8 bytes), a CRC of the rest (4), the payload's length (4), the number of the last
 /// record (8) and the size of the file (8).
 const HEADER: usize = 32;
 /// Frames start here. Before it is a seal from when the file last grew, which shows a truncation.
-const START: u64 = 4096;
+const START: u64 = PAGE;
 /// The file starts at this size, and smaller gaps are not worth using.
 const ROOM_MIN: u64 = 64 * 1024;
 /// The file doubles, but by no more than this, since a commit waits for it.
@@ -57,8 +58,7 @@ impl Ring {
         if read_all(file)?.iter().any(|byte| *byte != 0) {
             return Err(Error::corrupt("there is a log, but its state file is missing"));
         }
-        file.write_at(&vec![0; ROOM_MIN as usize], 0)?;
-        Ok(file.sync()?)
+        Ok(fill(file, 0..ROOM_MIN)?)
     }
 
     /// Opens the log, and gives the records after the first `saved`.
@@ -142,9 +142,8 @@ impl Ring {
             self.room = gap.clone();
             return Ok(());
         }
-        let growth = self.size.min(GROWTH_MAX).max(len);
-        self.file.write_at(&vec![0; growth as usize], self.size)?;
-        self.file.sync()?;
+        let growth = self.size.min(GROWTH_MAX).max(len.next_multiple_of(PAGE));
+        fill(&*self.file, self.size..self.size + growth)?;
         self.room = gaps.last().map_or(self.size, |gap| gap.start)..self.size + growth;
         self.size += growth;
         self.write_frame(0, self.last, &[])
@@ -166,6 +165,13 @@ impl Ring {
 
 fn frame_len(payload_len: usize) -> u64 {
     ((HEADER + payload_len) as u64).next_multiple_of(SECTOR)
+}
+
+/// Writes zeros and syncs them. One large write would give the file large folios in Linux's page
+/// cache, and each small sync would then walk a whole one.
+fn fill(file: &dyn File, range: Range<u64>) -> io::Result<()> {
+    range.step_by(PAGE as usize).try_for_each(|at| file.write_at(&[0; PAGE as usize], at))?;
+    file.sync()
 }
 
 fn read_all(file: &dyn File) -> io::Result<Vec<u8>> {

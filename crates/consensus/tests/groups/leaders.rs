@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_consensus::{Config, NotLeader};
 use baton_wire::NodeId;
-use baton_world::DiskFaults;
+use baton_world::{DiskFaults, Weather};
 use futures::future::join_all;
 
 use crate::{
@@ -32,6 +32,29 @@ fn a_dead_leader_is_replaced_within_about_a_second() {
     times.sort();
     println!("failover: least {:?}, median {:?}, most {:?}", times[0], times[50], times[99]);
     assert!(times[50] < 800 * MS && times[94] < SECOND && times[99] < 2 * SECOND, "{times:?}");
+}
+
+#[test]
+fn a_leader_whose_process_dies_is_replaced_at_once() {
+    for seed in 0..100 {
+        let cluster = Cluster::new(seed, 1, Config::default());
+        cluster.world.run_for(SECOND);
+        cluster.write(0, 3);
+        cluster.world.kill(NodeId(cluster.await_leader(0).1));
+        let time = cluster.write(0, 1);
+        assert!(time < 70 * MS, "seed {seed}: {time:?}");
+        cluster.world.shutdown();
+    }
+}
+
+#[test]
+fn broken_connections_to_a_live_leader_cause_no_election() {
+    let cluster = Cluster::new(8, 1, Config::default());
+    let before = cluster.await_leader(0);
+    cluster.world.set_weather(Weather { loss: 0.02, reset: 1.0, ..Weather::default() });
+    cluster.write(0, 2000);
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.await_leader(0), before);
 }
 
 #[test]
@@ -128,8 +151,8 @@ fn groups_share_syncs_and_packets() {
     world.run_for(10 * SECOND);
     let idle = world.counters();
     assert_eq!(idle.syncs, 0);
-    // At each tick, one heartbeat and one answer between each ordered pair of nodes.
-    assert!(idle.packets <= 101 * 20 * 2, "{idle:?}");
+    // Between each ordered pair of nodes, a heartbeat every second tick and an answer every fourth.
+    assert!(idle.packets <= (51 + 26) * 20, "{idle:?}");
 
     world.reset_counters();
     let write =

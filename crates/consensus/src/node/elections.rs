@@ -1,0 +1,73 @@
+//! When a follower stands for election.
+//!
+//! None of this bears on safety. And since an election begins with a trial that changes no term,
+//! it takes a majority that has lost the leader to unseat it: one follower's mistake costs nothing.
+
+use std::{ops::Range, time::Duration};
+
+use baton_wire::NodeId;
+use raft::StateRole;
+
+use super::Node;
+
+/// For this many ticks after hearing from a leader, a follower votes for no one else.
+pub const LOYAL_TICKS: usize = 5;
+/// A follower stands for election after a number of silent ticks drawn from this range. They are
+/// counted, not read from a clock, so a process that was paused or starved does not wake up
+/// believing that its leader has gone.
+pub const ELECTION_TICKS: Range<usize> = 7..11;
+/// When a leader's process dies, its followers all hear of it at once. They stand in turn, so as
+/// not to split the vote: the first when the others have had time to hear, the rest at intervals.
+const FIRST_TURN: Duration = Duration::from_millis(5);
+const TURN: Duration = Duration::from_millis(15);
+
+impl Node {
+    /// Stands now, and keeps at it for a moment in case the other replicas are not ready.
+    pub fn campaign(&mut self) {
+        self.eager_until = self.ticks + LOYAL_TICKS as u64;
+        self.stand();
+    }
+
+    /// A connection to that node has broken. If it was the leader, this replica is free to vote,
+    /// and says when to call [`Self::take_turn`].
+    pub fn lose_contact(&mut self, node: NodeId) -> Option<Duration> {
+        self.leader().filter(|leader| leader.node == node && !self.is_leader())?;
+        self.raw.raft.leader_id = raft::INVALID_ID;
+        let log = self.stored.log.borrow();
+        let heirs = || log.applied.membership.voters.iter().filter(|voter| voter.node != node);
+        // The order depends on the group, so that one node does not inherit them all.
+        let place = heirs().position(|voter| *voter == self.me)? + self.stored.group as usize;
+        self.awaits_turn = true;
+        Some(FIRST_TURN + TURN * (place % heirs().count()) as u32)
+    }
+
+    pub fn take_turn(&mut self) {
+        if std::mem::take(&mut self.awaits_turn) && self.leader().is_none() {
+            self.campaign();
+        }
+    }
+
+    /// This replica has backed another, and should not spoil its chances.
+    pub(super) fn give_way(&mut self) {
+        (self.awaits_turn, self.eager_until) = (false, 0);
+    }
+
+    pub(super) fn tick_as_follower(&mut self) {
+        if self.ticks < self.eager_until && self.raw.raft.state != StateRole::Candidate {
+            self.stand();
+        }
+        if self.raw.raft.election_elapsed == 0 {
+            let extra = self.host.random_below(ELECTION_TICKS.len() as u64);
+            self.election_ticks = ELECTION_TICKS.start + extra as usize;
+        }
+        // raft-rs draws from a generator of its own, which would keep a seed from replaying.
+        self.raw.raft.set_randomized_election_timeout(self.election_ticks);
+        self.raw.tick();
+    }
+
+    fn stand(&mut self) {
+        if self.leader().is_none() && self.raw.raft.promotable() {
+            let _ = self.raw.campaign();
+        }
+    }
+}
