@@ -4,11 +4,13 @@
 //! - `cache` knows what the kernel has cached, and takes it back when a token is recalled.
 //! - `ops` turns each request into calls on the client.
 //! - `session` reads requests, on the mount role's own thread.
+//! - `follow` moves that thread to a busy caller's CPU.
 //! - `supervisor` is a second process, which drops mapped pages when this one goes silent.
 //!
 //! `docs/semantics.md` says what programs may rely on.
 
 mod cache;
+mod follow;
 mod kernel;
 mod ops;
 mod session;

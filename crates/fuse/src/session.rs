@@ -15,6 +15,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 use zerocopy::IntoBytes;
 
 use crate::{
+    follow::Follower,
     kernel::{
         device::Device,
         init::{self, Features},
@@ -56,11 +57,13 @@ impl Session {
     pub async fn run(mut self, filesystem: Rc<Filesystem>) -> io::Result<()> {
         let _upkeep = filesystem.start_upkeep();
         let mut turn_began = Instant::now();
+        let follower = Rc::<Follower>::default();
         while let Some((request, op)) = self.next().await? {
+            follower.arrived(&request, &op, Instant::now());
             let mut serving = Box::pin(filesystem.clone().serve(request, op));
             // A task is polled again when it starts, and so learns its real waker.
             if serving.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-                filesystem.host().spawn_boxed(serving);
+                filesystem.host().spawn(follower.clone().see_through(serving));
             }
             if turn_began.elapsed() > TURN {
                 tokio::task::yield_now().await;

@@ -66,6 +66,7 @@ impl Shared {
     }
 
     fn work(&self) {
+        crate::follow::run_anywhere();
         while let Some(job) = self.next() {
             job(&self.device);
         }

@@ -1,0 +1,137 @@
+//! Running on the caller's CPU while one thread makes requests in quick succession.
+//!
+//! A request between two CPUs wakes each from idle once, which costs ten times as much as serving
+//! it. On one CPU it is two context switches. This affects speed, never answers.
+
+use std::{
+    cell::{Cell, RefCell},
+    fs::File,
+    os::unix::fs::FileExt,
+    rc::Rc,
+    time::{Duration, Instant},
+};
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use crate::kernel::request::{Op, Request};
+
+/// A thread is followed once it has made this many requests with no other thread's between them.
+const STREAK_MIN: u32 = 8;
+/// Where the caller runs is looked up every so many requests. A look costs as much as a request.
+const LOOK_EVERY: u32 = 16;
+/// A longer silence ends a streak: the caller has work of its own, and should have its CPU.
+const GAP_MAX: Duration = Duration::from_millis(1);
+/// From this size on, copying in parallel with the caller is worth more than the wake-ups.
+const BULK: u32 = 256 * 1024;
+/// How long to poll for the network rather than sleep, while the followed caller waits for it.
+const POLL_MAX: Duration = Duration::from_micros(400);
+/// The field of `/proc/PID/stat` that names the CPU, counting from the one after the command.
+const PROCESSOR_FIELD: usize = 36;
+
+#[derive(Default)]
+pub struct Follower {
+    caller: Cell<u32>,
+    streak: Cell<u32>,
+    last_active: Cell<Option<Instant>>,
+    /// Requests until the next look.
+    next_look: Cell<u32>,
+    /// The caller's `/proc/PID/stat`.
+    status: RefCell<Option<(u32, File)>>,
+    pinned_to: Cell<Option<usize>>,
+}
+
+impl Follower {
+    /// Call it for each request, before serving it.
+    pub fn arrived(self: &Rc<Self>, request: &Request, op: &Op, now: Instant) {
+        if request.pid == 0 || matches!(op, Op::Forget(_) | Op::Release { .. }) {
+            return;
+        }
+        let is_bulk = matches!(op, Op::Read(io) | Op::Write(io, _) if io.size >= BULK);
+        let is_late = self.last_active.replace(Some(now)).is_none_or(|last| now - last > GAP_MAX);
+        if self.caller.replace(request.pid) != request.pid || is_bulk || is_late {
+            self.streak.set(0);
+            self.next_look.set(0);
+            return self.unpin();
+        }
+        self.streak.update(|streak| streak.saturating_add(1));
+        if self.streak.get() >= STREAK_MIN {
+            match self.next_look.get().checked_sub(1) {
+                Some(left) => self.next_look.set(left),
+                None => self.join_caller(),
+            }
+        }
+    }
+
+    /// Runs a request that could not be answered at once.
+    pub async fn see_through(self: Rc<Self>, serving: impl Future<Output = ()>) {
+        if self.pinned_to.get().is_none() {
+            return serving.await;
+        }
+        let began = Instant::now();
+        let polling = async {
+            while began.elapsed() < POLL_MAX {
+                tokio::task::yield_now().await;
+            }
+            std::future::pending::<()>().await;
+        };
+        baton_host::race(serving, polling).await;
+        // The caller has slept, and may have woken elsewhere.
+        self.next_look.set(0);
+        self.last_active.set(Some(Instant::now()));
+    }
+
+    fn join_caller(self: &Rc<Self>) {
+        self.next_look.set(LOOK_EVERY);
+        let Some(cpu) = self.callers_cpu().filter(|cpu| Some(*cpu) != self.pinned_to.get()) else {
+            return;
+        };
+        // An operator's choice of CPUs for this process stands.
+        if cpu >= CpuSet::MAX_CPU || !allowed().is_some_and(|allowed| allowed.is_set(cpu)) {
+            return self.unpin();
+        }
+        let mut only = CpuSet::new();
+        only.set(cpu);
+        if sched_setaffinity(None, &only).is_ok() && self.pinned_to.replace(Some(cpu)).is_none() {
+            tokio::task::spawn_local(self.clone().unpin_when_quiet());
+        }
+    }
+
+    fn callers_cpu(&self) -> Option<usize> {
+        let (pid, mut status) = (self.caller.get(), self.status.borrow_mut());
+        if status.as_ref().is_none_or(|(known, _)| *known != pid) {
+            // The whole process's entry would add up all of its threads.
+            *status = File::open(format!("/proc/{pid}/task/{pid}/stat")).ok().map(|f| (pid, f));
+        }
+        let mut line = [0; 1024];
+        let len = status.as_ref()?.1.read_at(&mut line, 0).ok()?;
+        let fields = line[..len].rsplit(|byte| *byte == b')').next()?;
+        str::from_utf8(fields).ok()?.split_ascii_whitespace().nth(PROCESSOR_FIELD)?.parse().ok()
+    }
+
+    async fn unpin_when_quiet(self: Rc<Self>) {
+        while self.pinned_to.get().is_some() {
+            tokio::time::sleep(GAP_MAX * 5).await;
+            if self.last_active.get().is_none_or(|last| last.elapsed() > GAP_MAX * 5) {
+                self.unpin();
+            }
+        }
+    }
+
+    fn unpin(&self) {
+        if self.pinned_to.take().is_some() {
+            run_anywhere();
+        }
+    }
+}
+
+/// The main thread is never pinned, so its CPUs are the process's.
+fn allowed() -> Option<CpuSet> {
+    sched_getaffinity(Some(rustix::process::getpid())).ok()
+}
+
+/// Frees this thread from a pin, its own or one that it inherited.
+pub fn run_anywhere() {
+    if let Some(allowed) = allowed() {
+        let _stays_where_it_is = sched_setaffinity(None, &allowed);
+    }
+}
