@@ -23,8 +23,6 @@ const LOOK_EVERY: u32 = 16;
 const GAP_MAX: Duration = Duration::from_millis(1);
 /// From this size on, copying in parallel with the caller is worth more than the wake-ups.
 const BULK: u32 = 256 * 1024;
-/// How long to poll for the network rather than sleep, while the followed caller waits for it.
-const POLL_MAX: Duration = Duration::from_micros(400);
 /// The field of `/proc/PID/stat` that names the CPU, counting from the one after the command.
 const PROCESSOR_FIELD: usize = 36;
 
@@ -64,17 +62,7 @@ impl Follower {
 
     /// Runs a request that could not be answered at once.
     pub async fn see_through(self: Rc<Self>, serving: impl Future<Output = ()>) {
-        if self.pinned_to.get().is_none() {
-            return serving.await;
-        }
-        let began = Instant::now();
-        let polling = async {
-            while began.elapsed() < POLL_MAX {
-                tokio::task::yield_now().await;
-            }
-            std::future::pending::<()>().await;
-        };
-        baton_host::race(serving, polling).await;
+        serving.await;
         // The caller has slept, and may have woken elsewhere.
         self.next_look.set(0);
         self.last_active.set(Some(Instant::now()));
