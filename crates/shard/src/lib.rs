@@ -13,6 +13,7 @@
 //! touches nothing outside that list. Changes never wait for each other on the way, so any number
 //! of them, even in one directory, share a commit.
 
+mod fitness;
 mod leader;
 mod peer;
 mod replica;

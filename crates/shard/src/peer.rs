@@ -73,7 +73,7 @@ pub enum Fate {
     },
 }
 
-/// Asks a node whether it is fit to lead. It is not while many mounts cannot reach it.
+/// Asks a node whether it is fit to lead.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer;
 call!(604, Shard, Offer => bool);

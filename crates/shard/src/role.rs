@@ -43,7 +43,9 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
         Err(error) => return error.into(),
     };
     let around =
-        Surroundings { rpc, map: map.clone(), tokens_max: config.tokens, reach: Rc::default() };
+        Surroundings { rpc, map: map.clone(), tokens_max: config.tokens, fitness: Rc::default() };
+    let host = around.rpc.host().clone();
+    let _watcher = host.spawn_owned(around.fitness.clone().watch_disk(host.clone(), map.clone()));
     let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas: RefCell::default() });
     role.serve_leaders();
     role.serve_members();
@@ -102,9 +104,9 @@ impl ShardRole {
 
     /// Serves the calls that need no leader here.
     fn serve_members(self: &Rc<Self>) {
-        let Surroundings { rpc, reach, .. } = self.around.clone();
+        let Surroundings { rpc, fitness, .. } = self.around.clone();
         let host = rpc.host().clone();
-        rpc.serve(move |_, Offer| std::future::ready(reach.is_fit(host.now())));
+        rpc.serve(move |_, Offer| std::future::ready(fitness.is_fit(host.now())));
 
         self.around.rpc.serve(move |from, detour: Detour| {
             let rpc = rpc.clone();

@@ -48,7 +48,7 @@ impl Leader {
         // The mark is an entry too, and alone no reason for another.
         let mut marked = 0;
         loop {
-            self.host().sleep(MARK_AFTER).await;
+            self.tick().await;
             let (applied, through) = (self.group.applied(), self.calm_through());
             if through > marked && self.host().now() - self.calm_marked_at.get() >= MARK_AFTER {
                 self.propose(Command::Calm { through }).await?;

@@ -18,7 +18,6 @@ use futures::future::join_all;
 use super::Leader;
 use crate::state::{Command, reclaim::Garbage, sessions::Expired};
 
-const TICK: Duration = Duration::from_millis(500);
 /// How long a replaced chunk stays, for the sake of reads that are under way.
 const GARBAGE_DELAY: Duration = Duration::from_secs(2);
 const GARBAGE_BATCH: usize = 4096;
@@ -46,7 +45,7 @@ impl Lag {
         if self.samples.back().is_none_or(|(_, index)| *index < applied) {
             self.samples.push_back((leader.host().now(), applied));
         }
-        leader.host().sleep(TICK).await;
+        leader.tick().await;
         let now = leader.host().now();
         while let Some((_, index)) = self.samples.pop_front_if(|(at, _)| now - *at >= self.delay) {
             self.index = index;
@@ -150,7 +149,7 @@ impl Leader {
 
     async fn tidy(self: Rc<Self>) -> Result<(), Refusal> {
         loop {
-            self.host().sleep(TICK).await;
+            self.tick().await;
             self.heat.borrow_mut().sweep(self.host().now());
             self.activity.stop_if_unwatched(self.host().now());
             let evicted = self.tokens.borrow_mut().sweep(SWEEP_BATCH);

@@ -35,7 +35,7 @@ impl<'a> Report<'a> {
             leader,
             records: leader.records(),
             session,
-            may_grant: may_grant && !leader.reach.detours(session.node, now),
+            may_grant: may_grant && !leader.fitness.is_detouring(session.node, now),
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,

@@ -19,10 +19,11 @@ mod waits;
 use std::{
     cell::{Cell, RefCell},
     rc::Rc,
+    time::Duration,
 };
 
 use baton_consensus::Group;
-use baton_host::{Host, Signal, Time, race};
+use baton_host::{Host, Map, Signal, Time, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Ino, SessionId, ShardId,
@@ -36,11 +37,11 @@ use self::{
     heat::HeatMap,
     orphans::Suspects,
     recall::Recalls,
-    steering::Reach,
     tokens::TokenTable,
     waits::{Flights, Waits},
 };
 use crate::{
+    fitness::Fitness,
     peer::Ballot,
     state::{
         Command, Outcome, ShardMachine, change::Receipt, draft::Draft, intents::TxnId,
@@ -48,19 +49,22 @@ use crate::{
     },
 };
 
+/// How often a leader looks after its chores.
+const TICK: Duration = Duration::from_millis(500);
+
 /// What all of a node's shards share.
 #[derive(Clone)]
 pub struct Surroundings {
     pub rpc: Rpc,
     pub map: MapWatch,
     pub tokens_max: usize,
-    pub reach: Rc<Reach>,
+    pub fitness: Rc<Fitness>,
 }
 
 pub struct Leader {
     rpc: Rpc,
     map: MapWatch,
-    reach: Rc<Reach>,
+    fitness: Rc<Fitness>,
     shard: ShardId,
     term: u64,
     group: Group<ShardMachine>,
@@ -86,6 +90,8 @@ pub struct Leader {
     starving: Waits<Ino>,
     /// Who waits for a ticket to leave a lock's queue.
     ticket_waits: Waits<u64>,
+    /// Since when each of these tickets has been held up by nothing but the queue.
+    yielding: RefCell<Map<u64, Time>>,
     /// Notified when fences have been logged.
     fenced: Signal,
 }
@@ -108,7 +114,7 @@ impl Leader {
         let leader = Rc::new(Self {
             rpc: around.rpc,
             map: around.map,
-            reach: around.reach,
+            fitness: around.fitness,
             shard,
             term,
             group,
@@ -128,6 +134,7 @@ impl Leader {
             inode_waits: Waits::default(),
             starving: Waits::default(),
             ticket_waits: Waits::default(),
+            yielding: RefCell::default(),
             fenced: Signal::default(),
         });
         leader.spawn(leader.clone().take_office());
@@ -190,6 +197,12 @@ impl Leader {
             let ended = self.ended.wait();
             self.host().spawn(async move { drop(race(ended, task).await) });
         }
+    }
+
+    /// Waits for the next tick. All chores share the same ones, so an idle node seldom wakes.
+    async fn tick(&self) {
+        let tick = TICK.as_nanos() as u64;
+        self.host().sleep_until(Time((self.host().now().0 / tick + 1) * tick)).await;
     }
 
     fn deposed(&self) -> Refusal {

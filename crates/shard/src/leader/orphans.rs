@@ -74,7 +74,10 @@ impl Leader {
                 }
             }
             let mounts = self.map.get().sessions.len() as u32;
-            self.host().sleep(PAUSE_PER_MOUNT * mounts).await;
+            let next = self.host().now() + PAUSE_PER_MOUNT * mounts;
+            while self.host().now() < next {
+                self.tick().await;
+            }
         }
     }
 

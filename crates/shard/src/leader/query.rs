@@ -16,9 +16,8 @@ use crate::state::{
     locks::Claim,
 };
 
-/// How long a lock's waiter stays behind others in the queue while no holder is in its way. It is
-/// below `HOLD`, since each request starts the wait afresh.
-const OVERTAKE_AFTER: Duration = Duration::from_millis(250);
+/// How long a lock's waiter stays behind others in the queue while no holder is in its way.
+const OVERTAKE_AFTER: Duration = Duration::from_secs(10);
 
 impl Leader {
     pub async fn ask(self: Rc<Self>, ask: Ask) -> Result<Answer, Refusal> {
@@ -118,7 +117,6 @@ impl Leader {
         ticket: u64,
     ) -> Result<Result<Detail, Errno>, Refusal> {
         let waiting = self.ticket_waits.join(ticket);
-        let mut was_unobstructed = false;
         loop {
             // A fence or the end of the file also empties the queue, and that is no grant.
             self.check_session(session)?;
@@ -126,12 +124,21 @@ impl Leader {
             let Some(claim) = locks.waiter(ticket) else {
                 return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
             };
-            let is_unobstructed = locks.obstacle(claim).is_none();
-            if is_unobstructed && was_unobstructed {
-                self.propose_unattended(Command::Overtake { ino, ticket });
+            if locks.obstacle(claim).is_none() {
+                self.overtake_when_due(ino, ticket);
             }
-            was_unobstructed = is_unobstructed;
-            let _either_way = self.host().timeout(OVERTAKE_AFTER, waiting.signal.wait()).await;
+            waiting.signal.wait().await;
+        }
+    }
+
+    /// Nothing but the queue is in this waiter's way. It asks again at least every `HOLD`.
+    fn overtake_when_due(self: &Rc<Self>, ino: Ino, ticket: u64) {
+        let (mut yielding, now) = (self.yielding.borrow_mut(), self.host().now());
+        yielding.retain(|_, since| now - *since < OVERTAKE_AFTER * 2);
+        if now - *yielding.entry(ticket).or_insert(now) >= OVERTAKE_AFTER {
+            yielding.remove(&ticket);
+            let leader = self.clone();
+            self.spawn(async move { leader.propose(Command::Overtake { ino, ticket }).await });
         }
     }
 
@@ -152,12 +159,6 @@ impl Leader {
             self.recalls.progress.notify();
         }
         Detail::Done
-    }
-
-    /// Proposes from a task of its own, for a caller that may be dropped.
-    pub(super) fn propose_unattended(self: &Rc<Self>, command: Command) {
-        let leader = self.clone();
-        self.spawn(async move { leader.propose(command).await });
     }
 }
 

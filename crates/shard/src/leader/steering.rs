@@ -1,13 +1,8 @@
 //! Keeps the group's members, and its leader, where the council wants them and mounts can get at
 //! them.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-    time::Duration,
-};
+use std::rc::Rc;
 
-use baton_host::{Map, Time};
 use baton_wire::{
     NodeId,
     council::ReportSeats,
@@ -21,51 +16,15 @@ use crate::peer::Offer;
 
 /// How often a leader considers handing over. Every new term voids the shard's tokens, so none is
 /// ended in haste.
-const HAND_OVER_EVERY: Duration = Duration::from_secs(1);
-/// A mount counts as out of reach for this long after a request of its came by a detour.
-const DETOUR_COUNTS: Duration = Duration::from_secs(2);
-/// A node is unfit to lead when one mount in this many, and at least two, are out of reach.
-const UNFIT_SHARE: usize = 4;
-const UNFIT_FOR: Duration = Duration::from_secs(60);
-
-/// Which mounts cannot reach this node directly. All its shards share this.
-#[derive(Default)]
-pub struct Reach {
-    /// When each was first and last seen to take a detour, in its current run of them.
-    detours: RefCell<Map<NodeId, (Time, Time)>>,
-    unfit_until: Cell<Time>,
-}
-
-impl Reach {
-    /// Whether a request of this mount's that is being answered now may have come by a detour.
-    pub fn detours(&self, mount: NodeId, now: Time) -> bool {
-        self.detours.borrow().get(&mount).is_some_and(|(_, last)| now - *last < HOLD)
-    }
-
-    pub fn is_fit(&self, now: Time) -> bool {
-        now >= self.unfit_until.get()
-    }
-}
+const HAND_OVER_TICKS: u32 = 2;
 
 impl Leader {
     pub async fn detour(self: Rc<Self>, detour: Detour) -> Result<Answer, Refusal> {
-        self.note_detour(detour.request.header().session.node);
+        let (mount, mounts) = (detour.request.header().session.node, self.map.get().sessions.len());
+        self.fitness.note_detour(mount, mounts, self.host().now());
         match detour.request {
             Request::Ask(ask) => self.ask(ask).await,
             Request::Submit(submit) => self.submit(submit).await,
-        }
-    }
-
-    fn note_detour(&self, mount: NodeId) {
-        let (mut detours, now) = (self.reach.detours.borrow_mut(), self.host().now());
-        detours.retain(|_, (_, last)| now - *last < DETOUR_COUNTS);
-        detours.entry(mount).or_insert((now, now)).1 = now;
-        let lasting = detours.values().filter(|(first, _)| now - *first >= DETOUR_COUNTS).count();
-        if lasting >= (self.map.get().sessions.len() / UNFIT_SHARE).max(2) {
-            if self.reach.is_fit(now) {
-                tracing::warn!(mounts = lasting, "many mounts cannot reach this node's shards");
-            }
-            self.reach.unfit_until.set(now + UNFIT_FOR);
         }
     }
 
@@ -74,13 +33,15 @@ impl Leader {
             if let Some(info) = self.map.get().shards.get(&self.shard) {
                 self.group.steer(&info.seats.wanted);
             }
-            let _either_way = self.host().timeout(HAND_OVER_EVERY, self.map.changed().wait()).await;
+            self.map.changed().wait().await;
         }
     }
 
     pub(super) async fn hand_over(self: Rc<Self>) {
         loop {
-            self.host().sleep(HAND_OVER_EVERY).await;
+            for _ in 0..HAND_OVER_TICKS {
+                self.tick().await;
+            }
             for node in self.successors() {
                 if self.rpc.call(node, &Offer, HOLD).await == Ok(true) {
                     self.group.transfer(Some(node));
@@ -94,7 +55,7 @@ impl Leader {
     fn successors(&self) -> Vec<NodeId> {
         let (map, me) = (self.map.get(), self.host().node());
         let preferred = map.shards.get(&self.shard).and_then(|info| info.preferred);
-        let must_go = !self.reach.is_fit(self.host().now())
+        let must_go = !self.fitness.is_fit(self.host().now())
             || map.nodes.get(&me).is_some_and(|info| info.standing != Standing::Active);
         let mut nodes: Vec<_> = self.group.members().voters.iter().map(|seat| seat.node).collect();
         nodes.retain(|node| {

@@ -93,7 +93,11 @@ impl Leader {
             done_below: header.done_below,
             now: Default::default(),
             change,
-            evidence: Evidence { home, ..Evidence::default() },
+            evidence: Evidence {
+                home,
+                is_cramped: self.fitness.is_cramped(),
+                ..Evidence::default()
+            },
             cleared: Footprint::default(),
             calm: None,
         }

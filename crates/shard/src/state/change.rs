@@ -1,8 +1,8 @@
 //! Runs a mount's change: at most once, only for a live session, and only as far as it was cleared.
 
 use baton_wire::{
-    Errno, Ino, SessionId,
-    fs::{Attr, Entry, Timestamp},
+    Errno, Ino, SessionId, ShardId,
+    fs::{Attr, Data, Entry, Timestamp},
     shard::{Change, Detail},
     token::Token,
 };
@@ -32,11 +32,13 @@ pub struct Order {
     pub calm: Option<u64>,
 }
 
-/// What a change needs from other shards.
+/// What a change needs to know from outside its shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Evidence {
     /// Where a new directory goes, if not on its parent's shard.
-    pub home: Option<baton_wire::ShardId>,
+    pub home: Option<ShardId>,
+    /// The leader's disk has room only for deleting things.
+    pub is_cramped: bool,
     pub sighting: Option<Sighting>,
     pub ancestry: Option<Ancestry>,
     pub prepared: Option<Prepared>,
@@ -113,6 +115,9 @@ pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, St
 
 fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
     let (session, evidence) = (order.session, &order.evidence);
+    if evidence.is_cramped && takes_room(&order.change) {
+        return Err(Errno::NOSPC.into());
+    }
     match &order.change {
         Change::Create { dir, name, inode, write } => {
             namespace::create(draft, evidence, (*dir, name), inode, write.then_some(session))
@@ -144,6 +149,17 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         }
         Change::Lock { ino, lock, wait } => locks::request(draft, session, *ino, *lock, *wait),
         Change::CancelLock { ino, ticket } => Ok(locks::cancel(draft, session, *ino, *ticket)),
+    }
+}
+
+fn takes_room(change: &Change) -> bool {
+    let is_inline = |data: &Data| matches!(data, Data::Inline(_));
+    match change {
+        Change::Create { .. } | Change::Link { .. } => true,
+        Change::SetXattr { value, .. } => value.is_some(),
+        Change::Append { data, .. } => is_inline(data),
+        Change::Write { extents, .. } => extents.iter().any(|extent| is_inline(&extent.data)),
+        _ => false,
     }
 }
 

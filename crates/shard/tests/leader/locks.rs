@@ -98,6 +98,8 @@ fn a_reader_queues_behind_a_writer_but_not_for_ever() {
         let (_, writer) = queue(&farm, &b, ino, range(Exclusive, 0, 0)).await;
         // `a` may be waiting for `c` on another file, which no shard can know.
         let (_, reader) = queue(&farm, &c, ino, range(Shared, 0, 0)).await;
+        farm.sleep(ms(9000)).await;
+        assert!(!reader.is_done());
         reader.result().await;
         assert!(!writer.is_done());
     });

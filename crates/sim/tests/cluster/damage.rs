@@ -286,6 +286,43 @@ fn a_full_cluster_says_so_and_recovers_when_files_are_deleted() {
     });
 }
 
+/// Small files never reach a store, so the shards must refuse them before their logs fill the disk.
+#[test]
+fn small_files_cannot_fill_the_disks_under_the_shards() {
+    tell(&[0, 1, 2, 3, 4], 10, async |farm| {
+        let (mount, world) = (&farm.mount, &farm.cluster.world);
+        let small = DiskFaults { capacity: 512 << 20, ..DiskFaults::default() };
+        (0..5).for_each(|node| world.set_disk_faults(NodeId(node), small.clone()));
+        for node in (0..5).map(NodeId) {
+            let ballast = world.disk(node).open("ballast", true).unwrap();
+            let free = world.disk(node).space().unwrap().free;
+            ballast.write_at(&vec![1; (free - (20 << 20)) as usize], 0).unwrap();
+        }
+        let mut count = 0;
+        let error = loop {
+            world.sleep(Duration::from_millis(20)).await;
+            match mount.put(ROOT, &name(&format!("small-{count}")), 0, vec![9; 16_000].into()).await
+            {
+                Ok(_) => count += 1,
+                Err(error) => break error,
+            }
+        };
+        for number in 0..count {
+            mount.remove(ROOT, &name(&format!("small-{number}")), false).await.unwrap();
+        }
+        world.sleep(2 * MINUTE).await;
+        assert_eq!(
+            (error, farm.cluster.stops()),
+            (Errno::NOSPC, Vec::new()),
+            "after {count} files"
+        );
+        farm.read_all().await;
+        (0..5).for_each(|node| world.disk(NodeId(node)).remove("ballast").unwrap());
+        world.sleep(10 * SECOND).await;
+        mount.put(ROOT, &name("after"), 0, vec![9; 16_000].into()).await.unwrap();
+    });
+}
+
 /// Runs the story again and again, with the power going a little later each time.
 fn sweep(
     nodes: u32,
