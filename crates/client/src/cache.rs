@@ -65,6 +65,10 @@ pub(crate) struct Inode {
     pub(crate) layouts: Vec<Rc<Layout>>,
     pub(crate) xattrs: Option<Xattrs>,
     pub(crate) entries: Option<Entries>,
+    /// The directory whose page brought this inode.
+    pub(crate) listed_in: Option<Ino>,
+    /// How many of this directory's small files have been read whole.
+    pub(crate) small_reads: Cell<u32>,
 }
 
 impl Inode {
@@ -330,7 +334,9 @@ impl Landing<'_> {
         if !self.admit(Token::Inode(attr.ino), view.granted) {
             return;
         }
-        let mut inode = Inode { attr, layouts: Vec::new(), xattrs: None, entries: None };
+        let (layouts, xattrs, entries, small_reads) = Default::default();
+        let listed_in = self.answer.facts.page.as_ref().map(|page| page.dir);
+        let mut inode = Inode { attr, layouts, xattrs, entries, listed_in, small_reads };
         if let Some(old) = self.cache.take_inode(attr.ino) {
             inode.xattrs = old.xattrs.filter(|_| old.attr.version == attr.version);
             if old.attr.content_version == attr.content_version {

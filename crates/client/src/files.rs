@@ -15,7 +15,7 @@ use baton_wire::{
     token::{Census, Token, WriteToken},
 };
 
-use crate::{Client, Result, buffer::Buffer, locks::HeldLocks, read::ReadAhead};
+use crate::{Client, Result, buffer::Buffer, locks::HeldLocks, read_ahead::ReadAhead};
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
 const FIRST_READ: u64 = 16 << 20;

@@ -22,6 +22,7 @@ mod locks;
 mod names;
 mod patience;
 mod read;
+mod read_ahead;
 mod recall;
 mod request;
 mod runs;

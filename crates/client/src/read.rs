@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 
 use crate::{
     Client, Handle, Result,
-    files::{File, Open},
+    files::File,
     request::{unexpected, view_of},
     runs::Runs,
 };
@@ -25,42 +25,8 @@ const LAYOUT_SPAN: u64 = 64 << 20;
 const READ_TRIES: usize = 8;
 /// How often to start again for the sake of one version. A busy manifest never holds still.
 const RESTARTS_MAX: usize = 2;
-/// Reads count as a stream once they have run on for this long. Random tiles never do.
-const STREAM_MIN: u64 = 256 << 10;
-/// The kernel's own read-ahead arrives a little out of order.
-const STREAM_SLACK: u64 = 256 << 10;
-const READ_AHEAD_MAX: u64 = 16 << 20;
-/// Read-ahead is asked for in pieces of at least this size.
-const READ_AHEAD_STEP: u64 = 1 << 20;
 
 static ZEROS: [u8; 1 << 16] = [0; 1 << 16];
-
-/// Tells a stream from random reads on one handle.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct ReadAhead {
-    /// Where the stream has got to, and how many bytes of it have been read.
-    next: u64,
-    streamed: u64,
-    requested_to: u64,
-}
-
-impl ReadAhead {
-    /// Notes a read, and gives what to fetch beyond it.
-    fn after(&mut self, from: u64, to: u64) -> Option<(u64, u64)> {
-        if from.abs_diff(self.next) > STREAM_SLACK.min(self.streamed) {
-            *self = Self::default();
-        }
-        self.next = self.next.max(to);
-        self.streamed += to - from;
-        let start = self.requested_to.max(self.next);
-        let reach = (self.streamed * 2).min(READ_AHEAD_MAX);
-        let end = self.next.saturating_add(reach) / READ_AHEAD_STEP * READ_AHEAD_STEP;
-        (self.streamed >= STREAM_MIN && start < end).then(|| {
-            self.requested_to = end;
-            (start, end)
-        })
-    }
-}
 
 impl Client {
     /// The result is short only at the end of the file.
@@ -185,21 +151,6 @@ impl Client {
         push_zeros(&mut parts, to.saturating_sub(at));
         Ok(parts)
     }
-
-    fn read_ahead(&self, open: &Open, from: u64, to: u64, size: u64) {
-        let mut state = open.read_ahead.get();
-        let wanted = state.after(from, to).filter(|(start, _)| *start < size);
-        open.read_ahead.set(state);
-        let (ino, Some((start, end))) = (open.file.ino, wanted) else { return };
-        self.spawn(|client| async move {
-            let Ok((_, runs)) = client.committed_runs(ino, start, end).await else { return };
-            for extent in runs.iter() {
-                if let Data::Chunk { chunk, skip, len } = extent.data {
-                    client.0.chunks.prefetch(chunk, skip, len);
-                }
-            }
-        });
-    }
 }
 
 fn push_zeros(parts: &mut Vec<Bytes>, mut len: u64) {
@@ -207,29 +158,5 @@ fn push_zeros(parts: &mut Vec<Bytes>, mut len: u64) {
         let part = len.min(ZEROS.len() as u64);
         parts.push(Bytes::from_static(&ZEROS[..part as usize]));
         len -= part;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TILE: u64 = 64 << 10;
-
-    #[test]
-    fn random_tiles_are_not_read_ahead() {
-        let mut state = ReadAhead::default();
-        for tile in [900, 17, 400, 401, 3, 650, 90, 1000] {
-            assert_eq!(state.after(tile * TILE, (tile + 1) * TILE), None);
-        }
-    }
-
-    #[test]
-    fn a_stream_is_read_ahead_once_and_without_gaps() {
-        let mut state = ReadAhead::default();
-        let wanted: Vec<_> =
-            (0..1024).filter_map(|i| state.after(i * TILE, (i + 1) * TILE)).collect();
-        assert!(wanted.windows(2).all(|pair| pair[0].1 == pair[1].0));
-        assert_eq!(wanted.last().map(|range| range.1), Some(1024 * TILE + READ_AHEAD_MAX));
     }
 }

@@ -86,17 +86,17 @@ impl<'a> Report<'a> {
     }
 
     /// Adds up to `limit` entries, and the directory's own view.
+    ///
+    /// Even in a busy directory most entries are at rest, so they are granted.
     pub fn page(&mut self, dir: &Inode, after: u64, limit: usize) {
-        // Tokens for all that is in a busy directory would only slow down those who change it.
-        let in_bulk = self.may_grant && !self.is_contended(dir);
         self.view(dir);
         let mut found = self.records.entries(dir.attr.ino, after, limit + 1);
         let last = found.len() <= limit;
         found.truncate(limit);
         let mut entries = Vec::with_capacity(found.len());
         for (name, entry) in found {
-            let granted = in_bulk && self.grant_name(dir, &name);
-            if in_bulk && entry.ino.shard() == self.leader.shard {
+            let granted = self.grant_name(dir, &name);
+            if self.may_grant && entry.ino.shard() == self.leader.shard {
                 self.view_if_granted(entry.ino);
             }
             entries.push(Listed { name, entry, granted });

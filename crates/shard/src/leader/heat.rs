@@ -15,6 +15,10 @@ const RIVAL_TURNS: u32 = 2;
 /// Rivalry ends when the thing has not changed hands for this long.
 const QUIET: Duration = Duration::from_secs(4);
 
+/// A session that asks this often between two rivals' changes is no rival but a reader, such as
+/// `ls -l`, whose every `stat` passes through the directory. A rename asks about six times.
+const RIVAL_ASKS: u32 = 12;
+
 /// Churn takes this many recalls, in a run of changes with no gap longer than [`PAUSE`].
 const CHURN_RECALLS: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -79,15 +83,15 @@ impl HeatMap {
 
     /// Whether to grant a token that the session asks for.
     pub fn favours(&mut self, token: &Token, session: SessionId, now: Time) -> bool {
-        match self.0.get_mut(token) {
-            Some(heat) if heat.has_rivals(now) => false,
-            Some(heat) if heat.churns(now) => {
-                let asks = heat.asks.entry(session).or_default();
-                *asks = asks.saturating_add(1);
-                *asks >= CHURN_ASKS
-            }
-            _ => true,
-        }
+        let Some(heat) = self.0.get_mut(token) else { return true };
+        let needed = match (heat.has_rivals(now), heat.churns(now)) {
+            (true, _) => RIVAL_ASKS,
+            (false, true) => CHURN_ASKS,
+            (false, false) => return true,
+        };
+        let asks = heat.asks.entry(session).or_default();
+        *asks = asks.saturating_add(1);
+        *asks >= needed
     }
 
     pub fn favours_buffering(&self, ino: Ino, now: Time) -> bool {

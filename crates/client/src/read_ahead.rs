@@ -1,0 +1,119 @@
+//! Guessing what will be read next: the rest of a stream, or the other small files of a directory.
+
+use baton_wire::{
+    Ino,
+    fs::{Data, Extent},
+};
+
+use crate::{Client, cache::Inode, files::Open};
+
+/// Reads count as a stream once they have run on for this long. Random tiles never do.
+const STREAM_MIN: u64 = 256 << 10;
+/// The kernel's own read-ahead arrives a little out of order.
+const STREAM_SLACK: u64 = 256 << 10;
+const READ_AHEAD_MAX: u64 = 16 << 20;
+/// Read-ahead is asked for in pieces of at least this size.
+const READ_AHEAD_STEP: u64 = 1 << 20;
+
+/// Fetching a file of this size costs little more than the round trip does.
+const SMALL_FILE: u64 = 128 << 10;
+/// How many of a directory's small files are read whole before the others are fetched.
+const SIBLINGS_AFTER: u32 = 2;
+const SIBLINGS_MAX: usize = 128;
+
+/// Tells a stream from random reads on one handle.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ReadAhead {
+    /// Where the stream has got to, and how many bytes of it have been read.
+    next: u64,
+    streamed: u64,
+    requested_to: u64,
+}
+
+impl ReadAhead {
+    /// Notes a read, and gives what to fetch beyond it.
+    fn after(&mut self, from: u64, to: u64) -> Option<(u64, u64)> {
+        if from.abs_diff(self.next) > STREAM_SLACK.min(self.streamed) {
+            *self = Self::default();
+        }
+        self.next = self.next.max(to);
+        self.streamed += to - from;
+        let start = self.requested_to.max(self.next);
+        let reach = (self.streamed * 2).min(READ_AHEAD_MAX);
+        let end = self.next.saturating_add(reach) / READ_AHEAD_STEP * READ_AHEAD_STEP;
+        (self.streamed >= STREAM_MIN && start < end).then(|| {
+            self.requested_to = end;
+            (start, end)
+        })
+    }
+}
+
+impl Client {
+    /// Call it for each read of `from..to` in a file of this size.
+    pub(crate) fn read_ahead(&self, open: &Open, from: u64, to: u64, size: u64) {
+        if from == 0 && to >= size && size <= SMALL_FILE {
+            return self.read_siblings(open.file.ino);
+        }
+        let mut state = open.read_ahead.get();
+        let wanted = state.after(from, to).filter(|(start, _)| *start < size);
+        open.read_ahead.set(state);
+        let (ino, Some((start, end))) = (open.file.ino, wanted) else { return };
+        self.spawn(|client| async move {
+            let Ok((_, runs)) = client.committed_runs(ino, start, end).await else { return };
+            runs.iter().for_each(|extent| client.prefetch(extent));
+        });
+    }
+
+    /// A program that reads a few of a directory's small files mostly goes on to the others. Their
+    /// extents came with the listing, so fetching them all costs one round trip.
+    fn read_siblings(&self, ino: Ino) {
+        let Some(dir) = self.cached(ino, |file| file.listed_in) else { return };
+        let siblings = self.cached(dir, |dir| {
+            dir.small_reads.update(|reads| reads.saturating_add(1));
+            let entries =
+                dir.entries.as_ref().filter(|_| dir.small_reads.get() == SIBLINGS_AFTER)?;
+            Some(entries.values().map(|entry| entry.ino).collect::<Vec<_>>())
+        });
+        let Some(siblings) = siblings else { return };
+        // In a task of its own, so that the read which is being waited for goes out first.
+        self.spawn(|client| async move {
+            let small = |file: &Inode| {
+                file.layouts.first().filter(|_| file.attr.size <= SMALL_FILE).cloned()
+            };
+            let layouts = siblings.into_iter().filter_map(|ino| client.cached(ino, small));
+            for layout in layouts.take(SIBLINGS_MAX) {
+                layout.extents.iter().for_each(|extent| client.prefetch(extent));
+            }
+        });
+    }
+
+    fn prefetch(&self, extent: &Extent) {
+        if let Data::Chunk { chunk, skip, len } = extent.data {
+            self.0.chunks.prefetch(chunk, skip, len);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TILE: u64 = 64 << 10;
+
+    #[test]
+    fn random_tiles_are_not_read_ahead() {
+        let mut state = ReadAhead::default();
+        for tile in [900, 17, 400, 401, 3, 650, 90, 1000] {
+            assert_eq!(state.after(tile * TILE, (tile + 1) * TILE), None);
+        }
+    }
+
+    #[test]
+    fn a_stream_is_read_ahead_once_and_without_gaps() {
+        let mut state = ReadAhead::default();
+        let wanted: Vec<_> =
+            (0..1024).filter_map(|i| state.after(i * TILE, (i + 1) * TILE)).collect();
+        assert!(wanted.windows(2).all(|pair| pair[0].1 == pair[1].0));
+        assert_eq!(wanted.last().map(|range| range.1), Some(1024 * TILE + READ_AHEAD_MAX));
+    }
+}
