@@ -78,6 +78,14 @@ impl Client {
         Ok((entry, view.map(|view| self.with_unsaved(view.attr, None))))
     }
 
+    /// A directory's whole listing, if it is cached and no longer than this.
+    pub fn cached_entries(&self, dir: Ino, most: usize) -> Option<Vec<(Name, Entry)>> {
+        self.cached(dir, |inode| {
+            let entries = inode.entries.as_ref().filter(|entries| entries.len() <= most)?;
+            Some(entries.iter().map(|((_, name), entry)| (name.clone(), *entry)).collect())
+        })
+    }
+
     /// The entries whose cookies exceed `after`.
     pub async fn list(&self, dir: Ino, after: u64) -> Result<Listing> {
         let cached = self.cached(dir, |inode| {

@@ -14,11 +14,13 @@ mod names;
 mod nodes;
 mod pages;
 mod recall;
+mod renewal;
+mod renewer;
 
 use std::{
     cell::{Cell, RefCell},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
@@ -30,6 +32,7 @@ pub use door::{DOOR, Door};
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
 pub use recall::Link;
+pub use renewer::{FINISHED, UNFINISHED};
 
 use crate::{
     kernel::{device::Device, guard::Guard, init::Features, pool::Pool},
@@ -47,6 +50,8 @@ pub struct Caches {
     pub device: Arc<Device>,
     pub features: Features,
     pub door: Door,
+    pub renewer: renewer::Renewer,
+    mountpoint: PathBuf,
     guard: Guard,
     /// Every inode that the kernel has, or is about to have.
     inodes: RefCell<Map<Ino, Inode>>,
@@ -72,6 +77,8 @@ impl Caches {
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::new(&host, mountpoint, device.clone()),
+            renewer: renewer::Renewer::start()?,
+            mountpoint: mountpoint.to_owned(),
             guard: Guard::new()?,
             inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
             names: RefCell::default(),
@@ -113,5 +120,6 @@ impl Caches {
 
     fn window_moved(&self, until: Time) {
         self.watch.borrow().window_moved(until);
+        self.renew(until);
     }
 }

@@ -59,7 +59,8 @@ impl Filesystem {
     }
 
     pub async fn serve(self: Rc<Self>, mut request: Request, op: Op) {
-        let (work, began) = (meter::work(&op), self.host().now());
+        let is_ours = self.caches.renewer.is_thread(request.pid);
+        let (work, began) = (meter::work(&op).filter(|_| !is_ours), self.host().now());
         request.ino = self.caches.ino_of(request.node);
         if let Err(error) = self.dispatch(&request, op).await {
             self.caches.device.fail(request.unique, error);
@@ -100,6 +101,9 @@ impl Filesystem {
             Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
             Op::Release { handle } => Box::pin(self.release(request, handle)).await,
             Op::OpenDir => self.open_dir(request),
+            Op::ReadDir { io, plus: true } if self.caches.renewer.is_thread(request.pid) => {
+                self.renew(request, &io)
+            }
             Op::ReadDir { io, plus } => Box::pin(self.read_dir(request, &io, plus)).await,
             Op::ReleaseDir { handle } => self.release_dir(request, handle),
             Op::SetXattr { name, value, flags } => {

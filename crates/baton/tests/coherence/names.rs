@@ -243,3 +243,30 @@ fn a_directory_that_every_mount_moves_about_stays_alive() {
         }
     });
 }
+
+#[test]
+fn names_that_are_kept_renewed_are_still_recalled() {
+    const DIRECTORIES: u64 = 40;
+    let cluster = Cluster::up();
+    let places: Vec<_> = (0..DIRECTORIES).map(|round| directory(&cluster, round)).collect();
+    for [_, there] in &places {
+        ["scene", "texture"].into_iter().for_each(|name| replace(&there.join(name), 0));
+    }
+    // The second visit starts the renewals.
+    for _ in 0..3 {
+        places.iter().for_each(|[here, _]| assert_eq!(length(&here.join("scene")), 0));
+        thread::sleep(Duration::from_millis(1100));
+    }
+    for [here, there] in &places {
+        let [replaced, grown] = [0; 2].map(Progress::at);
+        let look = || {
+            replaced.check("a replaced name", || length(&here.join("scene")));
+            grown.check("a grown file", || length(&here.join("texture")));
+        };
+        while_checking(&[&look], || {
+            thread::sleep(Duration::from_millis(40));
+            grown.step(1, || fs::write(there.join("texture"), "1").unwrap());
+            replaced.step(1, || replace(&there.join("scene"), 1));
+        });
+    }
+}

@@ -42,12 +42,17 @@ impl Lifetimes<'_> {
         trusted: Option<Time>,
     ) -> Duration {
         let mut names = self.caches.names.borrow_mut();
-        let worthwhile = (entry.is_some() || names.missed_before(dir, name))
+        // A name that is missed for the first time is most likely about to be created.
+        let worthwhile = (entry.is_some() || names.was_sought(dir, name))
             && !names.is_hot(dir, self.now)
             && !self.caches.is_spare(dir);
         let Some(until) = trusted.filter(|_| worthwhile) else { return Duration::ZERO };
         let absent_until = if entry.is_none() { until } else { Time::default() };
-        names.record(dir, name, Lease { until, absent_until, entry, told_at: self.now });
+        names.record(
+            dir,
+            name,
+            Lease { until, absent_until, entry, told_at: self.now, ..Lease::default() },
+        );
         self.until(until)
     }
 

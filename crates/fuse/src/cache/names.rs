@@ -13,8 +13,15 @@ use crate::kernel::request::Node;
 
 /// How long after a recall a directory's names go without lifetimes.
 const COOL_DOWN: Duration = Duration::from_secs(5);
-/// How many missed names are remembered, at most.
-const MISSES: usize = 1 << 16;
+/// How many names are remembered as sought, at most.
+const SOUGHT_MAX: usize = 1 << 17;
+/// A lookup this long after a directory's first is a second visit.
+const REVISIT_AFTER: Duration = Duration::from_secs(1);
+/// How long a visit is remembered.
+const VISIT_MEMORY: Duration = Duration::from_secs(60);
+/// How long after a lookup lifetimes are renewed: this, and up to as much again, so that they do
+/// not all run out together.
+const RENEW_FOR: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lease {
@@ -24,6 +31,7 @@ pub struct Lease {
     /// What the name was last said to mean, unless that was nothing, and when.
     pub entry: Option<Entry>,
     pub told_at: Time,
+    pub renew_until: Time,
 }
 
 impl Lease {
@@ -39,6 +47,11 @@ impl Lease {
 pub struct Directory {
     pub leases: Map<Name, Lease>,
     hot_until: Time,
+    /// When a program first and last looked a name up here.
+    visits: Option<(Time, Time)>,
+    /// Until when its lifetimes are to be renewed, and when those of the last renewal end.
+    pub renew_until: Time,
+    pub renewed_until: Time,
     /// Batches of names that the kernel has been told to drop, and may still have.
     pub evictions: u32,
     /// When the lifetimes in those batches end.
@@ -49,15 +62,21 @@ pub struct Directory {
     pub barred: bool,
 }
 
+impl Directory {
+    pub fn is_renewed(&self, now: Time) -> bool {
+        self.renew_until > now && self.hot_until <= now
+    }
+}
+
 pub struct Names {
     pub directories: Map<Node, Directory>,
-    /// Fingerprints of names that were looked up and absent.
-    misses: Box<[u32]>,
+    /// Fingerprints of names that were looked up.
+    sought: Box<[u32]>,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self { directories: Map::default(), misses: vec![0; MISSES].into() }
+        Self { directories: Map::default(), sought: vec![0; SOUGHT_MAX].into() }
     }
 }
 
@@ -76,12 +95,33 @@ impl Names {
         directory
     }
 
-    /// Notes a miss. A name that is missed only once is most likely about to be created.
-    pub fn missed_before(&mut self, dir: Node, name: &Name) -> bool {
-        let hash = nodes::hash((dir, name));
-        let fingerprint = (hash >> 8) as u32 | 1;
-        let slot = &mut self.misses[(hash >> 40) as usize % MISSES];
-        std::mem::replace(slot, fingerprint) == fingerprint
+    pub fn was_sought(&self, dir: Node, name: &Name) -> bool {
+        let (slot, fingerprint) = fingerprint(dir, name);
+        self.sought[slot] == fingerprint
+    }
+
+    /// Notes a program's lookup, once it has been answered.
+    pub fn sought(&mut self, dir: Node, name: &Name, now: Time) {
+        let (slot, fingerprint) = fingerprint(dir, name);
+        let again = std::mem::replace(&mut self.sought[slot], fingerprint) == fingerprint;
+        let directory = self.directories.entry(dir).or_default();
+        let first = directory.visits.map_or(now, |(first, _)| first);
+        directory.visits = Some((first, now));
+        if now - first < REVISIT_AFTER {
+            return;
+        }
+        let until = now + RENEW_FOR + RENEW_FOR * (fingerprint >> 24) / 256;
+        directory.renew_until = directory.renew_until.max(until);
+        if let Some(lease) = directory.leases.get_mut(name).filter(|_| again) {
+            lease.renew_until = until;
+        }
+    }
+
+    /// This mount is changing the directory, and so holds its lock much of the time.
+    pub fn stop_renewing(&mut self, dir: Node) {
+        if let Some(directory) = self.directories.get_mut(&dir) {
+            (directory.visits, directory.renew_until) = Default::default();
+        }
     }
 
     pub fn record(&mut self, dir: Node, name: &Name, lease: Lease) {
@@ -96,9 +136,18 @@ impl Names {
     pub fn sweep(&mut self, now: Time) {
         self.directories.retain(|_, directory| {
             directory.leases.retain(|_, lease| lease.until + AFTERLIFE > now);
-            !directory.leases.is_empty() || directory.evictions > 0 || directory.hot_until > now
+            directory.visits.take_if(|(_, last)| now - *last > VISIT_MEMORY);
+            !directory.leases.is_empty()
+                || directory.evictions > 0
+                || directory.hot_until > now
+                || directory.visits.is_some()
         });
     }
+}
+
+fn fingerprint(dir: Node, name: &Name) -> (usize, u32) {
+    let hash = nodes::hash((dir, name));
+    ((hash >> 40) as usize % SOUGHT_MAX, (hash >> 8) as u32 | 1)
 }
 
 #[cfg(test)]
@@ -106,11 +155,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_second_miss_in_the_same_directory_counts() {
-        let (mut names, name) = (Names::default(), Name::new(b"texture.tx").unwrap());
-        assert!(!names.missed_before(Node(2), &name));
-        assert!(!names.missed_before(Node(3), &name));
-        assert!(names.missed_before(Node(2), &name));
+    fn only_a_directory_that_is_revisited_is_renewed_and_only_for_a_while() {
+        let (mut names, name, start) = (Names::default(), Name::new(b"a").unwrap(), Time(0));
+        let is_renewed = |names: &Names, now| names.directories[&Node(2)].is_renewed(now);
+        names.sought(Node(2), &name, start);
+        names.sought(Node(2), &name, start + REVISIT_AFTER / 2);
+        assert!(names.was_sought(Node(2), &name) && !names.was_sought(Node(3), &name));
+        assert!(!is_renewed(&names, start + REVISIT_AFTER));
+        names.sought(Node(2), &name, start + REVISIT_AFTER);
+        assert!(is_renewed(&names, start + RENEW_FOR));
+        assert!(!is_renewed(&names, start + REVISIT_AFTER + RENEW_FOR * 2));
     }
 
     #[test]

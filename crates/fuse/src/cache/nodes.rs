@@ -68,6 +68,10 @@ impl Nodes {
         self.own(self.ino(node)) != node
     }
 
+    pub fn place_of(&self, dir: Node) -> Option<&Place> {
+        self.homes.get(&self.ino(dir)).filter(|home| home.node == dir)?.place.as_ref()
+    }
+
     /// The id under which to tell the kernel of a directory. It may become the directory's own.
     pub fn for_directory(&mut self, ino: Ino, (parent, name): (Node, &Name)) -> Node {
         let home = self.homes.get(&ino);

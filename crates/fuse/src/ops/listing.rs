@@ -9,14 +9,15 @@ use baton_client::Listing;
 use baton_host::Map;
 use baton_wire::{
     Errno, Ino,
-    fs::{Entry, Kind, Name},
+    fs::{Entry, Kind, NAME_MAX, Name},
+    shard::SMALL_DIRECTORY,
 };
 use bytes::Bytes;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::{Filesystem, Result, names::Occasion};
 use crate::{
-    cache::{Lifetimes, Need},
+    cache::{FINISHED, Lifetimes, Need, UNFINISHED},
     kernel::{abi, convert, request::Request},
 };
 
@@ -68,28 +69,33 @@ impl Filesystem {
         let dots = dots.iter().map(|(cookie, name, entry)| (*cookie, name, entry));
         let named = page.rest(args.offset).iter().map(|(name, entry)| (name.cookie(), name, entry));
 
-        let lifetimes = self.caches.lifetimes();
-        let prefix = if plus { size_of::<abi::EntryOut>() } else { 0 };
-        let (mut reply, mut starts) = (Vec::new(), Vec::new());
+        let mut reply = Reply::new(self.caches.lifetimes(), args.size, plus);
         for (cookie, name, entry) in dots.filter(|dot| dot.0 > args.offset).chain(named) {
-            let len = (prefix + size_of::<abi::Dirent>() + name.0.len()).next_multiple_of(8);
-            let end = reply.len() + len;
-            if end > args.size as usize {
+            if !reply.has_room_for(name) {
                 break;
             }
-            if plus {
-                starts.push(reply.len());
-                let known =
-                    (cookie > DOT_DOT).then(|| self.known(&lifetimes, request, name, entry));
-                reply.extend_from_slice(known.flatten().unwrap_or_default().as_bytes());
-            }
-            let (name_len, kind) = (name.0.len() as u32, convert::type_bits(entry.kind) >> 12);
-            let dirent = abi::Dirent { ino: entry.ino.0, next: cookie, name_len, kind };
-            reply.extend_from_slice(dirent.as_bytes());
-            reply.extend_from_slice(&name.0);
-            reply.resize(end, 0);
+            let known =
+                (plus && cookie > DOT_DOT).then(|| self.known(&reply, request, name, entry));
+            reply.push(known.flatten().unwrap_or_default(), name, entry, cookie);
         }
-        lifetimes.send(request.unique, &reply, || without_lifetimes(reply.clone(), &starts));
+        reply.send(request);
+        Ok(())
+    }
+
+    /// Answers the renewer with the names whose lifetimes it is time to renew.
+    pub(super) fn renew(&self, request: &Request, args: &abi::IoIn) -> Result {
+        let listing = self.client.cached_entries(request.ino, SMALL_DIRECTORY);
+        let mut reply = Reply::new(self.caches.lifetimes(), args.size, true);
+        for (name, entry) in self.caches.due_names(request.node, listing) {
+            if !reply.has_room_for(&name) {
+                break;
+            }
+            if let Some(known) = self.known(&reply, request, &name, &entry) {
+                let next = if reply.is_nearly_full() { UNFINISHED } else { FINISHED };
+                reply.push(known, &name, &entry, next);
+            }
+        }
+        reply.send(request);
         Ok(())
     }
 
@@ -111,7 +117,7 @@ impl Filesystem {
     /// The page may be old by now, so only what tokens vouch for is put into the kernel's caches.
     fn known(
         &self,
-        lifetimes: &Lifetimes,
+        reply: &Reply,
         request: &Request,
         name: &Name,
         entry: &Entry,
@@ -119,16 +125,62 @@ impl Filesystem {
         self.client.trust_name(request.ino, name, Some(entry.ino))?;
         let attr = self.client.cached_attr(entry.ino)?;
         let tellable = self.caches.try_tell(&attr, self.caches.now(), Need::Reply);
-        tellable.then(|| self.entry(lifetimes, request, name, Some(&attr), Occasion::Listed))
+        tellable.then(|| self.entry(&reply.lifetimes, request, name, Some(&attr), Occasion::Listed))
     }
 }
 
-fn without_lifetimes(mut reply: Vec<u8>, starts: &[usize]) -> Vec<u8> {
-    for &start in starts {
-        if let Ok((entry, _)) = abi::EntryOut::read_from_prefix(&reply[start..]) {
-            let entry = convert::without_lifetimes(&entry);
-            reply[start..][..size_of_val(&entry)].copy_from_slice(entry.as_bytes());
-        }
+/// The entries of one reply.
+struct Reply<'a> {
+    lifetimes: Lifetimes<'a>,
+    bytes: Vec<u8>,
+    room: usize,
+    /// Where each entry's attributes are, if entries have them.
+    attrs_at: Option<Vec<usize>>,
+}
+
+impl<'a> Reply<'a> {
+    fn new(lifetimes: Lifetimes<'a>, room: u32, plus: bool) -> Self {
+        let (bytes, attrs_at) = (Vec::with_capacity(4096), plus.then(Vec::new));
+        Self { lifetimes, bytes, room: room as usize, attrs_at }
     }
-    reply
+
+    fn entry_len(&self, name_len: usize) -> usize {
+        let attrs = if self.attrs_at.is_some() { size_of::<abi::EntryOut>() } else { 0 };
+        (attrs + size_of::<abi::Dirent>() + name_len).next_multiple_of(8)
+    }
+
+    fn has_room_for(&self, name: &Name) -> bool {
+        self.bytes.len() + self.entry_len(name.0.len()) <= self.room
+    }
+
+    /// Whether the entry after the next may not fit.
+    fn is_nearly_full(&self) -> bool {
+        self.bytes.len() + 2 * self.entry_len(NAME_MAX) > self.room
+    }
+
+    fn push(&mut self, attrs: abi::EntryOut, name: &Name, entry: &Entry, next: u64) {
+        let end = self.bytes.len() + self.entry_len(name.0.len());
+        if let Some(attrs_at) = &mut self.attrs_at {
+            attrs_at.push(self.bytes.len());
+            self.bytes.extend_from_slice(attrs.as_bytes());
+        }
+        let (name_len, kind) = (name.0.len() as u32, convert::type_bits(entry.kind) >> 12);
+        let dirent = abi::Dirent { ino: entry.ino.0, next, name_len, kind };
+        self.bytes.extend_from_slice(dirent.as_bytes());
+        self.bytes.extend_from_slice(&name.0);
+        self.bytes.resize(end, 0);
+    }
+
+    fn send(self, request: &Request) {
+        self.lifetimes.send(request.unique, &self.bytes, || {
+            let mut bytes = self.bytes.clone();
+            for &at in self.attrs_at.iter().flatten() {
+                if let Ok((attrs, _)) = abi::EntryOut::read_from_prefix(&bytes[at..]) {
+                    let attrs = convert::without_lifetimes(&attrs);
+                    bytes[at..][..size_of_val(&attrs)].copy_from_slice(attrs.as_bytes());
+                }
+            }
+            bytes
+        });
+    }
 }

@@ -41,7 +41,9 @@ impl Filesystem {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
-        self.answer_entry(request, name, attr.as_ref(), Occasion::Found, &[])
+        self.answer_entry(request, name, attr.as_ref(), Occasion::Found, &[])?;
+        self.caches.sought(request, name);
+        Ok(())
     }
 
     pub(super) fn at_the_door(&self, request: &Request, op: Op) -> Result {

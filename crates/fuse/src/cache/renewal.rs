@@ -1,0 +1,91 @@
+//! Choosing whose lifetimes to renew before they end.
+//!
+//! A lifetime cannot outlast the window, so a program that comes back every few seconds would find
+//! them all over, and pay a request for each name. Directories that are revisited are therefore
+//! renewed in the background. The kernel's hits are invisible to us, so renewal stops after a
+//! while, and starts again at the next miss.
+
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+
+use baton_host::{Set, Time};
+use baton_wire::{
+    Ino,
+    fs::{Entry, Name},
+    timing::RENEW_EVERY,
+};
+
+use super::{Caches, renewer::Round};
+use crate::kernel::request::{Node, Request};
+
+/// A lifetime that ends within this time would not last until the next chance to renew it.
+const DUE_WITHIN: Duration = RENEW_EVERY.saturating_add(Duration::from_millis(250));
+/// The most directories, and the most names, that are kept renewed.
+const DIRECTORIES_MAX: usize = 2048;
+const NAMES_MAX: usize = 32 * 1024;
+const DEPTH_MAX: usize = 256;
+
+impl Caches {
+    /// Notes a lookup that has been answered.
+    pub fn sought(&self, request: &Request, name: &Name) {
+        if !self.renewer.is_thread(request.pid) {
+            self.names.borrow_mut().sought(request.node, name, self.host.now());
+        }
+    }
+
+    /// Starts a round of renewals, now that the window ends at `until`.
+    pub(super) fn renew(&self, until: Time) {
+        let now = self.host.now();
+        let mut names = self.names.borrow_mut();
+        let mut wanted: Vec<_> = names
+            .directories
+            .iter_mut()
+            .filter(|(_, directory)| directory.is_renewed(now))
+            .collect();
+        if wanted.len() > DIRECTORIES_MAX {
+            wanted.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.renew_until));
+            wanted.truncate(DIRECTORIES_MAX);
+        }
+        let (mut round, mut count) = (Round { due: Vec::new(), kept: Set::default() }, 0);
+        for (node, directory) in wanted {
+            count += directory.leases.len();
+            if count > NAMES_MAX {
+                break;
+            }
+            round.kept.insert(*node);
+            if directory.renewed_until < now + DUE_WITHIN {
+                directory.renewed_until = until;
+                round.due.extend(self.path_of(*node).map(|path| (*node, path)));
+            }
+        }
+        self.renewer.send(round);
+    }
+
+    /// The names in a directory that this round has not renewed yet: from its listing if that is
+    /// given, and otherwise those that were sought again.
+    pub fn due_names(&self, dir: Node, listing: Option<Vec<(Name, Entry)>>) -> Vec<(Name, Entry)> {
+        let (names, now) = (self.names.borrow(), self.host.now());
+        let Some(directory) = names.directories.get(&dir).filter(|d| d.is_renewed(now)) else {
+            return Vec::new();
+        };
+        let mut due = listing.unwrap_or_else(|| {
+            let sought = directory.leases.iter().filter(|(_, lease)| lease.renew_until > now);
+            sought.filter_map(|(name, lease)| Some((name.clone(), lease.entry?))).collect()
+        });
+        due.retain(|(name, _)| {
+            directory.leases.get(name).is_none_or(|lease| lease.until < directory.renewed_until)
+        });
+        due
+    }
+
+    fn path_of(&self, mut dir: Node) -> Option<PathBuf> {
+        let (nodes, mut names) = (self.nodes.borrow(), Vec::new());
+        while dir != Node::from(Ino::ROOT) {
+            let (parent, name) = nodes.place_of(dir).filter(|_| names.len() < DEPTH_MAX)?;
+            names.push(OsStr::from_bytes(&name.0));
+            dir = *parent;
+        }
+        let mut path = self.mountpoint.clone();
+        path.extend(names.iter().rev());
+        Some(path)
+    }
+}

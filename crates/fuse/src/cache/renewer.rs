@@ -1,0 +1,103 @@
+//! A thread that lists directories on our own mount, so that we can renew lifetimes in bulk.
+//!
+//! The kernel takes a lifetime only in a reply, so someone has to ask. One `READDIRPLUS` reply can
+//! carry new lifetimes for all the names in a directory, and for their attributes.
+
+use std::{
+    cell::Cell,
+    io,
+    mem::MaybeUninit,
+    os::fd::OwnedFd,
+    path::PathBuf,
+    sync::mpsc::{self, Receiver, SyncSender},
+    thread,
+};
+
+use baton_host::{Map, Set};
+use rustix::fs::{CWD, Mode, OFlags, RawDir, ResolveFlags, SeekFrom};
+
+use crate::kernel::request::Node;
+
+/// The offsets with which a reply to this thread says whether to ask again.
+pub const FINISHED: u64 = 1;
+pub const UNFINISHED: u64 = 2;
+const BUFFER_LEN: usize = 32 * 1024;
+/// The most replies that one directory takes, at one page each on older kernels.
+const REPLIES_MAX: usize = 256;
+
+pub struct Round {
+    /// The directories that are due, each with its path.
+    pub due: Vec<(Node, PathBuf)>,
+    /// The directories to keep open for later rounds. While there are any, the mount is busy.
+    pub kept: Set<Node>,
+}
+
+pub struct Renewer {
+    rounds: SyncSender<Round>,
+    thread: u32,
+    /// How many directories the thread was last told to keep open.
+    kept: Cell<usize>,
+}
+
+impl Renewer {
+    pub fn start() -> io::Result<Self> {
+        let ((rounds, work), (started, id)) = (mpsc::sync_channel(1), mpsc::channel());
+        thread::Builder::new().name("fuse-renewer".into()).spawn(move || {
+            drop_descriptors();
+            let _ = started.send(rustix::thread::gettid().as_raw_nonzero().get() as u32);
+            renew(&work);
+        })?;
+        Ok(Self { rounds, thread: id.recv().map_err(io::Error::other)?, kept: Cell::new(0) })
+    }
+
+    pub fn is_thread(&self, thread: u32) -> bool {
+        thread == self.thread
+    }
+
+    /// A round is skipped if the last ones are stuck.
+    pub fn send(&self, round: Round) {
+        let kept = round.kept.len();
+        let is_news = !round.due.is_empty() || kept != self.kept.get();
+        if is_news && self.rounds.try_send(round).is_ok() {
+            self.kept.set(kept);
+        }
+    }
+}
+
+/// If the daemon is killed while this thread waits for its reply, the thread cannot exit until the
+/// connection closes. So it must not hold the connection open, nor the node's sockets and locks.
+fn drop_descriptors() {
+    // SAFETY: it closes only this thread's own copies, and the thread uses none of them.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+}
+
+/// Failures are not reported: a directory that is not renewed is merely looked up again.
+fn renew(rounds: &Receiver<Round>) {
+    let mut open = Map::<Node, OwnedFd>::default();
+    let mut buffer = vec![MaybeUninit::uninit(); BUFFER_LEN];
+    for Round { due, kept } in rounds {
+        open.retain(|node, _| kept.contains(node));
+        for (node, path) in due {
+            let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+            let reopen =
+                || rustix::fs::openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS);
+            if let Some(dir) = open.remove(&node).or_else(|| reopen().ok())
+                && list(&dir, &mut buffer).is_ok()
+            {
+                open.insert(node, dir);
+            }
+        }
+    }
+}
+
+/// The kernel asks for attributes only at the start of a directory, so each request starts there.
+fn list(dir: &OwnedFd, buffer: &mut [MaybeUninit<u8>]) -> rustix::io::Result<()> {
+    for _ in 0..REPLIES_MAX {
+        rustix::fs::seek(dir, SeekFrom::Start(0))?;
+        RawDir::new(dir, buffer).next().transpose()?;
+        if rustix::fs::tell(dir)? != UNFINISHED {
+            break;
+        }
+    }
+    Ok(())
+}
