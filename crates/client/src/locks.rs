@@ -7,7 +7,7 @@ use baton_host::{Either, race};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Lock, LockFamily, LockMode},
-    shard::{Change, Detail, Query},
+    shard::{Answer, Change, Detail, Query, ticket},
 };
 
 use crate::{Client, Handle, Result, files::File, request::unexpected};
@@ -16,7 +16,11 @@ type Owner = (LockFamily, u64);
 
 /// The locks that this mount holds on one file, or may hold.
 #[derive(Default)]
-pub(crate) struct HeldLocks(BTreeMap<Owner, Held>);
+pub(crate) struct HeldLocks {
+    by_owner: BTreeMap<Owner, Held>,
+    /// The tickets of waiters whose callers have given up. They may be in the queue still.
+    strays: Vec<u64>,
+}
 
 struct Held {
     /// The handle through which the owner last locked.
@@ -27,18 +31,18 @@ struct Held {
 
 impl HeldLocks {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_owner.is_empty()
     }
 
     /// Whether a byte-range lock overlaps `from..to`.
     pub(crate) fn covers_any(&self, from: u64, to: u64) -> bool {
-        let held = self.0.iter().filter(|((family, _), _)| *family == LockFamily::Range);
+        let held = self.by_owner.iter().filter(|((family, _), _)| *family == LockFamily::Range);
         held.flat_map(|(_, held)| &held.ranges).any(|(start, end)| *start < to && *end >= from)
     }
 
     fn record(&mut self, handle: Handle, lock: &Lock) {
         let owner = (lock.family, lock.owner);
-        let old = self.0.remove(&owner);
+        let old = self.by_owner.remove(&owner);
         let mut ranges = Vec::new();
         for &(start, end) in old.iter().flat_map(|held| &held.ranges) {
             if start < lock.start {
@@ -52,7 +56,7 @@ impl HeldLocks {
             ranges.push((lock.start, lock.end));
         }
         if !ranges.is_empty() {
-            self.0.insert(owner, Held { handle, ranges });
+            self.by_owner.insert(owner, Held { handle, ranges });
         }
     }
 }
@@ -73,12 +77,23 @@ impl Client {
         self.drain(file).await?;
         let session = self.session().await?;
         open.check()?;
-        let outcome = match self.submit_lock(session, file.ino, lock, wait).await {
-            Ok(Some(ticket)) => self.await_lock(session, file.ino, ticket, interrupted).await,
-            outcome => outcome.map(drop),
+        self.cancel_strays(session, file).await?;
+        let (ino, pending) = (file.ino, self.begin(session, file.ino.shard(), Vec::new()));
+        let ticket = ticket(session, pending.seq);
+        let outcome = match self.finish(pending, Change::Lock { ino, lock, wait }).await {
+            Ok(Answer { outcome: Ok(Detail::Queued { .. }), .. }) => {
+                self.await_lock(session, ino, ticket, interrupted).await
+            }
+            Ok(answer) => answer.outcome.map(drop),
+            Err(abandoned) => Err(abandoned.into()),
         };
         if !self.session_is(session) {
             return Err(Errno::IO);
+        }
+        if wait && outcome == Err(Errno::IO) {
+            file.locks.borrow_mut().strays.push(ticket);
+            let cancel = Change::CancelLock { ino, ticket };
+            self.spawn(|client| async move { client.insist(session, ino, cancel).await });
         }
         // After `EIO` the lock may be ours all the same, so a close must try to release it.
         if outcome.is_ok() || (outcome == Err(Errno::IO) && lock.mode != LockMode::Unlock) {
@@ -97,19 +112,15 @@ impl Client {
         }
     }
 
-    /// Gives a ticket if the lock was queued.
-    async fn submit_lock(
-        &self,
-        session: SessionId,
-        ino: Ino,
-        lock: Lock,
-        wait: bool,
-    ) -> Result<Option<u64>> {
-        let pending = self.begin(session, ino.shard(), Vec::new());
-        match self.finish(pending, Change::Lock { ino, lock, wait }).await?.outcome? {
-            Detail::Queued { ticket } => Ok(Some(ticket)),
-            _ => Ok(None),
+    /// It must come before an unlock, or a stray could be granted afterwards and held for ever.
+    async fn cancel_strays(&self, session: SessionId, file: &File) -> Result<()> {
+        let (ino, strays) = (file.ino, file.locks.borrow().strays.clone());
+        for ticket in strays {
+            let pending = self.begin(session, ino.shard(), Vec::new());
+            self.finish(pending, Change::CancelLock { ino, ticket }).await?;
+            file.locks.borrow_mut().strays.retain(|stray| *stray != ticket);
         }
+        Ok(())
     }
 
     async fn await_lock(
@@ -119,23 +130,15 @@ impl Client {
         ticket: u64,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
-        let cancel = Change::CancelLock { ino, ticket };
-        match race(self.ask(ino.shard(), Query::AwaitLock { ino, ticket }), interrupted).await {
-            Either::Left(Ok(_)) => return Ok(()),
-            Either::Left(Err(_)) => {}
-            Either::Right(()) => {
-                let pending = self.begin(session, ino.shard(), Vec::new());
-                if let Ok(answer) = self.finish(pending, cancel.clone()).await {
-                    return match answer.outcome? {
-                        Detail::Cancelled => Err(Errno::INTR),
-                        _ => Ok(()),
-                    };
-                }
-            }
+        let granted = self.ask(ino.shard(), Query::AwaitLock { ino, ticket });
+        if let Either::Left(answer) = race(granted, interrupted).await {
+            return answer.map(drop).map_err(|_| Errno::IO);
         }
-        // A waiter that nobody is behind must not stay in the queue.
-        self.spawn(|client| async move { client.insist(session, ino, cancel).await });
-        Err(Errno::IO)
+        let pending = self.begin(session, ino.shard(), Vec::new());
+        match self.finish(pending, Change::CancelLock { ino, ticket }).await?.outcome? {
+            Detail::Cancelled => Err(Errno::INTR),
+            _ => Ok(()),
+        }
     }
 
     /// Closing any descriptor of a file drops the process's range locks on it.
@@ -147,7 +150,7 @@ impl Client {
     pub(crate) async fn unlock_at_release(&self, file: &Rc<File>, handle: Handle) {
         let next = || {
             let locks = file.locks.borrow();
-            locks.0.iter().find(|(_, held)| held.handle == handle).map(|(owner, _)| *owner)
+            locks.by_owner.iter().find(|(_, held)| held.handle == handle).map(|(owner, _)| *owner)
         };
         // A failure has already waited, and the end of the session empties the list.
         while let Some(owner) = next() {
@@ -156,16 +159,17 @@ impl Client {
     }
 
     async fn unlock_all(&self, file: &Rc<File>, (family, owner): Owner) -> Result<()> {
-        if !file.locks.borrow().0.contains_key(&(family, owner)) {
+        if !file.locks.borrow().by_owner.contains_key(&(family, owner)) {
             return Ok(());
         }
         self.drain(file).await?;
         let session = self.session().await?;
+        self.cancel_strays(session, file).await?;
         let lock = Lock { family, owner, pid: 0, mode: LockMode::Unlock, start: 0, end: u64::MAX };
         let pending = self.begin(session, file.ino.shard(), Vec::new());
         // Any outcome will do: if the file has gone, so have its locks.
         self.finish(pending, Change::Lock { ino: file.ino, lock, wait: false }).await?;
-        file.locks.borrow_mut().0.remove(&(family, owner));
+        file.locks.borrow_mut().by_owner.remove(&(family, owner));
         Ok(())
     }
 }

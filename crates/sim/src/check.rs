@@ -8,7 +8,7 @@ mod search;
 
 use std::fmt;
 
-pub use liveness::Expectation;
+pub use liveness::{Expectation, PROMISED};
 
 use crate::history::History;
 

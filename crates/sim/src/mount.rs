@@ -9,7 +9,7 @@ use baton_client::{Access, Client, Handle};
 use baton_host::{Gate, Host};
 use baton_wire::{
     Errno, Ino, NodeId, Role,
-    fs::{Attr, Caller, Entry, Kind, Lock, Name, NewInode, RenameMode, SetAttr},
+    fs::{Attr, Caller, Entry, Kind, Lock, Name, NewInode, RenameMode, SetAttr, XattrMode},
 };
 use baton_world::World;
 use bytes::Bytes;
@@ -249,9 +249,28 @@ impl Mount {
     }
 
     pub async fn truncate(&self, ino: Ino, size: u64) -> Outcome<()> {
-        let set = SetAttr { size: Some(size), ..SetAttr::default() };
-        self.modify("truncate", ino, size, async move |client| {
+        self.set_attr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await
+    }
+
+    pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Outcome<()> {
+        self.modify("set attributes", ino, (set.size, set.gid), async move |client| {
             client.set_attr(ino, set).await.map(drop)
+        })
+        .await
+    }
+
+    /// Sets the inode's one extended attribute.
+    pub async fn set_xattr(&self, ino: Ino, value: Bytes) -> Outcome<()> {
+        self.modify("set xattr", ino, value.clone(), async move |client| {
+            client.set_xattr(ino, "user.note".into(), Some(value), XattrMode::Any).await
+        })
+        .await
+    }
+
+    /// Empty if it has never been set.
+    pub async fn xattr(&self, ino: Ino) -> Outcome<Bytes> {
+        self.request("xattr", ino, async |daemon, ino| {
+            Ok(daemon.client.xattrs(ino).await?.first().map_or(Bytes::new(), |all| all.1.clone()))
         })
         .await
     }

@@ -19,14 +19,16 @@ use baton_host::Signal;
 use baton_wire::{NodeId, council::WatchMap};
 use baton_world::{DRIFT_MAX_PPM, DiskFaults, Envelope, Rng, Verdict, World};
 
-use crate::{Cluster, Trouble, Violation, check::Expectation, workload::Pace};
+use crate::{
+    Cluster, Trouble, Violation,
+    check::{Expectation, PROMISED},
+    workload::Pace,
+};
 
 /// Blocks of method numbers: renewals, the council, shards, recalls, stores, Raft, transactions.
 const AIMS: [RangeInclusive<u16>; 8] =
     [101..=101, 100..=107, 200..=201, 201..=201, 300..=301, 400..=419, 500..=599, 600..=699];
 const AIM_PATIENCE: Duration = Duration::from_millis(300);
-/// The hard limit of promise 5.
-const PROMISED: Duration = Duration::from_secs(30);
 
 fn millis(range: Range<u64>) -> Range<Duration> {
     Duration::from_millis(range.start)..Duration::from_millis(range.end)

@@ -1,5 +1,6 @@
 //! Programs that use the cluster and write down what happens. They judge nothing.
 
+mod attributes;
 mod counters;
 mod files;
 mod frames;
@@ -36,6 +37,8 @@ pub enum Job {
     Counters,
     /// Files that are written, published by a rename, read elsewhere and unlinked while open.
     Frames,
+    /// Changes of group and of extended attributes.
+    Attributes,
 }
 
 pub trait Workload {
@@ -46,8 +49,14 @@ pub trait Workload {
 }
 
 impl Job {
-    pub const ALL: [Self; 5] =
-        [Self::Names, Self::Overwrites, Self::Appends, Self::Counters, Self::Frames];
+    pub const ALL: [Self; 6] = [
+        Self::Names,
+        Self::Overwrites,
+        Self::Appends,
+        Self::Counters,
+        Self::Frames,
+        Self::Attributes,
+    ];
 
     pub async fn set_up(self, program: &mut Program) -> Result<Rc<dyn Workload>, Errno> {
         let dir = program.make(Ino::ROOT, &format!("{self:?}"), Kind::Dir).await?;
@@ -56,6 +65,7 @@ impl Job {
             Self::Overwrites => Rc::new(files::Sharing::new(program, dir, false).await?),
             Self::Appends => Rc::new(files::Sharing::new(program, dir, true).await?),
             Self::Counters => Rc::new(counters::Counters::new(program, dir).await?),
+            Self::Attributes => Rc::new(attributes::Attributes::new(program, dir).await?),
             Self::Frames => Rc::new(frames::Frames::new(program, dir).await?),
         })
     }

@@ -137,6 +137,12 @@ pub enum Change {
     CancelLock { ino: Ino, ticket: u64 },
 }
 
+/// The ticket that a session's change gets if it is a lock that has to wait. Its sender can work
+/// that out, and so cancel a request that was never answered.
+pub fn ticket(session: SessionId, seq: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&crate::encode(&(session, seq)))
+}
+
 /// Why there is no answer. None of these says whether an earlier attempt took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {

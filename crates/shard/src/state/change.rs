@@ -3,7 +3,7 @@
 use baton_wire::{
     Errno, Ino, SessionId, ShardId,
     fs::{Attr, Data, Entry, Timestamp},
-    shard::{Change, Detail},
+    shard::{Change, Detail, ticket},
     token::Token,
 };
 use serde::{Deserialize, Serialize};
@@ -147,7 +147,9 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         Change::Compact { ino, content_version, extent } => {
             content::compact(draft, session, *ino, *content_version, extent)
         }
-        Change::Lock { ino, lock, wait } => locks::request(draft, session, *ino, *lock, *wait),
+        Change::Lock { ino, lock, wait } => {
+            locks::request(draft, session, *ino, *lock, wait.then(|| ticket(session, order.seq)))
+        }
         Change::CancelLock { ino, ticket } => Ok(locks::cancel(draft, session, *ino, *ticket)),
     }
 }

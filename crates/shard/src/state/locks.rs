@@ -136,17 +136,18 @@ impl Records<'_> {
     }
 }
 
+/// With a ticket, a lock that cannot be had at once joins the queue.
 pub fn request(
     draft: &mut Draft,
     session: SessionId,
     ino: Ino,
     lock: Lock,
-    wait: bool,
+    ticket: Option<u64>,
 ) -> Result<Detail, Halt> {
     if lock.start > lock.end {
         return Err(Errno::INVAL.into());
     }
-    let (claim, ticket, since) = (Claim { session, lock }, draft.index, draft.now);
+    let (claim, since) = (Claim { session, lock }, draft.now);
     if lock.mode == LockMode::Unlock {
         edit(draft, ino, |locks| locks.set(claim));
         return Ok(Detail::Done);
@@ -157,13 +158,13 @@ pub fn request(
             locks.held.retain(|held| !held.same_owner(&claim) || held.lock.mode == lock.mode);
         }
         // A request that will not wait fails only for a lock that is held, as `F_GETLK` reports.
-        let ahead = if wait { locks.waiting.len() } else { 0 };
+        let ahead = if ticket.is_some() { locks.waiting.len() } else { 0 };
         if locks.held.len() + locks.waiting.len() >= LOCKS_MAX {
             Err(Errno::NOLCK)
         } else if locks.admits(&claim, ahead) {
             locks.set(claim);
             Ok(Detail::Done)
-        } else if wait {
+        } else if let Some(ticket) = ticket {
             locks.waiting.push(Waiter { ticket, claim, since });
             Ok(Detail::Queued { ticket })
         } else {

@@ -15,8 +15,23 @@ use crate::{
 
 pub fn are_linearizable(history: &History) -> Result<(), String> {
     let tags = history.tags.borrow();
-    let steps: Vec<_> = history.names.borrow().iter().filter_map(|e| step(e, &tags)).collect();
+    let mut steps: Vec<_> = history.names.borrow().iter().filter_map(|e| step(e, &tags)).collect();
+    allow_for_own_kernel(&mut steps);
     linearize(Names::new(&history.roots.borrow()), &steps)
+}
+
+/// While an unlink or rename is in progress, Linux goes on resolving the old name without asking
+/// any file system. Another thread on the same machine may meanwhile see the lower link count, just
+/// as on a local disk. So such a sighting need not come before that machine's later lookups.
+fn allow_for_own_kernel(steps: &mut [Step<NameOp>]) {
+    let unbinds =
+        |step: &&Step<_>| matches!(step.op, NameOp::Remove { .. } | NameOp::Rename { .. });
+    let changes: Vec<_> = steps.iter().filter(unbinds).map(|s| (s.actor, s.start..s.end)).collect();
+    for step in steps.iter_mut().filter(|step| !matches!(step.op, NameOp::Lookup { .. })) {
+        let own =
+            changes.iter().filter(|(actor, time)| *actor == step.actor && time.contains(&step.end));
+        step.end = own.map(|(_, time)| time.end).fold(step.end, Ord::max);
+    }
 }
 
 fn step(event: &Event<NameOp>, tags: &BTreeMap<Ino, u32>) -> Option<Step<NameOp>> {

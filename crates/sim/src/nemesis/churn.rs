@@ -29,6 +29,7 @@ impl Nemesis {
         self.wait(self.pick(&[0..10_000, 60_000..66_000])).await;
         self.pace.rush();
         self.fell(second);
+        let second_failure = Some(self.world.now());
         self.wait(5000..20_000).await;
         for node in [first, second].into_iter().filter(|_| self.chance(0.5)) {
             self.injured.borrow_mut().insert(node);
@@ -36,7 +37,7 @@ impl Nemesis {
         }
         self.mend_everything();
         let limit = Duration::from_secs(20);
-        Expectation::new(vec![first, second], limit, limit)
+        Expectation { second_failure, ..Expectation::new(vec![first, second], limit, limit) }
     }
 
     pub(super) fn join(&self, _: NodeId, _: NodeId) {

@@ -288,3 +288,20 @@ fn a_notice_outlives_the_council_leader() {
         assert_eq!(s.a.lookup(ROOT, &file).await, Ok(None));
     });
 }
+
+#[test]
+fn a_request_for_a_lock_that_is_never_answered_leaves_nothing_queued() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let [waiter, holder, next] =
+            [s.a.open(ino, true).await, s.b.open(ino, true).await, s.c.open(ino, true).await]
+                .map(Result::unwrap);
+        let lock = |owner| whole_file(owner, LockMode::Exclusive);
+        s.b.lock(holder, lock(holder.0), MINUTE).await.unwrap();
+        s.intercept(Verdict::Drop, |packet| packet.to.node == A && packet.from.role == Role::Shard);
+        assert_eq!(s.a.lock(waiter, lock(waiter.0), MINUTE).await, Err(Errno::IO));
+        s.release();
+        s.a.close(waiter).await.and(s.b.close(holder).await).unwrap();
+        assert_eq!(s.c.lock(next, lock(next.0), SECOND).await, Ok(()));
+    });
+}
