@@ -12,7 +12,7 @@ use std::{
 
 use baton_host::{Map, Time};
 use baton_wire::{
-    Call, Ino, NodeId, ShardId,
+    Call, Ino, NodeId, SessionId, ShardId,
     map::ShardInfo,
     shard::{Change, Refusal},
     timing::HOLD,
@@ -43,6 +43,8 @@ const HOME_SHUNNED: Duration = Duration::from_secs(5);
 /// The bounds of the random pause after meeting another transaction. It doubles each time.
 const BACKOFF_MIN: Duration = Duration::from_millis(2);
 const BACKOFF_MAX: Duration = Duration::from_millis(100);
+/// A mount normally reports within this time that its caches show its own change.
+const CATCH_UP: Duration = Duration::from_millis(400);
 /// A chain of parents longer than this can only be a loop in damaged data.
 const DEPTH_MAX: usize = 1 << 16;
 
@@ -50,7 +52,7 @@ const DEPTH_MAX: usize = 1 << 16;
 #[derive(Default)]
 pub struct Transactions {
     last_number: Cell<u64>,
-    /// These may yet commit.
+    /// These may yet commit, or have but must not show it yet.
     undecided: RefCell<BTreeSet<TxnId>>,
     /// These are committed, and all their participants know.
     pub finished: RefCell<Vec<TxnId>>,
@@ -63,6 +65,17 @@ struct Transaction {
     leader: Rc<Leader>,
     id: TxnId,
     participants: Vec<ShardId>,
+    telltale: Option<Telltale>,
+}
+
+/// A participant's link count or parent would show that this shard's names have changed, while the
+/// sender's kernel may still resolve them. The participant cannot know that, so its claims stay
+/// until the sender has caught up or given those names back (I4).
+struct Telltale {
+    session: SessionId,
+    seq: u64,
+    /// How long the sender is left to catch up by itself.
+    grace: Duration,
 }
 
 impl Drop for Transaction {
@@ -72,10 +85,10 @@ impl Drop for Transaction {
         if leader.check().is_err() {
             return;
         }
-        leader.transactions.undecided.borrow_mut().remove(&txn);
         if let Some(decision) = leader.records().decision(txn) {
-            return leader.spread(txn, decision);
+            return leader.spawn(leader.clone().publish(txn, decision, self.telltale.take()));
         }
+        leader.transactions.undecided.borrow_mut().remove(&txn);
         for &shard in &self.participants {
             let (leader, abort) = (leader.clone(), Finish { shard, txn, commit: None });
             self.leader.spawn(async move { leader.call_shard(shard, &abort, PEER_PATIENCE).await });
@@ -117,6 +130,21 @@ impl<'a> Coordinator<'a> {
             _ => return Err(Refusal::Unavailable),
         }
         Ok(())
+    }
+
+    /// The order is about to be proposed.
+    pub fn before_commit(&mut self, order: &Order) {
+        let (Some(transaction), Some(prepared)) = (&mut self.prepared, &order.evidence.prepared)
+        else {
+            return;
+        };
+        let tells = |step: &Step| matches!(step, Step::Link { .. } | Step::Unlink { .. });
+        if prepared.steps.iter().any(tells) || order.evidence.ancestry.is_some() {
+            // Hardly anyone looks at a removed directory, and `rm -r` needs its tokens.
+            let is_rmdir = matches!(order.change, Change::Remove { directory: true, .. });
+            let grace = if is_rmdir { CATCH_UP } else { Duration::ZERO };
+            transaction.telltale = Some(Telltale { session: order.session, seq: order.seq, grace });
+        }
     }
 
     async fn lock_moves(&mut self, from: Ino, to: Ino, order: &mut Order) -> Result<(), Refusal> {
@@ -225,8 +253,26 @@ impl Leader {
         let propose = |(shard, steps)| Propose { shard, txn, session, expiry, own_seq, steps };
         self.transactions.undecided.borrow_mut().insert(txn);
         let participants = parts.keys().copied().collect();
-        let transaction = Transaction { leader: self.clone(), id: txn, participants };
+        let transaction =
+            Transaction { leader: self.clone(), id: txn, participants, telltale: None };
         (transaction, parts.into_iter().map(propose).collect())
+    }
+
+    async fn publish(self: Rc<Self>, txn: TxnId, decision: Decision, telltale: Option<Telltale>) {
+        if let Some(Telltale { session, seq, grace }) = telltale {
+            let (kept, progress) =
+                (|| self.tokens.borrow().kept_through(session, seq), &self.recalls.progress);
+            if !grace.is_zero() {
+                let _either_way =
+                    self.host().timeout(grace, progress.until(|| kept().is_empty())).await;
+            }
+            while !kept().is_empty() {
+                self.recall(kept());
+                progress.wait().await;
+            }
+        }
+        self.transactions.undecided.borrow_mut().remove(&txn);
+        self.spread(txn, decision);
     }
 
     /// Tells the participants of a committed transaction.

@@ -67,6 +67,7 @@ impl Leader {
             match stall {
                 None => {
                     self.note_change(&order, &footprint, &std::mem::take(&mut recalled));
+                    coordinator.before_commit(&order);
                     let order = Box::new(Order {
                         cleared: footprint,
                         calm: self.calm_mark(),

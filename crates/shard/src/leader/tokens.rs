@@ -65,7 +65,11 @@ struct Ahead {
     /// The change comes after this index in the log.
     after: u64,
     tokens: Vec<Token>,
+    telltales: Vec<Token>,
 }
+
+/// A token, and a session's change that touched it.
+type Marks = BTreeSet<(Token, SessionId, u64)>;
 
 pub struct TokenTable {
     capacity: usize,
@@ -76,7 +80,10 @@ pub struct TokenTable {
     /// Tokens that must not be granted, and how many requests say so.
     pins: Map<Token, usize>,
     /// Tokens that a session kept through its own change, which its caches may not show yet.
-    ahead: BTreeSet<(Token, SessionId, u64)>,
+    ahead: Marks,
+    /// The inodes that such a change linked, unlinked or moved. Their attributes show that it has
+    /// happened, so they stand for all that it kept, whether or not they are held themselves.
+    telltales: Marks,
     sessions: Map<SessionId, SessionState>,
     /// Where the sweep goes on.
     swept: Option<Token>,
@@ -84,8 +91,8 @@ pub struct TokenTable {
 
 impl TokenTable {
     pub fn new(capacity: usize) -> Self {
-        let (holders, pins, ahead, sessions) = Default::default();
-        Self { capacity, count: 0, serial: 0, holders, pins, ahead, sessions, swept: None }
+        let (holders, pins, ahead, telltales, sessions, swept) = Default::default();
+        Self { capacity, count: 0, serial: 0, holders, pins, ahead, telltales, sessions, swept }
     }
 
     pub fn next_serial(&mut self) -> u64 {
@@ -100,7 +107,10 @@ impl TokenTable {
         state.seen_below = state.seen_below.max(header.seen_below);
         let before = self.ahead.len();
         while let Some(first) = state.ahead.first_entry().filter(|e| *e.key() < state.seen_below) {
-            let (seq, Ahead { tokens, .. }) = first.remove_entry();
+            let (seq, Ahead { tokens, telltales, .. }) = first.remove_entry();
+            for token in telltales {
+                self.telltales.remove(&(token, header.session, seq));
+            }
             for token in tokens {
                 self.ahead.remove(&(token, header.session, seq));
             }
@@ -133,6 +143,7 @@ impl TokenTable {
         self.count < self.capacity
             && !self.pins.contains_key(token)
             && self.others_ahead(token, session).next().is_none()
+            && self.betrayed_by(token, session).next().is_none()
     }
 
     /// Records a grant. The caller has asked [`Self::can_grant`], unless the session is bound to
@@ -208,11 +219,19 @@ impl TokenTable {
             names.for_each(|name| self.grant(name.clone(), session, serial));
         }
         let held: Vec<_> = kept().filter(|token| self.holds(token, session)).cloned().collect();
-        if !held.is_empty() {
-            self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
-            let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
-            ahead.or_insert(Ahead { after, tokens: Vec::new() }).tokens.extend(held);
+        if held.is_empty() {
+            return;
         }
+        let is_parent =
+            |ino| changed.iter().any(|t| matches!(t, Token::Name(dir, _) if *dir == ino));
+        let telltales =
+            changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
+        self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
+        self.telltales.extend(telltales.clone().map(|token| (token.clone(), session, seq)));
+        let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
+        let ahead = ahead.or_insert(Ahead { after, tokens: Vec::new(), telltales: Vec::new() });
+        ahead.tokens.extend(held);
+        ahead.telltales.extend(telltales.cloned());
     }
 
     /// The grants that must end before the sender's request may go on.
@@ -227,6 +246,9 @@ impl TokenTable {
             let holders = self.others_ahead(token, sender.session);
             obstacles.extend(holders.map(|session| (session, token.clone())));
         }
+        for token in footprint.tokens() {
+            obstacles.extend(self.betrayed_by(token, sender.session));
+        }
         obstacles
     }
 
@@ -234,6 +256,16 @@ impl TokenTable {
     pub fn oldest_ahead(&self) -> Option<u64> {
         let changes = self.sessions.values().flat_map(|state| state.ahead.values());
         changes.map(|ahead| ahead.after).min()
+    }
+
+    /// The grants that the session is still ahead on through one change.
+    pub fn kept_through(&self, session: SessionId, seq: u64) -> Vec<(SessionId, Token)> {
+        let ahead = self.sessions.get(&session).and_then(|state| state.ahead.get(&seq));
+        let kept = ahead.into_iter().flat_map(|ahead| &ahead.tokens).cloned();
+        kept.filter(|token| self.ahead.contains(&(token.clone(), session, seq)))
+            .filter(|token| self.holds(token, session))
+            .map(|token| (session, token))
+            .collect()
     }
 
     /// The names in a directory that another session is ahead on.
@@ -293,6 +325,7 @@ impl TokenTable {
         if self.sessions.len() < before {
             let sessions = &self.sessions;
             self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
+            self.telltales.retain(|(_, session, _)| sessions.contains_key(session));
         }
     }
 
@@ -301,13 +334,32 @@ impl TokenTable {
     }
 
     fn others_ahead(&self, token: &Token, session: SessionId) -> impl Iterator<Item = SessionId> {
-        let first = (!self.ahead.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
-        let marks = first.into_iter().flat_map(|first| self.ahead.range(first..));
-        marks
-            .take_while(move |(marked, ..)| marked == token)
-            .map(|(_, other, _)| *other)
-            .filter(move |other| *other != session && self.holds(token, *other))
+        let others = marks_by_others(&self.ahead, token, session).map(|(other, _)| other);
+        others.filter(|other| self.holds(token, *other))
     }
+
+    /// What other sessions are ahead on through the changes that this inode's attributes show.
+    fn betrayed_by(
+        &self,
+        token: &Token,
+        session: SessionId,
+    ) -> impl Iterator<Item = (SessionId, Token)> {
+        let changes = marks_by_others(&self.telltales, token, session);
+        changes.flat_map(|(other, seq)| self.kept_through(other, seq))
+    }
+}
+
+fn marks_by_others(
+    marks: &Marks,
+    token: &Token,
+    session: SessionId,
+) -> impl Iterator<Item = (SessionId, u64)> {
+    let first = (!marks.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
+    let from_first = first.into_iter().flat_map(|first| marks.range(first..));
+    from_first
+        .take_while(move |(marked, ..)| marked == token)
+        .filter(move |(_, other, _)| *other != session)
+        .map(|(_, other, seq)| (*other, *seq))
 }
 
 /// Where a rename's two names are.

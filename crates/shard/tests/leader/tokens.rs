@@ -70,6 +70,22 @@ fn a_sender_that_is_ahead_is_recalled_before_anyone_sees_its_change() {
 }
 
 #[test]
+fn a_link_count_shows_no_unlink_while_the_sender_may_still_resolve_the_name() {
+    script(async |farm| {
+        let (sender, other) = (farm.mount().await, farm.mount().await);
+        let near = sender.make(ROOT, "near", Kind::File).await.unwrap();
+        let far = sender.mkdir_off(ROOT, "far", &[ROOT]).await;
+        sender.catches_up.set(false);
+        for (label, ino, directory) in [("near", near, false), ("far", far, true)] {
+            sender.look_up(ROOT, label).await;
+            sender.remove(ROOT, label, directory).await.unwrap();
+            assert_eq!(other.stat(ino).await.unwrap().nlink, 0);
+            assert!(sender.recalled.take().contains(&Token::Name(ROOT, name(label))), "{label}");
+        }
+    });
+}
+
+#[test]
 fn a_sender_that_has_caught_up_keeps_its_tokens() {
     script(async |farm| {
         let (sender, other) = (farm.mount().await, farm.mount().await);
