@@ -23,7 +23,18 @@ raises false alarms, and one that forgives too much finds nothing. It was writte
 MooseFS 3.0.117 mounts with their default caches, it reported 27 stale reads and sizes among 2,311, and no valid order for 15
 locked ranges and 5 arenas. (MooseFS does not promise those things. That run ended with calls still hanging, cause unknown.)
 
-**Wrong guesses.** Both false alarms on tmpfs were the test's own: recorders run as threads share their POSIX locks, and
+With one safeguard removed at a time, on real mounts:
+
+| Removed | Scenario | Result |
+|---|---|---|
+| kernel invalidation | `calm`, 10 s | caught: 129 of 5,666 reads and 194 of 1,885 stats were stale |
+| recall | `calm`, 10 s | caught by every checker |
+| the duplicate-request table | `random`, 40 s | caught once: a record appended twice. Not caught in one `kill-two` |
+| the fence check | `stalled-holder`, `pause` | **not caught.** Presumably the mount stops sending first. Only the simulator holds a write in flight for that long |
+
+**Wrong guesses.** We first allowed two nodes both to win `rename(a, b)`, because Linux reports success by itself when its
+two lookups give one inode, and wrote that no file system could prevent it. The mount can, by giving the second lookup a fresh
+node id, so the allowance is gone. Both false alarms on tmpfs were the test's own: recorders run as threads share their POSIX locks, and
 after unsharing the descriptor table, `/proc/self/fd` is the wrong table. And the first stalled holder made its 20,000
 files in one directory, where the kernel allows one create at a time; on a machine at load 100 it had not finished after
 180 s. They are now spread over 40 directories, which also brings every shard's fence into the test.

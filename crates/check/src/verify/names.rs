@@ -17,7 +17,7 @@ pub fn check(history: &History) -> Finding {
         grouped(history, |call| if let Op::Name(arena, _) = call.op { Some(arena) } else { None });
     for arena in arenas.values() {
         let (calls, timed): (Vec<_>, Vec<_>) =
-            arena.iter().filter_map(|&call| Some((call, timed(call, arena)?))).unzip();
+            arena.iter().filter_map(|&call| Some((call, timed(call)?))).unzip();
         finding.search(history, &Names, &calls, &timed);
     }
     finding
@@ -28,8 +28,6 @@ struct Step {
     reply: Reply,
     /// Stands for what it creates, until someone sees its inode number.
     birthmark: Inode,
-    /// See [`may_do_nothing`].
-    may_do_nothing: bool,
 }
 
 enum Reply {
@@ -38,7 +36,7 @@ enum Reply {
     Lost,
 }
 
-fn timed(call: &Call, arena: &[&Call]) -> Option<Timed<Step>> {
+fn timed(call: &Call) -> Option<Timed<Step>> {
     let Op::Name(_, op) = call.op else { return None };
     let reply = match (call.answer(), call.errno().and_then(|errno| op.refusal(errno))) {
         (Some(answer), _) => Reply::Answered(answer.clone()),
@@ -47,32 +45,8 @@ fn timed(call: &Call, arena: &[&Call]) -> Option<Timed<Step>> {
         _ => Reply::Lost,
     };
     let end = (!matches!(reply, Reply::Lost)).then_some(call.end);
-    let may_do_nothing = call.answer().is_some() && may_do_nothing(call, op, arena);
     let birthmark = Inode::Unseen { node: call.node, start: call.start };
-    Some(Timed { start: call.start, end, op: Step { op, reply, birthmark, may_do_nothing } })
-}
-
-/// Linux looks up a rename's source and then its target, and reports success without asking the file
-/// system if they are one inode. If another node moves the source to the target between the two
-/// lookups, both renames succeed. No file system can prevent that, so it is allowed then, and only then.
-fn may_do_nothing(call: &Call, op: NameOp, arena: &[&Call]) -> bool {
-    let NameOp::Rename { to: target, mode: RenameMode::Replace | RenameMode::Exchange, .. } = op
-    else {
-        return false;
-    };
-    let fills_target = |other: NameOp| match other {
-        NameOp::Rename { from, to, mode } => {
-            to == target || (from == target && mode == RenameMode::Exchange)
-        }
-        NameOp::Link { to, .. } => to == target,
-        _ => false,
-    };
-    arena.iter().take_while(|other| other.start <= call.end).any(|other| {
-        let Op::Name(_, op) = other.op else { return false };
-        let refused = other.errno().is_some_and(|errno| op.refusal(errno).is_some());
-        let running = other.end >= call.start || other.answer().is_none();
-        other.node != call.node && running && !refused && fills_target(op)
-    })
+    Some(Timed { start: call.start, end, op: Step { op, reply, birthmark } })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -102,9 +76,7 @@ impl Model for Names {
             (op, Reply::Answered(Answer::Inode(inode))) => tree.after(op, Inode::Known(*inode)),
             (op, _) => tree.after(op, step.birthmark),
         };
-        let idle =
-            matches!(step.op, NameOp::Rename { to, .. } if step.may_do_nothing && tree.has(to));
-        next.into_iter().chain(idle.then(|| tree.clone())).collect()
+        next.into_iter().collect()
     }
 
     fn only_observes(&self, step: &Step) -> bool {
