@@ -27,7 +27,10 @@ pub fn start_storage(
         rack: config.rack().into(),
     };
     let roles = [
-        start(machine, Role::Council, async |host| Ok(baton_council::run(host, council).await?))?,
+        start(machine, Role::Council, async |host| {
+            baton_os::raise_council_priority();
+            Ok(baton_council::run(host, council).await?)
+        })?,
         start(machine, Role::Shard, async |host| {
             Ok(baton_shard::run(host, baton_shard::Config::default()).await?)
         })?,
