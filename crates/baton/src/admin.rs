@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, anyhow, ensure};
 use baton_os::{Machine, Rights};
-use baton_rpc::{CouncilLink, Rpc};
+use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, Role, ShardId, admin::GetMap, council::Led, map::ClusterMap, shard::Refusal,
 };
@@ -54,13 +54,14 @@ impl Target {
             machine.identity().rights == Rights::Storage,
             "a workstation cannot administer the cluster; run this on a storage node"
         );
-        machine.run(Role::Admin, async |host| command(Admin::new(Rpc::new(host), &config)).await)?
+        let seeds = config.seeds_for(machine.identity());
+        machine.run(Role::Admin, async |host| command(Admin::new(Rpc::new(host), &seeds)).await)?
     }
 }
 
 impl Admin {
-    pub fn new(rpc: Rpc, config: &Config) -> Self {
-        Self { council: CouncilLink::new(rpc.clone(), &config.seeds()), rpc }
+    pub fn new(rpc: Rpc, seeds: &[Seed]) -> Self {
+        Self { council: CouncilLink::new(rpc.clone(), seeds), rpc }
     }
 
     /// Asks the council's leader, and gives up if there is none.

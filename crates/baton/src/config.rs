@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use baton_os::Credentials;
+use baton_os::{Credentials, Identity, Rights};
 use baton_rpc::Seed;
 use baton_wire::NodeId;
 use serde::{Deserialize, Serialize};
@@ -160,6 +160,13 @@ impl Config {
 
     pub fn seeds(&self) -> Vec<Seed> {
         self.seeds.iter().map(|(node, endpoint)| (NodeId(*node), endpoint.0.clone())).collect()
+    }
+
+    /// A storage node's own agent remembers the council, even once all the seeds have been retired.
+    pub fn seeds_for(&self, Identity { node, rights }: Identity) -> Vec<Seed> {
+        let own = (rights == Rights::Storage).then(|| (node, self.endpoint.0.clone()));
+        let others = self.seeds().into_iter().filter(|seed| seed.0 != node);
+        own.into_iter().chain(others).collect()
     }
 
     pub fn rack(&self) -> &str {

@@ -2,11 +2,12 @@
 
 use std::{process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use baton_wire::{
     NodeId,
-    admin::{Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status},
+    admin::{Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status, WriteOff},
     map::Standing,
+    timing::{DRIFT_MARGIN, WINDOW},
 };
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -36,7 +37,7 @@ Examples:
         #[arg(long, conflicts_with = "keep")]
         cancel: bool,
     },
-    /// Let a node be stopped for a while with no rebuild; returns once it leads nothing
+    /// Let a node be stopped for a while with no rebuild; meanwhile it leads and caches nothing
     #[command(
         after_help = "Example:\n  baton maintenance 7 && ssh node7 reboot\n  baton maintenance 7 --end"
     )]
@@ -52,6 +53,20 @@ Examples:
         after_help = "If the node is alive, its mount rejoins by itself.\n\nExample:\n  baton evict 7"
     )]
     Evict(Chosen),
+    /// Give up on data whose every copy is on lost disks or on nodes that will never return
+    #[command(after_help = "\
+Files with such data give EIO until they are deleted; `baton fsck` lists them. Afterwards the dead
+nodes can be drained. If one does return, it erases what it held.
+
+Example:
+  baton write-off --yes")]
+    WriteOff {
+        #[command(flatten)]
+        target: Target,
+        /// Really do it. Without this, only say what would be given up
+        #[arg(long)]
+        yes: bool,
+    },
     /// Limit how fast each node copies data for repairs and moves
     #[command(after_help = "Examples:\n  baton rebuild-cap 50\n  baton rebuild-cap --off")]
     RebuildCap {
@@ -84,6 +99,7 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
         }
         Verb::Maintenance { chosen, .. } => chosen.run(set_aside),
         Verb::Evict(chosen) => chosen.run(evict),
+        Verb::WriteOff { target, yes } => target.run(async |admin| write_off(&admin, yes).await),
         Verb::RebuildCap { target, rate, .. } => target.run(async |admin| cap(&admin, rate).await),
     }?;
     Ok(ExitCode::SUCCESS)
@@ -144,6 +160,8 @@ async fn set_aside(admin: &Admin, node: NodeId) -> Result<()> {
     loop {
         let status = admin.ask(&GetStatus).await?;
         if find(&status, node)?.shards_led == 0 && status.council_leader != node {
+            // Its mount gets no new window, but a new council leader assumes that it has one.
+            host.sleep(WINDOW + DRIFT_MARGIN).await;
             println!("Node {node} may be stopped. Afterwards: baton maintenance {node} --end");
             return Ok(());
         }
@@ -161,6 +179,22 @@ async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
             println!("Node {node} is fenced: nothing that it had yet to save will be applied.");
         }
         None => println!("Node {node} has no session, so it holds no locks or tokens."),
+    }
+    Ok(())
+}
+
+async fn write_off(admin: &Admin, confirmed: bool) -> Result<()> {
+    let trios = admin.ask(&GetStatus).await?.stranded_trios;
+    let count = trios.len();
+    if trios.is_empty() {
+        println!("There is nothing to give up: a node counts as dead after a minute of silence.");
+    } else if confirmed {
+        admin.ask(&WriteOff { trios }).await?;
+        let left = admin.ask(&GetStatus).await?.stranded_trios.len();
+        ensure!(left == 0, "{left} trios are left, for want of working nodes with room");
+        println!("Gave up on {count} trios. `baton fsck` lists the files that have lost data.");
+    } else {
+        bail!("{count} trios have no copy left; --yes gives up on their data for good");
     }
     Ok(())
 }

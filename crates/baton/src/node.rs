@@ -47,7 +47,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
         if let Some(address) = config.http {
-            let admin = Admin::new(Rpc::new(host.clone()), &config);
+            let admin = Admin::new(Rpc::new(host.clone()), &config.seeds_for(machine.identity()));
             let site =
                 web::Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
             host.spawn(site.serve(address));

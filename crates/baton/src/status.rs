@@ -150,8 +150,11 @@ fn advice(status: &Status) -> Vec<String> {
     let serving = status.nodes.iter().filter(|node| node.info.is_serving()).count();
     let short_groups: usize = status.groups_by_voters[..VOTERS].iter().sum();
     let lines = [
-        (!status.lost_trios.is_empty())
-            .then(|| "`baton fsck` lists the files that are affected.".into()),
+        (!status.stranded_trios.is_empty()).then(|| {
+            "`baton fsck` lists the files that are affected. If their disks are gone for good, run \
+             `baton write-off`."
+                .into()
+        }),
         about(
             |node| is_missing(node) && !node.holds_nothing(),
             "silent. Start again if you can; after a minute the others make new copies.",
@@ -246,6 +249,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "groups_by_voters": status.groups_by_voters,
         "trios_by_copies": status.trios_by_copies,
         "lost_trios": status.lost_trios,
+        "stranded_trios": status.stranded_trios,
         "rebuild": {
             "bytes_left": status.bytes_to_copy,
             "bytes_per_second": status.copy_rate,

@@ -123,9 +123,9 @@ impl Client {
         client
     }
 
-    /// Finishes once the client has a session and a window.
+    /// Finishes once the client has a session that has been renewed.
     pub async fn ready(&self) {
-        self.0.session_changed.until(|| self.window().is_some()).await;
+        self.0.session_changed.until(|| self.usable_session().is_some()).await;
     }
 
     pub fn usage(&self) -> Usage {

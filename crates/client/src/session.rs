@@ -142,11 +142,12 @@ impl Client {
         // Notices come first: the new window must not cover a token that they void.
         self.act_on_notices(id);
         let mut session = self.0.session.borrow_mut();
-        session.window_end = sent + WINDOW;
+        let window_end = if renewal.opens_window { sent + WINDOW } else { sent };
+        session.window_end = window_end;
         session.usage = renewal.usage;
         drop(session);
         self.0.map.heard_at(sent);
-        self.0.kernel.window_moved(sent + WINDOW);
+        self.0.kernel.window_moved(window_end);
         self.0.session_changed.notify();
     }
 

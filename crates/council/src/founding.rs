@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     LABEL_MAX,
     agent::identity::{Identity, IdentityFile},
+    messages::Stamp,
 };
 
 const DIR: &str = "council";
@@ -38,7 +39,7 @@ pub fn found(disk: &dyn Disk, founders: &[Founder]) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
     }
     write_founders(disk, &founders)?;
-    file.write(&Identity::default())
+    file.write(&Identity { stamp: first_stamp(&founders), ..Identity::default() })
 }
 
 fn check(founders: &[Founder]) -> Result<(), String> {
@@ -80,6 +81,11 @@ pub(crate) fn read_founders(disk: &dyn Disk) -> io::Result<Vec<Founder>> {
     let sound =
         bytes.split_last_chunk().filter(|(list, sum)| crc32c::crc32c(list).to_le_bytes() == **sum);
     Ok(sound.and_then(|(list, _)| decode(list).ok()).unwrap_or_default())
+}
+
+/// It depends on the founders, so that a founder's disk from another cluster does not pass for ours.
+pub(crate) fn first_stamp(founders: &[Founder]) -> Stamp {
+    Stamp { disk: crc32c::crc32c(&encode(founders)).into(), count: 0 }
 }
 
 /// The first council: the lowest-numbered nodes, a rack at a time.

@@ -12,7 +12,7 @@ use std::{
 use baton_host::Time;
 use baton_wire::{
     NodeId, SessionId,
-    map::ClusterMap,
+    map::{ClusterMap, Standing},
     timing::{DRIFT_MARGIN, LEASE, WINDOW},
 };
 
@@ -80,6 +80,7 @@ impl Leases {
             }
             let closes = arrived + TRUST;
             match lease.windows.back_mut() {
+                _ if !gets_windows(map, session.node) => {}
                 Some(last) if last.version == map.version => last.closes = last.closes.max(closes),
                 _ => lease.windows.push_back(Window { version: map.version, closes }),
             }
@@ -145,6 +146,10 @@ impl Lease {
         let oldest_open = self.windows.iter().find(|window| window.closes > now);
         oldest_open.map_or(u64::MAX, |window| window.version.max(self.acknowledged))
     }
+}
+
+pub fn gets_windows(map: &ClusterMap, node: NodeId) -> bool {
+    map.nodes.get(&node).is_none_or(|info| info.standing != Standing::Maintenance)
 }
 
 pub fn live_sessions(map: &ClusterMap) -> impl Iterator<Item = SessionId> {

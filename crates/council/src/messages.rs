@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// that shows less than the council has heard is an older copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
-    /// Zero at founding, and drawn afresh whenever the node has lost its past.
+    /// Drawn afresh whenever the node has lost its past.
     pub disk: u64,
     /// It only rises, even from one of a node's disks to the next.
     pub count: u64,

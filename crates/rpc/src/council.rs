@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Map, Time};
+use baton_host::{Either, Map, Signal, Time, race};
 use baton_wire::{
     Call, NodeId,
     council::{Led, Redirect, Relay},
@@ -40,6 +40,8 @@ struct Link {
     failures: RefCell<Map<NodeId, Time>>,
     /// The last node that pointed to a leader, and so the first to ask when that one fails.
     guide: Cell<Option<NodeId>>,
+    /// Notified when a hint changes the route.
+    rerouted: Signal,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,8 +57,8 @@ impl CouncilLink {
         }
         let seeds: Vec<_> = seeds.iter().map(|(node, _)| *node).collect();
         let candidates = RefCell::new(seeds.clone());
-        let (route, failures, guide) = Default::default();
-        Self(Rc::new(Link { rpc, seeds, candidates, route, failures, guide }))
+        let (route, failures, guide, rerouted) = Default::default();
+        Self(Rc::new(Link { rpc, seeds, candidates, route, failures, guide, rerouted }))
     }
 
     /// Learns who sits on the council now.
@@ -74,8 +76,9 @@ impl CouncilLink {
     /// Takes a hint, such as the sender of a nudge. That the leader reaches us does not show that
     /// we reach it, so a recent failure outweighs the hint.
     pub fn suggest(&self, leader: NodeId) {
-        if self.avoided_until(leader).is_none() {
-            self.0.route.set(Some(Route::Direct(leader)));
+        let direct = Some(Route::Direct(leader));
+        if self.avoided_until(leader).is_none() && self.0.route.replace(direct) != direct {
+            self.0.rerouted.notify();
         }
     }
 
@@ -92,8 +95,12 @@ impl CouncilLink {
     pub async fn attempt<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> Option<T> {
         if let Some(route) = self.choose_route() {
             let (Route::Direct(node) | Route::Through { seat: node, .. }) = route;
-            let reply = self.send(route, request).await;
-            // Another call, or a hint, may have found a better route in the meantime.
+            // Word of a new leader ends the wait for the old one, which may be dead.
+            let rerouted = self.0.rerouted.wait();
+            let Either::Left(reply) = race(self.send(route, request), rerouted).await else {
+                return None;
+            };
+            // Another call may have found a better route in the meantime.
             let is_current = self.0.route.get() == Some(route);
             match reply {
                 Some(Ok(reply)) => return Some(reply),

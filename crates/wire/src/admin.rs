@@ -32,6 +32,8 @@ pub struct Status {
     pub trios_by_copies: [usize; 4],
     /// The trios whose every complete copy was on a disk that has been lost.
     pub lost_trios: Vec<TrioId>,
+    /// Those, and the trios whose every holder is dead.
+    pub stranded_trios: Vec<TrioId>,
     pub bytes_to_copy: u64,
     /// The bytes a second at which that has been falling.
     pub copy_rate: u64,
@@ -95,6 +97,14 @@ pub struct SetRebuildCap {
     pub bytes_per_second: Option<u64>,
 }
 call!(704, Council, SetRebuildCap => Led<()>);
+
+/// Gives up on the missing chunks of stranded trios, and gives those trios working members again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteOff {
+    /// Those that the operator has been shown, so that a stray copy cannot condemn others.
+    pub trios: Vec<TrioId>,
+}
+call!(705, Council, WriteOff => Led<()>);
 
 /// Why the council will not do as the operator asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

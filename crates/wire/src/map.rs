@@ -52,7 +52,7 @@ pub struct NodeInfo {
 pub enum Standing {
     #[default]
     Active,
-    /// Expected back: nothing is rebuilt on its account, and it leads nothing.
+    /// Expected back: nothing is rebuilt on its account, and it leads and caches nothing.
     Maintenance,
     Draining,
     Removed,

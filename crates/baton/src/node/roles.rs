@@ -60,7 +60,10 @@ pub fn start_mount(
     machine: &Machine,
     options: baton_fuse::Options,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
-    let mut client = baton_client::Config::new(config.seeds(), config.endpoint.as_str().into());
+    let mut client = baton_client::Config::new(
+        config.seeds_for(machine.identity()),
+        config.endpoint.as_str().into(),
+    );
     if let Some(mib) = config.memory.dirty_mib {
         client.dirty_bytes = u64::from(mib.get()) * MIB;
     }

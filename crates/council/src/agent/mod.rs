@@ -110,7 +110,9 @@ impl Agent {
             Some(Identity { node: Some(owner), .. }) if owner != host.node() => {
                 return Err(Error::ForeignDisk(owner));
             }
-            Some(Identity { node: None, .. }) => founders_identity(host.node(), &founders),
+            Some(Identity { node: None, stamp, .. }) => {
+                Identity { stamp, ..founders_identity(host.node(), &founders) }
+            }
             Some(identity) if !identity.role_dirs.is_subset(&role_dirs) => {
                 tracing::warn!("a directory is gone from this disk, so the rest is not trusted");
                 blank_identity(&host, identity.peers)

@@ -2,10 +2,10 @@
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
-use baton_host::{Either, Signal, race};
+use baton_host::{Signal, race};
 use baton_rpc::introduce;
 use baton_wire::{
-    Address, NodeId, Role, TrioId,
+    Address, Role, TrioId,
     council::{DiskFailed, DiskRolledBack, Nudge, StoreLoad, WatchMap, Watched},
     timing::HOLD,
 };
@@ -18,7 +18,6 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// What the council's nudges have said.
 #[derive(Default)]
 struct Nudges {
-    sender: Cell<Option<NodeId>>,
     version: Cell<u64>,
     arrived: Signal,
 }
@@ -68,15 +67,10 @@ impl Agent {
         let nudges = self.listen_for_nudges();
         let mut known_trios = None;
         loop {
-            let (sent, nudger) = (self.host().now(), nudges.sender.get());
+            let sent = self.host().now();
             let was_registering = self.is_registering.get();
             let report = self.compose_report(known_trios.as_deref());
-            // A nudge from a new leader ends the wait for the old one, which may be dead.
-            let new_leader = nudges.arrived.until(|| nudges.sender.get() != nudger);
-            let Either::Left(Some(briefing)) = race(self.link.attempt(&report), new_leader).await
-            else {
-                continue;
-            };
+            let Some(briefing) = self.link.attempt(&report).await else { continue };
             let is_outdated =
                 was_registering || report.stamp.disk != self.identity.borrow().stamp.disk;
             if is_outdated && briefing.is_err() {
@@ -99,7 +93,6 @@ impl Agent {
         self.rpc.listen(move |from, Nudge { version }| {
             if from.role == Role::Council {
                 link.suggest(from.node);
-                heard.sender.set(Some(from.node));
                 heard.version.set(heard.version.get().max(version));
                 heard.arrived.notify();
             }

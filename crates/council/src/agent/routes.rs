@@ -55,6 +55,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add(&[Role::Admin], Leader::set_standing);
         routes.add(&[Role::Admin], Leader::evict);
+        routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);
 
         let routes = Rc::new(routes);

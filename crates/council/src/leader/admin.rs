@@ -4,12 +4,15 @@ use std::rc::Rc;
 
 use baton_wire::{
     NodeId,
-    admin::{Denied, Evict, GetMap, GetStatus, SetRebuildCap, SetStanding, Status},
+    admin::{Denied, Evict, GetMap, GetStatus, SetRebuildCap, SetStanding, Status, WriteOff},
     map::{ClusterMap, Standing},
 };
 
 use super::{Answer, Leader, status::status};
-use crate::state::{Command, may_take_standing};
+use crate::{
+    plan,
+    state::{Command, may_take_standing},
+};
 
 impl Leader {
     pub async fn get_status(self: Rc<Self>, _: NodeId, _: GetStatus) -> Answer<Status> {
@@ -66,6 +69,15 @@ impl Leader {
             self.commit(Command::RebuildCap(asked.bytes_per_second)).await?;
         }
         Ok(())
+    }
+
+    pub async fn write_off(self: Rc<Self>, _: NodeId, WriteOff { trios }: WriteOff) -> Answer<()> {
+        let steps = plan::write_off(&self.council.state(), &self.roster.borrow(), &trios);
+        if steps.is_empty() {
+            return self.confirm().await;
+        }
+        tracing::warn!(?trios, "an operator has given up on these trios' missing chunks");
+        self.commit(Command::Plan(steps)).await
     }
 
     fn status(&self) -> Status {

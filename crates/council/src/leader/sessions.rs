@@ -11,7 +11,10 @@ use baton_wire::{
 };
 
 use super::{Answer, Leader};
-use crate::state::{Command, State};
+use crate::{
+    leases::gets_windows,
+    state::{Command, State},
+};
 
 /// How often a revocation looks whether it has settled.
 const REVOKE_POLL: Duration = Duration::from_millis(10);
@@ -67,6 +70,7 @@ impl Leader {
             .until(|state| self.leases.borrow_mut().renew(session, arrived, state.map()))
             .await;
         Ok(Renewal {
+            opens_window: gets_windows(self.council.state().map(), node),
             update: self.council.state().history.since(renew.have),
             usage: self.usage.get(),
         })

@@ -11,6 +11,7 @@ use baton_wire::{
 };
 
 use crate::{
+    plan::stranded_trios,
     roster::Roster,
     state::{GroupId, QUORUM, State, holders},
 };
@@ -95,6 +96,7 @@ pub fn status(
         groups_by_voters,
         trios_by_copies,
         lost_trios,
+        stranded_trios: stranded_trios(state, roster),
         bytes_to_copy: bytes_to_copy(map, roster),
         copy_rate: progress.rate(),
         rebuild_cap: map.rebuild_cap,

@@ -13,14 +13,14 @@ mod trios;
 use std::time::Duration;
 
 use baton_consensus::{Machine, Table};
-use baton_wire::NodeId;
+use baton_wire::{NodeId, TrioId};
 use layout::Layout;
 use spread::Evening;
 
 use crate::{
     Founder,
     roster::Roster,
-    state::{Command, Council, State, Step},
+    state::{Command, Council, State, Step, holders},
 };
 
 /// A node that is back within this time costs no copying.
@@ -73,5 +73,20 @@ pub fn trio_without(state: &State, roster: &Roster, avoid: &[NodeId]) -> Vec<Ste
     }
     let mut layout = Layout::survey(state, roster);
     layout.add_spare_trio(avoid);
+    layout.steps
+}
+
+/// The trios that nothing can repair: every complete copy is on a lost disk or a dead node.
+pub fn stranded_trios(state: &State, roster: &Roster) -> Vec<TrioId> {
+    let trios = state.map().trios.iter();
+    let is_dead = |node| roster.absence(node) >= REPLACE_AFTER;
+    trios.filter(|(_, info)| holders(info).all(is_dead)).map(|(&trio, _)| trio).collect()
+}
+
+/// Puts those of these trios that are stranded back to work, without the chunks that they lack.
+pub fn write_off(state: &State, roster: &Roster, trios: &[TrioId]) -> Vec<Step> {
+    let mut layout = Layout::survey(state, roster);
+    let stranded = stranded_trios(state, roster).into_iter();
+    stranded.filter(|trio| trios.contains(trio)).for_each(|trio| layout.write_off(trio));
     layout.steps
 }

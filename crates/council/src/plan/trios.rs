@@ -72,6 +72,21 @@ impl Layout<'_> {
         }
     }
 
+    pub(super) fn write_off(&mut self, trio: TrioId) {
+        let mut members = self.members_of(trio);
+        for place in 0..members.len() {
+            let from = members[place];
+            if self.sites[from].info.silent {
+                let Some(to) = self.pick_member(&without(&members, from), |_, _| true) else {
+                    return;
+                };
+                self.move_copy(trio, from, to);
+                members[place] = to;
+            }
+        }
+        self.steps.push(Step::WriteOff(trio));
+    }
+
     fn add_trio(&mut self, avoid: &[NodeId]) -> bool {
         let mut members = Vec::new();
         while members.len() < 3 {
@@ -88,7 +103,8 @@ impl Layout<'_> {
         true
     }
 
-    /// Among the nodes in the fewest trios for their size, the one that shares least with the
+    /// A rebuild lasts as long as its busiest target's share, so a node that is copying comes last.
+    /// Then the node in the fewest trios for its size, and then the one that shares least with the
     /// others: the more partners a node has, the more disks take part in its rebuild.
     pub(super) fn pick_member(
         &self,
@@ -100,7 +116,8 @@ impl Layout<'_> {
             shared[partner] += 1;
         }
         self.pick(others, PER_RACK, |at, site| {
-            (site.takes_chunks() && allow(at, site)).then(|| (site.trio_load().floor(), shared[at]))
+            (site.takes_chunks() && allow(at, site))
+                .then(|| (site.incoming, site.trio_load().floor(), shared[at]))
         })
     }
 

@@ -67,6 +67,8 @@ pub enum Step {
         to: NodeId,
     },
     Prefer(ShardId, NodeId),
+    /// Whatever the members have counts as all that there is.
+    WriteOff(TrioId),
 }
 
 /// A Raft group.

@@ -9,7 +9,7 @@ use baton_wire::{
 use super::{Condition, GroupId, QUORUM, State, Step, Writer, holders};
 use crate::{
     Founder,
-    founding::first_seats,
+    founding::{first_seats, first_stamp},
     messages::{Register, Stamp, Unwelcome},
 };
 
@@ -80,10 +80,11 @@ impl Writer<'_> {
             return;
         }
         let seats = first_seats(&founders).iter().map(|seat| seat.node).collect::<Vec<_>>();
+        let stamp = first_stamp(&founders);
         for Founder { node, endpoint, rack } in founders {
             let info = NodeInfo { endpoint, rack, stores: true, ..NodeInfo::default() };
             self.change(MapChange::Node(node, info));
-            self.set_disk(node, Stamp::default());
+            self.set_disk(node, stamp);
         }
         // These are the first serials to be drawn, so they are the ones that the seats assumed.
         let seats = self.found_group(GroupId::Council, &seats);

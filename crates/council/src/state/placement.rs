@@ -21,6 +21,7 @@ impl Writer<'_> {
             Step::AddTrio(trio, nodes) => self.add_trio(trio, nodes),
             Step::MoveSeat { group, from, to } => self.move_seat(group, from, to),
             Step::MoveCopy { trio, from, to } => self.move_copy(trio, from, to),
+            Step::WriteOff(trio) => self.write_off(trio),
             Step::Prefer(shard, node) => {
                 let preferred = Some(node);
                 if let Some(info) = self.map().shards.get(&shard) {
@@ -125,6 +126,18 @@ impl Writer<'_> {
             info.leaving.retain(|former| *former != to);
             info.leaving.extend(info.members[place].complete.then_some(from));
             info.members[place] = TrioMember { node: to, complete };
+            info.epoch += 1;
+            self.set_trio(trio, info);
+        }
+    }
+
+    fn write_off(&mut self, trio: TrioId) {
+        let is_silent = |node| self.map().nodes.get(&node).is_none_or(|info| info.silent);
+        if let Some(mut info) = self.map().trios.get(&trio).cloned()
+            && holders(&info).all(is_silent)
+            && !info.members.iter().any(|member| is_silent(member.node))
+        {
+            info.members.iter_mut().for_each(|member| member.complete = true);
             info.epoch += 1;
             self.set_trio(trio, info);
         }

@@ -197,7 +197,7 @@ impl Mount {
                 };
                 self.map.borrow_mut().update(renewal.update);
                 link.observe(&self.map.borrow());
-                if !self.map.borrow().has_expired(session) {
+                if renewal.opens_window && !self.map.borrow().has_expired(session) {
                     self.window_end.set(sent + WINDOW);
                 }
                 if self.map.borrow().version == have {

@@ -8,8 +8,8 @@ use std::{
 
 use baton_sim::{Cluster, Mount, Tuning, name};
 use baton_wire::{
-    Ino, NodeId,
-    admin::{Safety, SetRebuildCap, SetStanding, Status},
+    Errno, Ino, NodeId,
+    admin::{Safety, SetRebuildCap, SetStanding, Status, WriteOff},
     fs::Kind,
     map::Standing,
 };
@@ -62,7 +62,11 @@ fn under_load(seed: u64, nodes: usize, script: impl AsyncFn(&Farm)) {
                 world.sleep(500 * MILLI).await;
             }
         };
-        join(load, async { (script(&farm).await, is_over.set(true)) }).await;
+        let events = async {
+            world.timeout(6 * MINUTE, script(&farm)).await.expect("the script is stuck");
+            is_over.set(true);
+        };
+        join(load, events).await;
         farm.verify().await;
     });
     world.shutdown();
@@ -194,7 +198,14 @@ fn a_node_in_maintenance_reboots_slowly_with_no_copying() {
             status.council_leader != node && status.nodes[node.0 as usize].shards_led == 0
         };
         farm.expect("handed over", 5 * SECOND, leads_nothing).await;
+        // Its mount still works, and it holds nobody up when it goes.
+        farm.world.sleep(3 * SECOND).await;
+        let late = name("late");
+        farm.mount(node).put(ROOT, &late, 0, content(0, 80)).await.unwrap();
+        farm.mount(node).list(ROOT).await.unwrap();
         farm.world.kill(node);
+        let removal = farm.writer.remove(ROOT, &late, false);
+        assert_eq!(farm.world.timeout(200 * MILLI, removal).await, Some(Ok(())));
         farm.world.sleep(2 * MINUTE).await;
         farm.start(node);
         farm.set(node, Standing::Active).await;
@@ -213,4 +224,47 @@ fn five_nodes_grow_to_twenty_and_even_out() {
         }
         farm.expect("even", 3 * MINUTE, is_even).await;
     });
+}
+
+#[test]
+fn when_a_whole_trio_is_lost_only_its_files_fail_and_the_cluster_can_move_on() {
+    let cluster = Cluster::new(8, 30);
+    let (writer, world) = (cluster.mount(cluster.add(None)), cluster.world.clone());
+    world.block_on(async {
+        let map = cluster.map().await;
+        let groups = || map.shards.values().map(|shard| &shard.seats).chain([&map.council]);
+        let mut trios =
+            map.trios.values().map(|it| it.members.iter().map(|it| it.node).collect::<Vec<_>>());
+        let stops_a_group = |nodes: &Vec<_>| {
+            groups().any(|it| it.members.iter().filter(|it| nodes.contains(&it.node)).count() == 3)
+        };
+        let doomed = trios.find(|nodes| !stops_a_group(nodes)).unwrap();
+        let mut files = Vec::new();
+        for number in 0..200 {
+            let (mount, file) = (cluster.mount(doomed[number % 3]), name(&number.to_string()));
+            files.push(mount.put(ROOT, &file, 0, content(number, 40_000)).await.unwrap());
+        }
+        doomed.iter().for_each(|&node| world.power_cut(node));
+        world.sleep(10 * SECOND).await;
+        let all = map.trios.keys().copied().collect::<Vec<_>>();
+        cluster.ask(WriteOff { trios: all.clone() }).await;
+        assert_eq!(cluster.status().await.safety, Safety::Unavailable, "it is too soon");
+        world.sleep(MINUTE).await;
+        cluster.ask(WriteOff { trios: all }).await;
+        let status = cluster.status().await;
+        assert!(
+            status.safety == Safety::Safe
+                && doomed.iter().all(|it| status.nodes[it.0 as usize].holds_nothing())
+        );
+        let mut lost = 0;
+        for (number, ino) in files.into_iter().enumerate() {
+            match writer.get(ino).await {
+                Ok(bytes) => assert!(bytes == content(number, 40_000)),
+                Err(Errno::IO) => lost += 1,
+                Err(other) => panic!("{other:?}"),
+            }
+        }
+        assert!((1..30).contains(&lost), "{lost}");
+    });
+    world.shutdown();
 }
