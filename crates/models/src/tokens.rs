@@ -56,8 +56,12 @@ pub enum Rule {
     RevokeWithUnseenNotice,
     /// A new council leader assumes that everyone has just been renewed, with an ancient map.
     CouncilAssumesTheWorst,
-    /// A new shard leader answers nothing until the notice of its term has settled.
+    /// A new shard leader changes nothing until the notice of its term has settled.
     SettleTerm,
+    /// Until then it shows only a value that its predecessor had logged as calm.
+    ShowOnlyWhatIsCalm,
+    /// A value is not calm while its writer is ahead on it.
+    CalmAwaitsWhoIsAhead,
     /// A mount refuses answers from a term earlier than one that it knows.
     RefuseEarlierTerms,
     /// Outside its window, a mount believes only answers that a quorum has confirmed.
@@ -149,7 +153,7 @@ impl Model for Tokens {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.leaders[0].is_serving = true;
+        (state.leaders[0].is_serving, state.leaders[0].is_calm) = (true, true);
         if self.caching == READER {
             // The writer's side then adds nothing to what `Show` does.
             state.change = Change::Sent;

@@ -15,6 +15,7 @@ pub enum Action {
     Apply,
     /// The writer says that its kernel has caught up with its change.
     HearSeen,
+    MarkCalm,
     Recall(Who),
     Revoke(Who),
     /// The mount's or the council's word arrives that the token is gone.
@@ -29,7 +30,8 @@ pub enum Action {
     Serve,
 }
 
-pub const ACTIONS: [Action; 18] = [
+pub const ACTIONS: [Action; 19] = [
+    Action::MarkCalm,
     Action::Show,
     Action::Answer(WRITER),
     Action::Answer(READER),
@@ -54,6 +56,8 @@ pub const ACTIONS: [Action; 18] = [
 pub struct Leader {
     pub is_serving: bool,
     pub value: bool,
+    /// The log says that the value has not changed since a calm mark.
+    pub is_calm: bool,
     pub holders: [Holder; 2],
     has_fence: bool,
     is_proposing: bool,
@@ -87,7 +91,7 @@ impl Tokens {
             Action::Answer(who) => self.answer(state, term, who)?,
             Action::Show => {
                 when(
-                    leader.is_serving
+                    self.may_show(leader)
                         && (!leader.writer_is_ahead || !self.obeys(Rule::RecallWhoIsAhead)),
                 )?;
                 state.new_was_seen |= leader.value;
@@ -105,8 +109,14 @@ impl Tokens {
                 let leader = &mut state.leaders[term];
                 leader.is_proposing = false;
                 leader.value = !(leader.has_fence && self.obeys(Rule::FenceInApply));
+                leader.is_calm &= !leader.value;
             }
             Action::HearSeen => leader.writer_is_ahead &= state.change != Change::Returned,
+            Action::MarkCalm => {
+                when(leader.is_serving && can_commit)?;
+                leader.is_calm |=
+                    !leader.writer_is_ahead || !self.obeys(Rule::CalmAwaitsWhoIsAhead);
+            }
             Action::Recall(who) => leader.start_taking(who, Taking::Recalling)?,
             Action::Revoke(who) => self.revoke(state, term, who)?,
             Action::Repossess(who) => self.repossess(state, term, who)?,
@@ -123,7 +133,8 @@ impl Tokens {
                 when(self.suffers(Fault::NewShardLeader) && state.term == 0)?;
                 let applies = change_survives && leader.is_proposing && !leader.has_fence;
                 let (value, has_fence) = (leader.value || applies, leader.has_fence);
-                state.leaders[1] = Leader { value, has_fence, ..Leader::default() };
+                let is_calm = leader.is_calm && !applies;
+                state.leaders[1] = Leader { value, is_calm, has_fence, ..Leader::default() };
                 state.term = 1;
             }
             Action::Announce => {
@@ -140,11 +151,17 @@ impl Tokens {
         Some(())
     }
 
+    fn may_show(&self, leader: &Leader) -> bool {
+        leader.is_serving || leader.is_calm || !self.obeys(Rule::ShowOnlyWhatIsCalm)
+    }
+
     fn answer(&self, state: &mut State, term: Term, who: Who) -> Option<()> {
         let leader = &mut state.leaders[term];
         let query: &mut Query = state.mounts[who].query.as_mut()?;
         when(
-            leader.is_serving && query.answer.is_none() && (!query.confirm || term == state.term),
+            self.may_show(leader)
+                && query.answer.is_none()
+                && (!query.confirm || term == state.term),
         )?;
         when(!(who == WRITER && leader.has_fence))?;
         when(!query.knew_expiry || leader.has_fence || !self.obeys(Rule::ExpiryInRequests))?;
@@ -192,6 +209,7 @@ impl Leader {
     /// Merges states. A leader that will propose nothing more waits for no token but one that is
     /// ahead, and a recall that nobody waits for can only make a mount safer.
     pub fn forget_what_cannot_matter(&mut self, is_deposed: bool) {
+        self.is_calm &= !is_deposed;
         if is_deposed || self.value {
             self.holders[READER] = Holder::default();
             if !self.writer_is_ahead {

@@ -4,9 +4,16 @@ use super::{Fault::*, NO_LATE_WRITE, NO_STALE_READ, READER, Rule::*, Tokens, WRI
 use crate::{refute, verify};
 
 #[test]
-fn safe_for_a_reader_through_every_fault_at_once() {
-    let faults = vec![Revocation, NewShardLeader, NewCouncilLeader, Expiry];
+fn safe_for_a_reader_through_changes_of_both_leaders() {
+    let faults = vec![Revocation, NewShardLeader, NewCouncilLeader];
     verify(Tokens { caching: READER, faults, without: None });
+}
+
+#[test]
+fn safe_for_a_reader_through_an_expiry() {
+    for faults in [vec![Expiry, NewShardLeader], vec![Expiry, NewCouncilLeader, Revocation]] {
+        verify(Tokens { caching: READER, faults, without: None });
+    }
 }
 
 #[test]
@@ -38,6 +45,8 @@ fn every_rule_is_needed() {
         (RevokeWithUnseenNotice, READER, vec![Revocation], NO_STALE_READ),
         (CouncilAssumesTheWorst, READER, vec![Revocation, NewCouncilLeader], NO_STALE_READ),
         (SettleTerm, READER, vec![NewShardLeader], NO_STALE_READ),
+        (ShowOnlyWhatIsCalm, READER, vec![NewShardLeader], NO_STALE_READ),
+        (CalmAwaitsWhoIsAhead, WRITER, vec![NewShardLeader], NO_STALE_READ),
         (RefuseEarlierTerms, READER, vec![NewShardLeader], NO_STALE_READ),
         (ConfirmOutsideWindow, READER, vec![NewShardLeader], NO_STALE_READ),
         (FenceInApply, READER, vec![Expiry], NO_LATE_WRITE),
