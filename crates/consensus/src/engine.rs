@@ -10,7 +10,7 @@ use std::{
     rc::{Rc, Weak},
 };
 
-use baton_host::{Either, Host, race};
+use baton_host::{Either, Host, Task, Time, race};
 use baton_rpc::Rpc;
 use baton_wire::{Address, ReplicaId, Role, council::DiskRolledBack};
 
@@ -31,6 +31,8 @@ pub(crate) struct Engine<M: Machine> {
     /// Copied on write, so that a machine may start or erase groups while it is being run.
     running: RefCell<Rc<Running<M>>>,
     is_flush_due: Cell<bool>,
+    /// Flushes if a commit is late.
+    alarm: RefCell<Option<(Time, Task)>>,
     /// The replicas that were on the disk when it turned out to have been rolled back.
     distrusted: RefCell<Vec<(u32, ReplicaId)>>,
 }
@@ -38,8 +40,8 @@ pub(crate) struct Engine<M: Machine> {
 impl<M: Machine> Engine<M> {
     /// It runs until the last handle on it is dropped.
     pub fn start(rpc: Rpc, store: Rc<Store>) -> Rc<Self> {
-        let (running, is_flush_due, distrusted) = Default::default();
-        let engine = Rc::new(Self { rpc, store, running, is_flush_due, distrusted });
+        let (running, is_flush_due, alarm, distrusted) = Default::default();
+        let engine = Rc::new(Self { rpc, store, running, is_flush_due, alarm, distrusted });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
         let watcher = weak.clone();
@@ -113,6 +115,24 @@ impl<M: Machine> Engine<M> {
             if replica.apply_committed() {
                 self.flush_soon();
             }
+        }
+        self.set_alarm(running.values().filter_map(|it| it.node.borrow().late_at()).min());
+    }
+
+    /// An alarm that is too early does no harm, and is cheaper to keep than to replace.
+    fn set_alarm(self: &Rc<Self>, time: Option<Time>) {
+        let mut alarm = self.alarm.borrow_mut();
+        alarm.take_if(|(set_for, _)| time.is_none_or(|time| time < *set_for));
+        if let (None, Some(time)) = (&*alarm, time) {
+            let (weak, sleep) = (Rc::downgrade(self), self.host().sleep_until(time));
+            let ring = async move {
+                sleep.await;
+                if let Some(engine) = weak.upgrade() {
+                    engine.alarm.take();
+                    engine.flush();
+                }
+            };
+            *alarm = Some((time, self.host().spawn_owned(ring)));
         }
     }
 

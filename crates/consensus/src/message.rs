@@ -128,7 +128,22 @@ impl Envelope {
         body && (1..NUMBER_MAX).contains(&self.term)
     }
 
-    fn size(&self) -> u64 {
+    /// Adds an append to this one, or gives it back if it does not follow on.
+    pub fn absorb(&mut self, mut next: Self) -> Option<Self> {
+        match (&mut self.body, &mut next.body) {
+            (
+                Body::Raft(Raft::Append { after, commit, entries }),
+                Body::Raft(Raft::Append { after: end, commit: later, entries: more }),
+            ) if self.term == next.term && after.index + entries.len() as u64 == end.index => {
+                entries.append(more);
+                *commit = *later;
+                None
+            }
+            _ => Some(next),
+        }
+    }
+
+    pub fn size(&self) -> u64 {
         match &self.body {
             Body::Raft(Raft::Append { entries, .. }) => entries.iter().map(Entry::size).sum(),
             _ => 0,

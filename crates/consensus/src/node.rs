@@ -7,6 +7,7 @@
 mod elections;
 mod inbound;
 mod leading;
+mod thrift;
 
 use std::{collections::VecDeque, rc::Rc};
 
@@ -17,8 +18,11 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 
-use self::elections::{ELECTION_TICKS, LOYAL_TICKS};
 pub(crate) use self::inbound::LostEntry;
+use self::{
+    elections::{ELECTION_TICKS, LOYAL_TICKS},
+    thrift::Thrift,
+};
 use crate::{
     Error,
     log::{Entry, HardState, Point, RaftStorage},
@@ -28,7 +32,7 @@ use crate::{
 };
 
 const MESSAGE_BYTES: u64 = 512 * 1024;
-const MESSAGES_IN_FLIGHT: usize = 128;
+const MESSAGES_IN_FLIGHT: usize = 256;
 
 pub(crate) struct Node {
     raw: RawNode<RaftStorage>,
@@ -60,6 +64,7 @@ pub(crate) struct Node {
     is_murmuring: bool,
     hand_over_began: u64,
     congested_ticks: u64,
+    thrift: Thrift,
 }
 
 /// What a batch from raft-rs leaves for the replica to do.
@@ -108,6 +113,7 @@ impl Node {
             is_murmuring: false,
             hand_over_began: 0,
             congested_ticks: 0,
+            thrift: Thrift::default(),
             host,
             store,
             stored,
@@ -145,6 +151,7 @@ impl Node {
     pub fn advance(&mut self, outbox: &mut Outbox) -> Chores {
         let mut chores = Chores::default();
         self.note_syncs();
+        self.release_gathered(outbox);
         if self.raw.has_ready() {
             self.take_batch(&mut chores, outbox);
         }
@@ -252,7 +259,7 @@ impl Node {
         };
         let envelope = self.envelope(to, term, Body::Raft(message));
         if needs <= self.store.synced() {
-            return outbox.push(envelope);
+            return self.send_or_gather(envelope, outbox);
         }
         if self.held.len() == HELD_MAX {
             self.held.pop_front();

@@ -76,6 +76,7 @@ impl Node {
             Some(Step::Change(next)) => {
                 let index = self.append([Content::Membership(encode(&next).into())].into_iter());
                 self.raw.raft.pending_conf_index = index;
+                self.spare_nobody();
             }
             Some(Step::HandOver(heir)) => self.hand_over(heir),
             None => {}
@@ -103,6 +104,7 @@ impl Node {
             self.transfer(None);
         }
         self.steer();
+        self.review_spares();
         let is_idle = self.is_idle();
         self.earlier_commit = self.raw.raft.raft_log.committed;
         let (now, progress) = (self.ticks, self.raw.raft.prs());
@@ -142,7 +144,7 @@ impl Node {
         self.heard.get(&peer).is_some_and(|at| self.ticks - at <= SILENT_TICKS)
     }
 
-    fn keeps_up(&self, peer: u64) -> bool {
+    pub(super) fn keeps_up(&self, peer: u64) -> bool {
         let progress = self.raw.raft.prs().get(peer);
         self.answers(peer) && progress.is_some_and(|it| it.matched >= self.earlier_commit.max(1))
     }
@@ -157,6 +159,7 @@ impl Node {
             self.hand_over_began == 0 || self.ticks >= self.hand_over_began + HAND_OVER_GAP_TICKS;
         if self.is_leader() && is_rested && self.keeps_up(raft_id(heir)) {
             self.hand_over_began = self.ticks.max(1);
+            self.spare_nobody();
             self.raw.transfer_leader(raft_id(heir));
         }
     }

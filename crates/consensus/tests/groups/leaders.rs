@@ -71,6 +71,17 @@ fn a_commit_waits_for_the_third_disk_and_no_other() {
 }
 
 #[test]
+fn the_death_of_any_two_followers_delays_one_commit_by_milliseconds() {
+    for (first, second) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
+        let cluster = Cluster::new(9, 1, Config::default());
+        let followers = others(cluster.await_leader(0).1);
+        cluster.write(0, 300);
+        [first, second].into_iter().for_each(|at| cluster.world.power_cut(NodeId(followers[at])));
+        assert!(cluster.write(0, 1000) < 7 * MS);
+    }
+}
+
+#[test]
 fn a_leader_whose_disk_is_stuck_hands_over_before_its_memory_fills() {
     let cluster = Cluster::new(1, 1, cramped());
     let (_, leader) = cluster.await_leader(0);
@@ -162,7 +173,7 @@ fn groups_share_syncs_and_packets() {
 }
 
 #[test]
-fn a_commit_takes_one_round_of_messages_and_syncs() {
+fn a_commit_takes_two_messages_two_answers_and_three_syncs() {
     let cluster = Cluster::new(7, 1, Config::default());
     cluster.world.run_for(SECOND);
     cluster.world.reset_counters();
@@ -170,5 +181,8 @@ fn a_commit_takes_one_round_of_messages_and_syncs() {
     cluster.write(0, 50);
     let ticks = (cluster.world.now() - began).as_millis() as u64 / 100 + 1;
     let counters = cluster.world.counters();
-    assert!(counters.syncs <= 50 * 5 && counters.packets <= 50 * 8 + ticks * 16, "{counters:?}");
+    assert!(
+        counters.syncs <= 50 * 3 + ticks * 4 && counters.packets <= 50 * 4 + ticks * 16,
+        "{counters:?}"
+    );
 }
