@@ -65,6 +65,7 @@ impl Platform for OsPlatform {
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.switch.vigil.stir();
         self.pool.run(job);
     }
 

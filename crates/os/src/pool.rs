@@ -16,26 +16,41 @@ type Job = Box<dyn FnOnce() + Send>;
 pub(crate) struct Pool {
     name: String,
     max_threads: usize,
+    is_log: bool,
+    role: rustix::thread::Pid,
+    allowed: rustix::thread::CpuSet,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     jobs: VecDeque<Job>,
-    idle: Vec<Thread>,
+    idle: Vec<(Thread, rustix::thread::Pid)>,
     threads: usize,
 }
 
 impl Pool {
     pub(crate) fn new(name: String, max_threads: usize) -> Arc<Self> {
-        Arc::new(Self { name, max_threads, state: Mutex::default() })
+        Arc::new(Self { is_log: name == "shard-disk", role: rustix::thread::gettid(), allowed: rustix::thread::sched_getaffinity(None).unwrap(), name, max_threads, state: Mutex::default() })
     }
 
     pub(crate) fn run(self: &Arc<Self>, job: Job) {
+        let near = self.knob(4);
+        if near == 3 {
+            return job();
+        }
         let mut state = self.state();
         state.jobs.push_back(job);
-        if let Some(worker) = state.idle.pop() {
+        if let Some((worker, tid)) = state.idle.pop() {
             drop(state);
+            if near > 0 {
+                let mut here = rustix::thread::CpuSet::new();
+                here.set(rustix::thread::sched_getcpu());
+                let _ = rustix::thread::sched_setaffinity(Some(tid), &here);
+                if near == 2 {
+                    let _ = rustix::thread::sched_setaffinity(None, &here);
+                }
+            }
             worker.unpark();
         } else if state.threads < self.max_threads {
             let pool = self.clone();
@@ -50,7 +65,15 @@ impl Pool {
     fn work(&self) {
         while let Some(job) = self.next_job() {
             job();
+            if self.is_log && rustix::thread::sched_getaffinity(None).unwrap() != self.allowed {
+                let _ = rustix::thread::sched_setaffinity(None, &self.allowed);
+                let _ = rustix::thread::sched_setaffinity(Some(self.role), &self.allowed);
+            }
         }
+    }
+
+    fn knob(&self, index: usize) -> u64 {
+        if self.is_log { crate::vigil::knob(index) } else { 0 }
     }
 
     fn next_job(&self) -> Option<Job> {
@@ -65,11 +88,19 @@ impl Pool {
                 state.threads -= 1;
                 return None;
             };
-            state.idle.push(me.clone());
+            state.idle.push((me.clone(), rustix::thread::gettid()));
             drop(state);
-            thread::park_timeout(left);
+            let began = Instant::now();
+            let mut called = false;
+            while !called && began.elapsed() < Duration::from_micros(self.knob(3)) {
+                (0..20).for_each(|_| std::hint::spin_loop());
+                called = self.state.try_lock().is_ok_and(|state| state.idle.iter().all(|it| it.0.id() != me.id()));
+            }
+            if !called {
+                thread::park_timeout(left);
+            }
             state = self.state();
-            state.idle.retain(|worker| worker.id() != me.id());
+            state.idle.retain(|worker| worker.0.id() != me.id());
         }
     }
 
