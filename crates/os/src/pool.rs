@@ -11,12 +11,21 @@ use std::{
 
 const KEEP_IDLE: Duration = Duration::from_secs(10);
 
-type Job = Box<dyn FnOnce() + Send>;
+use baton_host::Job;
+
+thread_local!(pub(crate) static BED: Arc<Mutex<u8>> = Arc::default());
+pub(crate) fn park() { BED.with(|bed| *bed.lock().unwrap() = 1); }
+pub(crate) fn unpark() {
+    if BED.with(|bed| std::mem::take(&mut *bed.lock().unwrap())) == 2 {
+        let _ = rustix::thread::sched_setaffinity(None, &rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).unwrap());
+    }
+}
 
 pub(crate) struct Pool {
     name: String,
     max_threads: usize,
     is_log: bool,
+    bed: Arc<Mutex<u8>>,
     role: rustix::thread::Pid,
     allowed: rustix::thread::CpuSet,
     state: Mutex<State>,
@@ -31,19 +40,19 @@ struct State {
 
 impl Pool {
     pub(crate) fn new(name: String, max_threads: usize) -> Arc<Self> {
-        Arc::new(Self { is_log: name == "shard-disk", role: rustix::thread::gettid(), allowed: rustix::thread::sched_getaffinity(None).unwrap(), name, max_threads, state: Mutex::default() })
+        Arc::new(Self { bed: BED.with(Arc::clone), is_log: name == "shard-disk", role: rustix::thread::gettid(), allowed: rustix::thread::sched_getaffinity(None).unwrap(), name, max_threads, state: Mutex::default() })
     }
 
     pub(crate) fn run(self: &Arc<Self>, job: Job) {
         let near = self.knob(4);
         if near == 3 {
-            return job();
+            return job()();
         }
         let mut state = self.state();
         state.jobs.push_back(job);
         if let Some((worker, tid)) = state.idle.pop() {
             drop(state);
-            if near > 0 {
+            if near > 0 && near != 5 {
                 let mut here = rustix::thread::CpuSet::new();
                 here.set(rustix::thread::sched_getcpu());
                 let _ = rustix::thread::sched_setaffinity(Some(tid), &here);
@@ -64,8 +73,21 @@ impl Pool {
 
     fn work(&self) {
         while let Some(job) = self.next_job() {
-            job();
-            if self.is_log && rustix::thread::sched_getaffinity(None).unwrap() != self.allowed {
+            if self.knob(4) >= 4 {
+                let _ = rustix::thread::sched_setaffinity(None, &self.allowed);
+            }
+            let wake = job();
+            if self.knob(4) >= 4 && self.state().jobs.is_empty() {
+                let mut bed = self.bed.lock().unwrap();
+                if *bed == 1 {
+                    *bed = 2;
+                    let mut here = rustix::thread::CpuSet::new();
+                    here.set(rustix::thread::sched_getcpu());
+                    let _ = rustix::thread::sched_setaffinity(Some(self.role), &here);
+                }
+            }
+            wake();
+            if self.knob(4) > 0 && self.knob(4) < 4 && rustix::thread::sched_getaffinity(None).unwrap() != self.allowed {
                 let _ = rustix::thread::sched_setaffinity(None, &self.allowed);
                 let _ = rustix::thread::sched_setaffinity(Some(self.role), &self.allowed);
             }
@@ -73,7 +95,7 @@ impl Pool {
     }
 
     fn knob(&self, index: usize) -> u64 {
-        if self.is_log { crate::vigil::knob(index) } else { 0 }
+        if self.is_log { crate::vigil::knob(index) } else if index == 4 && self.name == "store-disk" { crate::vigil::knob(5) } else { 0 }
     }
 
     fn next_job(&self) -> Option<Job> {

@@ -17,6 +17,7 @@ pub(crate) fn knob(index: usize) -> u64 {
         text.split(';').map(|it| it.split(',').filter_map(|n| n.parse().ok()).collect()).collect()
     });
     let turn = clock::now().0 / 100_000_000;
+    let turn = turn.wrapping_mul(turn).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
     VARIANTS[turn as usize % VARIANTS.len()].get(index).copied().unwrap_or(0)
 }
 
