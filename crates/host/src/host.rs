@@ -10,10 +10,6 @@ use futures::{
 
 use crate::{Disk, Either, NetEvent, Packet, Time, race};
 
-/// Disk work. It returns the step that wakes whoever waits for it, so that a platform can prepare
-/// for that moment.
-pub type Job = Box<dyn FnOnce() -> Box<dyn FnOnce()> + Send>;
-
 /// What one role of one node needs from the world.
 pub trait Platform {
     fn address(&self) -> Address;
@@ -25,7 +21,7 @@ pub trait Platform {
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
     fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()>;
     /// Runs the job where it may block. It starts even if nobody waits for it.
-    fn run_blocking(&self, job: Job);
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>);
 
     /// Tells all of this node's roles where another node listens.
     fn introduce(&self, node: NodeId, endpoint: &str);
@@ -111,10 +107,7 @@ impl Host {
         F: FnOnce() -> T + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.run_blocking(Box::new(move || {
-            let value = job();
-            Box::new(move || drop(sender.send(value)))
-        }));
+        self.run_blocking(Box::new(move || drop(sender.send(job()))));
         async move {
             match receiver.await {
                 Ok(value) => value,

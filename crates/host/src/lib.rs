@@ -12,7 +12,7 @@ mod sync;
 mod time;
 
 pub use disk::{Disk, File, Space};
-pub use host::{Elapsed, Host, Job, Platform, Task};
+pub use host::{Elapsed, Host, Platform, Task};
 pub use net::{NetEvent, PACKET_MAX, Packet};
 pub use sync::{Either, Gate, Permit, Signal, race};
 pub use time::Time;

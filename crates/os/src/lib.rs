@@ -12,7 +12,6 @@ mod net;
 mod platform;
 mod pool;
 mod process;
-mod vigil;
 
 pub use certificates::{Authority, CertificateError, Credentials, Identity, Rights};
 pub use disk::DataDir;

@@ -59,7 +59,7 @@ impl Machine {
     pub fn run<T>(&self, role: Role, main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
         // The runtime's own blocking threads only ever resolve host names.
         let runtime =
-            runtime::Builder::new_current_thread().enable_all().on_thread_park(crate::pool::park).on_thread_unpark(crate::pool::unpark).max_blocking_threads(2).build()?;
+            runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
         let tasks = LocalSet::new();
         let result = tasks.block_on(&runtime, async {
             let switch = Switch::start(self.exchange.clone(), role);

@@ -64,8 +64,7 @@ impl Platform for OsPlatform {
         clock::sleep_until(time)
     }
 
-    fn run_blocking(&self, job: baton_host::Job) {
-        self.switch.vigil.stir();
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         self.pool.run(job);
     }
 

@@ -11,55 +11,31 @@ use std::{
 
 const KEEP_IDLE: Duration = Duration::from_secs(10);
 
-use baton_host::Job;
-
-thread_local!(pub(crate) static BED: Arc<Mutex<u8>> = Arc::default());
-pub(crate) fn park() { BED.with(|bed| *bed.lock().unwrap() = 1); }
-pub(crate) fn unpark() {
-    if BED.with(|bed| std::mem::take(&mut *bed.lock().unwrap())) == 2 {
-        let _ = rustix::thread::sched_setaffinity(None, &rustix::thread::sched_getaffinity(Some(rustix::process::getpid())).unwrap());
-    }
-}
+type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Pool {
     name: String,
     max_threads: usize,
-    is_log: bool,
-    bed: Arc<Mutex<u8>>,
-    role: rustix::thread::Pid,
-    allowed: rustix::thread::CpuSet,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     jobs: VecDeque<Job>,
-    idle: Vec<(Thread, rustix::thread::Pid)>,
+    idle: Vec<Thread>,
     threads: usize,
 }
 
 impl Pool {
     pub(crate) fn new(name: String, max_threads: usize) -> Arc<Self> {
-        Arc::new(Self { bed: BED.with(Arc::clone), is_log: name == "shard-disk", role: rustix::thread::gettid(), allowed: rustix::thread::sched_getaffinity(None).unwrap(), name, max_threads, state: Mutex::default() })
+        Arc::new(Self { name, max_threads, state: Mutex::default() })
     }
 
     pub(crate) fn run(self: &Arc<Self>, job: Job) {
-        let near = self.knob(4);
-        if near == 3 {
-            return job()();
-        }
         let mut state = self.state();
         state.jobs.push_back(job);
-        if let Some((worker, tid)) = state.idle.pop() {
+        if let Some(worker) = state.idle.pop() {
             drop(state);
-            if near > 0 && near != 5 {
-                let mut here = rustix::thread::CpuSet::new();
-                here.set(rustix::thread::sched_getcpu());
-                let _ = rustix::thread::sched_setaffinity(Some(tid), &here);
-                if near == 2 {
-                    let _ = rustix::thread::sched_setaffinity(None, &here);
-                }
-            }
             worker.unpark();
         } else if state.threads < self.max_threads {
             let pool = self.clone();
@@ -73,29 +49,8 @@ impl Pool {
 
     fn work(&self) {
         while let Some(job) = self.next_job() {
-            if self.knob(4) >= 4 {
-                let _ = rustix::thread::sched_setaffinity(None, &self.allowed);
-            }
-            let wake = job();
-            if self.knob(4) >= 4 && self.state().jobs.is_empty() {
-                let mut bed = self.bed.lock().unwrap();
-                if *bed == 1 {
-                    *bed = 2;
-                    let mut here = rustix::thread::CpuSet::new();
-                    here.set(rustix::thread::sched_getcpu());
-                    let _ = rustix::thread::sched_setaffinity(Some(self.role), &here);
-                }
-            }
-            wake();
-            if self.knob(4) > 0 && self.knob(4) < 4 && rustix::thread::sched_getaffinity(None).unwrap() != self.allowed {
-                let _ = rustix::thread::sched_setaffinity(None, &self.allowed);
-                let _ = rustix::thread::sched_setaffinity(Some(self.role), &self.allowed);
-            }
+            job();
         }
-    }
-
-    fn knob(&self, index: usize) -> u64 {
-        if self.is_log { crate::vigil::knob(index) } else if index == 4 && self.name == "store-disk" { crate::vigil::knob(5) } else { 0 }
     }
 
     fn next_job(&self) -> Option<Job> {
@@ -110,19 +65,11 @@ impl Pool {
                 state.threads -= 1;
                 return None;
             };
-            state.idle.push((me.clone(), rustix::thread::gettid()));
+            state.idle.push(me.clone());
             drop(state);
-            let began = Instant::now();
-            let mut called = false;
-            while !called && began.elapsed() < Duration::from_micros(self.knob(3)) {
-                (0..20).for_each(|_| std::hint::spin_loop());
-                called = self.state.try_lock().is_ok_and(|state| state.idle.iter().all(|it| it.0.id() != me.id()));
-            }
-            if !called {
-                thread::park_timeout(left);
-            }
+            thread::park_timeout(left);
             state = self.state();
-            state.idle.retain(|worker| worker.0.id() != me.id());
+            state.idle.retain(|worker| worker.id() != me.id());
         }
     }
 

@@ -156,8 +156,7 @@ impl Platform for Simulated {
 
     /// The job waits out the disk's latency and then runs in an instant, so jobs overtake each
     /// other, and a sync has no effect until the moment that it is known to be done.
-    fn run_blocking(&self, job: baton_host::Job) {
-        let job = Box::new(move || job()());
+    fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
         let executor = &self.0.world.0.executor;
         let due = executor.now() + nanos(self.0.machine.drive.latency());
         executor.schedule(due, Event::Act(self.0.clone(), Action::Job(job)));

@@ -86,7 +86,7 @@ impl Store {
             }
         }
         // Freeing many small allocations takes milliseconds, which commits should not wait for.
-        drop(self.host.blocking(move || drop(writes)));
+        self.host.run_blocking(Box::new(move || drop(writes)));
         self.saved.set(records);
         self.log_bytes.update(|bytes| bytes - log_bytes);
         self.checkpointed_at.set(self.host.now());

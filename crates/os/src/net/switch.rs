@@ -39,7 +39,6 @@ type Receiver = Rc<dyn Fn(NetEvent)>;
 pub(crate) struct Switch {
     exchange: Arc<Exchange>,
     address: Address,
-    pub vigil: Rc<crate::vigil::Vigil>,
     receiver: RefCell<Option<Receiver>>,
     links: RefCell<Map<Address, Rc<Link>>>,
     redial_at: RefCell<Map<Address, Time>>,
@@ -55,7 +54,7 @@ impl Switch {
         let (receiver, links, redial_at, complained) = Default::default();
         let scratch = RefCell::new(Vec::with_capacity(TURN_BYTES));
         let switch =
-            Rc::new(Self { vigil: crate::vigil::Vigil::start(role), exchange, address, receiver, links, redial_at, complained, scratch });
+            Rc::new(Self { exchange, address, receiver, links, redial_at, complained, scratch });
         spawn_local(switch.clone().read_inbox(inbox));
         switch
     }
@@ -73,7 +72,6 @@ impl Switch {
     }
 
     pub(crate) fn send(self: &Rc<Self>, to: Address, packet: Packet) {
-        self.vigil.stir();
         let len = packet.head.len() + packet.bulk.len();
         if len > PACKET_MAX {
             return tracing::error!(?to, len, "dropped a packet that is too large to send");
@@ -214,7 +212,6 @@ impl Switch {
     }
 
     fn tell(&self, event: NetEvent) {
-        self.vigil.stir();
         let receiver = self.receiver.borrow().clone();
         if let Some(receiver) = receiver {
             receiver(event);
