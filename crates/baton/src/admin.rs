@@ -42,7 +42,7 @@ impl Target {
     }
 
     pub fn config(&self) -> Result<Config> {
-        let candidates = [self.cluster.join(config::FILE_NAME), dev::first_config(&self.cluster)];
+        let candidates = [self.cluster.join(config::FILE_NAME), dev::admin_config(&self.cluster)];
         Config::load(candidates.iter().find(|path| path.is_file()).unwrap_or(&self.cluster))
     }
 

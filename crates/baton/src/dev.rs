@@ -112,6 +112,6 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
 }
 
 /// The file that lets other commands reach the cluster in this directory.
-pub fn first_config(dir: &Path) -> PathBuf {
-    dir.join("conf/0").join(crate::config::FILE_NAME)
+pub fn admin_config(dir: &Path) -> PathBuf {
+    dir.join("conf/admin").join(crate::config::FILE_NAME)
 }

@@ -6,7 +6,7 @@ mod web;
 use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result};
-use baton_os::{DataDir, Listener, Machine, Rights};
+use baton_os::{DataDir, Identity, Listener, Machine, Rights};
 use baton_rpc::Rpc;
 use baton_wire::Role;
 use futures::{FutureExt, future::select_all};
@@ -24,6 +24,9 @@ pub struct Args {
     /// The node's configuration file
     #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
     config: PathBuf,
+    /// Mount here, rather than where the file says
+    #[arg(long, value_name = "DIR")]
+    mount: Option<PathBuf>,
     /// Where to write the pid of the process that watches over the mount
     #[arg(long, value_name = "FILE")]
     supervisor_pid_file: Option<PathBuf>,
@@ -32,7 +35,8 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<ExitCode> {
     logging::start("info");
     logging::end_process_on_panic();
-    let config = Config::load(&args.config)?;
+    let mut config = Config::load(&args.config)?;
+    config.mount = args.mount.clone().or(config.mount);
     baton_os::raise_priority();
     baton_os::raise_file_limit();
 
@@ -40,6 +44,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         .with_context(|| format!("cannot use the data directory {}", config.data_dir.display()))?;
     let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
     let machine = Machine::new(&config.load_credentials()?, source, Arc::new(disk))?;
+    if let Identity { node, rights: Rights::Storage } = machine.identity() {
+        // Its own agent remembers the council, even when every seed has long been retired.
+        config.seeds.insert(node.0, config.endpoint.clone());
+    }
     let listener = machine
         .listen(config.listen)
         .with_context(|| format!("cannot listen on {}", config.listen))?;

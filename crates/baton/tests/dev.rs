@@ -150,6 +150,17 @@ fn workstations_and_added_nodes_see_the_same_tree() {
 }
 
 #[test]
+fn a_removed_node_can_no_longer_administer_and_does_not_hold_up_a_start() {
+    let cluster = Cluster::up_with(&["--nodes", "6"]);
+    cluster.sh("baton status -c conf/0 >/dev/null || test $? = 3; baton drain 0");
+    cluster.dev("down", &[]);
+    cluster.dev("up", &[]);
+    cluster
+        .sh("baton status -c conf/0 2>complaint || test $? = 1; grep 'did not answer' complaint");
+    cluster.sh("grep -h 'has been removed from the cluster' log/1.log; ! mountpoint -q mnt/0");
+}
+
+#[test]
 fn an_idle_node_is_small_and_unmounts_on_sigterm() {
     let cluster = Cluster::up();
     write(&cluster, 0, "frame", "pixels");

@@ -25,6 +25,9 @@ pub trait Platform {
 
     /// Tells all of this node's roles where another node listens.
     fn introduce(&self, node: NodeId, endpoint: &str);
+    /// Tells all of this node's roles that another node has been removed. From then on its
+    /// certificate is good only for hearing that from the council.
+    fn banish(&self, _node: NodeId) {}
     /// Queues a packet, which may be lost, delayed, reordered or repeated. Never calls back.
     fn send(&self, to: Address, packet: Packet);
     /// Sets the role's one receiver. Packets that arrive before that are lost.

@@ -72,6 +72,10 @@ impl Platform for OsPlatform {
         self.switch.introduce(node, endpoint);
     }
 
+    fn banish(&self, node: NodeId) {
+        self.switch.banish(node);
+    }
+
     fn send(&self, to: Address, packet: Packet) {
         self.switch.send(to, packet);
     }

@@ -10,7 +10,7 @@ use baton_host::{Host, Signal, Time};
 use baton_wire::{
     NodeId,
     council::WatchMap,
-    map::{ClusterMap, MapUpdate},
+    map::{ClusterMap, MapUpdate, Standing},
     timing::{CUT_OFF, HOLD},
 };
 
@@ -105,6 +105,9 @@ pub fn introduce(host: &Host, map: &ClusterMap, nodes: Option<Vec<NodeId>>) {
     for node in nodes.unwrap_or_else(|| map.nodes.keys().copied().collect()) {
         if let Some(info) = map.nodes.get(&node) {
             host.introduce(node, &info.endpoint);
+            if info.standing == Standing::Removed {
+                host.banish(node);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A local cluster's directory: who its nodes are, and where their files go.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener},
@@ -16,7 +17,7 @@ use baton_wire::{NodeId, map::VOTERS};
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{self, Config};
+use crate::config::{self, Config, Endpoint};
 
 /// Each cluster has a random block of loopback addresses and a random port, so that several can
 /// share a machine, and a firewall can tell one node's packets from another's.
@@ -103,7 +104,27 @@ impl Cluster {
             self.nodes().filter(|node| old.get(*node) != Some(&self.members[*node])).collect();
         let authority = Authority::load(&self.authority_dir())?;
         in_parallel(&changed, |node| self.set_up(node, &authority))?;
+        self.set_up_commands(&authority)?;
         Ok(changed)
+    }
+
+    /// Commands have a certificate of their own, so that they outlast the removal of any node.
+    fn set_up_commands(&self, authority: &Authority) -> Result<()> {
+        let path = super::admin_config(&self.dir);
+        let identity = Identity { node: id(Self::NODES_MAX), rights: Rights::Storage };
+        if !path.exists() {
+            authority.issue(identity)?.save(path.parent().unwrap_or(&self.dir))?;
+        }
+        let config =
+            Config::new(self.address(0).into(), self.address(0), PathBuf::new(), self.seeds());
+        replace_file(&path, config.to_text().as_bytes())
+    }
+
+    /// The first storage nodes and the latest, since either may have been retired.
+    fn seeds(&self) -> BTreeMap<u32, Endpoint> {
+        let stores = self.nodes().filter(|node| self.members[*node].stores);
+        let seeds = stores.clone().take(VOTERS).chain(stores.rev().take(VOTERS));
+        seeds.map(|seed| (id(seed).0, self.address(seed).into())).collect()
     }
 
     fn set_up(&self, node: usize, authority: &Authority) -> Result<()> {
@@ -113,23 +134,18 @@ impl Cluster {
         if mounts {
             create_public_dir(&self.mountpoint(node))?;
         }
-        let seeds = (0..VOTERS).map(|seed| (id(seed).0, self.address(seed).into())).collect();
         let (address, data_dir) = (self.address(node), format!("../../data/{node}").into());
         let config = Config {
             mount: mounts.then(|| format!("../../mnt/{node}").into()),
             rack: Some(self.rack(node)),
             http: Some(self.web_address(node)),
-            ..Config::new(address.into(), address, data_dir, seeds)
+            ..Config::new(address.into(), address, data_dir, self.seeds())
         };
         Ok(fs::write(self.config_file(node), config.to_text())?)
     }
 
     pub fn save(&self) -> Result<()> {
-        let draft = self.dir.join(STATE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(self)?)?;
-        file.sync_data()?;
-        Ok(fs::rename(draft, self.dir.join(STATE))?)
+        replace_file(&self.dir.join(STATE), &serde_json::to_vec_pretty(self)?)
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {
@@ -213,6 +229,15 @@ pub fn create_public_dir(path: &Path) -> Result<()> {
             .and_then(|()| fs::set_permissions(path, fs::Permissions::from_mode(0o755)))
             .with_context(|| format!("cannot make {}", path.display())),
     }
+}
+
+/// Another verb may be reading it.
+fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_data()?;
+    Ok(fs::rename(draft, path)?)
 }
 
 fn free_block() -> Result<(Ipv4Addr, u16)> {

@@ -4,7 +4,13 @@ use std::{cell::Cell, fs, time::Duration};
 
 use anyhow::{Result, bail};
 use baton_host::{Either, Host, race};
-use baton_wire::{admin::GetStatus, audit::Scan, council::WatchMap, map::VOTERS, timing::HOLD};
+use baton_wire::{
+    admin::{GetMap, GetStatus},
+    audit::Scan,
+    council::WatchMap,
+    map::{Standing, VOTERS},
+    timing::HOLD,
+};
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressFinish};
 
@@ -23,8 +29,10 @@ pub fn await_cluster(cluster: &Cluster, started: &[Process]) -> Result<()> {
     let patience = PATIENCE + PATIENCE_PER_NODE * cluster.members.len() as u32;
     let stalled = watch(cluster, started, patience, async |admin, stage| {
         stage.set("the council has elected no leader");
-        admin.council.call(&GetStatus).await;
-        await_nodes(cluster, &cluster.nodes().collect::<Vec<_>>(), admin, stage).await;
+        let map = admin.council.call(&GetMap).await;
+        let standing = |node: &usize| map.nodes.get(&id(*node)).map(|info| info.standing);
+        let members = cluster.nodes().filter(|node| standing(node) != Some(Standing::Removed));
+        await_nodes(cluster, &members.collect::<Vec<_>>(), admin, stage).await;
         stage.set("some shards do not answer");
         while !admin.council.call(&GetStatus).await.ready || !shards_answer(admin).await {
             admin.rpc.host().sleep(POLL).await;

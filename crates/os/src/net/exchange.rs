@@ -1,7 +1,7 @@
 //! The part of the network that a node's threads share: addresses, and a way in to each role.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     net::{IpAddr, TcpStream},
     sync::{
         PoisonError, RwLock,
@@ -41,6 +41,7 @@ pub(crate) struct Exchange {
     pub(super) tls: Tls,
     pub(super) source: Option<IpAddr>,
     endpoints: RwLock<HashMap<NodeId, String>>,
+    banished: RwLock<HashSet<NodeId>>,
     inboxes: [RwLock<Option<mpsc::Sender<Arrival>>>; ROLES.len()],
     traffic: [Traffic; ROLES.len()],
 }
@@ -51,8 +52,8 @@ impl Exchange {
         source: Option<IpAddr>,
     ) -> Result<Self, CertificateError> {
         let (identity, tls) = (credentials.identity()?, Tls::new(credentials)?);
-        let (endpoints, inboxes, traffic) = Default::default();
-        Ok(Self { identity, tls, source, endpoints, inboxes, traffic })
+        let (endpoints, banished, inboxes, traffic) = Default::default();
+        Ok(Self { identity, tls, source, endpoints, banished, inboxes, traffic })
     }
 
     pub(crate) fn traffic(&self, role: Role) -> &Traffic {
@@ -68,6 +69,19 @@ impl Exchange {
 
     pub(super) fn endpoint(&self, node: NodeId) -> Option<String> {
         self.endpoints.read().unwrap_or_else(PoisonError::into_inner).get(&node).cloned()
+    }
+
+    pub(super) fn banish(&self, node: NodeId) {
+        self.banished.write().unwrap_or_else(PoisonError::into_inner).insert(node);
+    }
+
+    pub(super) fn is_banished(&self, node: NodeId) -> bool {
+        self.banished.read().unwrap_or_else(PoisonError::into_inner).contains(&node)
+    }
+
+    /// A removed node has to be able to learn that it was removed.
+    pub(super) fn takes_the_banished(role: Role) -> bool {
+        role == Role::Council
     }
 
     pub(super) fn open_inbox(&self, role: Role) -> mpsc::Receiver<Arrival> {

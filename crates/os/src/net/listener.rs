@@ -117,6 +117,11 @@ impl Door {
             .and_then(|chain| Identity::of(chain.first()?))
             .filter(|identity| identity.rights.allow(role))
             .ok_or_else(|| refuse(&format!("its certificate does not allow the role {role:?}")))?;
+        if self.exchange.is_banished(node)
+            && (role == Role::Admin || !Exchange::takes_the_banished(to))
+        {
+            return Err(refuse(&format!("node {node} has been removed from the cluster")));
+        }
         let node = if role == Role::Admin { self.number_a_command() } else { node };
         let (peer, socket, tls) =
             (Address { node, role }, socket.into_std()?, Box::new(tls.into()));

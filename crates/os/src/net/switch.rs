@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Map, NetEvent, PACKET_MAX, Packet, Time};
+use baton_host::{Map, NetEvent, PACKET_MAX, Packet, Set, Time};
 use baton_wire::{Address, NodeId, Role};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
@@ -43,6 +43,8 @@ pub(crate) struct Switch {
     links: RefCell<Map<Address, Rc<Link>>>,
     redial_at: RefCell<Map<Address, Time>>,
     complained: RefCell<Map<NodeId, Time>>,
+    /// Their connections from before their removal are still open, but are not listened to.
+    banished: RefCell<Set<NodeId>>,
     /// All connections read into this, so an idle one needs no buffer of its own.
     scratch: RefCell<Vec<u8>>,
 }
@@ -51,10 +53,18 @@ impl Switch {
     pub(crate) fn start(exchange: Arc<Exchange>, role: Role) -> Rc<Self> {
         let inbox = exchange.open_inbox(role);
         let address = Address { node: exchange.identity.node, role };
-        let (receiver, links, redial_at, complained) = Default::default();
+        let (receiver, links, redial_at, complained, banished) = Default::default();
         let scratch = RefCell::new(Vec::with_capacity(TURN_BYTES));
-        let switch =
-            Rc::new(Self { exchange, address, receiver, links, redial_at, complained, scratch });
+        let switch = Rc::new(Self {
+            exchange,
+            address,
+            receiver,
+            links,
+            redial_at,
+            complained,
+            banished,
+            scratch,
+        });
         spawn_local(switch.clone().read_inbox(inbox));
         switch
     }
@@ -65,6 +75,13 @@ impl Switch {
 
     pub(crate) fn introduce(&self, node: NodeId, endpoint: &str) {
         self.exchange.introduce(node, endpoint);
+    }
+
+    pub(crate) fn banish(&self, node: NodeId) {
+        self.exchange.banish(node);
+        if !Exchange::takes_the_banished(self.address.role) {
+            self.banished.borrow_mut().insert(node);
+        }
     }
 
     pub(crate) fn set_receiver(&self, receiver: Box<dyn Fn(NetEvent)>) {
@@ -164,6 +181,9 @@ impl Switch {
     }
 
     pub(super) fn received(&self, link: &Rc<Link>, packet: Packet) {
+        if self.banished.borrow().contains(&link.peer.node) {
+            return;
+        }
         link.answered.set(true);
         if !link.retired.get() {
             let mut links = self.links.borrow_mut();

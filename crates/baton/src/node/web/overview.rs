@@ -8,14 +8,18 @@ use futures::future::join_all;
 use serde_json::{Value, json};
 
 use super::Site;
-use crate::status;
+use crate::{status, top};
+
+const HOT_FILES: usize = 8;
 
 impl Site {
     pub(super) async fn overview(&self, status: &Status) -> String {
         let mounted = status.nodes.iter().filter(|node| node.session.is_some());
         let mounts = join_all(mounted.map(|node| self.describe_mount(node))).await;
         let bounds = (0..BUCKETS).map(|bucket| Times::bound(bucket).as_secs_f64());
+        let map = self.admin.map().await.unwrap_or_default();
         let overview = json!({
+            "hot": top::busiest(&self.admin, &map, HOT_FILES).await.files,
             "node": self.node(),
             "verdict": status::verdict(status.safety).1,
             "cluster": status::to_json(status),

@@ -180,7 +180,8 @@ function draw(overview) {
   const busiest = mounts.filter((mount) => mount.requests > 0).sort((a, b) => b.requests - a.requests);
   const nodeRow = (it) => [`Node ${it.node}`, `${count(it.requests)} requests/s`, `${bytes(it.read + it.written)}/s`];
   drawTable("busiest", busiest.map(nodeRow), "All are idle");
-  drawTable("hot", (overview.hot ?? []).map((it) => [it.path, `${count(it.rate)}/s`]), "None");
+  const fileRow = (it) => [it.name, `${count(it.queries + it.changes)}/s`, `${count(it.recalls)} recalls/s`];
+  drawTable("hot", overview.hot.map(fileRow), "The mounts' caches answer everything");
   drawTable("events", events, "None");
   previous = overview;
 }
