@@ -120,6 +120,8 @@ impl Caches {
 
     fn window_moved(&self, until: Time) {
         self.watch.borrow().window_moved(until);
-        self.renew(until);
+        if !crate::trial("no-renewal") {
+            self.renew(until);
+        }
     }
 }
