@@ -120,8 +120,6 @@ impl Caches {
 
     fn window_moved(&self, until: Time) {
         self.watch.borrow().window_moved(until);
-        if !crate::trial("no-renewal") {
-            self.renew(until);
-        }
+        self.renew(until);
     }
 }

@@ -26,13 +26,6 @@ pub use supervisor::{Supervisor, supervise};
 
 use crate::{cache::Caches, kernel::mount, ops::Filesystem, session::Session};
 
-/// Whether `BATON_TRIAL` names this variant. None of them keeps all the promises.
-fn trial(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BATON_TRIAL").unwrap_or_default());
-    CHOSEN.split(',').any(|chosen| chosen == name)
-}
-
 #[derive(Clone, Debug)]
 pub struct Options {
     pub mountpoint: PathBuf,

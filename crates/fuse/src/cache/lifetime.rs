@@ -43,15 +43,10 @@ impl Lifetimes<'_> {
     ) -> Duration {
         let mut names = self.caches.names.borrow_mut();
         // A name that is missed for the first time is most likely about to be created.
-        let worthwhile =
-            (entry.is_some() || names.was_sought(dir, name) || crate::trial("long-misses"))
-                && !names.is_hot(dir, self.now)
-                && !self.caches.is_spare(dir);
+        let worthwhile = (entry.is_some() || names.was_sought(dir, name))
+            && !names.is_hot(dir, self.now)
+            && !self.caches.is_spare(dir);
         let Some(until) = trusted.filter(|_| worthwhile) else { return Duration::ZERO };
-        // The directory's attributes stay short, and every walk must pass them.
-        let is_long =
-            crate::trial("long-names") || (entry.is_none() && crate::trial("long-misses"));
-        let until = if is_long { until + Duration::from_secs(60) } else { until };
         let absent_until = if entry.is_none() { until } else { Time::default() };
         names.record(
             dir,

@@ -50,9 +50,8 @@ fn mount_directly(path: &Path) -> io::Result<OwnedFd> {
     let fd = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
         .map_err(|error| explain(error, "open", Path::new("/dev/fuse")))?;
     let options = CString::new(format!(
-        "fd={},rootmode=40000,user_id=0,group_id=0,allow_other{}",
-        fd.as_raw_fd(),
-        if crate::trial("own-checks") { "" } else { ",default_permissions" }
+        "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
+        fd.as_raw_fd()
     ))?;
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
     unmount(path)?;

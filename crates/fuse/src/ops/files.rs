@@ -117,7 +117,6 @@ impl Filesystem {
         }
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
-        let flags = flags | u32::from(!direct && crate::trial("no-flush")) << 5;
         abi::OpenOut { handle: handle.0, flags, padding: 0 }
     }
 
@@ -130,7 +129,7 @@ impl Filesystem {
         }
         let recalled_at = self.caches.with_inode(attr.ino, |inode| inode.recalled_at).flatten();
         let is_hot = recalled_at.is_some_and(|time| self.host().now() - time < COOL_DOWN);
-        crate::trial("direct") || flags.writes() || is_hot || self.client.trust_attr(attr).is_none()
+        flags.writes() || is_hot || self.client.trust_attr(attr).is_none()
     }
 
     pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {

@@ -36,14 +36,6 @@ impl Filesystem {
             let door = convert::attr(&Door::attr());
             return self.answer(request, &convert::entry_out(door.ino, door, DOOR_TTL, DOOR_TTL));
         }
-        if crate::trial("own-checks") {
-            let dir = self.client.stat(request.ino).await?;
-            let shift = [(dir.uid == request.caller.uid, 6), (dir.gid == request.caller.gid, 3)];
-            let shift = shift.iter().find(|(is, _)| *is).map_or(0, |(_, shift)| *shift);
-            if request.caller.uid != 0 && dir.mode >> shift & 1 == 0 {
-                return Err(Errno::ACCES);
-            }
-        }
         let since = self.caches.now();
         let attr = match self.client.lookup(request.ino, name).await? {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
@@ -85,10 +77,6 @@ impl Filesystem {
     ) -> abi::EntryOut {
         let place = (request.node, name);
         let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
-        // The kernel walks through a cached name unchecked, so only open directories may have any.
-        let is_open =
-            || self.client.cached_attr(request.ino).is_some_and(|dir| dir.mode & 0o111 == 0o111);
-        let trusted = trusted.filter(|_| !crate::trial("own-checks") || is_open());
         let Some(attr) = attr else {
             let ttl = lifetimes.of_name(place, None, trusted);
             return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
