@@ -95,3 +95,23 @@ fn fsck_finds_nothing_wrong_with_a_tree_that_is_being_changed() {
         for node in 0 1 2 3; do churn $node & done
         for round in 1 2 3 4 5; do baton fsck; done"#);
 }
+
+#[test]
+fn a_second_death_in_the_middle_of_a_rebuild_loses_nothing() {
+    let cluster = Cluster::up_with(&["--nodes", "7"]);
+    cluster.sh(FILL);
+    cluster.sh(r#"baton rebuild-cap 1
+        baton dev kill . 4
+        baton drain 4 > /dev/null & first=$!
+        until [[ $(baton status) = *Copying:* ]]; do sleep 0.1; done
+        sleep 1
+        baton dev kill . 3
+        diff -r source mnt/5/tree
+        cp -r source mnt/6/more
+        baton rebuild-cap --off
+        baton drain 3
+        wait $first
+        baton fsck --wait 60"#);
+    cluster.dev("kill", &["0", "1"]);
+    cluster.sh("diff -r source mnt/2/tree && diff -r source mnt/2/more");
+}
