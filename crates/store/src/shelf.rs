@@ -1,12 +1,13 @@
 //! The chunks on this node's disk. No other module knows how they are laid out.
 //!
-//! They live in append-only [`segment`] files, and an [`index`] in memory is rebuilt from those at
+//! They live in [`segment`] files, and an [`index`] in memory is rebuilt from those at
 //! each start. A chunk enters the index only once it is synced.
 
 mod append;
 mod index;
 mod reap;
 mod segment;
+mod vacancies;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
@@ -22,7 +23,7 @@ use baton_wire::{
     block::Blocks,
     council::StoreLoad,
     fs::ChunkRef,
-    store::{Condition, PutRefusal, Stored},
+    store::{Condition, Stored},
 };
 use bytes::Bytes;
 
@@ -30,6 +31,7 @@ use self::{
     append::Lanes,
     index::Index,
     segment::{Place, SegmentId},
+    vacancies::Vacancies,
 };
 
 /// The most segment files that are kept open for reading.
@@ -43,6 +45,7 @@ struct State {
     host: Host,
     index: RefCell<Index>,
     lanes: RefCell<Lanes>,
+    vacancies: RefCell<Vacancies>,
     is_reaping: Cell<bool>,
     files: RefCell<BTreeMap<SegmentId, Arc<dyn File>>>,
     failure: OnceCell<String>,
@@ -54,15 +57,19 @@ impl Shelf {
         let (disk, now) = (host.disk(), host.now());
         let (index, next_segment) = host.blocking(move || recover(&*disk, Index::new(now))).await?;
         let (index, lanes) = (RefCell::new(index), RefCell::new(Lanes::new(next_segment)));
-        let (is_reaping, files, failure, failed) = Default::default();
-        let shelf = Self(Rc::new(State { host, index, lanes, is_reaping, files, failure, failed }));
+        let (vacancies, is_reaping, files, failure, failed) = Default::default();
+        let shelf = Self(Rc::new(State {
+            host,
+            index,
+            lanes,
+            vacancies,
+            is_reaping,
+            files,
+            failure,
+            failed,
+        }));
         shelf.reap_soon();
         Ok(shelf)
-    }
-
-    /// Verifies the image and stores it durably, in place of any copy that is here already.
-    pub async fn put(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
-        self.append(chunk, image).await
     }
 
     /// Whether the chunk is here and has passed its checksums since this store started.

@@ -1,4 +1,4 @@
-//! Writing chunks, in a few lanes that each append to a segment of their own.
+//! Writing chunks, in a few lanes that each fill a vacancy or append to a segment of their own.
 //!
 //! While a lane is free, a chunk is written at once and waits for nobody else's bytes. When all are
 //! busy, chunks queue up, and the next free lane writes a batch of them with one sync.
@@ -20,7 +20,7 @@ use futures::channel::oneshot;
 
 use super::{
     Shelf,
-    segment::{self, Place, SegmentId},
+    segment::{self, Place, SegmentId, Tail},
 };
 
 const LANES: usize = 4;
@@ -42,7 +42,7 @@ pub struct Lanes {
     queue: VecDeque<Waiting>,
     running: usize,
     /// Where each segment that is open but idle goes on.
-    idle: Vec<Place>,
+    idle: Vec<Tail>,
     unused: SegmentId,
 }
 
@@ -62,6 +62,22 @@ impl Lanes {
     }
 }
 
+/// Where a batch goes. Either way it holds the segment.
+#[derive(Clone, Copy)]
+enum Site {
+    Tail(Tail),
+    /// For a batch of one.
+    Vacancy(Place),
+}
+
+/// A batch that is synced.
+struct Written {
+    file: Arc<dyn File>,
+    chunks: Vec<(ChunkRef, Place)>,
+    /// Where the segment goes on, if the batch was at its end.
+    tail: Option<Tail>,
+}
+
 /// Why a batch was not written.
 enum Setback {
     /// The disk is down to its reserve. The segment is untouched.
@@ -73,79 +89,96 @@ enum Setback {
     Failed(io::Error),
 }
 
+impl Site {
+    fn segment(self) -> SegmentId {
+        match self {
+            Self::Tail(tail) => tail.segment,
+            Self::Vacancy(place) => place.segment,
+        }
+    }
+}
+
 impl Shelf {
-    pub(super) async fn append(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
+    /// Verifies the image and stores it durably, in place of any copy that is here already.
+    pub async fn put(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
         let (done, outcome) = oneshot::channel();
         self.0.lanes.borrow_mut().queue.push_back(Waiting { chunk, image, done });
-        self.start_lane();
+        self.start_lanes();
         outcome.await.unwrap_or(Err(PutRefusal::DiskFailed))
     }
 
-    /// Sets a free lane, if there is one, to write what is at the head of the queue.
-    fn start_lane(&self) {
+    fn start_lanes(&self) {
+        while let Some((site, batch)) = self.next_batch() {
+            let disk = self.0.host.disk();
+            let written = self.0.host.blocking(move || {
+                let batch = without_garbled(batch);
+                (write(&*disk, site, &batch), batch)
+            });
+            let shelf = self.clone();
+            self.0.host.spawn(async move {
+                let (outcome, batch) = written.await;
+                let answer = shelf.finish(site, outcome);
+                for waiting in batch {
+                    let _ = waiting.done.send(answer);
+                }
+                shelf.start_lanes();
+                shelf.reap_soon();
+            });
+        }
+    }
+
+    /// Takes a free lane, if there is one, for what is at the head of the queue.
+    fn next_batch(&self) -> Option<(Site, Vec<Waiting>)> {
         let mut lanes = self.0.lanes.borrow_mut();
         if self.has_failed() {
             lanes.queue.clear();
         }
-        if lanes.running == LANES || lanes.queue.is_empty() {
-            return;
-        }
+        let first = lanes.queue.front().filter(|_| lanes.running < LANES)?.chunk;
         lanes.running += 1;
-        let first = lanes.idle.pop().unwrap_or_else(|| {
+        if let Some(place) = self.0.vacancies.borrow_mut().take(segment::footprint(first)) {
+            return Some((Site::Vacancy(place), lanes.take_batch(1)));
+        }
+        let tail = lanes.idle.pop().unwrap_or_else(|| {
             let segment = lanes.unused;
             lanes.unused.0 += 1;
             self.0.index.borrow_mut().hold(segment);
-            Place::first_in(segment)
+            Tail::new(segment)
         });
-        let (batch, disk) = (lanes.take_batch(first.room()), self.0.host.disk());
-        let written = self.0.host.blocking(move || {
-            let batch = without_garbled(batch);
-            (write(&*disk, first, &batch), batch)
-        });
-        let shelf = self.clone();
-        self.0.host.spawn(async move {
-            let (outcome, batch) = written.await;
-            shelf.finish(first, batch, outcome);
-            shelf.start_lane();
-        });
+        Some((Site::Tail(tail), lanes.take_batch(tail.room())))
     }
 
-    fn finish(&self, first: Place, batch: Vec<Waiting>, outcome: Result<Arc<dyn File>, Setback>) {
-        let (mut next, mut is_open) = (first, false);
-        let answer = match outcome {
-            Ok(file) => {
-                for Waiting { chunk, .. } in &batch {
-                    self.0.index.borrow_mut().insert(*chunk, next, self.0.host.now());
-                    next = next.after(*chunk);
+    fn finish(&self, site: Site, outcome: Result<Written, Setback>) -> Result<(), PutRefusal> {
+        let (mut is_used, mut goes_on) = (false, None);
+        let answer = match (outcome, site) {
+            (Ok(Written { file, chunks, tail }), _) => {
+                for (chunk, place) in &chunks {
+                    self.0.index.borrow_mut().insert(*chunk, *place, self.0.host.now());
                 }
-                self.keep_open(first.segment, file);
-                is_open = next.room() > 0;
+                self.keep_open(site.segment(), file);
+                (is_used, goes_on) = (!chunks.is_empty(), tail.filter(|tail| tail.room() > 0));
                 Ok(())
             }
-            Err(Setback::Reserve) => {
-                is_open = true;
+            (Err(Setback::Reserve), Site::Tail(tail)) => {
+                goes_on = Some(tail);
                 Err(PutRefusal::Full)
             }
-            Err(Setback::Full) => Err(PutRefusal::Full),
-            Err(Setback::Gone) => Err(PutRefusal::Busy),
-            Err(Setback::Failed(error)) => {
+            (Err(Setback::Reserve | Setback::Full), _) => Err(PutRefusal::Full),
+            (Err(Setback::Gone), _) => Err(PutRefusal::Busy),
+            (Err(Setback::Failed(error)), _) => {
                 self.fail(&error);
                 Err(PutRefusal::DiskFailed)
             }
         };
-        let answer = if self.has_failed() { Err(PutRefusal::DiskFailed) } else { answer };
-        for waiting in batch {
-            let _ = waiting.done.send(answer);
-        }
-
-        let mut lanes = self.0.lanes.borrow_mut();
+        let (mut lanes, mut index) = (self.0.lanes.borrow_mut(), self.0.index.borrow_mut());
         lanes.running -= 1;
-        if is_open {
-            lanes.idle.push(next);
-        } else {
-            self.0.index.borrow_mut().release(first.segment);
+        if let (Site::Vacancy(place), false) = (site, is_used) {
+            index.free(place);
         }
-        self.reap_soon();
+        match goes_on {
+            Some(tail) => lanes.idle.push(tail),
+            None => index.release(site.segment()),
+        }
+        if self.has_failed() { Err(PutRefusal::DiskFailed) } else { answer }
     }
 }
 
@@ -171,31 +204,36 @@ fn without_garbled(batch: Vec<Waiting>) -> Vec<Waiting> {
 ///
 /// The file is opened afresh each time. That notices if it has been deleted, and Linux reports a
 /// write-back error once to each open file, so no other sync can swallow one that is ours.
-fn write(disk: &dyn Disk, first: Place, batch: &[Waiting]) -> Result<Arc<dyn File>, Setback> {
-    let chunks: Vec<_> =
-        batch.iter().map(|waiting| (waiting.chunk, waiting.image.clone())).collect();
-    let bytes: u64 = chunks.iter().map(|(_, image)| image.len() as u64).sum();
-    let space = disk.space().map_err(Setback::Failed)?;
-    if space.free < bytes + reserve(space) {
-        return Err(Setback::Reserve);
-    }
+fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setback> {
+    let images: Vec<_> = batch.iter().map(|waiting| waiting.image.clone()).collect();
+    let chunks = batch.iter().map(|waiting| waiting.chunk);
+    let (chunks, tail): (Vec<_>, _) = match site {
+        Site::Vacancy(place) => (chunks.map(|chunk| (chunk, place)).collect(), None),
+        Site::Tail(mut tail) => {
+            let space = disk.space().map_err(Setback::Failed)?;
+            if space.free < reserve(space) + images.iter().map(|it| it.len() as u64).sum::<u64>() {
+                return Err(Setback::Reserve);
+            }
+            (chunks.map(|chunk| (chunk, tail.take(chunk))).collect(), Some(tail))
+        }
+    };
     let classify = |error: io::Error| match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Setback::Full,
         ErrorKind::NotFound => Setback::Gone,
         _ => Setback::Failed(error),
     };
-    let file = disk.open(&first.segment.path(), first.is_first()).map_err(classify)?;
-    if let Err(error) = segment::append(&*file, first, &chunks) {
-        segment::undo_append(&*file, first).map_err(Setback::Failed)?;
+    let is_new = matches!(site, Site::Tail(tail) if tail.is_new());
+    let file = disk.open(&site.segment().path(), is_new).map_err(classify)?;
+    if let Err(error) = segment::write(&*file, &chunks, &images) {
+        if let Site::Tail(tail) = site {
+            tail.cut(&*file).map_err(Setback::Failed)?;
+        }
         return Err(classify(error));
     }
     file.sync().map_err(Setback::Failed)?;
-    if first.is_first() {
+    if is_new {
         disk.sync_dir(segment::DIR).map_err(Setback::Failed)?;
     }
-    if chunks.iter().fold(first, |place, (chunk, _)| place.after(*chunk)).room() == 0 {
-        // Without the mark, the segment is merely verified at the next start.
-        let _ = segment::close(&*file, first.segment);
-    }
-    Ok(file)
+    segment::confirm(&*file, &chunks);
+    Ok(Written { file, chunks, tail })
 }

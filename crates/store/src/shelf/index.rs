@@ -23,19 +23,13 @@ pub struct Entry {
     arrived: u32,
 }
 
-/// What is to be done to one segment.
-pub enum Reaping {
-    Remove,
-    Free(Vec<(ChunkRef, Place)>),
-}
-
 pub struct Index {
     started: Time,
     chunks: BTreeMap<(TrioId, ChunkId), Entry>,
     bytes: BTreeMap<TrioId, u64>,
-    /// For each segment, its chunks in the index, and one more while it is being written.
+    /// For each segment, its chunks and vacancies, and one more while it is growing.
     holds: Map<SegmentId, u32>,
-    freed: BTreeMap<SegmentId, Vec<(ChunkRef, Place)>>,
+    freed: BTreeMap<SegmentId, Vec<Place>>,
     buried: Set<ChunkId>,
     burials: VecDeque<ChunkId>,
 }
@@ -63,7 +57,7 @@ impl Index {
 
     fn add(&mut self, chunk: ChunkRef, entry: Entry, is_spare: bool) {
         if is_spare {
-            self.freed.entry(entry.place.segment).or_default().push((chunk, entry.place));
+            self.free(entry.place);
         } else {
             self.hold(entry.place.segment);
             self.remove(chunk.trio, chunk.id);
@@ -77,8 +71,12 @@ impl Index {
             let left = self.bytes.remove(&trio).unwrap_or(0) - u64::from(len);
             self.bytes.extend((left > 0).then_some((trio, left)));
             self.release(place.segment);
-            self.freed.entry(place.segment).or_default().push((ChunkRef { id, trio, len }, place));
+            self.free(place);
         }
+    }
+
+    pub fn free(&mut self, place: Place) {
+        self.freed.entry(place.segment).or_default().push(place);
     }
 
     /// False if the chunk is no longer at that place.
@@ -141,18 +139,13 @@ impl Index {
         self.holds.contains_key(&segment)
     }
 
-    pub fn needs_reaping(&self) -> bool {
+    pub fn has_freed(&self) -> bool {
         !self.freed.is_empty()
     }
 
-    pub fn take_reapings(&mut self) -> Vec<(SegmentId, Reaping)> {
-        let reapings = mem::take(&mut self.freed).into_iter().map(|(segment, chunks)| {
-            (
-                segment,
-                if self.has_segment(segment) { Reaping::Free(chunks) } else { Reaping::Remove },
-            )
-        });
-        reapings.collect()
+    /// The places that have been freed. A segment that is no longer held is there even with none.
+    pub fn take_freed(&mut self) -> BTreeMap<SegmentId, Vec<Place>> {
+        mem::take(&mut self.freed)
     }
 
     fn seconds(&self, now: Time) -> u32 {

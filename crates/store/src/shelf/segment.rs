@@ -1,19 +1,17 @@
-//! A segment file: a table of slots, and then the images of up to 255 chunks. All of this blocks.
+//! A segment file: a table of 256 slots, and then the images that they describe. All of this blocks.
 //!
 //! ```text
-//! | slot 0 .. slot 254 | closed mark | image | image | (hole) | image | ...
+//! | slot 0 .. slot 255 | image | image | (vacant) | (hole) | image | ...
 //! ```
 //!
-//! Images are only ever appended, each on a page boundary. A batch's images and slots share one
-//! sync, so after a power cut a slot may describe a torn image. Such a chunk was never
-//! acknowledged, and it can only be in the last batch of a segment without the closed mark, so only
-//! those few are verified at start. Deleting clears the slot and punches a hole, so nothing is ever
-//! compacted.
+//! Images start on page boundaries. A batch's images and slots share one sync, so after a power cut
+//! a slot may describe a torn image. After the sync the slots are marked as confirmed, which need
+//! not itself be synced, and at start only the few unconfirmed chunks are verified.
+//!
+//! Deleting marks the slot vacant. Its place is then either given to a new chunk or punched out, so
+//! nothing is ever compacted.
 
-use std::{
-    io::{self, ErrorKind},
-    sync::Arc,
-};
+use std::io::{self, ErrorKind};
 
 use baton_host::{Disk, File};
 use baton_wire::{block::Blocks, fs::ChunkRef};
@@ -25,29 +23,44 @@ use crate::record::{self, RECORD};
 pub const DIR: &str = "store/segments";
 const SUFFIX: &str = ".v1";
 const PAGE: u32 = 4096;
-/// The last slot holds the closed mark.
-const MARK: u8 = u8::MAX;
-const TABLE: u32 = 256 * RECORD as u32;
-/// A segment takes no more batches once it is this long.
+const SLOTS: usize = 256;
+const TABLE: u32 = (SLOTS * RECORD) as u32;
+/// A segment takes no more batches at its end once it is this long.
 const SIZE_GOAL: u32 = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SegmentId(pub u32);
 
-/// Where a chunk's image is, or where the next one will go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A slot, and the stretch of the file that goes with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
     pub segment: SegmentId,
     slot: u8,
     offset: u32,
+    pub size: u32,
+}
+
+/// The end of a segment that is still growing.
+#[derive(Clone, Copy, Debug)]
+pub struct Tail {
+    pub segment: SegmentId,
+    slots_used: usize,
+    offset: u32,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Slot {
-    /// The chunks in the slots below `synced` had been synced before this was written.
-    Chunk { chunk: ChunkRef, offset: u32, synced: u8 },
-    /// Every image that the table describes had been synced before this was written.
-    Closed,
+struct Slot {
+    offset: u32,
+    size: u32,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum State {
+    Unconfirmed(ChunkRef),
+    Confirmed(ChunkRef),
+    /// The place holds nothing, but still takes up space.
+    Vacant,
 }
 
 impl SegmentId {
@@ -59,68 +72,112 @@ impl SegmentId {
         format!("{DIR}/{:08x}{SUFFIX}", self.0)
     }
 
-    fn pack(self, slot: u8, content: &Slot) -> [u8; RECORD] {
-        record::pack(u64::from(self.0) << 8 | u64::from(slot), content)
+    fn record_place(self, slot: u8) -> u64 {
+        u64::from(self.0) << 8 | u64::from(slot)
     }
 
-    fn unpack(self, slot: u8, bytes: &[u8]) -> Option<Slot> {
-        record::unpack(u64::from(self.0) << 8 | u64::from(slot), bytes)
+    fn unpack(self, slot: u8, bytes: &[u8]) -> Option<(Place, State)> {
+        let Slot { offset, size, state } = record::unpack(self.record_place(slot), bytes)?;
+        Some((Place { segment: self, slot, offset, size }, state))
     }
 }
 
 impl Place {
-    pub fn first_in(segment: SegmentId) -> Self {
-        Self { segment, slot: 0, offset: TABLE }
-    }
-
-    pub fn is_first(self) -> bool {
-        self.slot == 0
-    }
-
-    /// The place that follows this one, if it holds that chunk.
-    pub fn after(self, chunk: ChunkRef) -> Self {
-        Self { slot: self.slot + 1, offset: self.offset + footprint(chunk), ..self }
-    }
-
-    /// How many more chunks the segment takes, from this place on.
-    pub fn room(self) -> usize {
-        if self.offset < SIZE_GOAL { usize::from(MARK - self.slot) } else { 0 }
-    }
-
     /// Where in the file these blocks of the chunk begin.
     pub fn position(self, blocks: Blocks) -> u64 {
         u64::from(self.offset) + blocks.span().start as u64
     }
 
+    fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.size)
+    }
+
     fn slot_position(self) -> u64 {
         u64::from(self.slot) * RECORD as u64
     }
+
+    fn pack(self, state: State) -> [u8; RECORD] {
+        let slot = Slot { offset: self.offset, size: self.size, state };
+        record::pack(self.segment.record_place(self.slot), &slot)
+    }
 }
 
-fn footprint(chunk: ChunkRef) -> u32 {
+impl Tail {
+    pub fn new(segment: SegmentId) -> Self {
+        Self { segment, slots_used: 0, offset: TABLE }
+    }
+
+    /// Whether the file has yet to be made.
+    pub fn is_new(self) -> bool {
+        self.slots_used == 0
+    }
+
+    /// How many more chunks the segment takes.
+    pub fn room(self) -> usize {
+        if self.offset < SIZE_GOAL { SLOTS - self.slots_used } else { 0 }
+    }
+
+    pub fn take(&mut self, chunk: ChunkRef) -> Place {
+        let (slot, size) = (self.slots_used as u8, footprint(chunk));
+        let place = Place { segment: self.segment, slot, offset: self.offset, size };
+        self.slots_used += 1;
+        self.offset += size;
+        place
+    }
+
+    /// Gives back the space of whatever was written beyond this.
+    pub fn cut(self, file: &dyn File) -> io::Result<()> {
+        file.set_size(self.offset.into())
+    }
+}
+
+/// The size of the smallest place that takes the chunk.
+pub fn footprint(chunk: ChunkRef) -> u32 {
     (Blocks::all(chunk).span().len() as u32).next_multiple_of(PAGE)
 }
 
-/// Writes the images from `first` on, and then their slots. The caller syncs.
-pub fn append(file: &dyn File, first: Place, chunks: &[(ChunkRef, Bytes)]) -> io::Result<()> {
-    let (mut place, mut slots) = (first, Vec::new());
-    for (chunk, image) in chunks {
+/// Writes the images and then their slots. The caller syncs, and then calls [`confirm`].
+pub fn write(file: &dyn File, chunks: &[(ChunkRef, Place)], images: &[Bytes]) -> io::Result<()> {
+    for ((_, place), image) in chunks.iter().zip(images) {
         file.write_at(image, place.offset.into())?;
-        let slot = Slot::Chunk { chunk: *chunk, offset: place.offset, synced: first.slot };
-        slots.extend(place.segment.pack(place.slot, &slot));
-        place = place.after(*chunk);
     }
-    file.write_at(&slots, first.slot_position())
+    set_slots(file, chunks, |(chunk, place)| (*place, place.pack(State::Unconfirmed(*chunk))))
 }
 
-/// Gives back the space of an append from `first` on that failed.
-pub fn undo_append(file: &dyn File, first: Place) -> io::Result<()> {
-    file.set_size(first.offset.into())
+/// If this fails or is lost, the chunks are merely verified at the next start.
+pub fn confirm(file: &dyn File, chunks: &[(ChunkRef, Place)]) {
+    let _ =
+        set_slots(file, chunks, |(chunk, place)| (*place, place.pack(State::Confirmed(*chunk))));
 }
 
-/// Call this only when all of the segment is synced. The mark itself need not be.
-pub fn close(file: &dyn File, segment: SegmentId) -> io::Result<()> {
-    file.write_at(&segment.pack(MARK, &Slot::Closed), u64::from(MARK) * RECORD as u64)
+/// The caller syncs before it reuses or punches the places. Otherwise a power cut could leave a
+/// slot that promises a chunk which is no longer there.
+pub fn vacate(file: &dyn File, places: &[Place]) -> io::Result<()> {
+    set_slots(file, places, |place| (*place, place.pack(State::Vacant)))
+}
+
+/// Gives back the space of vacant places, with one hole for each run of neighbours.
+pub fn punch(file: &dyn File, places: &[Place]) -> io::Result<()> {
+    for run in places.chunk_by(|place, next| place.end() == u64::from(next.offset)) {
+        file.punch(run[0].offset.into(), run.iter().map(|place| u64::from(place.size)).sum())?;
+    }
+    set_slots(file, places, |place| (*place, [0; RECORD]))
+}
+
+/// Writes a record for each item, with one call for each run of neighbouring slots.
+fn set_slots<T>(
+    file: &dyn File,
+    items: &[T],
+    record: impl Fn(&T) -> (Place, [u8; RECORD]),
+) -> io::Result<()> {
+    let records: Vec<_> = items.iter().map(record).collect();
+    for run in
+        records.chunk_by(|(place, _), (next, _)| place.slot.checked_add(1) == Some(next.slot))
+    {
+        let bytes: Vec<u8> = run.iter().flat_map(|(_, record)| *record).collect();
+        file.write_at(&bytes, run[0].0.slot_position())?;
+    }
+    Ok(())
 }
 
 /// The blocks' image, if it can be read and is good.
@@ -137,62 +194,52 @@ pub fn read(file: &dyn File, place: Place, blocks: Blocks) -> io::Result<Bytes> 
 pub fn verify(disk: &dyn Disk, place: Place, chunk: ChunkRef) -> io::Result<()> {
     let (file, mut slot) = (disk.open(&place.segment.path(), false)?, [0; RECORD]);
     file.read_at(&mut slot, place.slot_position())?;
-    let slot = place.segment.unpack(place.slot, &slot);
-    if !matches!(slot, Some(Slot::Chunk { chunk: c, offset, .. }) if (c, offset) == (chunk, place.offset))
+    if ![State::Confirmed(chunk), State::Unconfirmed(chunk)]
+        .map(|it| place.pack(it))
+        .contains(&slot)
     {
         return Err(io::Error::new(ErrorKind::InvalidData, "bad slot"));
     }
     read(&*file, place, Blocks::all(chunk)).map(drop)
 }
 
-/// Clears the chunks' slots. The caller syncs before it calls [`punch`], or a power cut could leave
-/// a slot that promises a chunk which is no longer there.
-pub fn clear(file: &dyn File, chunks: &[(ChunkRef, Place)]) -> io::Result<()> {
-    chunks.iter().try_for_each(|(_, place)| file.write_at(&[0; RECORD], place.slot_position()))
-}
-
-/// Gives back the chunks' space, with one hole for each run of neighbours.
-pub fn punch(file: &dyn File, chunks: &mut [(ChunkRef, Place)]) -> io::Result<()> {
-    chunks.sort_by_key(|(_, place)| place.offset);
-    chunks.chunk_by(|(chunk, place), (_, next)| place.after(*chunk) == *next).try_for_each(|run| {
-        let len = run.iter().map(|(chunk, _)| u64::from(footprint(*chunk))).sum();
-        file.punch(run[0].1.offset.into(), len)
-    })
-}
-
-/// The chunks in a segment that an earlier life wrote. Afterwards it is synced and closed.
+/// The chunks in a segment that an earlier life wrote. Afterwards all of them are synced, and the
+/// rest of the file takes up no space.
 pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<(ChunkRef, Place)>> {
-    let file: Arc<dyn File> = disk.open(&segment.path(), false)?;
-    let mut table = vec![0; file.size()?.min(TABLE.into()) as usize];
+    let file = disk.open(&segment.path(), false)?;
+    let size = file.size()?;
+    let mut table = vec![0; size.min(TABLE.into()) as usize];
     file.read_at(&mut table, 0)?;
 
-    let (mut chunks, mut synced_below, mut is_closed) = (Vec::new(), 0, false);
-    for (bytes, slot) in table.chunks_exact(RECORD).zip(0..=MARK) {
-        match segment.unpack(slot, bytes) {
-            Some(Slot::Chunk { chunk, offset, synced }) if Blocks::all(chunk).is_valid() => {
-                synced_below = synced_below.max(synced);
-                chunks.push((chunk, Place { segment, slot, offset }));
+    let (mut chunks, mut unconfirmed, mut vacant) = (Vec::new(), Vec::new(), Vec::new());
+    let slots = table.chunks_exact(RECORD).zip(0..=u8::MAX);
+    for (place, state) in slots.filter_map(|(bytes, slot)| segment.unpack(slot, bytes)) {
+        match state {
+            State::Confirmed(chunk) if Blocks::all(chunk).is_valid() => chunks.push((chunk, place)),
+            State::Unconfirmed(chunk) if !is_torn(&*file, place, chunk) => {
+                unconfirmed.push((chunk, place))
             }
-            Some(Slot::Closed) => is_closed = true,
-            _ => {}
+            _ => vacant.push(place),
         }
     }
-    if is_closed {
-        return Ok(chunks);
+    if !unconfirmed.is_empty() || !vacant.is_empty() {
+        vacate(&*file, &vacant)?;
+        file.sync()?;
+        confirm(&*file, &unconfirmed);
+        punch(&*file, &vacant)?;
     }
-    // Rot in an earlier batch, or a device error, is no tear: that is left for a repair to mend.
+    chunks.extend(unconfirmed);
+    let end = chunks.iter().map(|(_, place)| place.end()).max().unwrap_or(0);
+    if !chunks.is_empty() && size > end {
+        file.set_size(end)?;
+    }
+    Ok(chunks)
+}
+
+/// A device error does not show that. Such a chunk is kept, for a repair to look at.
+fn is_torn(file: &dyn File, place: Place, chunk: ChunkRef) -> bool {
     let is_tear = |error: io::Error| {
         matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
     };
-    let (mut torn, whole): (Vec<_>, Vec<_>) = chunks.into_iter().partition(|(chunk, place)| {
-        place.slot >= synced_below && read(&*file, *place, Blocks::all(*chunk)).is_err_and(is_tear)
-    });
-    clear(&*file, &torn)?;
-    file.sync()?;
-    punch(&*file, &mut torn)?;
-    let end = whole.last().map_or(TABLE, |(chunk, place)| place.after(*chunk).offset);
-    file.set_size(end.into())?;
-    // Without the mark, which a full disk may refuse, the segment is merely verified again.
-    let _ = close(&*file, segment);
-    Ok(whole)
+    !Blocks::all(chunk).is_valid() || read(file, place, Blocks::all(chunk)).is_err_and(is_tear)
 }

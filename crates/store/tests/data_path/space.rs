@@ -1,7 +1,11 @@
 //! Space comes back, and running out of it loses nothing.
 
-use baton_wire::{Errno, NodeId, TrioId, store::DeleteChunks};
+use baton_wire::{
+    Errno, NodeId, TrioId,
+    store::{Condition, DeleteChunks, VerifyChunks},
+};
 use baton_world::DiskFaults;
+use futures::future::join_all;
 
 use crate::farm::*;
 
@@ -63,4 +67,42 @@ fn writes_avoid_a_full_disk_and_a_full_cluster_recovers() {
     delete(&farm, &[0, 1, 2, 3, 4], &written);
     farm.world.run_for(secs(3));
     mount.assert_reads(&mount.write(50, 60 * KIB));
+}
+
+#[test]
+fn new_chunks_take_the_places_of_deleted_ones_and_unwanted_places_are_given_back() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let mount = farm.mount(HEAD);
+    let mut written = mount.write(12, 300 * KIB);
+    let before = farm.used(0);
+    delete(&farm, &[0, 1, 2], &written.split_off(2));
+    farm.world.run_for(secs(1));
+    written.extend(mount.write(4, 280 * KIB));
+    assert_eq!(farm.used(0), before);
+    farm.world.kill(NodeId(1));
+    farm.start(1);
+    farm.world.run_for(secs(12));
+    assert!(farm.used(0).max(farm.used(1)) < before * 55 / 100, "{}", farm.used(1));
+    farm.assert_three_copies(&written);
+}
+
+#[test]
+fn a_power_cut_while_places_are_vacated_or_reused_leaves_only_whole_chunks() {
+    for seed in 0..60 {
+        let farm = Farm::new(seed, 3, &[[0, 1, 2]]);
+        let mount = farm.mount(HEAD);
+        let mut written = mount.write(4, 256 * KIB);
+        farm.world.power_cut_after(NodeId(0), seed / 4);
+        delete(&farm, &[0, 1, 2], &[written.remove(2), written.remove(0)]);
+        farm.world.run_for(secs(1));
+        let writes = (0..3).map(|_| farm.world.timeout(ms(20), mount.put(256 * KIB)));
+        written.extend(farm.world.block_on(join_all(writes)).into_iter().flatten().flatten());
+        farm.world.power_cut(NodeId(0));
+        farm.start(0);
+        farm.world.run_for(ms(100));
+        let chunks = farm.listed(0, TrioId(0));
+        assert!(written.iter().all(|(chunk, _)| chunks.contains(chunk)), "seed {seed}");
+        let found = farm.call(0, &VerifyChunks { chunks });
+        assert!(found.iter().all(|condition| *condition == Condition::Good), "seed {seed}");
+    }
 }
