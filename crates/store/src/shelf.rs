@@ -1,36 +1,41 @@
-//! The chunks on this node's disk, each in a file of its own.
+//! The chunks on this node's disk. No other module knows how they are laid out.
 //!
-//! A chunk is written under a temporary name, synced, and renamed, so a name is never torn.
+//! They live in [`segment`] files, and an [`index`] in memory is rebuilt from those at
+//! each start. A chunk enters the index only once it is synced.
+
+mod append;
+mod index;
+mod reap;
+mod segment;
+mod vacancies;
 
 use std::{
-    cell::{OnceCell, RefCell},
-    collections::{BTreeMap, BTreeSet},
-    io::{self, ErrorKind},
-    ops::Bound::{Excluded, Included, Unbounded},
+    cell::{Cell, OnceCell, RefCell},
+    collections::BTreeMap,
+    io,
     rc::Rc,
     sync::Arc,
 };
 
-use baton_host::{Disk, File, Host, Signal, Time};
+use baton_host::{Disk, File, Host, Signal};
 use baton_wire::{
     ChunkId, TrioId,
     block::Blocks,
     council::StoreLoad,
-    decode, encode,
     fs::ChunkRef,
-    store::{Condition, PutRefusal, Stored},
+    store::{Condition, Stored},
 };
 use bytes::Bytes;
 
-const DIRS: u64 = 256;
-const OPEN_FILES_MAX: usize = 256;
-const BURIED_MAX: usize = 64 * 1024;
+use self::{
+    append::Lanes,
+    index::Index,
+    segment::{Place, SegmentId},
+    vacancies::Vacancies,
+};
 
-struct Entry {
-    len: u32,
-    arrived: Time,
-    is_verified: bool,
-}
+/// The most segment files that are kept open for reading.
+const OPEN_FILES_MAX: usize = 256;
 
 /// Clones are the same shelf.
 #[derive(Clone)]
@@ -38,175 +43,119 @@ pub struct Shelf(Rc<State>);
 
 struct State {
     host: Host,
-    index: RefCell<BTreeMap<(TrioId, ChunkId), Entry>>,
-    bytes: RefCell<BTreeMap<TrioId, u64>>,
-    buried: RefCell<BTreeSet<ChunkId>>,
-    files: RefCell<BTreeMap<ChunkId, Arc<dyn File>>>,
+    index: RefCell<Index>,
+    lanes: RefCell<Lanes>,
+    vacancies: RefCell<Vacancies>,
+    is_reaping: Cell<bool>,
+    files: RefCell<BTreeMap<SegmentId, Arc<dyn File>>>,
     failure: OnceCell<String>,
     failed: Signal,
 }
 
-fn dir(number: u64) -> String {
-    format!("store/chunks/{:02x}", number % DIRS)
-}
-
-fn path(chunk: ChunkRef) -> String {
-    let name: String = encode(&chunk).iter().map(|byte| format!("{byte:02x}")).collect();
-    format!("{}/{name}", dir(chunk.id.seq))
-}
-
-fn parse(name: &str) -> Option<ChunkRef> {
-    let byte = |at| u8::from_str_radix(name.get(at..at + 2)?, 16).ok();
-    decode(&(0..name.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?).ok()
-}
-
-fn is_full(disk: &dyn Disk) -> bool {
-    disk.space().is_ok_and(|space| space.free < (space.total / 20).min(2 << 30))
-}
-
-fn recover(disk: &dyn Disk) -> io::Result<Vec<ChunkRef>> {
-    let mut chunks = Vec::new();
-    for dir in (0..DIRS).map(dir) {
-        disk.create_dir(&dir)?;
-        for name in disk.list(&dir)? {
-            match parse(&name) {
-                Some(chunk) => chunks.push(chunk),
-                None => disk.remove(&format!("{dir}/{name}"))?,
-            }
-        }
-    }
-    Ok(chunks)
-}
-
-fn write(disk: &dyn Disk, chunk: ChunkRef, image: &[u8], nonce: u64) -> io::Result<()> {
-    let temporary = format!("{}.{nonce}", path(chunk));
-    let file = disk.open(&temporary, true)?;
-    file.write_at(image, 0)?;
-    file.sync()?;
-    disk.rename(&temporary, &path(chunk))?;
-    disk.sync_dir(&dir(chunk.id.seq))
-}
-
 impl Shelf {
     pub async fn open(host: Host) -> io::Result<Self> {
-        let disk = host.disk();
-        let chunks = host.blocking(move || recover(&*disk)).await?;
-        let (index, bytes, buried, files, failure, failed) = Default::default();
-        let shelf = Self(Rc::new(State { host, index, bytes, buried, files, failure, failed }));
-        chunks.into_iter().for_each(|chunk| shelf.insert(chunk, false));
+        let (disk, now) = (host.disk(), host.now());
+        let (index, next_segment) = host.blocking(move || recover(&*disk, Index::new(now))).await?;
+        let (index, lanes) = (RefCell::new(index), RefCell::new(Lanes::new(next_segment)));
+        let (vacancies, is_reaping, files, failure, failed) = Default::default();
+        let shelf = Self(Rc::new(State {
+            host,
+            index,
+            lanes,
+            vacancies,
+            is_reaping,
+            files,
+            failure,
+            failed,
+        }));
+        shelf.reap_soon();
         Ok(shelf)
     }
 
-    pub async fn put(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
-        let (disk, nonce) = (self.0.host.disk(), self.0.host.random());
-        let written = self.0.host.blocking(move || match Blocks::all(chunk).verify(&image) {
-            false => Err(PutRefusal::Garbled),
-            true if is_full(&*disk) => Err(PutRefusal::Full),
-            true => Ok(write(&*disk, chunk, &image, nonce)),
-        });
-        written.await?.map_err(|error| match error.kind() {
-            ErrorKind::StorageFull => PutRefusal::Full,
-            _ => {
-                self.fail(&error);
-                PutRefusal::DiskFailed
-            }
-        })?;
-        self.0.files.borrow_mut().remove(&chunk.id);
-        self.insert(chunk, true);
-        Ok(())
-    }
-
-    fn insert(&self, chunk: ChunkRef, is_verified: bool) {
-        let entry = Entry { len: chunk.len, arrived: self.0.host.now(), is_verified };
-        if self.0.index.borrow_mut().insert((chunk.trio, chunk.id), entry).is_none() {
-            *self.0.bytes.borrow_mut().entry(chunk.trio).or_default() += u64::from(chunk.len);
-        }
-    }
-
+    /// Whether the chunk is here and has passed its checksums since this store started.
     pub fn has_verified(&self, chunk: ChunkRef) -> bool {
-        self.0.index.borrow().get(&(chunk.trio, chunk.id)).is_some_and(|entry| entry.is_verified)
+        self.0.index.borrow().get(chunk).is_some_and(|entry| entry.is_verified)
     }
 
     pub fn has(&self, chunk: ChunkRef) -> bool {
-        self.0.index.borrow().contains_key(&(chunk.trio, chunk.id))
+        self.0.index.borrow().get(chunk).is_some()
     }
 
+    /// Whether the chunk was deleted lately.
     pub fn is_buried(&self, chunk: ChunkRef) -> bool {
-        self.0.buried.borrow().contains(&chunk.id)
+        self.0.index.borrow().is_buried(chunk.id)
     }
 
+    /// The blocks' image, if it is good and can be had without waiting for the device.
     pub fn read_cached(&self, blocks: Blocks) -> Option<Bytes> {
-        let file = self.0.files.borrow().get(&blocks.chunk.id)?.clone();
+        let place = self.place(blocks.chunk)?;
+        let file = self.0.files.borrow().get(&place.segment)?.clone();
         let mut image = vec![0; blocks.span().len()];
-        let is_read = file.read_cached_at(&mut image, blocks.span().start as u64);
-        (is_read && blocks.verify(&image)).then(|| image.into())
+        let is_good =
+            file.read_cached_at(&mut image, place.position(blocks)) && blocks.verify(&image);
+        is_good.then(|| image.into())
     }
 
+    /// The blocks' image, verified, or what is wrong with the chunk.
     pub async fn read(&self, blocks: Blocks) -> Result<Bytes, Condition> {
-        let (disk, chunk) = (self.0.host.disk(), blocks.chunk);
-        let read = self.0.host.blocking(move || {
-            let (file, mut image) =
-                (disk.open(&path(chunk), false).ok()?, vec![0; blocks.span().len()]);
-            file.read_at(&mut image, blocks.span().start as u64).ok()?;
-            blocks.verify(&image).then_some((file, image))
-        });
-        let read = read.await;
-        let mut index = self.0.index.borrow_mut();
-        let entry = index.get_mut(&(chunk.trio, chunk.id)).ok_or(Condition::Absent)?;
-        entry.is_verified = read.is_some() && (entry.is_verified || blocks == Blocks::all(chunk));
-        let (file, image) = read.ok_or(Condition::Damaged)?;
-        let mut files = self.0.files.borrow_mut();
-        if files.len() >= OPEN_FILES_MAX {
-            files.pop_first();
-        }
-        files.insert(chunk.id, file);
-        Ok(image.into())
+        let place = self.place(blocks.chunk).ok_or(Condition::Absent)?;
+        let (disk, open) = (self.0.host.disk(), self.0.files.borrow().get(&place.segment).cloned());
+        let read = move || {
+            let file = open.map_or_else(|| disk.open(&place.segment.path(), false), Ok)?;
+            Ok((segment::read(&*file, place, blocks)?, file))
+        };
+        let outcome: io::Result<_> = self.0.host.blocking(read).await;
+        let (image, file) = outcome.map_err(|error| self.diagnose(blocks.chunk, place, &error))?;
+        self.keep_open(place.segment, file);
+        Ok(image)
     }
 
+    /// Reads all of the chunk, and checks that it would be found again after a restart.
     pub async fn verify(&self, chunk: ChunkRef) -> Condition {
-        self.read(Blocks::all(chunk)).await.err().unwrap_or(Condition::Good)
+        let Some(place) = self.place(chunk) else { return Condition::Absent };
+        let disk = self.0.host.disk();
+        match self.0.host.blocking(move || segment::verify(&*disk, place, chunk)).await {
+            Ok(()) => {
+                self.0.index.borrow_mut().set_verified(chunk, place, true);
+                Condition::Good
+            }
+            Err(error) => self.diagnose(chunk, place, &error),
+        }
     }
 
+    /// Up to `limit` of the trio's chunks, in order.
     pub fn list(&self, trio: TrioId, after: Option<ChunkId>, limit: usize) -> Vec<Stored> {
-        let from = after.map_or(Included((trio, ChunkId::default())), |id| Excluded((trio, id)));
-        let (index, now) = (self.0.index.borrow(), self.0.host.now());
-        let entries = index.range((from, Unbounded)).take_while(|(key, _)| key.0 == trio);
-        let stored = entries.take(limit).map(|((_, id), entry)| Stored {
-            chunk: ChunkRef { id: *id, trio, len: entry.len },
-            age: (now - entry.arrived).as_secs() as u32,
-        });
-        stored.collect()
+        self.0.index.borrow().list(trio, after, limit, self.0.host.now())
     }
 
+    /// The trios of which there are chunks here.
     pub fn trios(&self) -> Vec<TrioId> {
-        self.0.bytes.borrow().keys().copied().collect()
+        self.0.index.borrow().bytes_by_trio().keys().copied().collect()
     }
 
+    /// What is here, and whether there is room for more.
     pub async fn load(&self) -> StoreLoad {
         let disk = self.0.host.disk();
-        let full = self.0.host.blocking(move || is_full(&*disk)).await;
-        StoreLoad { trios: self.0.bytes.borrow().clone().into_iter().collect(), full }
+        let full =
+            self.0.host.blocking(move || disk.space()).await.is_ok_and(append::is_nearly_full);
+        let trios = self.0.index.borrow().bytes_by_trio().clone().into_iter().collect();
+        StoreLoad { trios, full }
     }
 
+    /// Removes garbage, and remembers for a while not to take it in again.
     pub fn delete(&self, trio: TrioId, id: ChunkId) {
-        let mut buried = self.0.buried.borrow_mut();
-        if buried.len() >= BURIED_MAX {
-            buried.pop_first();
-        }
-        buried.insert(id);
+        self.0.index.borrow_mut().bury(id);
         self.evict(trio, id);
     }
 
+    /// Removes this copy of a chunk that lives on elsewhere. It may be back after a crash.
     pub fn evict(&self, trio: TrioId, id: ChunkId) {
-        let Some(Entry { len, .. }) = self.0.index.borrow_mut().remove(&(trio, id)) else { return };
-        *self.0.bytes.borrow_mut().entry(trio).or_default() -= u64::from(len);
-        self.0.files.borrow_mut().remove(&id);
-        let disk = self.0.host.disk();
-        self.0
-            .host
-            .run_blocking(Box::new(move || drop(disk.remove(&path(ChunkRef { id, trio, len })))));
+        self.0.index.borrow_mut().remove(trio, id);
+        self.reap_soon();
     }
 
+    /// Stops taking chunks for good. After a failed sync there is no knowing what is on the disk,
+    /// and a later sync that succeeds does not say otherwise.
     pub fn fail(&self, cause: &io::Error) {
         self.0.failure.get_or_init(|| cause.to_string());
         self.0.failed.notify();
@@ -216,8 +165,56 @@ impl Shelf {
         self.0.failure.get().is_some()
     }
 
+    /// Waits for the disk to fail, and gives the cause.
     pub async fn failed(&self) -> String {
         self.0.failed.until(|| self.has_failed()).await;
         self.0.failure.get().cloned().unwrap_or_default()
     }
+
+    fn place(&self, chunk: ChunkRef) -> Option<Place> {
+        self.0.index.borrow().get(chunk).map(|entry| entry.place)
+    }
+
+    /// A read also fails if the chunk is deleted under it, which is no damage.
+    fn diagnose(&self, chunk: ChunkRef, place: Place, error: &io::Error) -> Condition {
+        if !self.has(chunk) {
+            return Condition::Absent;
+        }
+        if self.0.index.borrow_mut().set_verified(chunk, place, false) {
+            tracing::warn!(?chunk, file = place.segment.path(), "a chunk is damaged: {error}");
+        }
+        Condition::Damaged
+    }
+
+    fn keep_open(&self, segment: SegmentId, file: Arc<dyn File>) {
+        // An open file would pin the space of a segment that has been removed.
+        if self.0.index.borrow().has_segment(segment) {
+            let mut files = self.0.files.borrow_mut();
+            if files.len() >= OPEN_FILES_MAX && !files.contains_key(&segment) {
+                let victim = self.0.host.random_below(files.len() as u64) as usize;
+                let victim = files.keys().nth(victim).copied();
+                files.retain(|other, _| Some(*other) != victim);
+            }
+            files.entry(segment).or_insert(file);
+        }
+    }
+}
+
+/// Fills the index from the segments' tables, and gives a segment number that is unused.
+fn recover(disk: &dyn Disk, mut index: Index) -> io::Result<(Index, SegmentId)> {
+    disk.create_dir(segment::DIR)?;
+    disk.sync_dir(segment::DIR)?;
+    let mut unused = SegmentId(0);
+    for segment in disk.list(segment::DIR)?.iter().filter_map(|name| SegmentId::parse(name)) {
+        unused = unused.max(SegmentId(segment.0.saturating_add(1)));
+        index.hold(segment);
+        for (chunk, place) in segment::recover(disk, segment)? {
+            // A crash during a repair can leave both the bad copy and its replacement.
+            let earlier = index.get(chunk).map(|entry| entry.place);
+            let is_spare = earlier.is_some_and(|other| segment::verify(disk, other, chunk).is_ok());
+            index.recover(chunk, place, is_spare);
+        }
+        index.release(segment);
+    }
+    Ok((index, unused))
 }

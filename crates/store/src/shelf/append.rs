@@ -1,0 +1,239 @@
+//! Writing chunks, in a few lanes that each fill a vacancy or append to a segment of their own.
+//!
+//! While a lane is free, a chunk is written at once and waits for nobody else's bytes. When all are
+//! busy, chunks queue up, and the next free lane writes a batch of them with one sync.
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    sync::Arc,
+};
+
+use baton_host::{Disk, File, Space};
+use baton_wire::{
+    block::Blocks,
+    fs::{CHUNK_MAX, ChunkRef},
+    store::PutRefusal,
+};
+use bytes::Bytes;
+use futures::channel::oneshot;
+
+use super::{
+    Shelf,
+    segment::{self, Place, SegmentId, Tail},
+};
+
+const LANES: usize = 4;
+/// A batch takes no more chunks once it has this many bytes.
+const BATCH_GOAL: usize = 4 << 20;
+/// Chunks leave a twentieth of the disk free, up to this much. The metadata needs room even when
+/// the cluster is full, or nothing could be deleted.
+const RESERVE_MAX: u64 = 2 << 30;
+const RESERVE_SHARE: u64 = 20;
+
+struct Waiting {
+    chunk: ChunkRef,
+    image: Bytes,
+    done: oneshot::Sender<Result<(), PutRefusal>>,
+}
+
+pub struct Lanes {
+    /// It is bounded by the callers, who hold permits for the bytes.
+    queue: VecDeque<Waiting>,
+    running: usize,
+    /// Where each segment that is open but idle goes on.
+    idle: Vec<Tail>,
+    unused: SegmentId,
+}
+
+impl Lanes {
+    pub fn new(unused: SegmentId) -> Self {
+        Self { queue: VecDeque::new(), running: 0, idle: Vec::new(), unused }
+    }
+
+    fn take_batch(&mut self, room: usize) -> Vec<Waiting> {
+        let mut bytes = 0;
+        let fitting = self.queue.iter().take(room).take_while(|waiting| {
+            bytes += waiting.image.len();
+            bytes - waiting.image.len() < BATCH_GOAL
+        });
+        let count = fitting.count();
+        self.queue.drain(..count).collect()
+    }
+}
+
+/// Where a batch goes. Either way it holds the segment.
+#[derive(Clone, Copy)]
+enum Site {
+    Tail(Tail),
+    /// For a batch of one.
+    Vacancy(Place),
+}
+
+/// A batch that is synced.
+struct Written {
+    file: Arc<dyn File>,
+    chunks: Vec<(ChunkRef, Place)>,
+    /// Where the segment goes on, if the batch was at its end.
+    tail: Option<Tail>,
+}
+
+/// Why a batch was not written.
+enum Setback {
+    /// The disk is down to its reserve. The segment is untouched.
+    Reserve,
+    /// The disk filled up in the middle of the write.
+    Full,
+    /// Somebody has deleted the segment's file.
+    Gone,
+    Failed(io::Error),
+}
+
+impl Site {
+    fn segment(self) -> SegmentId {
+        match self {
+            Self::Tail(tail) => tail.segment,
+            Self::Vacancy(place) => place.segment,
+        }
+    }
+}
+
+impl Shelf {
+    /// Verifies the image and stores it durably, in place of any copy that is here already.
+    pub async fn put(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
+        let (done, outcome) = oneshot::channel();
+        self.0.lanes.borrow_mut().queue.push_back(Waiting { chunk, image, done });
+        self.start_lanes();
+        outcome.await.unwrap_or(Err(PutRefusal::DiskFailed))
+    }
+
+    fn start_lanes(&self) {
+        while let Some((site, batch)) = self.next_batch() {
+            let disk = self.0.host.disk();
+            let written = self.0.host.blocking(move || {
+                let batch = without_garbled(batch);
+                (write(&*disk, site, &batch), batch)
+            });
+            let shelf = self.clone();
+            self.0.host.spawn(async move {
+                let (outcome, batch) = written.await;
+                let answer = shelf.finish(site, outcome);
+                for waiting in batch {
+                    let _ = waiting.done.send(answer);
+                }
+                shelf.start_lanes();
+                shelf.reap_soon();
+            });
+        }
+    }
+
+    /// Takes a free lane, if there is one, for what is at the head of the queue.
+    fn next_batch(&self) -> Option<(Site, Vec<Waiting>)> {
+        let mut lanes = self.0.lanes.borrow_mut();
+        if self.has_failed() {
+            lanes.queue.clear();
+        }
+        let first = lanes.queue.front().filter(|_| lanes.running < LANES)?.chunk;
+        lanes.running += 1;
+        if let Some(place) = self.0.vacancies.borrow_mut().take(segment::footprint(first)) {
+            return Some((Site::Vacancy(place), lanes.take_batch(1)));
+        }
+        let tail = lanes.idle.pop().unwrap_or_else(|| {
+            let segment = lanes.unused;
+            lanes.unused.0 += 1;
+            self.0.index.borrow_mut().hold(segment);
+            Tail::new(segment)
+        });
+        Some((Site::Tail(tail), lanes.take_batch(tail.room())))
+    }
+
+    fn finish(&self, site: Site, outcome: Result<Written, Setback>) -> Result<(), PutRefusal> {
+        let (mut is_used, mut goes_on) = (false, None);
+        let answer = match (outcome, site) {
+            (Ok(Written { file, chunks, tail }), _) => {
+                for (chunk, place) in &chunks {
+                    self.0.index.borrow_mut().insert(*chunk, *place, self.0.host.now());
+                }
+                self.keep_open(site.segment(), file);
+                (is_used, goes_on) = (!chunks.is_empty(), tail.filter(|tail| tail.room() > 0));
+                Ok(())
+            }
+            (Err(Setback::Reserve), Site::Tail(tail)) => {
+                goes_on = Some(tail);
+                Err(PutRefusal::Full)
+            }
+            (Err(Setback::Reserve | Setback::Full), _) => Err(PutRefusal::Full),
+            (Err(Setback::Gone), _) => Err(PutRefusal::Busy),
+            (Err(Setback::Failed(error)), _) => {
+                self.fail(&error);
+                Err(PutRefusal::DiskFailed)
+            }
+        };
+        let (mut lanes, mut index) = (self.0.lanes.borrow_mut(), self.0.index.borrow_mut());
+        lanes.running -= 1;
+        if let (Site::Vacancy(place), false) = (site, is_used) {
+            index.free(place);
+        }
+        match goes_on {
+            Some(tail) => lanes.idle.push(tail),
+            None => index.release(site.segment()),
+        }
+        if self.has_failed() { Err(PutRefusal::DiskFailed) } else { answer }
+    }
+}
+
+fn reserve(space: Space) -> u64 {
+    RESERVE_MAX.min(space.total / RESERVE_SHARE)
+}
+
+/// Whether writers should go elsewhere, a little before their chunks would be refused.
+pub fn is_nearly_full(space: Space) -> bool {
+    space.free < reserve(space) + reserve(space).min(CHUNK_MAX as u64)
+}
+
+fn without_garbled(batch: Vec<Waiting>) -> Vec<Waiting> {
+    let is_good = |waiting: &Waiting| Blocks::all(waiting.chunk).verify(&waiting.image);
+    let (good, garbled): (Vec<_>, Vec<_>) = batch.into_iter().partition(is_good);
+    for waiting in garbled {
+        let _ = waiting.done.send(Err(PutRefusal::Garbled));
+    }
+    good
+}
+
+/// Makes the batch durable.
+///
+/// The file is opened afresh each time. That notices if it has been deleted, and Linux reports a
+/// write-back error once to each open file, so no other sync can swallow one that is ours.
+fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setback> {
+    let images: Vec<_> = batch.iter().map(|waiting| waiting.image.clone()).collect();
+    let chunks = batch.iter().map(|waiting| waiting.chunk);
+    let (chunks, tail): (Vec<_>, _) = match site {
+        Site::Vacancy(place) => (chunks.map(|chunk| (chunk, place)).collect(), None),
+        Site::Tail(mut tail) => {
+            let space = disk.space().map_err(Setback::Failed)?;
+            if space.free < reserve(space) + images.iter().map(|it| it.len() as u64).sum::<u64>() {
+                return Err(Setback::Reserve);
+            }
+            (chunks.map(|chunk| (chunk, tail.take(chunk))).collect(), Some(tail))
+        }
+    };
+    let classify = |error: io::Error| match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Setback::Full,
+        ErrorKind::NotFound => Setback::Gone,
+        _ => Setback::Failed(error),
+    };
+    let is_new = matches!(site, Site::Tail(tail) if tail.is_new());
+    let file = disk.open(&site.segment().path(), is_new).map_err(classify)?;
+    if let Err(error) = segment::write(&*file, &chunks, &images) {
+        if let Site::Tail(tail) = site {
+            tail.cut(&*file).map_err(Setback::Failed)?;
+        }
+        return Err(classify(error));
+    }
+    file.sync().map_err(Setback::Failed)?;
+    if is_new {
+        disk.sync_dir(segment::DIR).map_err(Setback::Failed)?;
+    }
+    segment::confirm(&*file, &chunks);
+    Ok(Written { file, chunks, tail })
+}

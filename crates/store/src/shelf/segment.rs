@@ -1,0 +1,245 @@
+//! A segment file: a table of 256 slots, and then the images that they describe. All of this blocks.
+//!
+//! ```text
+//! | slot 0 .. slot 255 | image | image | (vacant) | (hole) | image | ...
+//! ```
+//!
+//! Images start on page boundaries. A batch's images and slots share one sync, so after a power cut
+//! a slot may describe a torn image. After the sync the slots are marked as confirmed, which need
+//! not itself be synced, and at start only the few unconfirmed chunks are verified.
+//!
+//! Deleting marks the slot vacant. Its place is then either given to a new chunk or punched out, so
+//! nothing is ever compacted.
+
+use std::io::{self, ErrorKind};
+
+use baton_host::{Disk, File};
+use baton_wire::{block::Blocks, fs::ChunkRef};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::record::{self, RECORD};
+
+pub const DIR: &str = "store/segments";
+const SUFFIX: &str = ".v1";
+const PAGE: u32 = 4096;
+const SLOTS: usize = 256;
+const TABLE: u32 = (SLOTS * RECORD) as u32;
+/// A segment takes no more batches at its end once it is this long.
+const SIZE_GOAL: u32 = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentId(pub u32);
+
+/// A slot, and the stretch of the file that goes with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub segment: SegmentId,
+    slot: u8,
+    offset: u32,
+    pub size: u32,
+}
+
+/// The end of a segment that is still growing.
+#[derive(Clone, Copy, Debug)]
+pub struct Tail {
+    pub segment: SegmentId,
+    slots_used: usize,
+    offset: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Slot {
+    offset: u32,
+    size: u32,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum State {
+    Unconfirmed(ChunkRef),
+    Confirmed(ChunkRef),
+    /// The place holds nothing, but still takes up space.
+    Vacant,
+}
+
+impl SegmentId {
+    pub fn parse(name: &str) -> Option<Self> {
+        u32::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok().map(Self)
+    }
+
+    pub fn path(self) -> String {
+        format!("{DIR}/{:08x}{SUFFIX}", self.0)
+    }
+
+    fn record_place(self, slot: u8) -> u64 {
+        u64::from(self.0) << 8 | u64::from(slot)
+    }
+
+    fn unpack(self, slot: u8, bytes: &[u8]) -> Option<(Place, State)> {
+        let Slot { offset, size, state } = record::unpack(self.record_place(slot), bytes)?;
+        Some((Place { segment: self, slot, offset, size }, state))
+    }
+}
+
+impl Place {
+    /// Where in the file these blocks of the chunk begin.
+    pub fn position(self, blocks: Blocks) -> u64 {
+        u64::from(self.offset) + blocks.span().start as u64
+    }
+
+    fn end(self) -> u64 {
+        u64::from(self.offset) + u64::from(self.size)
+    }
+
+    fn slot_position(self) -> u64 {
+        u64::from(self.slot) * RECORD as u64
+    }
+
+    fn pack(self, state: State) -> [u8; RECORD] {
+        let slot = Slot { offset: self.offset, size: self.size, state };
+        record::pack(self.segment.record_place(self.slot), &slot)
+    }
+}
+
+impl Tail {
+    pub fn new(segment: SegmentId) -> Self {
+        Self { segment, slots_used: 0, offset: TABLE }
+    }
+
+    /// Whether the file has yet to be made.
+    pub fn is_new(self) -> bool {
+        self.slots_used == 0
+    }
+
+    /// How many more chunks the segment takes.
+    pub fn room(self) -> usize {
+        if self.offset < SIZE_GOAL { SLOTS - self.slots_used } else { 0 }
+    }
+
+    pub fn take(&mut self, chunk: ChunkRef) -> Place {
+        let (slot, size) = (self.slots_used as u8, footprint(chunk));
+        let place = Place { segment: self.segment, slot, offset: self.offset, size };
+        self.slots_used += 1;
+        self.offset += size;
+        place
+    }
+
+    /// Gives back the space of whatever was written beyond this.
+    pub fn cut(self, file: &dyn File) -> io::Result<()> {
+        file.set_size(self.offset.into())
+    }
+}
+
+/// The size of the smallest place that takes the chunk.
+pub fn footprint(chunk: ChunkRef) -> u32 {
+    (Blocks::all(chunk).span().len() as u32).next_multiple_of(PAGE)
+}
+
+/// Writes the images and then their slots. The caller syncs, and then calls [`confirm`].
+pub fn write(file: &dyn File, chunks: &[(ChunkRef, Place)], images: &[Bytes]) -> io::Result<()> {
+    for ((_, place), image) in chunks.iter().zip(images) {
+        file.write_at(image, place.offset.into())?;
+    }
+    set_slots(file, chunks, |(chunk, place)| (*place, place.pack(State::Unconfirmed(*chunk))))
+}
+
+/// If this fails or is lost, the chunks are merely verified at the next start.
+pub fn confirm(file: &dyn File, chunks: &[(ChunkRef, Place)]) {
+    let _ =
+        set_slots(file, chunks, |(chunk, place)| (*place, place.pack(State::Confirmed(*chunk))));
+}
+
+/// The caller syncs before it reuses or punches the places. Otherwise a power cut could leave a
+/// slot that promises a chunk which is no longer there.
+pub fn vacate(file: &dyn File, places: &[Place]) -> io::Result<()> {
+    set_slots(file, places, |place| (*place, place.pack(State::Vacant)))
+}
+
+/// Gives back the space of vacant places, with one hole for each run of neighbours.
+pub fn punch(file: &dyn File, places: &[Place]) -> io::Result<()> {
+    for run in places.chunk_by(|place, next| place.end() == u64::from(next.offset)) {
+        file.punch(run[0].offset.into(), run.iter().map(|place| u64::from(place.size)).sum())?;
+    }
+    set_slots(file, places, |place| (*place, [0; RECORD]))
+}
+
+/// Writes a record for each item, with one call for each run of neighbouring slots.
+fn set_slots<T>(
+    file: &dyn File,
+    items: &[T],
+    record: impl Fn(&T) -> (Place, [u8; RECORD]),
+) -> io::Result<()> {
+    let records: Vec<_> = items.iter().map(record).collect();
+    for run in
+        records.chunk_by(|(place, _), (next, _)| place.slot.checked_add(1) == Some(next.slot))
+    {
+        let bytes: Vec<u8> = run.iter().flat_map(|(_, record)| *record).collect();
+        file.write_at(&bytes, run[0].0.slot_position())?;
+    }
+    Ok(())
+}
+
+/// The blocks' image, if it can be read and is good.
+pub fn read(file: &dyn File, place: Place, blocks: Blocks) -> io::Result<Bytes> {
+    let mut image = vec![0; blocks.span().len()];
+    file.read_at(&mut image, place.position(blocks))?;
+    match blocks.verify(&image) {
+        true => Ok(image.into()),
+        false => Err(io::Error::new(ErrorKind::InvalidData, "bad checksum")),
+    }
+}
+
+/// Checks all that a restart would need to find and serve the chunk: the file, the slot, the image.
+pub fn verify(disk: &dyn Disk, place: Place, chunk: ChunkRef) -> io::Result<()> {
+    let (file, mut slot) = (disk.open(&place.segment.path(), false)?, [0; RECORD]);
+    file.read_at(&mut slot, place.slot_position())?;
+    if ![State::Confirmed(chunk), State::Unconfirmed(chunk)]
+        .map(|it| place.pack(it))
+        .contains(&slot)
+    {
+        return Err(io::Error::new(ErrorKind::InvalidData, "bad slot"));
+    }
+    read(&*file, place, Blocks::all(chunk)).map(drop)
+}
+
+/// The chunks in a segment that an earlier life wrote. Afterwards all of them are synced, and the
+/// rest of the file takes up no space.
+pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<(ChunkRef, Place)>> {
+    let file = disk.open(&segment.path(), false)?;
+    let size = file.size()?;
+    let mut table = vec![0; size.min(TABLE.into()) as usize];
+    file.read_at(&mut table, 0)?;
+
+    let (mut chunks, mut unconfirmed, mut vacant) = (Vec::new(), Vec::new(), Vec::new());
+    let slots = table.chunks_exact(RECORD).zip(0..=u8::MAX);
+    for (place, state) in slots.filter_map(|(bytes, slot)| segment.unpack(slot, bytes)) {
+        match state {
+            State::Confirmed(chunk) if Blocks::all(chunk).is_valid() => chunks.push((chunk, place)),
+            State::Unconfirmed(chunk) if !is_torn(&*file, place, chunk) => {
+                unconfirmed.push((chunk, place))
+            }
+            _ => vacant.push(place),
+        }
+    }
+    if !unconfirmed.is_empty() || !vacant.is_empty() {
+        vacate(&*file, &vacant)?;
+        file.sync()?;
+        confirm(&*file, &unconfirmed);
+        punch(&*file, &vacant)?;
+    }
+    chunks.extend(unconfirmed);
+    let end = chunks.iter().map(|(_, place)| place.end()).max().unwrap_or(0);
+    if !chunks.is_empty() && size > end {
+        file.set_size(end)?;
+    }
+    Ok(chunks)
+}
+
+/// A device error does not show that. Such a chunk is kept, for a repair to look at.
+fn is_torn(file: &dyn File, place: Place, chunk: ChunkRef) -> bool {
+    let is_tear = |error: io::Error| {
+        matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+    };
+    !Blocks::all(chunk).is_valid() || read(file, place, Blocks::all(chunk)).is_err_and(is_tear)
+}
