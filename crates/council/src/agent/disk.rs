@@ -119,12 +119,10 @@ impl Agent {
     pub(super) async fn keep_stamping(&self) -> Forever {
         let mut pause = STAMP_FIRST;
         loop {
-            if self
-                .host()
-                .timeout(pause, self.changed.until(|| self.is_rolled_back()))
-                .await
-                .is_ok()
-            {
+            let seats_moved = || peers(self.history.borrow().map()) != self.identity.borrow().peers;
+            let cannot_wait = || self.is_rolled_back() || self.version() > 0 && seats_moved();
+            let _either_way = self.host().timeout(pause, self.changed.until(cannot_wait)).await;
+            if self.is_rolled_back() {
                 self.start_afresh().await?;
             }
             self.stamp().await?;

@@ -9,6 +9,7 @@ mod vouch;
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeSet,
     convert::Infallible,
     rc::Rc,
 };
@@ -57,6 +58,8 @@ struct Agent {
     /// Who last answered a report, and when that was sent.
     heard: Cell<Option<(NodeId, Time)>>,
     seat_counts: RefCell<Vec<(NodeId, u64)>>,
+    /// The seats that have asked this one to vouch for them.
+    askers: RefCell<BTreeSet<NodeId>>,
     seat: RefCell<Option<Seat>>,
     space: Cell<Space>,
     load: RefCell<Option<StoreLoad>>,
@@ -76,9 +79,10 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     agent.serve_council_calls();
     agent.serve_own_roles();
     agent.serve_testimony();
+    let nudges = agent.listen_for_nudges();
     let member = async {
         agent.check_in().await?;
-        try_join_all([agent.report().boxed_local(), agent.keep_stamping().boxed_local()])
+        try_join_all([agent.report(&nudges).boxed_local(), agent.keep_stamping().boxed_local()])
             .await
             .map(|ends| ends[0])
     };
@@ -137,6 +141,7 @@ impl Agent {
             is_registering: Cell::new(false),
             history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
             heard: Cell::new(None),
+            askers: RefCell::default(),
             seat: RefCell::new(None),
             space: Cell::new(space),
             load: RefCell::new(None),

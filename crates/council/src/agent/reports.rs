@@ -17,7 +17,7 @@ const REPORT_EVERY: Duration = Duration::from_millis(500);
 
 /// What the council's nudges have said.
 #[derive(Default)]
-struct Nudges {
+pub struct Nudges {
     version: Cell<u64>,
     arrived: Signal,
 }
@@ -63,8 +63,7 @@ impl Agent {
         })
     }
 
-    pub(super) async fn report(&self) -> Forever {
-        let nudges = self.listen_for_nudges();
+    pub(super) async fn report(&self, nudges: &Nudges) -> Forever {
         let mut known_trios = None;
         loop {
             let sent = self.host().now();
@@ -87,7 +86,7 @@ impl Agent {
         }
     }
 
-    fn listen_for_nudges(&self) -> Rc<Nudges> {
+    pub(super) fn listen_for_nudges(&self) -> Rc<Nudges> {
         let nudges = Rc::new(Nudges::default());
         let (heard, link) = (nudges.clone(), self.link.clone());
         self.rpc.listen(move |from, Nudge { version }| {

@@ -8,6 +8,7 @@ use baton_wire::{
     Address, Call, NodeId, Role,
     council::{Join, Led, Redirect, Relay},
     decode, encode,
+    map::ClusterMap,
     timing::HOLD,
 };
 use bytes::Bytes;
@@ -91,10 +92,13 @@ impl Agent {
     fn hint(&self) -> Option<Seed> {
         let heard = self.heard.get().filter(|(_, sent)| self.host().now() - *sent < HINT_AGE_MAX);
         let node = self.raft_leader().or(heard.map(|(leader, _)| leader))?;
-        let mapped = self.history.borrow().map().nodes.get(&node).map(|info| info.endpoint.clone());
-        let saved = || self.identity.borrow().peers.iter().find(|peer| peer.0 == node).cloned();
-        let hint = mapped.map(|endpoint| (node, endpoint)).or_else(saved);
-        hint.filter(|_| node != self.host().node())
+        let in_map = |map: &ClusterMap| map.nodes.get(&node).map(|info| info.endpoint.clone());
+        // Until the disk has been checked, only the replica may know of a recent seat.
+        let in_log = || in_map(self.seat.borrow().as_ref()?.council.state().map());
+        let saved =
+            || self.identity.borrow().peers.iter().find(|it| it.0 == node).map(|it| it.1.clone());
+        let endpoint = in_map(self.history.borrow().map()).or_else(saved).or_else(in_log)?;
+        (node != self.host().node()).then_some((node, endpoint))
     }
 }
 

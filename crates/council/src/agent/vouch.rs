@@ -33,41 +33,50 @@ impl Agent {
         self.rpc.serve(move |from, vouch: Vouch| std::future::ready(agent.testify(from, &vouch)));
     }
 
+    /// Goes on asking even once it has its answer, since that is also how a seat makes itself known.
     pub(super) async fn seek_vouchers(&self) -> Forever {
         if self.identity.borrow().seat.is_some() {
-            race(self.changed.until(|| self.trusted.get()), self.canvass()).await;
+            race(self.changed.until(|| self.version() > 0), self.canvass()).await;
         }
         pending().await
     }
 
     async fn canvass(&self) {
-        let (me, mut wait, mut enough_since) = (self.host().node(), WAIT_FIRST, None);
-        let (peers, count) = {
-            let identity = self.identity.borrow();
-            let peers = identity.peers.iter().map(|peer| peer.0).filter(|&node| node != me);
-            (peers.collect::<Vec<_>>(), identity.stamp.count)
-        };
-        let vouch = Vouch { count, endpoint: self.config.endpoint.clone() };
+        let (mut wait, mut enough_since) = (WAIT_FIRST, None);
         loop {
-            let answers =
-                join_all(peers.iter().map(|&peer| self.rpc.call(peer, &vouch, wait))).await;
-            let said =
-                |testimony| answers.iter().filter(|&&answer| answer == Ok(testimony)).count();
-            if said(Testimony::RolledBack) > 0 {
+            let answers = self.ask_witnesses(wait).await;
+            let said = |testimony| answers.iter().filter(|&&it| it == Some(testimony)).count();
+            let (vouchers, now) = (said(Testimony::NoObjection), self.host().now());
+            if self.trusted.get() {
+                self.host().sleep(WAIT_LONGEST).await;
+            } else if said(Testimony::RolledBack) > 0 {
                 return tracing::warn!(
                     "this disk is older than the other seats remember; it will not vote"
                 );
-            }
-            let (vouchers, now) = (said(Testimony::NoObjection), self.host().now());
-            if said(Testimony::CouncilSits) > 0 || vouchers + 1 < QUORUM {
+            } else if said(Testimony::CouncilSits) > 0 || vouchers + 1 < QUORUM {
                 enough_since = None;
-            } else if vouchers + 1 >= peers.len() || now - *enough_since.get_or_insert(now) >= GRACE
+            } else if vouchers + 1 >= answers.len()
+                || now - *enough_since.get_or_insert(now) >= GRACE
             {
-                return self.trust_disk();
+                self.trust_disk();
             }
             self.host().sleep(PAUSE).await;
             wait = (wait + PAUSE).min(WAIT_LONGEST);
         }
+    }
+
+    /// Of any two seats, the later to join has the other on its disk. So the seats on this disk and
+    /// those that have asked us are all that there are, however much this node has missed.
+    async fn ask_witnesses(&self, wait: Duration) -> Vec<Option<Testimony>> {
+        let mut witnesses = self.askers.borrow().clone();
+        witnesses.extend(self.identity.borrow().peers.iter().map(|peer| peer.0));
+        witnesses.remove(&self.host().node());
+        let count = self.identity.borrow().stamp.count;
+        let vouch = Vouch { count, endpoint: self.config.endpoint.clone() };
+        join_all(
+            witnesses.into_iter().map(async |node| self.rpc.call(node, &vouch, wait).await.ok()),
+        )
+        .await
     }
 
     fn testify(&self, from: Address, vouch: &Vouch) -> Testimony {
@@ -75,6 +84,7 @@ impl Agent {
             return Testimony::NotSeated;
         }
         self.host().introduce(from.node, &vouch.endpoint);
+        self.askers.borrow_mut().insert(from.node);
         if self.latest_count(from.node) > Some(vouch.count) {
             Testimony::RolledBack
         } else if self.seat.borrow().as_ref().is_some_and(|seat| seat.group.leader().is_some()) {

@@ -27,6 +27,7 @@ const TICK_MAX: Duration = Duration::from_millis(200);
 const SETTLE_POLL: Duration = Duration::from_millis(5);
 /// The least time between rounds of nudges, for each node. Each round makes everyone call.
 const NUDGE_GAP_PER_NODE: Duration = Duration::from_micros(400);
+const CALL_SILENT_EVERY: Duration = Duration::from_secs(3);
 const PLAN_EVERY: Duration = Duration::from_secs(1);
 const LOG_STAMPS_EVERY: Duration = Duration::from_secs(2);
 /// Someone who has been silent for this long may have died.
@@ -60,6 +61,7 @@ impl Leader {
             self.track_settling().boxed_local(),
             self.settle_expiries().boxed_local(),
             self.nudge().boxed_local(),
+            self.call_the_silent().boxed_local(),
             self.mark_nodes().boxed_local(),
             self.log_stamps().boxed_local(),
             self.steer_council().boxed_local(),
@@ -150,6 +152,20 @@ impl Leader {
             self.rpc.cast(to, &Nudge { version });
         }
         version
+    }
+
+    /// A node that was away while the seats changed may know nobody who can point to us.
+    async fn call_the_silent(&self) {
+        loop {
+            self.host().sleep(CALL_SILENT_EVERY).await;
+            let state = self.council.state();
+            let version = state.map().version;
+            for (&node, info) in &state.map().nodes {
+                if info.silent && info.standing != Standing::Removed {
+                    self.rpc.cast(Address { node, role: Role::Council }, &Nudge { version });
+                }
+            }
+        }
     }
 
     async fn mark_nodes(&self) {

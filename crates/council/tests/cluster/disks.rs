@@ -6,7 +6,9 @@ use baton_council::{Error, Founder};
 use baton_rpc::Rpc;
 use baton_wire::{
     Address, NodeId, Role, ShardId,
+    admin::SetStanding,
     council::{Announce, DiskFailed, DiskRolledBack},
+    map::Standing,
 };
 use baton_world::{DiskFaults, Verdict, World};
 
@@ -220,4 +222,41 @@ fn a_disk_whose_store_alone_is_gone_starts_afresh() {
     disk.remove("store").unwrap();
     cluster.boot(node);
     assert_starts_afresh(&cluster, node);
+}
+
+#[test]
+fn a_seat_that_missed_a_change_of_seats_is_vouched_for_by_the_newcomer() {
+    for boots_late in [false, true] {
+        let mut cluster = Cluster::start(11, 6);
+        let [absent, leaving, wiped, kept] = cluster.other_seats()[..] else { panic!() };
+        let (leader, newcomer) = (cluster.leader(), NodeId(5));
+        cluster.world.run_for(secs(1.0));
+        let drain = SetStanding { node: leaving, standing: Standing::Draining };
+        assert_eq!(cluster.ask(Role::Admin, &drain), Ok(()));
+        cluster.world.power_cut(absent);
+        cluster.world.run_for(secs(6.0));
+        assert!(cluster.map().council.members.iter().all(|seat| seat.node != leaving));
+        nodes(6).for_each(|node| cluster.world.power_cut(node));
+        [leader, wiped].into_iter().for_each(|node| cluster.world.wipe(node));
+        nodes(6).filter(|&node| node != absent).for_each(|node| cluster.boot(node));
+        cluster.world.run_for(secs(if boots_late { 10.0 } else { 0.0 }));
+        cluster.boot(absent);
+        cluster.wait_until("a council forms", 10.0, |it| it.is_up(kept) && it.is_up(newcomer));
+    }
+}
+
+#[test]
+fn a_leader_that_nobody_has_on_disk_is_found_after_a_power_cut() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::start(seed, 7);
+        for node in cluster.other_seats().into_iter().take(2) {
+            let drain = SetStanding { node, standing: Standing::Draining };
+            assert_eq!(cluster.ask(Role::Admin, &drain), Ok(()));
+        }
+        cluster.wait_until("seats move", 3.0, |it| it.map().council.members.len() > 5);
+        cluster.world.run_for(cluster.world.rng().duration(secs(0.0)..secs(0.6)));
+        nodes(7).for_each(|node| cluster.world.power_cut(node));
+        nodes(7).for_each(|node| cluster.boot(node));
+        cluster.wait_until("all are back", 8.0, |it| nodes(7).all(|node| it.is_up(node)));
+    }
 }
