@@ -137,23 +137,27 @@ impl Client {
     }
 
     /// Unlinks a name, or with `directory` removes an empty directory.
+    /// With a `victim`, it gives `ESTALE` rather than remove anything else.
     pub async fn remove(
         &self,
         dir: Ino,
         name: &Name,
         directory: bool,
+        victim: Option<Ino>,
         caller: Caller,
     ) -> Result<()> {
-        let change = Change::Remove { dir, name: name.clone(), directory, caller };
+        let change = Change::Remove { dir, name: name.clone(), directory, victim, caller };
         self.change_name(self.session().await?, dir, name, change).await.map(drop)
     }
 
-    /// Gives what was moved, and what had the new name before.
+    /// Gives what was moved, and what had the new name before. With a `victim`, it gives `ESTALE`
+    /// unless that is what it replaces.
     pub async fn rename(
         &self,
         (dir, name): (Ino, &Name),
         (to_dir, to_name): (Ino, &Name),
         mode: RenameMode,
+        victim: Option<Ino>,
         caller: Caller,
     ) -> Result<(Entry, Option<Entry>)> {
         let session = self.session().await?;
@@ -161,7 +165,7 @@ impl Client {
         let (mut touched, target) = (self.touched_by(dir, name), self.touched_by(to_dir, to_name));
         let change = |to_seq| {
             let (name, to_name) = (name.clone(), to_name.clone());
-            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, caller }
+            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, caller }
         };
         self.0.renames.borrow_mut().push(names.clone());
         let answer = if to_dir.shard() == dir.shard() {

@@ -16,6 +16,7 @@ mod pages;
 mod recall;
 mod renewal;
 mod renewer;
+mod victims;
 
 use std::{
     cell::{Cell, RefCell},
@@ -57,6 +58,7 @@ pub struct Caches {
     inodes: RefCell<Map<Ino, Inode>>,
     names: RefCell<names::Names>,
     nodes: RefCell<nodes::Nodes>,
+    pub victims: RefCell<victims::Victims>,
     watch: RefCell<Watch>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
@@ -83,6 +85,7 @@ impl Caches {
             inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
             names: RefCell::default(),
             nodes: RefCell::default(),
+            victims: RefCell::default(),
             watch: RefCell::new(watch),
             clock: Cell::default(),
             progress: Signal::default(),
@@ -115,6 +118,7 @@ impl Caches {
     pub fn tidy(&self) {
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());
+        self.victims.borrow_mut().sweep(&self.nodes.borrow());
         self.watch.borrow_mut().check();
     }
 

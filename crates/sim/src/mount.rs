@@ -169,7 +169,7 @@ impl Mount {
             "remove",
             ((dir, name.clone()), directory),
             async |daemon, (key, directory)| {
-                daemon.client.remove(key.0, &key.1, directory, Caller::default()).await?;
+                daemon.client.remove(key.0, &key.1, directory, None, Caller::default()).await?;
                 daemon.kernel.drop_attr(key.0);
                 daemon.kernel.unlink(&key);
                 Ok(())
@@ -194,8 +194,9 @@ impl Mount {
         let keys = ((from.0, from.1.clone()), (to.0, to.1.clone()), mode);
         self.request("rename", keys, async |Daemon { client, kernel, .. }, (from, to, mode)| {
             kernel.begin_rename(&from, &to);
-            let outcome =
-                client.rename((from.0, &from.1), (to.0, &to.1), mode, Caller::default()).await;
+            let outcome = client
+                .rename((from.0, &from.1), (to.0, &to.1), mode, None, Caller::default())
+                .await;
             let moves = outcome.ok().map(|(moved, other)| {
                 let other = other.map(|other| other.ino);
                 [from.0, to.0, moved.ino]

@@ -93,8 +93,9 @@ pub enum Change {
     Create { dir: Ino, name: Name, inode: NewInode, write: bool },
     /// Gives [`Detail::Made`].
     Link { dir: Ino, name: Name, ino: Ino },
-    /// Unlink, or rmdir if `directory`.
-    Remove { dir: Ino, name: Name, directory: bool, caller: Caller },
+    /// Unlink, or rmdir if `directory`. If a `victim` is given, it is `ESTALE` to remove anything
+    /// else: the sender's kernel will take that directory for dead.
+    Remove { dir: Ino, name: Name, directory: bool, victim: Option<Ino>, caller: Caller },
     /// Gives [`Detail::Renamed`]. The sender's kernel holds both directories locked and cannot
     /// drop names from them, so when `to_dir` is on another shard the sender first asks that shard
     /// to keep its tokens: `to_seq` is a number drawn from its sequence there, which that shard
@@ -106,6 +107,8 @@ pub enum Change {
         to_name: Name,
         to_seq: u64,
         mode: RenameMode,
+        /// As in [`Change::Remove`]: what must be replaced, if anything is to happen.
+        victim: Option<Ino>,
         caller: Caller,
     },
     /// Setting the size or mtime recalls another session's write token.

@@ -104,6 +104,7 @@ impl Caches {
 
     pub fn removed(self: &Rc<Self>, (dir, name): (Node, &Name)) {
         self.nodes.borrow_mut().vacate(&(dir, name.clone()));
+        self.victims.borrow_mut().told((dir, name), None);
         self.changed_name((dir, name));
     }
 
@@ -124,6 +125,7 @@ impl Caches {
             swapped.inspect(|swapped| nodes.arrive(&at_target, swapped.ino, from));
             nodes.trust_next_lookup(request.pid, moved.ino, self.host.now());
         }
+        self.victims.borrow_mut().renamed(from, to, swapped.is_some());
         self.move_lease(from, to, moved);
         swapped.inspect(|swapped| self.move_lease(to, from, *swapped));
         [from, to].into_iter().for_each(|place| self.changed_name(place));

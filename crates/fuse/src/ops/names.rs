@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_wire::{
-    Errno,
+    Errno, Ino,
     fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
 };
 use bytes::Bytes;
@@ -76,6 +76,7 @@ impl Filesystem {
         occasion: Occasion,
     ) -> abi::EntryOut {
         let place = (request.node, name);
+        self.caches.victims.borrow_mut().told(place, attr.map(|attr| (attr.ino, attr.kind)));
         let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
         let Some(attr) = attr else {
             let ttl = lifetimes.of_name(place, None, trusted);
@@ -138,7 +139,10 @@ impl Filesystem {
     }
 
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
-        self.client.remove(request.ino, name, directory, request.caller).await?;
+        let victim = self.victim(request, (request.node, name)).filter(|_| directory);
+        let removed =
+            self.client.remove(request.ino, name, directory, victim, request.caller).await;
+        self.note_victim(request, removed)?;
         self.caches.removed((request.node, name));
         self.done(request)
     }
@@ -158,10 +162,25 @@ impl Filesystem {
         };
         let to_dir = Node(args.to_dir);
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
-        let (moved, other) = self.client.rename(from, to, mode, request.caller).await?;
+        let victim =
+            self.victim(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
+        let renamed = self.client.rename(from, to, mode, victim, request.caller).await;
+        let (moved, other) = self.note_victim(request, renamed)?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         self.caches.renamed(request, [(request.node, name), (to_dir, to_name)], moved, swapped);
         self.done(request)
+    }
+
+    /// The directory that the kernel will take for dead if a change to this name succeeds.
+    fn victim(&self, request: &Request, place: (Node, &Name)) -> Option<Ino> {
+        let is_open = |dir| self.listings.borrow().is_open(dir);
+        self.caches.victims.borrow().to_guard(request.pid, place, is_open)
+    }
+
+    fn note_victim<T>(&self, request: &Request, outcome: Result<T>) -> Result<T> {
+        let is_stale = outcome.as_ref().is_err_and(|error| *error == Errno::STALE);
+        self.caches.victims.borrow_mut().answered(request.pid, is_stale);
+        outcome
     }
 }
 

@@ -123,11 +123,19 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             namespace::create(draft, evidence, (*dir, name), inode, write.then_some(session))
         }
         Change::Link { dir, name, ino } => namespace::link(draft, evidence, (*dir, name), *ino),
-        Change::Remove { dir, name, directory, caller } => {
-            namespace::remove(draft, evidence, (*dir, name), *directory, *caller)
+        Change::Remove { dir, name, directory, victim, caller } => {
+            namespace::remove(draft, evidence, (*dir, name), *directory, *victim, *caller)
         }
-        Change::Rename { dir, name, to_dir, to_name, mode, caller, to_seq: _ } => {
-            namespace::rename(draft, evidence, (*dir, name), (*to_dir, to_name), *mode, *caller)
+        Change::Rename { dir, name, to_dir, to_name, mode, victim, caller, to_seq: _ } => {
+            namespace::rename(
+                draft,
+                evidence,
+                (*dir, name),
+                (*to_dir, to_name),
+                *mode,
+                *victim,
+                *caller,
+            )
         }
         Change::SetAttr { ino, set } => attributes::set_attr(draft, session, *ino, set),
         Change::SetXattr { ino, name, value, mode } => {

@@ -66,10 +66,12 @@ pub fn remove(
     evidence: &Evidence,
     place: Place,
     directory: bool,
+    victim: Option<Ino>,
     caller: Caller,
 ) -> Result<Detail, Halt> {
     let entry = draft.entry(place.0, place.1)?.ok_or(Errno::NOENT)?;
     check_kind(entry, directory)?;
+    check_victim(Some(entry), victim)?;
     let owner = required_owner(&draft.load(place.0)?.attr, caller);
     let steps = vec![Step::Unlink { ino: entry.ino, owner }, bind(place, Some(entry), None)];
     carry_out(draft, evidence, steps)?;
@@ -82,12 +84,14 @@ pub fn rename(
     from: Place,
     to: Place,
     mode: RenameMode,
+    victim: Option<Ino>,
     caller: Caller,
 ) -> Result<Detail, Halt> {
     to.1.check()?;
     let moved = draft.entry(from.0, from.1)?.ok_or(Errno::NOENT)?;
     let (to_dir, other) = sight(draft, evidence, to.0, Some(to.1))?;
-    let ruling = rule_on_rename(evidence, (from.0, moved), (to.0, other), mode);
+    let ruling = rule_on_rename(evidence, (from.0, moved), (to.0, other), mode)
+        .and_then(|()| Ok(check_victim(other.filter(|other| *other != moved), victim)?));
     if let Err(Halt::Stall(stall)) = ruling {
         return Err(stall.into());
     }
@@ -217,6 +221,11 @@ fn check_kind(entry: Entry, directory: bool) -> Result<(), Errno> {
         (false, true) => Err(Errno::NOTDIR),
         _ => Ok(()),
     }
+}
+
+fn check_victim(removed: Option<Entry>, victim: Option<Ino>) -> Result<(), Errno> {
+    let is_wrong = victim.is_some() && victim != removed.map(|entry| entry.ino);
+    if is_wrong { Err(Errno::STALE) } else { Ok(()) }
 }
 
 /// In a sticky directory, a caller who is neither root nor its owner may remove only their own.

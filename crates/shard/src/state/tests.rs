@@ -96,7 +96,7 @@ fn name(label: &str) -> Name {
 }
 
 fn unlink(label: &str, caller: Caller) -> Change {
-    Change::Remove { dir: Ino::ROOT, name: name(label), directory: false, caller }
+    Change::Remove { dir: Ino::ROOT, name: name(label), directory: false, victim: None, caller }
 }
 
 fn lay(file: &mut Vec<Option<u8>>, extent: &Extent) {
@@ -230,6 +230,24 @@ fn a_change_that_reaches_the_log_after_its_fence_has_no_effect() {
     });
     assert!(shard.apply(Command::Change(order)).receipt.is_none());
     assert_eq!(shard.inode(ino).attr.nlink, 1);
+}
+
+#[test]
+fn a_directory_other_than_the_expected_victim_is_not_removed() {
+    let mut shard = Shard::new();
+    let [x, y] = ["x", "y"].map(|label| shard.make(Ino::ROOT, label, Kind::Dir, ROOT_USER));
+    let (dir, caller, mode) = (Ino::ROOT, ROOT_USER, baton_wire::fs::RenameMode::Replace);
+    let rmdir = |victim| Change::Remove { dir, name: name("y"), directory: true, victim, caller };
+    let rename_x = |to, victim| {
+        let (name, to_name) = (name("x"), name(to));
+        Change::Rename { dir, name, to_dir: dir, to_name, to_seq: 0, mode, victim, caller }
+    };
+    assert_eq!(shard.change(rmdir(Some(x))), Err(Errno::STALE));
+    for target in ["x", "y", "absent"] {
+        assert_eq!(shard.change(rename_x(target, Some(x))), Err(Errno::STALE), "{target}");
+    }
+    assert!(shard.change(rename_x("y", Some(y))).is_ok());
+    assert_eq!(shard.change(rmdir(Some(x))), Ok(Detail::Done));
 }
 
 #[test]

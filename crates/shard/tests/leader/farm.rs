@@ -275,7 +275,9 @@ impl Mount {
 
     pub async fn remove(&self, dir: Ino, label: &str, directory: bool) -> Result<(), Errno> {
         let (name, caller) = (name(label), Caller::default());
-        self.submit(dir, Change::Remove { dir, name, directory, caller }).await.map(drop)
+        self.submit(dir, Change::Remove { dir, name, directory, victim: None, caller })
+            .await
+            .map(drop)
     }
 
     pub async fn rename(
@@ -286,7 +288,8 @@ impl Mount {
     ) -> Result<(), Errno> {
         let to_seq = if dir.shard() == to_dir.shard() { 0 } else { self.draw(to_dir.shard()) };
         let (name, to_name, caller) = (name(from), name(to), Caller::default());
-        let rename = Change::Rename { dir, name, to_dir, to_name, to_seq, mode, caller };
+        let rename =
+            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim: None, caller };
         let outcome = self.submit(dir, rename).await;
         self.forget(to_dir.shard(), to_seq);
         outcome.map(drop)
