@@ -245,6 +245,30 @@ fn a_directory_that_every_mount_moves_about_stays_alive() {
 }
 
 #[test]
+fn an_open_directory_that_escapes_an_rmdir_by_an_exchange_stays_usable() {
+    use rustix::fs::{CWD, Mode, RenameFlags, mkdirat, renameat_with};
+
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let opened = ["a", "b"].map(|name| {
+            fs::create_dir(there.join(name)).unwrap();
+            File::open(here.join(name)).unwrap()
+        });
+        let inodes = opened.each_ref().map(|dir| dir.metadata().unwrap().ino());
+        thread::scope(|scope| {
+            let (a, b) = (there.join("a"), there.join("b"));
+            scope.spawn(|| renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE));
+            // From a tenth of a millisecond to fifty, since the exchange may take anything between.
+            thread::sleep(Duration::from_micros(100 << (round % 10)));
+            fs::remove_dir(here.join("a")).unwrap();
+        });
+        let survivor = fs::metadata(there.join("b")).unwrap().ino();
+        mkdirat(&opened[usize::from(survivor == inodes[1])], "child", Mode::RWXU).unwrap();
+    });
+}
+
+#[test]
 fn names_that_are_kept_renewed_are_still_recalled() {
     const DIRECTORIES: u64 = 40;
     let cluster = Cluster::up();
