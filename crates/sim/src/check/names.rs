@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_wire::Ino;
+use baton_wire::{Ino, fs::RenameMode};
 
 use super::search::{Fate, Step, linearize};
 use crate::{
@@ -27,10 +27,21 @@ fn allow_for_own_kernel(steps: &mut [Step<NameOp>]) {
     let unbinds =
         |step: &&Step<_>| matches!(step.op, NameOp::Remove { .. } | NameOp::Rename { .. });
     let changes: Vec<_> = steps.iter().filter(unbinds).map(|s| (s.actor, s.start..s.end)).collect();
-    for step in steps.iter_mut().filter(|step| !matches!(step.op, NameOp::Lookup { .. })) {
+    for step in steps.iter_mut().filter(|step| can_reveal_an_unbinding(&step.op)) {
         let own =
             changes.iter().filter(|(actor, time)| *actor == step.actor && time.contains(&step.end));
         step.end = own.map(|(_, time)| time.end).fold(step.end, Ord::max);
+    }
+}
+
+/// Removing a directory shows that it was empty. Linux would wait for that directory's lock first,
+/// but the modelled kernel does not.
+fn can_reveal_an_unbinding(op: &NameOp) -> bool {
+    match op {
+        NameOp::Lookup { .. } => false,
+        NameOp::Remove { directory, .. } => *directory,
+        NameOp::Rename { mode, moved, .. } => *mode == RenameMode::Replace && matches!(moved, Some((_, Some(_)))),
+        other => Names::only_observes(other),
     }
 }
 
