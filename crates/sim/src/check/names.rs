@@ -40,7 +40,9 @@ fn can_reveal_an_unbinding(op: &NameOp) -> bool {
     match op {
         NameOp::Lookup { .. } => false,
         NameOp::Remove { directory, .. } => *directory,
-        NameOp::Rename { mode, moved, .. } => *mode == RenameMode::Replace && matches!(moved, Some((_, Some(_)))),
+        NameOp::Rename { mode, moved, .. } => {
+            *mode == RenameMode::Replace && matches!(moved, Some((_, Some(_))))
+        }
         other => Names::only_observes(other),
     }
 }
