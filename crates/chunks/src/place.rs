@@ -63,7 +63,9 @@ fn target(
         return None;
     }
     let members = info.members.as_array::<COPIES>()?.map(|member| member.node);
-    let mut worst = Health::Well;
+    // While a trio is being rebuilt, its repair depends on fewer nodes than its new chunks would.
+    let is_whole = info.members.iter().all(|member| member.complete);
+    let mut worst = if is_whole { Health::Well } else { Health::Slow };
     for node in members {
         // A node that is about to go away is a last resort.
         let is_staying = map.nodes.get(&node)?.standing == Standing::Active;

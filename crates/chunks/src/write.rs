@@ -14,7 +14,7 @@ use baton_wire::{
     fs::{CHUNK_MAX, ChunkRef},
     map::Standing,
     store::{COPIES, DeleteChunks, PutChunk, PutRefusal},
-    timing::PATIENCE,
+    timing::{HOLD, PATIENCE},
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -165,7 +165,12 @@ impl Writer {
     fn next_target(&self, running: &[Rc<Attempt>]) -> Option<Target> {
         let (host, now) = (self.rpc.host(), self.now());
         let mut late: Vec<_> = running.iter().flat_map(|a| a.awaited.borrow().clone()).collect();
-        late.iter().for_each(|node| self.peers.suspect(*node));
+        // When no member at all has answered, the delay is more likely on this side than on theirs.
+        let is_telling =
+            |a: &&Rc<Attempt>| a.awaited.borrow().len() < COPIES || now - a.started > HOLD;
+        for attempt in running.iter().filter(is_telling) {
+            attempt.awaited.borrow().iter().for_each(|node| self.peers.suspect(*node));
+        }
         let is_down = |node: &NodeId| self.peers.health(*node, now) == Health::Down;
         // Once a late store is known to be down, it alone is to blame.
         let blames_down = late.iter().any(is_down);

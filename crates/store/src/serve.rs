@@ -24,9 +24,9 @@ const REQUEST_COST: usize = 32 << 10;
 impl Store {
     pub fn serve(self: &Rc<Self>) {
         let store = self.clone();
-        self.rpc.serve_with(move |_, request: PutChunk, image| {
+        self.rpc.serve_with(move |from, request: PutChunk, image| {
             let store = store.clone();
-            async move { (store.put(request, image).await, Bytes::new()) }
+            async move { (store.put(from.node, request, image).await, Bytes::new()) }
         });
         let store = self.clone();
         self.rpc.serve_with(move |from, request: ReadBlocks, _| {
@@ -55,10 +55,15 @@ impl Store {
         self.rpc.serve(move |_, request: VerifyChunks| store.clone().verify(request));
     }
 
-    async fn put(&self, request: PutChunk, image: Bytes) -> Result<u64, PutRefusal> {
+    async fn put(
+        &self,
+        writer: NodeId,
+        request: PutChunk,
+        image: Bytes,
+    ) -> Result<u64, PutRefusal> {
         let PutChunk { chunk, epoch } = request;
         self.pacer.note_use();
-        if !Blocks::all(chunk).is_valid() {
+        if !Blocks::all(chunk).is_valid() || chunk.id.session.node != writer {
             return Err(PutRefusal::Garbled);
         }
         let cost = image.len().max(REQUEST_COST) as u64;

@@ -35,7 +35,7 @@ pub enum PutRefusal {
     Full,
     #[error("it takes no chunks for that trio")]
     WrongTrio,
-    #[error("the bytes were damaged on the way")]
+    #[error("the bytes were damaged on the way, or the name is not the sender's to give")]
     Garbled,
     #[error("its disk has failed")]
     DiskFailed,
