@@ -359,3 +359,15 @@ fn the_state_is_restored_from_its_table() {
         (&copy.disks, &copy.seated, copy.last_serial)
     );
 }
+
+/// The chance that three deaths lose data goes with the number of distinct trios, and the speed of
+/// a rebuild with the number of distinct partners. A repeat would buy neither.
+#[test]
+fn in_a_large_cluster_trios_are_distinct_and_partners_seldom_repeat() {
+    let sets = Model::found(400, 10).trio_sets();
+    assert_eq!((sets.len(), sets.iter().collect::<BTreeSet<_>>().len()), (3200, 3200));
+    for node in (0..400).map(NodeId) {
+        let partners: BTreeSet<_> = sets.iter().filter(|it| it.contains(&node)).flatten().collect();
+        assert!(partners.len() > 44, "{node}: {}", partners.len());
+    }
+}

@@ -1,5 +1,6 @@
 //! Real agents and council replicas in a simulated world, with the other roles played by script.
 
+mod chaos;
 mod disks;
 mod harness;
 mod leases;
