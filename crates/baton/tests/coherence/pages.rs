@@ -2,10 +2,11 @@
 
 use std::{
     fs::{self, File, OpenOptions},
-    io::{Seek, SeekFrom},
+    io::{Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
     path::Path,
-    sync::atomic::Ordering::SeqCst,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
     time::Duration,
 };
 
@@ -152,6 +153,49 @@ fn a_mapping_follows_changes_soon_and_under_a_lock_at_once() {
                     reader.unlock().unwrap();
                 }
             }
+        });
+    });
+}
+
+#[test]
+fn a_local_append_in_flight_does_not_hide_another_mounts() {
+    const RECORD: u64 = 128;
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let paths = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&paths[1], "").unwrap();
+        let (reader, appended) = (File::open(&paths[0]).unwrap(), AtomicU64::new(0));
+        let read = || {
+            if let Some(last) = (appended.load(SeqCst) * RECORD).checked_sub(1) {
+                assert_eq!(reader.read_at(&mut [0], last).unwrap(), 1, "no byte at {last}");
+            }
+        };
+        let append = |path| {
+            for _ in 0..50 {
+                let mut file = OpenOptions::new().append(true).open(path).unwrap();
+                file.write_all(&[1; RECORD as usize]).unwrap();
+                drop(file);
+                appended.fetch_add(1, SeqCst);
+            }
+        };
+        while_checking(&[&read], || {
+            thread::scope(|scope| {
+                paths.iter().for_each(|path| drop(scope.spawn(move || append(path))))
+            });
+        });
+    });
+}
+
+#[test]
+fn a_file_opened_while_its_own_mount_empties_it_is_never_padded() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let path = cluster.mount(0).join(round.to_string());
+        fs::write(&path, pattern(0, 3976)).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| drop(File::create(&path).unwrap()));
+            thread::sleep(Duration::from_micros(round * 37 % 2000));
+            checked_length(&File::open(&path).unwrap());
         });
     });
 }

@@ -65,6 +65,8 @@ pub struct Inode {
     ceiling: u64,
     /// Rises when a different size is told.
     resizes: u64,
+    /// The thread whose write was answered last, and the size that it gives the file on waking.
+    landing: Option<(u32, u64)>,
     /// A size that is to be told once a purge has finished.
     incoming: u64,
     /// The newest content known. Whatever is read from now on is at least this new.
@@ -99,6 +101,7 @@ impl Inode {
             floor: attr.size,
             ceiling: attr.size,
             resizes: 0,
+            landing: None,
             incoming: 0,
             newest: Content::of(&attr),
             pages: None,
@@ -148,7 +151,7 @@ impl Inode {
         if self.readers == 0 {
             return true;
         }
-        let size_is_known = self.size_is_sure() && self.size_for(attr, since) == self.told.size;
+        let size_is_known = self.size_for(attr, since) == self.told.size && self.reaches(attr.size);
         !self.settling
             && self.purging == 0
             && !self.supersedes(attr, since)
@@ -166,6 +169,7 @@ impl Inode {
     pub fn tell(&mut self, attr: &Attr, since: Tick) {
         let size = self.size_for(attr, since);
         self.resizes += u64::from(size != self.told.size);
+        self.landing.take_if(|(_, end)| *end > size);
         self.floor = self.floor.min(size);
         self.ceiling = self.ceiling.max(size);
         if !self.supersedes(attr, since) {
@@ -180,11 +184,19 @@ impl Inode {
         if self.written_at > since { attr.size.max(self.told.size) } else { attr.size }
     }
 
-    /// The kernel grows the file by itself when a write is answered.
-    pub fn wrote_up_to(&mut self, end: u64, now: Tick) {
+    /// The kernel grows the file by itself when a write is answered, but only once the writer wakes.
+    pub fn wrote_up_to(&mut self, end: u64, thread: u32, now: Tick) {
         self.written_at = now;
-        for size in [&mut self.told.size, &mut self.floor, &mut self.ceiling] {
-            *size = end.max(*size);
+        self.told.size = self.told.size.max(end);
+        self.ceiling = self.ceiling.max(end);
+        self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
+    }
+
+    /// A thread that makes any other request has finished its write, and so have those before it.
+    pub fn heard_from(&mut self, thread: u32) {
+        if let Some((_, end)) = self.landing.take_if(|(writer, _)| *writer == thread && thread != 0)
+        {
+            self.floor = self.floor.max(end);
         }
     }
 
@@ -192,14 +204,6 @@ impl Inode {
     pub fn cut(&mut self, attr: &Attr, now: Tick) {
         (self.cut_at, self.incoming) = (now, 0);
         self.tell(attr, now);
-    }
-
-    /// The kernel takes the size of this mount's own truncation whatever else is going on.
-    pub fn truncated(&mut self, attr: &Attr, now: Tick) {
-        self.cut(attr, now);
-        if self.readers == 0 && self.told.size == attr.size {
-            (self.floor, self.ceiling) = (attr.size, attr.size);
-        }
     }
 
     /// Whether the kernel might take the padding after a read that ends here for data.
@@ -211,8 +215,9 @@ impl Inode {
         self.ceiling
     }
 
-    pub fn size_is_sure(&self) -> bool {
-        self.floor == self.ceiling
+    /// Whether the kernel's size is surely at least this, and no more than it should be.
+    pub fn reaches(&self, size: u64) -> bool {
+        self.floor >= size.min(self.told.size) && self.ceiling <= self.told.size
     }
 
     pub fn size_check(&self) -> SizeCheck {
@@ -220,10 +225,10 @@ impl Inode {
     }
 
     /// The kernel has shown its size, after all replies from before `check` were made void. Only
-    /// our own writes can have raised it since.
+    /// our own writes can raise it further.
     pub fn confirm_size(&mut self, check: SizeCheck, seen: u64) {
         if check.resizes == self.resizes && (check.size..=self.told.size).contains(&seen) {
-            (self.floor, self.ceiling) = (self.told.size, self.told.size);
+            (self.floor, self.ceiling) = (seen, self.told.size);
         }
     }
 
@@ -292,7 +297,7 @@ mod tests {
         inode.tell(&version(2, 20), START);
         assert!(!inode.admits(&version(2, 20), START, Need::Size));
         inode.confirm_size(inode.size_check(), 10);
-        assert!(!inode.size_is_sure());
+        assert!(!inode.reaches(20));
         inode.confirm_size(inode.size_check(), 20);
         assert!(inode.admits(&version(2, 20), START, Need::Size));
     }
@@ -304,7 +309,7 @@ mod tests {
         let check = inode.size_check();
         inode.tell(&version(3, 30), START);
         inode.confirm_size(check, 20);
-        assert!(!inode.size_is_sure());
+        assert!(!inode.reaches(20));
     }
 
     #[test]
@@ -320,8 +325,27 @@ mod tests {
     #[test]
     fn attributes_fetched_during_our_own_write_do_not_shrink_the_file() {
         let mut inode = Inode::new(version(1, 10));
-        inode.wrote_up_to(40, START.next());
+        inode.wrote_up_to(40, 1, START.next());
         inode.tell(&version(1, 10), START);
-        assert_eq!((inode.told().size, inode.size_is_sure()), (40, true));
+        assert_eq!(inode.told().size, 40);
+    }
+
+    #[test]
+    fn a_write_counts_towards_the_kernels_size_only_once_its_thread_is_heard_from() {
+        let mut inode = Inode { readers: 1, ..Inode::new(version(1, 10)) };
+        let now = START.next();
+        inode.wrote_up_to(20, 1, now);
+        inode.heard_from(2);
+        // Another node's append of the same length may be what a reader has to see.
+        assert!(!inode.admits(&version(2, 20), now, Need::Size));
+        inode.heard_from(1);
+        assert!(inode.admits(&version(2, 20), now, Need::Size));
+    }
+
+    #[test]
+    fn our_own_truncation_leaves_the_old_size_possible() {
+        let mut inode = Inode::new(version(1, 10));
+        inode.cut(&version(2, 0), START.next());
+        assert!(inode.may_reach_past(0));
     }
 }

@@ -69,7 +69,7 @@ impl Caches {
         }
         self.with_inode(ino, |inode| inode.tell(attr, since));
         // The door is out of reach only if the mount has been moved, covered or detached.
-        if need == Need::Size && !self.push_size(ino).await {
+        if need == Need::Size && !self.push_size(ino, attr.size).await {
             tracing::debug!(%ino, "the kernel's size for an open file could not be confirmed");
         }
         !superseded()
@@ -79,7 +79,7 @@ impl Caches {
     pub async fn shrink(&self, attr: &Attr) -> Result<(), Errno> {
         let now = self.tick();
         self.with_inode(attr.ino, |inode| inode.cut(attr, now));
-        if self.push_size(attr.ino).await {
+        if self.push_size(attr.ino, attr.size).await {
             return Ok(());
         }
         tracing::error!(ino = %attr.ino, "EIO: the kernel would not take a file's smaller size");
@@ -90,12 +90,12 @@ impl Caches {
     ///
     /// A knock that changes the size then waits for the file's reads, one of which may be waiting
     /// for us. A second knock changes nothing, and so returns.
-    async fn push_size(&self, ino: Ino) -> bool {
+    async fn push_size(&self, ino: Ino, size: u64) -> bool {
         let give_up = self.host.now() + PATIENCE;
         let (mut knocks, mut patience, mut voided) =
             (FuturesUnordered::new(), KNOCK_PATIENCE, None);
         while self.host.now() < give_up {
-            let unsure = self.with_inode(ino, |i| (!i.size_is_sure()).then(|| i.size_check()));
+            let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
             let Some(check) = unsure.flatten() else { return true };
             if voided.replace(check.resizes) != Some(check.resizes) {
                 // No reply with an earlier size can land after this.

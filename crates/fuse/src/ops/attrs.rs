@@ -51,6 +51,7 @@ impl Filesystem {
     }
 
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
+        self.caches.with_inode(request.ino, |inode| inode.heard_from(request.pid));
         let since = self.caches.now();
         // A handle comes with it when the kernel is about to read, or to seek to the end.
         let attr = match self.client.cached_attr(request.ino) {
@@ -90,7 +91,7 @@ impl Filesystem {
     pub(super) async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
         let attr = self.client.set_attr(ino, set).await?;
         let now = self.caches.tick();
-        self.caches.with_inode(ino, |inode| inode.truncated(&attr, now));
+        self.caches.with_inode(ino, |inode| inode.cut(&attr, now));
         Ok(attr)
     }
 

@@ -225,7 +225,7 @@ impl Filesystem {
             (args.offset, len)
         };
         let now = self.caches.tick();
-        self.caches.with_inode(ino, |inode| inode.wrote_up_to(args.offset + len, now));
+        self.caches.with_inode(ino, |inode| inode.wrote_up_to(args.offset + len, request.pid, now));
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
@@ -276,7 +276,7 @@ impl Filesystem {
         if args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.client.grow(handle, end).await?;
             let now = self.caches.tick();
-            self.caches.with_inode(request.ino, |inode| inode.wrote_up_to(end, now));
+            self.caches.with_inode(request.ino, |inode| inode.wrote_up_to(end, request.pid, now));
         }
         self.done(request)
     }
@@ -288,6 +288,7 @@ impl Filesystem {
 
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
+        self.caches.with_inode(request.ino, |inode| inode.heard_from(request.pid));
         self.client.flush(Handle(args.handle), args.lock_owner).await?;
         self.done(request)
     }
