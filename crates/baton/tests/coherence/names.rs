@@ -210,9 +210,12 @@ fn only_one_of_two_mounts_wins_the_same_rename() {
     let cluster = Cluster::up();
     rounds(|round| {
         let [here, there] = directory(&cluster, round);
-        match round % 2 {
-            0 => fs::write(there.join("free"), "").unwrap(),
-            _ => fs::create_dir(there.join("free")).unwrap(),
+        match round % 3 {
+            0 => fs::create_dir(there.join("free")).unwrap(),
+            _ => fs::write(there.join("free"), "").unwrap(),
+        }
+        if round % 3 == 2 {
+            fs::hard_link(there.join("free"), there.join("link")).unwrap();
         }
         let claim = |dir: &Path| try_rename(&dir.join("free"), &dir.join("taken"));
         thread::scope(|scope| {

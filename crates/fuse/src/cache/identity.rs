@@ -31,7 +31,7 @@ impl Caches {
         let node = match (attr.kind, seeker) {
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
             (_, Some(thread)) => {
-                self.nodes.borrow_mut().for_file(attr, place, thread, self.host.now())
+                self.nodes.borrow_mut().for_file(attr.ino, place, thread, self.host.now())
             }
             (_, None) => before,
         };
@@ -83,7 +83,7 @@ impl Caches {
     /// Call it before refusing a request on a file's spare id with `ESTALE`, which makes the kernel
     /// walk the path again.
     pub fn send_back(&self, request: &Request) {
-        self.nodes.borrow_mut().trust_next_lookup(request.pid, request.ino, self.host.now());
+        self.nodes.borrow_mut().send_back(request.pid, request.ino, self.host.now());
     }
 
     /// Call it before answering any change to a name. The kernel updates only the id that it used.
@@ -123,7 +123,7 @@ impl Caches {
             let [at_target, at_source] = [&to, &from].map(|place| nodes.vacate(place));
             nodes.arrive(&at_source, moved.ino, to);
             swapped.inspect(|swapped| nodes.arrive(&at_target, swapped.ino, from));
-            nodes.trust_next_lookup(request.pid, moved.ino, self.host.now());
+            nodes.end_call(request.pid);
         }
         self.victims.borrow_mut().renamed(from, to, swapped.is_some());
         self.move_lease(from, to, moved);

@@ -14,17 +14,14 @@
 use std::time::Duration;
 
 use baton_host::{Map, Time};
-use baton_wire::{
-    Ino,
-    fs::{Attr, Kind, Name},
-};
+use baton_wire::{Ino, fs::Name};
 
 use crate::kernel::request::Node;
 
 /// No inode number is this high.
 const FRESH_IDS: u64 = 1 << 63;
 /// Longer than any request may keep a thread between two lookups.
-const LAST_FOUND_FOR: Duration = Duration::from_secs(60);
+const SEEKER_MEMORY: Duration = Duration::from_secs(60);
 
 pub type Place = (Node, Name);
 
@@ -34,11 +31,13 @@ struct Home {
     place: Option<Place>,
 }
 
-/// The file that a thread looked up last.
-struct Found {
-    ino: Ino,
-    /// A hash of the name. `None` if the thread has been sent back to look again.
-    place: Option<u64>,
+/// What one thread has been doing.
+#[derive(Default)]
+struct Seeker {
+    /// The files that it found last, with hashes of their names. A name may take two lookups.
+    found: [Option<(Ino, u64)>; 2],
+    /// It has been sent back to find this file again, which may take this many lookups.
+    sent_back: Option<(Ino, u8)>,
     at: Time,
 }
 
@@ -50,7 +49,7 @@ pub struct Nodes {
     homes: Map<Ino, Home>,
     /// The directories whose home is at a place. All but one have since lost that name.
     residents: Map<Place, Vec<Ino>>,
-    last_found: Map<u32, Found>,
+    seekers: Map<u32, Seeker>,
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
     leaving: Map<Ino, Vec<u64>>,
 }
@@ -90,25 +89,33 @@ impl Nodes {
 
     /// The id under which to tell a thread of anything else that it has looked up.
     ///
-    /// If the file has one name, and the thread may have just got it under another, this may be the
-    /// second lookup of a rename whose source is gone. A spare id makes the kernel ask.
-    pub fn for_file(&mut self, attr: &Attr, place: (Node, &Name), thread: u32, now: Time) -> Node {
-        debug_assert_ne!(attr.kind, Kind::Dir);
-        let (ino, here) = (attr.ino, hash(place));
-        let has_another_name = match self.last_found.get(&thread).filter(|found| found.ino == ino) {
-            Some(found) => found.place.is_some_and(|place| place != here),
-            None => self.leaving.get(&ino).is_some_and(|names| !names.contains(&here)),
-        };
-        if has_another_name && attr.nlink <= 1 {
+    /// If the thread may have just got the file under another name, this may be the second lookup
+    /// of a rename whose source is gone. A spare id makes the kernel ask.
+    pub fn for_file(&mut self, ino: Ino, place: (Node, &Name), thread: u32, now: Time) -> Node {
+        let (seeker, here) = (self.seekers.entry(thread).or_default(), hash(place));
+        seeker.at = now;
+        let excused = seeker.sent_back.take().filter(|(file, _)| *file == ino);
+        seeker.sent_back = excused.map(|(_, left)| (ino, left - 1)).filter(|(_, left)| *left > 0);
+
+        let found =
+            seeker.found.iter().flatten().filter(|(file, _)| *file == ino).map(|(_, name)| name);
+        let cached = self.leaving.get(&ino).into_iter().flatten();
+        if excused.is_none() && found.chain(cached).any(|name| *name != here) {
             return self.issue(ino);
         }
-        self.last_found.insert(thread, Found { ino, place: Some(here), at: now });
+        seeker.found = [Some((ino, here)), seeker.found[0]];
         Node(ino.0)
     }
 
-    /// The thread's next lookup of this file is a fresh start, and gets the file's own id.
-    pub fn trust_next_lookup(&mut self, thread: u32, ino: Ino, now: Time) {
-        self.last_found.insert(thread, Found { ino, place: None, at: now });
+    /// The thread is to walk its path again, and must then get the file's own id.
+    pub fn send_back(&mut self, thread: u32, ino: Ino, now: Time) {
+        self.seekers
+            .insert(thread, Seeker { found: [None; 2], sent_back: Some((ino, 2)), at: now });
+    }
+
+    /// The thread's lookups so far have nothing to do with its next ones.
+    pub fn end_call(&mut self, thread: u32) {
+        self.seekers.remove(&thread);
     }
 
     pub fn begin_leaving(&mut self, ino: Ino, place: (Node, &Name)) {
@@ -163,7 +170,7 @@ impl Nodes {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        self.last_found.retain(|_, found| now - found.at < LAST_FOUND_FOR);
+        self.seekers.retain(|_, seeker| now - seeker.at < SEEKER_MEMORY);
     }
 
     fn issue(&mut self, ino: Ino) -> Node {
@@ -198,7 +205,6 @@ pub fn hash((dir, name): (Node, &Name)) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cache::inode::blank;
 
     const ROOT: Node = Node(1);
     const X: Ino = Ino(7);
@@ -243,12 +249,12 @@ mod tests {
 
     #[test]
     fn a_thread_that_finds_one_file_under_two_names_gets_two_ids() {
-        let (mut nodes, [a, b], file) = (Nodes::default(), names(), blank(X, Kind::File));
-        let mut find = |name, thread| nodes.for_file(&file, (ROOT, name), thread, Time(0));
+        let (mut nodes, [a, b]) = (Nodes::default(), names());
+        let mut find = |name, thread| nodes.for_file(X, (ROOT, name), thread, Time(0));
         let own = find(&a, 1);
         assert_ne!(find(&b, 1), own);
         assert_eq!(find(&b, 2), own);
-        nodes.trust_next_lookup(1, X, Time(0));
-        assert_eq!(nodes.for_file(&file, (ROOT, &b), 1, Time(0)), own);
+        nodes.send_back(1, X, Time(0));
+        assert_eq!(nodes.for_file(X, (ROOT, &b), 1, Time(0)), own);
     }
 }
