@@ -18,6 +18,9 @@ A read that misses redb's cache still blocks the role's thread for a disk read. 
 - *redb does not verify checksums on ordinary reads*, only during repair. So the file beneath it keeps a CRC for each
   page (`store/pages.rs`). A test flips bytes at a stride through both files, and every byte of redb's header: each is
   either reported or changes nothing.
+- *redb's file does not shrink.* We put 36 MB in a table, which made a file of 143 MB, deleted it all, and ten checkpoints
+  later the file was as large: a few surviving pages pin its end, and `compact` refuses while anything is being read. Now
+  a file that is sixteen times its contents is copied to a new one. The log file does stay at its largest size.
 - *raft-rs 0.7 applies nothing that the leader has not synced itself*, even once three followers have. One slow disk
   would slow its whole group. We read committed entries from our own log instead. In the simulator, with the leader's
   disk and one follower's taking 5 s a sync, the slowest of 50 commits stays under 5 ms.
@@ -30,4 +33,7 @@ A read that misses redb's cache still blocks the role's thread for a disk read. 
 
 **Found by testing.** A test that feeds replicas plausible lies found one panic: a snapshot that makes its receiver the
 only voter trips an assertion in raft-rs. Such memberships are now refused. The fault test (power cuts in the middle of
-disk work, partitions, reordering, lost disks, membership churn) passed its first 2,000 seeds, and found nothing.
+disk work, partitions, reordering, lost disks, membership churn) passed its first 2,000 seeds, and found nothing. It
+missed a bug that the whole-cluster simulator then found, because it never erases a removed replica: the end of a swap is
+committed some time before any disk says so, and a group that lost power in between needed the erased voter again. That
+is the price of not syncing for a commit index. Removed voters now stay listed until one more entry has committed.

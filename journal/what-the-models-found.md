@@ -1,18 +1,20 @@
 # What the models found
 
 `crates/models` has two stateright models, written from the code after it first ran. Each lists its rules, and a test
-drops each rule in turn and requires a counterexample: 18 rules for tokens, 9 for renames.
+drops each rule in turn and requires a counterexample: 20 rules for tokens, 9 for renames.
 
 | Model | Faults in one run | States |
 |---|---|---|
-| Tokens, a reader caching | revocation, new shard leader, new council leader and expiry | 5,223,022 |
-| Tokens, the writer caching | new shard leader and new council leader | 1,033,469 |
-| Tokens, the writer caching | revocation, new council leader and expiry | 678,419 |
+| Tokens, a reader caching | revocation, new shard leader and new council leader | 641,625 |
+| Tokens, a reader caching | expiry and new shard leader | 1,077,717 |
+| Tokens, a reader caching | expiry, revocation and new council leader | 374,112 |
+| Tokens, the writer caching | new shard leader and new council leader | 1,601,900 |
+| Tokens, the writer caching | expiry, revocation and new council leader | 737,308 |
 | Rename against a rival | two attempts each, one election | 714,130 |
 | Rename against a rival | three attempts in all, two elections | 449,633 |
 
-Reads without a quorum and tokens kept through a mount's own change both hold. Four holes did not, and none of them
-had shown in a simulated or a real run. Three turned up in reading the code in order to model it:
+Reads without a quorum, tokens kept through a mount's own change, and a new leader's early reads of calm inodes all hold.
+There were four holes elsewhere. Three turned up in reading the code in order to model it:
 
 1. **I3 did not cover cached reads.** B learns that A has expired, gets A's lock, and reads a file from its cache. That
    file's leader has an old map, recalls B, and applies a write of A's that was stuck in the network. Requests carried the
@@ -34,4 +36,7 @@ needed, because the only rival also changed the old name; it needed a plain crea
 
 **Not covered.** Time is abstract, so the drift margin is assumed, not checked. Logs are assumed to work. There is one
 value, one change and one shard in the token model, and no write tokens or locks. The rename model has no directories,
-so it does not cover the lock on moves. The writer's cases do not have all four faults at once.
+so it does not cover the lock on moves. Neither has link counts, and the simulator later found a hole there that we had
+noticed and dismissed as harmless: a link count can reveal a change while its sender's kernel still has the old name.
+All four faults at once passed for a reader (5,223,022 states) before calm reads were added; with them it had not
+finished after 150 s on a busy machine, so the tests take the faults two or three at a time.

@@ -20,9 +20,9 @@ use std::{
 use baton_host::{Gate, Host, Signal, Time};
 use baton_wire::ReplicaId;
 
-pub(crate) use self::checkpoint::Arriving;
+pub(crate) use self::{checkpoint::Arriving, state::SavedTable};
 use self::{
-    recovery::Record,
+    recovery::{Directory, Record},
     ring::Ring,
     state::{StateFile, TableId},
 };
@@ -62,7 +62,8 @@ pub(crate) struct Store {
     saved: Cell<u64>,
     sync_finished: Signal,
 
-    state: Arc<StateFile>,
+    directory: Directory,
+    state: RefCell<Arc<StateFile>>,
     state_writer: Gate,
     arriving: RefCell<BTreeSet<TableId>>,
     has_garbage: Cell<bool>,
@@ -83,11 +84,11 @@ impl Stored {
 
 impl Store {
     pub async fn open(host: Host, dir: &str, config: Config) -> Result<Rc<Self>, Error> {
+        let directory =
+            Directory { disk: host.disk(), path: dir.to_owned(), cache_bytes: config.cache_bytes };
         // Odd, so that zeros never look like a frame.
-        let (disk, dir, fresh_id) = (host.disk(), dir.to_owned(), host.random() | 1);
-        let cache_bytes = config.cache_bytes;
-        let found = host.blocking(move || recovery::recover(&*disk, &dir, cache_bytes, fresh_id));
-        let found = found.await?;
+        let (place, fresh_id) = (directory.clone(), host.random() | 1);
+        let found = host.blocking(move || place.recover(fresh_id)).await?;
         let health = Health::default();
         let groups = found.groups.into_iter().map(|(group, (id, base, log))| {
             (group, Stored::new(group, id, Table::new(base, health.clone()), log))
@@ -104,7 +105,8 @@ impl Store {
             synced: Cell::new(found.records),
             saved: Cell::new(found.saved),
             sync_finished: Signal::default(),
-            state: Arc::new(found.state),
+            directory,
+            state: RefCell::new(found.state),
             state_writer: Gate::new(1),
             arriving: RefCell::default(),
             has_garbage: Cell::new(false),

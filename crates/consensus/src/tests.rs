@@ -154,3 +154,46 @@ impl Liar {
         })
     }
 }
+
+/// The power goes at a later point of the same run each time, until it has outlasted the run.
+#[test]
+fn an_emptied_state_file_is_replaced_by_a_small_one() {
+    let (node, config) = (NodeId(0), Config { checkpoint_bytes: 256 * 1024, ..Config::default() });
+    for operations in (0..).step_by(3) {
+        let world = World::new(operations);
+        let size = || world.files(node).into_iter().find(|it| it.0 == "groups/state").unwrap().1;
+        let open = || {
+            let host = world.host(node, Role::Shard);
+            let store = world.block_on(Store::open(host, "groups", config.clone())).unwrap();
+            let table = store.resume_or_begin(0, replica(0), &[]).table.clone();
+            if let Some(sync) = store.start_sync() {
+                world.block_on(sync);
+            }
+            (store, table)
+        };
+        let (store, table) = open();
+        let checkpoint = || {
+            store.checkpoint_if_due();
+            world.run_for(Duration::from_millis(10));
+        };
+        (0..3000u32).for_each(|number| table.put(&number.to_be_bytes(), vec![1; 500]));
+        checkpoint();
+        let (full, reader) = (size(), table.view());
+        (10..3000u32).for_each(|number| table.delete(&number.to_be_bytes()));
+        let (before, after) = (reader.digest().unwrap(), table.view().digest().unwrap());
+        world.power_cut_after(node, operations);
+        checkpoint();
+
+        let has_finished = world.is_running(node);
+        if has_finished {
+            assert!(size() < full / 10, "{} of {full}", size());
+            assert_eq!(reader.digest().unwrap(), before);
+            world.power_cut(node);
+        }
+        let found = open().1.view().digest().unwrap();
+        assert!(found == after || (found == before && !has_finished), "{operations}");
+        if has_finished {
+            break;
+        }
+    }
+}

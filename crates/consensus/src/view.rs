@@ -6,10 +6,11 @@ use std::{collections::BTreeMap, iter::Peekable, ops::Bound, sync::Arc};
 use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::store::SavedTable;
+
 /// Writes that are not in the state file yet. `None` is a deletion.
 pub(crate) type Layer = BTreeMap<Bytes, Option<Bytes>>;
-/// A table in the state file, as of one commit.
-pub(crate) type Base = Arc<redb::ReadOnlyTable<&'static [u8], &'static [u8]>>;
+pub(crate) type Base = Arc<SavedTable>;
 pub(crate) type Pair = (Bytes, Bytes);
 pub(crate) type Keys<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 
@@ -41,7 +42,9 @@ impl View {
     pub fn get_below_recent(&self, key: &[u8]) -> Result<Option<Bytes>> {
         match (self.saving.get(key), &self.base) {
             (Some(value), _) => Ok(value.clone()),
-            (None, Some(base)) => Ok(base.get(key)?.map(|v| Bytes::copy_from_slice(v.value()))),
+            (None, Some(base)) => {
+                Ok(base.pairs.get(key)?.map(|v| Bytes::copy_from_slice(v.value())))
+            }
             (None, None) => Ok(None),
         }
     }
@@ -54,7 +57,7 @@ impl View {
             sources.push(in_order(pairs, order));
         }
         if let Some(base) = &self.base {
-            let pairs = base.range::<&[u8]>(keys)?.map(|pair| {
+            let pairs = base.pairs.range::<&[u8]>(keys)?.map(|pair| {
                 let (key, value) = pair?;
                 let value = Bytes::copy_from_slice(value.value());
                 Ok((Bytes::copy_from_slice(key.value()), Some(value)))

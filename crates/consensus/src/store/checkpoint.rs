@@ -9,10 +9,15 @@ use super::{
     Store,
     state::{Manifest, TableId},
 };
-use crate::view::{Base, Pair};
+use crate::{
+    Error,
+    view::{Base, Pair},
+};
 
 /// The backlog, in checkpoints, at which new entries are held back.
 const BACKLOG_MAX: u64 = 8;
+/// A state file that is smaller than this many checkpoints is left as it is, however empty.
+const SHRINK_ABOVE: u64 = 2;
 
 /// A snapshot's table, which checkpoints leave alone for as long as this exists.
 pub(crate) struct Arriving {
@@ -71,13 +76,15 @@ impl Store {
 
         // Recovery takes a log that ends before its checkpoint for a damaged one.
         self.sync_finished.until(|| self.synced.get() >= records).await;
-        let state = self.state.clone();
+        let (state, directory) = (self.state.borrow().clone(), self.directory.clone());
+        let least_size = self.config.checkpoint_bytes * SHRINK_ABOVE;
         let saving = self.host.blocking(move || {
             state.checkpoint(&manifest, &writes, &arriving)?;
+            let state = directory.shrink(state, &manifest, least_size)?;
             let bases: Result<Vec<_>, _> = writes.iter().map(|(id, _)| state.base(*id)).collect();
-            bases.map(|bases| (bases, writes))
+            Ok::<_, Error>((bases?, state, writes))
         });
-        let Some((bases, writes)) = self.health.check(saving.await) else { return };
+        let Some((bases, state, writes)) = self.health.check(saving.await) else { return };
 
         // Idle tables move on too: a reader of an old commit keeps redb from reusing pages.
         for ((stored, base), (table, _)) in groups.values().zip(bases).zip(&writes) {
@@ -85,8 +92,9 @@ impl Store {
                 stored.table.saved(base);
             }
         }
-        // Freeing many small allocations takes milliseconds, which commits should not wait for.
-        self.host.run_blocking(Box::new(move || drop(writes)));
+        // Freeing many small allocations, or a replaced file, is nothing for commits to wait for.
+        let spent = (writes, self.state.replace(state));
+        self.host.run_blocking(Box::new(move || drop(spent)));
         self.saved.set(records);
         self.log_bytes.update(|bytes| bytes - log_bytes);
         self.checkpointed_at.set(self.host.now());
@@ -103,7 +111,7 @@ impl Arriving {
     /// Durably adds the pairs, and gives the table so far. `None` if the disk has failed.
     pub async fn extend(&self, pairs: Vec<Pair>) -> Option<Base> {
         let _turn = self.store.state_writer.enter(1).await;
-        let (state, table) = (self.store.state.clone(), self.table);
+        let (state, table) = (self.store.state.borrow().clone(), self.table);
         let writing = self.store.host.blocking(move || {
             state.extend(table, &pairs)?;
             state.base(table)

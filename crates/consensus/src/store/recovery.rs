@@ -1,8 +1,8 @@
-//! The records of the log, and how a role's files are made or read back. All of it blocks.
+//! The records of the log, and how a role's files are made, read back and replaced. All of it blocks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io, sync::Arc};
 
-use baton_host::Disk;
+use baton_host::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -18,6 +18,20 @@ use crate::{
 const LOG: &str = "log";
 const STATE: &str = "state";
 const UNFINISHED_STATE: &str = "state.new";
+/// A state file is copied when it is this many times larger than its contents...
+const WASTE_MAX: u64 = 16;
+/// ...unless those are so large that checkpoints would be held up for long...
+const COPY_MAX: u64 = 256 * 1024 * 1024;
+/// ...or the disk has no room for this many times as much.
+const COPY_ROOM: u64 = 4;
+
+/// Where a role's two files are.
+#[derive(Clone)]
+pub(super) struct Directory {
+    pub disk: Arc<dyn Disk>,
+    pub path: String,
+    pub cache_bytes: u64,
+}
 
 /// A change to one group's replica.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,7 +51,7 @@ pub(super) enum Record {
 }
 
 pub(super) struct Recovered {
-    pub state: StateFile,
+    pub state: Arc<StateFile>,
     pub ring: Ring,
     pub log_id: u64,
     /// How many records the state file includes, and how many there are.
@@ -47,52 +61,81 @@ pub(super) struct Recovered {
     pub erased: BTreeMap<u32, u32>,
 }
 
-/// `fresh_id` is used if the directory is new.
-pub(super) fn recover(
-    disk: &dyn Disk,
-    dir: &str,
-    cache_bytes: u64,
-    fresh_id: u64,
-) -> Result<Recovered, Error> {
-    disk.create_dir(dir)?;
-    let names = disk.list(dir)?;
-    let has = |name| names.iter().any(|present| present == name);
-    if !has(STATE) {
-        create(disk, dir, cache_bytes, fresh_id)?;
-    } else if !has(LOG) {
-        return Err(Error::corrupt("there is a state file, but its log is missing"));
-    }
-    disk.sync_dir(dir)?;
+impl Directory {
+    /// `fresh_id` is used if the directory is new.
+    pub fn recover(&self, fresh_id: u64) -> Result<Recovered, Error> {
+        self.disk.create_dir(&self.path)?;
+        let names = self.disk.list(&self.path)?;
+        let has = |name| names.iter().any(|present| present == name);
+        if has(UNFINISHED_STATE) {
+            self.disk.remove(&self.path_of(UNFINISHED_STATE))?;
+        }
+        if !has(STATE) {
+            self.create(fresh_id)?;
+        } else if !has(LOG) {
+            return Err(Error::corrupt("there is a state file, but its log is missing"));
+        }
+        // Log space is reused on the strength of this checkpoint, which may be only in memory.
+        let file = self.open(STATE, false)?;
+        file.sync()?;
+        self.disk.sync_dir(&self.path)?;
 
-    let file = disk.open(&format!("{dir}/{STATE}"), false)?;
-    // Log space is reused on the strength of this checkpoint, which may be only in memory.
-    file.sync()?;
-    let state = StateFile::open(file, cache_bytes)?;
-    let Manifest { log_id, records: saved, groups: saved_groups, erased } = state.manifest()?;
-    let (ring, replay) = Ring::open(disk.open(&format!("{dir}/{LOG}"), false)?, log_id, saved)?;
-
-    let records = saved + replay.len() as u64;
-    let mut recovered =
-        Recovered { state, ring, log_id, saved, records, groups: BTreeMap::new(), erased };
-    for (group, (table, log)) in saved_groups {
-        recovered.groups.insert(group, (table, Some(recovered.state.base(table)?), log));
+        let state = Arc::new(StateFile::open(file, self.cache_bytes)?);
+        let Manifest { log_id, records: saved, groups: saved_groups, erased } = state.manifest()?;
+        let (ring, replay) = Ring::open(self.open(LOG, false)?, log_id, saved)?;
+        let (records, groups) = (saved + replay.len() as u64, BTreeMap::new());
+        let mut recovered = Recovered { state, ring, log_id, saved, records, groups, erased };
+        for (group, (table, log)) in saved_groups {
+            recovered.groups.insert(group, (table, Some(recovered.state.base(table)?), log));
+        }
+        for (group, record) in replay {
+            recovered.replay(group, record)?;
+        }
+        Ok(recovered)
     }
-    for (group, record) in replay {
-        recovered.replay(group, record)?;
-    }
-    Ok(recovered)
-}
 
-/// The state file gets its name last, so a crash leaves either both files or a fresh start.
-fn create(disk: &dyn Disk, dir: &str, cache_bytes: u64, log_id: u64) -> Result<(), Error> {
-    Ring::format(&*disk.open(&format!("{dir}/{LOG}"), true)?)?;
-    let unfinished = format!("{dir}/{UNFINISHED_STATE}");
-    let file = disk.open(&unfinished, true)?;
-    file.set_size(0)?;
-    let manifest = Manifest { log_id, ..Manifest::default() };
-    StateFile::open(file, cache_bytes)?.checkpoint(&manifest, &[], &Default::default())?;
-    disk.sync_dir(dir)?;
-    Ok(disk.rename(&unfinished, &format!("{dir}/{STATE}"))?)
+    /// Replaces a state file that is nearly empty with a small one. redb gives space back only from
+    /// the end of its file, and compacts only while nothing is being read.
+    pub fn shrink(
+        &self,
+        state: Arc<StateFile>,
+        manifest: &Manifest,
+        least: u64,
+    ) -> Result<Arc<StateFile>, Error> {
+        let (size, content) = (self.open(STATE, false)?.size()?, state.content_bytes()?);
+        let is_wasteful = size > least.max(content * WASTE_MAX) && content <= COPY_MAX;
+        if !is_wasteful || self.disk.space()?.free < least + content * COPY_ROOM {
+            return Ok(state);
+        }
+        Ok(Arc::new(self.replace_state(|copy| state.copy_to(copy, manifest))?))
+    }
+
+    /// The state file gets its name last, so a crash leaves either both files or a fresh start.
+    fn create(&self, log_id: u64) -> Result<(), Error> {
+        Ring::format(&*self.open(LOG, true)?)?;
+        self.disk.sync_dir(&self.path)?;
+        let manifest = Manifest { log_id, ..Manifest::default() };
+        self.replace_state(|state| state.checkpoint(&manifest, &[], &Default::default())).map(drop)
+    }
+
+    fn replace_state(
+        &self,
+        fill: impl FnOnce(&StateFile) -> Result<(), redb::Error>,
+    ) -> Result<StateFile, Error> {
+        let state = StateFile::open(self.open(UNFINISHED_STATE, true)?, self.cache_bytes)?;
+        fill(&state)?;
+        self.disk.rename(&self.path_of(UNFINISHED_STATE), &self.path_of(STATE))?;
+        self.disk.sync_dir(&self.path)?;
+        Ok(state)
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        self.disk.open(&self.path_of(name), create)
+    }
+
+    fn path_of(&self, name: &str) -> String {
+        format!("{}/{name}", self.path)
+    }
 }
 
 impl Recovered {

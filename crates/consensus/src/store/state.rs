@@ -11,7 +11,9 @@ use std::{
 
 use baton_host::File;
 use baton_wire::{decode, encode};
-use redb::{Database, ReadableDatabase, TableDefinition, TableHandle, WriteTransaction};
+use redb::{
+    Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
+};
 use serde::{Deserialize, Serialize};
 
 use super::pages::CheckedPages;
@@ -22,8 +24,10 @@ use crate::{
 };
 
 /// The version of the state file and the log file together. It is the manifest's key.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MANIFEST: TableDefinition<u32, &[u8]> = TableDefinition::new("manifest");
+/// Every table's id, and the bytes in its keys and values.
+const TABLES: TableDefinition<u64, u64> = TableDefinition::new("tables");
 
 /// Names a table in the state file. A snapshot arrives under a new name, beside the old table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +48,12 @@ pub(super) struct Manifest {
 pub(super) struct StateFile {
     database: Database,
     abandoned: Arc<AtomicBool>,
+}
+
+/// A table as of one commit. It stays readable even after its file has been replaced.
+pub(crate) struct SavedTable {
+    pub pairs: ReadOnlyTable<&'static [u8], &'static [u8]>,
+    _file: Arc<StateFile>,
 }
 
 type Result<T> = std::result::Result<T, redb::Error>;
@@ -69,8 +79,9 @@ impl StateFile {
         read()?.ok_or_else(unknown)?.map_err(Error::corrupt)
     }
 
-    pub fn base(&self, table: TableId) -> Result<Base> {
-        Ok(Arc::new(self.database.begin_read()?.open_table(definition(&table.name()))?))
+    pub fn base(self: &Arc<Self>, table: TableId) -> Result<Base> {
+        let pairs = self.database.begin_read()?.open_table(definition(&table.name()))?;
+        Ok(Arc::new(SavedTable { pairs, _file: self.clone() }))
     }
 
     /// Atomically saves a manifest and the writes that lead to it, and drops the tables that
@@ -81,21 +92,19 @@ impl StateFile {
         writes: &[(TableId, Arc<Layer>)],
         arriving: &BTreeSet<TableId>,
     ) -> Result<()> {
-        let named = manifest.groups.values().map(|(table, _)| table).chain(arriving);
-        let kept: BTreeSet<_> = named.map(|id| id.name()).chain([MANIFEST.name().into()]).collect();
+        let is_kept = |id| arriving.contains(&id) || manifest.groups.values().any(|it| it.0 == id);
         self.commit(|transaction| {
-            let tables: Vec<_> = transaction.list_tables()?.collect();
-            for table in tables.into_iter().filter(|table| !kept.contains(table.name())) {
-                transaction.delete_table(table)?;
+            for dropped in
+                transaction.open_table(TABLES)?.extract_if(|id, _| !is_kept(TableId(id)))?
+            {
+                transaction.delete_table(definition(&TableId(dropped?.0.value()).name()))?;
             }
             for (id, layer) in writes {
-                let mut table = transaction.open_table(definition(&id.name()))?;
-                for (key, value) in layer.iter() {
-                    match value {
-                        Some(value) => table.insert(&**key, &**value)?,
-                        None => table.remove(&**key)?,
-                    };
-                }
+                write(
+                    transaction,
+                    *id,
+                    layer.iter().map(|(key, value)| Ok((key, value.as_ref()))),
+                )?;
             }
             transaction.open_table(MANIFEST)?.insert(FORMAT, &*encode(manifest))?;
             Ok(())
@@ -105,10 +114,30 @@ impl StateFile {
     /// Durably adds a piece of a snapshot to its table.
     pub fn extend(&self, id: TableId, pairs: &[Pair]) -> Result<()> {
         self.commit(|transaction| {
-            let mut table = transaction.open_table(definition(&id.name()))?;
-            for (key, value) in pairs {
-                table.insert(&**key, &**value)?;
+            write(transaction, id, pairs.iter().map(|(k, v)| Ok((k, Some(v)))))
+        })
+    }
+
+    /// The bytes in all the tables' keys and values.
+    pub fn content_bytes(&self) -> Result<u64> {
+        let tables = self.database.begin_read()?.open_table(TABLES)?;
+        tables.iter()?.map(|table| Ok(table?.1.value())).sum()
+    }
+
+    /// Durably copies everything to a new file.
+    pub fn copy_to(&self, copy: &Self, manifest: &Manifest) -> Result<()> {
+        let reading = self.database.begin_read()?;
+        copy.commit(|transaction| {
+            for table in reading.open_table(TABLES)?.iter()? {
+                let id = TableId(table?.0.value());
+                let table = reading.open_table(definition(&id.name()))?;
+                let pairs = table.iter()?.map(|pair| {
+                    let (key, value) = pair?;
+                    Ok((key.value().to_vec(), Some(value.value().to_vec())))
+                });
+                write(transaction, id, pairs)?;
             }
+            transaction.open_table(MANIFEST)?.insert(FORMAT, &*encode(manifest))?;
             Ok(())
         })
     }
@@ -135,6 +164,29 @@ impl TableId {
     fn name(self) -> String {
         format!("{:016x}", self.0)
     }
+}
+
+/// Puts and deletes keys, making the table if it is new.
+fn write<B: AsRef<[u8]>>(
+    transaction: &WriteTransaction,
+    id: TableId,
+    writes: impl Iterator<Item = Result<(B, Option<B>)>>,
+) -> Result<()> {
+    let mut sizes = transaction.open_table(TABLES)?;
+    let mut bytes = sizes.get(id.0)?.map_or(0, |bytes| bytes.value());
+    let mut table = transaction.open_table(definition(&id.name()))?;
+    for pair in writes {
+        let (key, value) = pair?;
+        let (key, value) = (key.as_ref(), value.as_ref().map(B::as_ref));
+        let size = |value: &[u8]| (key.len() + value.len()) as u64;
+        let old = match value {
+            Some(value) => table.insert(key, value)?,
+            None => table.remove(key)?,
+        };
+        bytes = bytes + value.map_or(0, size) - old.map_or(0, |old| size(old.value()));
+    }
+    sizes.insert(id.0, bytes)?;
+    Ok(())
 }
 
 fn definition(name: &str) -> TableDefinition<'_, &'static [u8], &'static [u8]> {
