@@ -3,6 +3,10 @@
 //! The unit is a *run*: the blocks that one request fetched. They share one buffer, so evicting a
 //! run frees exactly what was counted. A run enters the cache before its bytes do, which is how
 //! concurrent readers of a block come to share one request.
+//!
+//! What a reader asks for mostly ends up in the kernel's page cache, and is never asked for again.
+//! So such a run is only on trial: it stays if it is wanted a second time, and otherwise soon makes
+//! way for the next, which reuses its memory.
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
@@ -10,7 +14,7 @@ use std::{
     rc::Rc,
 };
 
-use baton_host::Signal;
+use baton_host::{Set, Signal};
 use baton_wire::{ChunkId, block::Blocks};
 use bytes::Bytes;
 
@@ -20,6 +24,11 @@ use crate::ReadError;
 const RUN_BLOCKS_MAX: u32 = 32;
 /// What a run costs beyond its image.
 const RUN_OVERHEAD: u64 = 256;
+
+/// The share of the cache that runs on trial may take.
+const TRIAL_DIVISOR: u64 = 32;
+/// How many runs that failed their trial are remembered, at most.
+const DISMISSED_MAX: usize = 1 << 14;
 
 pub struct Run {
     pub blocks: Blocks,
@@ -59,12 +68,17 @@ pub struct Cache {
     runs: RefCell<BTreeMap<(ChunkId, u32), Rc<Run>>>,
     /// The filled runs, oldest first. One that was wanted again gets a second round.
     clock: RefCell<VecDeque<Rc<Run>>>,
+    /// Filled runs that are not yet in the clock, oldest first, and what they cost.
+    on_trial: RefCell<VecDeque<Rc<Run>>>,
+    trial_used: Cell<u64>,
+    /// A run that comes back after failing its trial needs no second one.
+    dismissed: RefCell<Set<(ChunkId, u32)>>,
 }
 
 impl Cache {
     pub fn new(capacity: u64) -> Self {
-        let (used, runs, clock) = Default::default();
-        Self { capacity, used, runs, clock }
+        let (used, runs, clock, on_trial, trial_used, dismissed) = Default::default();
+        Self { capacity, used, runs, clock, on_trial, trial_used, dismissed }
     }
 
     /// The runs that hold these blocks, in order. `load` gets each new one, and must see to it that
@@ -85,10 +99,15 @@ impl Cache {
     }
 
     /// Wakes the run's readers. A failure is not remembered, so the next reader tries again.
-    pub fn fill(&self, run: &Rc<Run>, image: Result<Bytes, ReadError>) {
+    /// A run that was fetched `ahead` of its reader has yet to be used, and is not put on trial.
+    pub fn fill(&self, run: &Rc<Run>, image: Result<Bytes, ReadError>, ahead: bool) {
         if image.is_ok() {
             self.used.set(self.used.get() + run.cost());
-            self.clock.borrow_mut().push_back(run.clone());
+            if ahead || self.dismissed.borrow_mut().remove(&run.key()) {
+                self.clock.borrow_mut().push_back(run.clone());
+            } else {
+                self.put_on_trial(run);
+            }
             self.evict();
         } else {
             self.runs.borrow_mut().remove(&run.key());
@@ -119,6 +138,32 @@ impl Cache {
         run
     }
 
+    fn put_on_trial(&self, run: &Rc<Run>) {
+        let (mut on_trial, mut dismissed) =
+            (self.on_trial.borrow_mut(), self.dismissed.borrow_mut());
+        on_trial.push_back(run.clone());
+        self.trial_used.update(|used| used + run.cost());
+        while self.trial_used.get() > self.capacity / TRIAL_DIVISOR
+            && let Some(run) = on_trial.pop_front()
+        {
+            self.trial_used.update(|used| used - run.cost());
+            if run.wanted.replace(false) {
+                self.clock.borrow_mut().push_back(run);
+                continue;
+            }
+            if dismissed.len() >= DISMISSED_MAX {
+                dismissed.clear();
+            }
+            dismissed.insert(run.key());
+            self.remove(&run);
+        }
+    }
+
+    fn remove(&self, run: &Run) {
+        self.used.set(self.used.get() - run.cost());
+        self.runs.borrow_mut().remove(&run.key());
+    }
+
     fn evict(&self) {
         let mut clock = self.clock.borrow_mut();
         while self.used.get() > self.capacity
@@ -127,8 +172,7 @@ impl Cache {
             if run.wanted.replace(false) {
                 clock.push_back(run);
             } else {
-                self.used.set(self.used.get() - run.cost());
-                self.runs.borrow_mut().remove(&run.key());
+                self.remove(&run);
             }
         }
     }

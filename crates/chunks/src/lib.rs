@@ -142,18 +142,18 @@ impl Chunks {
     fn load(&self, run: Rc<Run>, permit: Option<Rc<Permit>>) {
         let parts = self.0.clone();
         self.0.host.spawn(async move {
-            parts.fill(run).await;
+            parts.fill(run, permit.is_some()).await;
             drop(permit);
         });
     }
 }
 
 impl Parts {
-    async fn fill(&self, run: Rc<Run>) {
+    async fn fill(&self, run: Rc<Run>, ahead: bool) {
         if let Some(image) = self.spill.read(run.blocks).await {
-            return self.cache.fill(&run, Ok(image));
+            return self.cache.fill(&run, Ok(image), ahead);
         }
-        self.cache.fill(&run, self.fetcher.fetch(run.blocks).await);
+        self.cache.fill(&run, self.fetcher.fetch(run.blocks).await, ahead);
         if !self.fetcher.is_local(run.blocks.chunk) {
             self.spill.offer(&run);
         }

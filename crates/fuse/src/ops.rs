@@ -46,6 +46,11 @@ impl Filesystem {
         &self.caches.host
     }
 
+    /// Whether the request comes from our own renewal of lifetimes, rather than from a program.
+    pub fn is_ours(&self, request: &Request) -> bool {
+        self.caches.renewer.is_thread(request.pid)
+    }
+
     pub fn start_upkeep(&self) -> Task {
         let caches = self.caches.clone();
         // The first walk to the door needs the root's lock, so take it while nobody else wants it.
@@ -59,7 +64,7 @@ impl Filesystem {
     }
 
     pub async fn serve(self: Rc<Self>, mut request: Request, op: Op) {
-        let is_ours = self.caches.renewer.is_thread(request.pid);
+        let is_ours = self.is_ours(&request);
         let (work, began) = (meter::work(&op).filter(|_| !is_ours), self.host().now());
         request.ino = self.caches.ino_of(request.node);
         if let Err(error) = self.dispatch(&request, op).await {

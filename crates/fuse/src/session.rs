@@ -59,7 +59,9 @@ impl Session {
         let mut turn_began = Instant::now();
         let follower = Rc::<Follower>::default();
         while let Some((request, op)) = self.next().await? {
-            follower.arrived(&request, &op, Instant::now());
+            if !filesystem.is_ours(&request) {
+                follower.arrived(&request, &op, Instant::now());
+            }
             let mut serving = Box::pin(filesystem.clone().serve(request, op));
             // A task is polled again when it starts, and so learns its real waker.
             if serving.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
