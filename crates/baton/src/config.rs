@@ -164,9 +164,12 @@ impl Config {
 
     /// A storage node's own agent remembers the council, even once all the seeds have been retired.
     pub fn seeds_for(&self, Identity { node, rights }: Identity) -> Vec<Seed> {
-        let own = (rights == Rights::Storage).then(|| (node, self.endpoint.0.clone()));
-        let others = self.seeds().into_iter().filter(|seed| seed.0 != node);
-        own.into_iter().chain(others).collect()
+        let mut seeds = self.seeds();
+        if rights == Rights::Storage && seeds.iter().all(|seed| seed.1 != self.endpoint.0) {
+            seeds.retain(|seed| seed.0 != node);
+            seeds.insert(0, (node, self.endpoint.0.clone()));
+        }
+        seeds
     }
 
     pub fn rack(&self) -> &str {
