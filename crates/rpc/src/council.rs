@@ -36,6 +36,7 @@ struct Link {
     /// The seats first, since only they can relay.
     candidates: RefCell<Vec<NodeId>>,
     route: Cell<Option<Route>>,
+    last_leader: Cell<Option<NodeId>>,
     /// When each node last failed to answer.
     failures: RefCell<Map<NodeId, Time>>,
     /// The last node that pointed to a leader, and so the first to ask when that one fails.
@@ -57,8 +58,17 @@ impl CouncilLink {
         }
         let seeds: Vec<_> = seeds.iter().map(|(node, _)| *node).collect();
         let candidates = RefCell::new(seeds.clone());
-        let (route, failures, guide, rerouted) = Default::default();
-        Self(Rc::new(Link { rpc, seeds, candidates, route, failures, guide, rerouted }))
+        let (route, last_leader, failures, guide, rerouted) = Default::default();
+        Self(Rc::new(Link {
+            rpc,
+            seeds,
+            candidates,
+            route,
+            last_leader,
+            failures,
+            guide,
+            rerouted,
+        }))
     }
 
     /// Learns who sits on the council now.
@@ -82,6 +92,11 @@ impl CouncilLink {
         }
     }
 
+    /// The leader that gave the last answer, if that came directly.
+    pub fn last_leader(&self) -> Option<NodeId> {
+        self.0.last_leader.get()
+    }
+
     /// Repeats the request until a leader answers, however long that takes.
     pub async fn call<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> T {
         loop {
@@ -103,7 +118,10 @@ impl CouncilLink {
             // Another call may have found a better route in the meantime.
             let is_current = self.0.route.get() == Some(route);
             match reply {
-                Some(Ok(reply)) => return Some(reply),
+                Some(Ok(reply)) => {
+                    self.0.last_leader.set((route == Route::Direct(node)).then_some(node));
+                    return Some(reply);
+                }
                 Some(Err(Redirect::Working)) => return None,
                 Some(Err(Redirect::NotLeader(Some((leader, endpoint)))))
                     if is_current && leader != node && route == Route::Direct(node) =>

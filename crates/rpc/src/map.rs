@@ -83,6 +83,7 @@ impl MapWatch {
 
     async fn poll_agent(self) {
         let (rpc, host) = (&self.0.rpc, self.0.rpc.host());
+        let mut leader = None;
         loop {
             let request = WatchMap { have: self.get().version };
             // The agent may not be serving yet when the node starts.
@@ -93,6 +94,11 @@ impl MapWatch {
                     // Counting from the question errs on the early side if we were paused since.
                     self.heard_at(asked - watched.heard_ago);
                     self.update(watched.update);
+                    if let Some(new) =
+                        watched.leader.filter(|new| leader.replace(*new) != Some(*new))
+                    {
+                        self.0.council.suggest(new);
+                    }
                 }
                 _ => host.sleep(RETRY).await,
             }

@@ -141,6 +141,8 @@ pub struct Watched {
     pub update: MapUpdate,
     /// The time since the agent sent the last report that the council answered.
     pub heard_ago: Duration,
+    /// Who answered it. A role that seldom calls the council would otherwise try a dead one first.
+    pub leader: Option<NodeId>,
 }
 
 /// A role tells its own node's agent that a sync failed or a log is corrupt. The agent takes the

@@ -60,6 +60,7 @@ impl Agent {
         Some(Watched {
             update: self.history.borrow().since(watch.have),
             heard_ago: self.host().now() - sent,
+            leader: self.link.last_leader(),
         })
     }
 

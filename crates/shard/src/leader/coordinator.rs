@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Map, Time};
+use baton_host::{Either, Map, Time, race};
 use baton_wire::{
     Call, Ino, NodeId, SessionId, ShardId,
     map::ShardInfo,
@@ -313,10 +313,17 @@ impl Leader {
         C: Call<Reply = Result<T, Refusal>>,
     {
         let asking = async {
-            let mut next = self.map.get().shards.get(&shard).and_then(|info| info.leader);
+            let announced = || self.map.get().shards.get(&shard).and_then(|info| info.leader);
+            let mut next = announced();
             loop {
+                let known = announced();
+                let replaced = self.map.changed().until(|| announced() != known);
                 let reply = match next {
-                    Some(node) => self.rpc.call(node, request, ATTEMPT).await.ok(),
+                    Some(node) => match race(self.rpc.call(node, request, ATTEMPT), replaced).await
+                    {
+                        Either::Left(reply) => reply.ok(),
+                        Either::Right(()) => Some(Err(Refusal::NotLeader(announced()))),
+                    },
                     None => None,
                 };
                 next = match reply {

@@ -145,12 +145,17 @@ impl Leader {
 
     async fn ask_until_done(self: &Rc<Self>, recall: &Recall) {
         let (session, started) = (recall.session, self.host().now());
-        if self.is_silent(session) {
-            self.revoke(session, recall.stamp.serial);
-        }
         loop {
             let pause = self.host().now() + RETRY;
-            match self.rpc.call(session.node, recall, ATTEMPT).await {
+            let give_up_early = async {
+                self.map.changed().until(|| self.is_silent(session)).await;
+                self.revoke(session, recall.stamp.serial);
+                std::future::pending().await
+            };
+            match race(self.rpc.call(session.node, recall, ATTEMPT), give_up_early)
+                .await
+                .into_inner()
+            {
                 Ok(Progress::Done { expiry }) => return self.know_expiry(expiry).await,
                 Ok(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}
                 _ => self.revoke(session, recall.stamp.serial),

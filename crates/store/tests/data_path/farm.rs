@@ -101,7 +101,11 @@ impl Farm {
                 host.sleep(ms(if request.have == 0 { 1 } else { 100 })).await;
                 let stale = script.stale.borrow().get(&node).cloned();
                 let map = stale.unwrap_or_else(|| script.map.borrow().clone());
-                Some(Watched { update: MapUpdate::whole(&map), heard_ago: Duration::ZERO })
+                Some(Watched {
+                    update: MapUpdate::whole(&map),
+                    heard_ago: Duration::ZERO,
+                    leader: None,
+                })
             }
         });
         let script = self.script.clone();
