@@ -35,6 +35,12 @@ pub fn are_linearizable(history: &History) -> Result<(), String> {
 
 fn step(this: &FileEvent, all: &[FileEvent]) -> Option<Step<FileOp>> {
     let Event { actor, start, end, op, error } = this.event.clone();
+    // A node's new life knows that its old one has expired, so once it has an answer from the
+    // file's shard, nothing that the old life sent may land (I3).
+    let is_successor =
+        |other: &&Event<_>| other.actor.node == actor.node && other.actor.life > actor.life;
+    let answers = all.iter().map(|other| &other.event).filter(|other| other.error.is_none());
+    let fenced_by = error.and_then(|_| answers.filter(is_successor).map(|other| other.end).min());
     let mut changes = all.iter().filter(|other| !File::only_observes(&other.event.op));
     let fate = match &op {
         FileOp::Read(_) | FileOp::Size(_) if error.is_some() => return None,
@@ -45,11 +51,11 @@ fn step(this: &FileEvent, all: &[FileEvent]) -> Option<Step<FileOp>> {
             return None;
         }
         FileOp::Read(_) | FileOp::Size(_) => Fate::Certain,
-        _ if error.is_some() => Fate::Unknown,
+        _ if error.is_some() && fenced_by.is_none() => Fate::Unknown,
         _ if this.saved.is_some() => Fate::Certain,
         _ => Fate::Maybe,
     };
-    Some(Step { actor, start, end, op, fate })
+    Some(Step { actor, start, end: fenced_by.unwrap_or(end), op, fate })
 }
 
 /// A mount reads its own buffered writes, even if they are lost afterwards.

@@ -20,14 +20,14 @@ pub fn are_linearizable(history: &History) -> Result<(), String> {
     linearize(Names::new(&history.roots.borrow()), &steps)
 }
 
-/// While an unlink or rename is in progress, Linux goes on resolving the old name without asking
-/// any file system. Another thread on the same machine may meanwhile see the lower link count, just
+/// While a name is being changed, Linux goes on giving its old meaning without asking
+/// any file system. Another thread on the same machine may meanwhile see the new link count, just
 /// as on a local disk. So such a sighting need not come before that machine's later lookups.
 fn allow_for_own_kernel(steps: &mut [Step<NameOp>]) {
-    let unbinds =
-        |step: &&Step<_>| matches!(step.op, NameOp::Remove { .. } | NameOp::Rename { .. });
-    let changes: Vec<_> = steps.iter().filter(unbinds).map(|s| (s.actor, s.start..s.end)).collect();
-    for step in steps.iter_mut().filter(|step| can_reveal_an_unbinding(&step.op)) {
+    let is_change = |step: &&Step<_>| !Names::only_observes(&step.op);
+    let changes: Vec<_> =
+        steps.iter().filter(is_change).map(|s| (s.actor, s.start..s.end)).collect();
+    for step in steps.iter_mut().filter(|step| can_reveal_a_change(&step.op)) {
         let own =
             changes.iter().filter(|(actor, time)| *actor == step.actor && time.contains(&step.end));
         step.end = own.map(|(_, time)| time.end).fold(step.end, Ord::max);
@@ -36,7 +36,7 @@ fn allow_for_own_kernel(steps: &mut [Step<NameOp>]) {
 
 /// Removing a directory shows that it was empty. Linux would wait for that directory's lock first,
 /// but the modelled kernel does not.
-fn can_reveal_an_unbinding(op: &NameOp) -> bool {
+fn can_reveal_a_change(op: &NameOp) -> bool {
     match op {
         NameOp::Lookup { .. } => false,
         NameOp::Remove { directory, .. } => *directory,

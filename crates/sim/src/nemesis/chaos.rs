@@ -9,7 +9,7 @@ use super::{Nemesis, Snare, millis};
 
 type Fault = fn(&Nemesis, NodeId, NodeId);
 
-const FAULTS: [Fault; 27] = [
+const FAULTS: [Fault; 29] = [
     Nemesis::kill,
     Nemesis::power_cut,
     Nemesis::power_cut_mid_write,
@@ -25,6 +25,8 @@ const FAULTS: [Fault; 27] = [
     Nemesis::snare,
     Nemesis::snare,
     Nemesis::snare,
+    Nemesis::haunt,
+    Nemesis::haunt,
     Nemesis::depose,
     Nemesis::depose,
     Nemesis::upset_clock,
@@ -199,6 +201,18 @@ impl Nemesis {
         self.lookout.snares.borrow_mut().push(snare.clone());
         self.after(self.span() * 2, move |this| {
             this.lookout.snares.borrow_mut().retain(|s| *s != snare)
+        });
+    }
+
+    /// Holds a mount's changes up until after its session has ended and others have moved on.
+    fn haunt(&self, node: NodeId, _: NodeId) {
+        let verdict = Verdict::Delay(self.duration(3000..6000));
+        let snare = Snare { node, methods: 201..=299, replies: false, verdict };
+        self.note("haunt", node);
+        self.lookout.snares.borrow_mut().push(snare.clone());
+        self.after(self.duration(10..900), move |this| {
+            this.lookout.snares.borrow_mut().retain(|other| *other != snare);
+            this.seize(node, Duration::ZERO, || this.note("kill", node).kill(node));
         });
     }
 
