@@ -26,7 +26,7 @@ use futures::future::{join_all, join4};
 use serde::de::DeserializeOwned;
 
 const STORAGE_NODES: u32 = 5;
-const DEFAULT_RUN: (u64, u64) = (1, 150);
+const DEFAULT_RUN: (u64, u64) = (3, 1_000);
 const METHODS: std::ops::Range<u16> = 100..800;
 const CALLS_PER_ROUND: usize = 32;
 /// Some requests rightly wait, as for a lock.

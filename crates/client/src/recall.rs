@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use baton_wire::{
-    ShardId,
+    Call, Role, ShardId,
     shard::Query,
     timing::HOLD,
-    token::{Progress, Recall, RecallWrite, Stamp, Token},
+    token::{Census, Progress, Recall, RecallWrite, Stamp, Token},
 };
 
 use crate::Client;
@@ -29,6 +29,9 @@ impl Client {
         self.0.rpc.serve(move |_, recall| client.clone().on_recall_write(recall));
         let client = self.clone();
         self.0.rpc.serve(move |_, census| client.clone().on_census(census));
+        for method in [Recall::METHOD, RecallWrite::METHOD, Census::METHOD] {
+            self.0.rpc.restrict(method, &[Role::Shard]);
+        }
     }
 
     async fn on_recall(self, recall: Recall) -> Progress {

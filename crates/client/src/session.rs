@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_host::{Time, race};
 use baton_wire::{
-    SessionId, ShardId,
+    Cast, Role, SessionId, ShardId,
     council::{Join, Joined, Nudge, Renew, Renewal, Usage},
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
@@ -71,6 +71,7 @@ impl Client {
             client.0.session.borrow_mut().nudged = version;
             client.0.renew_now.notify();
         });
+        self.0.rpc.restrict(Nudge::METHOD, &[Role::Council]);
         let mut incarnation = 0;
         loop {
             let id = self.join(incarnation).await;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use baton_host::{Host, Map, NetEvent, Packet};
-use baton_wire::{Address, Call, Cast, DecodeError, NodeId, decode, encode};
+use baton_wire::{Address, Call, Cast, DecodeError, NodeId, Role, decode, encode};
 use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
 use serde::Serialize;
@@ -144,6 +144,19 @@ impl Rpc {
                 let (reply, bulk) = work.await;
                 replier.send(from, pack(REPLY, C::METHOD, number, &reply, bulk));
             });
+            Ok(())
+        });
+    }
+
+    /// Drops requests with this method, which is already served, unless they come from one of these
+    /// roles. A workstation's certificate lets it be a mount and nothing else.
+    pub fn restrict(&self, method: u16, senders: &'static [Role]) {
+        let handler = self.0.handlers.borrow_mut().remove(&method).expect("the method is served");
+        self.register(method, move |from, number, packet| {
+            if senders.contains(&from.role) {
+                return handler(from, number, packet);
+            }
+            tracing::warn!(?from, method, "dropped a request that its sender may not make");
             Ok(())
         });
     }
