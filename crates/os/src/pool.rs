@@ -9,6 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rustix::{
+    process::getpid,
+    thread::{sched_getaffinity, sched_setaffinity},
+};
+
 const KEEP_IDLE: Duration = Duration::from_secs(10);
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -48,6 +53,10 @@ impl Pool {
     }
 
     fn work(&self) {
+        // The role's thread may have been following a program onto one CPU when it started this one.
+        if let Ok(cpus) = sched_getaffinity(Some(getpid())) {
+            let _stays_where_it_is = sched_setaffinity(None, &cpus);
+        }
         while let Some(job) = self.next_job() {
             job();
         }
