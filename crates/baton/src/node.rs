@@ -6,7 +6,7 @@ mod web;
 use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result};
-use baton_os::{DataDir, Identity, Listener, Machine, Rights};
+use baton_os::{DataDir, Listener, Machine, Rights};
 use baton_rpc::Rpc;
 use baton_wire::Role;
 use futures::{FutureExt, future::select_all};
@@ -44,10 +44,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         .with_context(|| format!("cannot use the data directory {}", config.data_dir.display()))?;
     let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
     let machine = Machine::new(&config.load_credentials()?, source, Arc::new(disk))?;
-    if let Identity { node, rights: Rights::Storage } = machine.identity() {
-        // Its own agent remembers the council, even when every seed has long been retired.
-        config.seeds.insert(node.0, config.endpoint.clone());
-    }
     let listener = machine
         .listen(config.listen)
         .with_context(|| format!("cannot listen on {}", config.listen))?;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::Site;
 use crate::{status, top};
 
-const HOT_FILES: usize = 8;
+const HOT_FILES: usize = 6;
 
 impl Site {
     pub(super) async fn overview(&self, status: &Status) -> String {

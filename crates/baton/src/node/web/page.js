@@ -3,7 +3,8 @@
 const POLL_MS = 2000;
 const SAMPLES_MAX = 150;
 const SAMPLES_MIN = 30;
-const ROWS_MAX = 8;
+const ROWS_MAX = 6;
+const PATH_MAX = 28;
 const PLOT = { width: 380, height: 120, top: 14 };
 const TIMED = { look: "lookup", read: "read", change: "change", sync: "close, fsync" };
 
@@ -12,6 +13,7 @@ const events = [];
 let previous = null;
 let rebuildSize = 0;
 
+const shorten = (path) => (path.length > PATH_MAX ? `…${path.slice(1 - PATH_MAX)}` : path);
 const byId = (id) => document.getElementById(id);
 const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
 
@@ -95,7 +97,7 @@ function drawPlot(id, format) {
 function state(node) {
   if (!node.stores) return ["workstation", node.mounted ? "a mounted workstation" : "an absent workstation"];
   if (node.silent_seconds !== null) return ["silent", "silent"];
-  if (node.standing !== "active") return ["leaving", node.standing];
+  if (node.standing !== "active") return ["leaving", node.standing.replace("maintenance", "in maintenance")];
   return node.full ? ["full", "full"] : ["up", "up"];
 }
 
@@ -116,7 +118,8 @@ function drawMap(nodes, mounts) {
   };
   // A label that only one node has says nothing.
   const racks = Map.groupBy(nodes, (node) => node.rack);
-  const groups = Map.groupBy(nodes, (node) => (racks.get(node.rack).length > 1 ? node.rack : ""));
+  const label = (node) => (racks.get(node.rack).length > 1 && node.rack) || "storage";
+  const groups = Map.groupBy(nodes, (node) => (node.stores ? label(node) : "workstations"));
   const rack = ([name, members]) => element("div", "rack", element("b", "", name), ...members.map(square));
   byId("map").replaceChildren(...[...groups].map(rack));
 }
@@ -129,7 +132,8 @@ function drawTable(id, rows, whenEmpty) {
 function drawBanner(style, verdict, advice) {
   byId("banner").className = style;
   byId("verdict").textContent = verdict;
-  byId("advice").replaceChildren(...advice.map((line) => element("li", "", line)));
+  const marked = (line) => line.split("`").map((part, index) => (index % 2 ? element("code", "", part) : part));
+  byId("advice").replaceChildren(...advice.map((line) => element("li", "", ...marked(line))));
 }
 
 function drawFigures({ nodes, total_bytes, free_bytes, rebuild, steady, shards, council_leader }) {
@@ -180,7 +184,7 @@ function draw(overview) {
   const busiest = mounts.filter((mount) => mount.requests > 0).sort((a, b) => b.requests - a.requests);
   const nodeRow = (it) => [`Node ${it.node}`, `${count(it.requests)} requests/s`, `${bytes(it.read + it.written)}/s`];
   drawTable("busiest", busiest.map(nodeRow), "All are idle");
-  const fileRow = (it) => [it.name, `${count(it.queries + it.changes)}/s`, `${count(it.recalls)} recalls/s`];
+  const fileRow = (it) => [shorten(it.name), `${count(it.queries + it.changes)}/s`, `${count(it.recalls)} recalls/s`];
   drawTable("hot", overview.hot.map(fileRow), "The mounts' caches answer everything");
   drawTable("events", events, "None");
   previous = overview;
