@@ -96,3 +96,13 @@ fn busy_cores_cost_no_lease() {
 fn random_faults_on_seven_nodes() {
     trial("random", &["--nodes=7", "--seconds=40"]);
 }
+
+#[test]
+fn a_second_fault_strikes_during_the_first() {
+    trial("overlap", &["--leader", "--seconds=40"]);
+}
+
+#[test]
+fn four_of_five_disks_are_lost_two_at_a_time() {
+    trial("wipe-twice", &[]);
+}

@@ -1,10 +1,10 @@
 //! A local cluster, driven through `baton dev`.
 
-use std::cell::Cell;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -17,7 +17,7 @@ pub struct Cluster {
     baton: PathBuf,
     /// Holds the cluster, the histories, and the output of every command.
     base: PathBuf,
-    commands: Cell<u32>,
+    commands: AtomicU32,
     pub nodes: u32,
 }
 
@@ -28,7 +28,7 @@ impl Cluster {
         let cluster = Self {
             baton: std::env::current_exe()?,
             base: base.canonicalize()?,
-            commands: Cell::new(0),
+            commands: AtomicU32::new(0),
             nodes,
         };
         cluster.dev("up", ["--nodes".into(), nodes.to_string()])?;
@@ -49,7 +49,7 @@ impl Cluster {
         label: &str,
         arguments: impl FnOnce(&mut Command) -> &mut Command,
     ) -> anyhow::Result<Process> {
-        let number = self.commands.replace(self.commands.get() + 1);
+        let number = self.commands.fetch_add(1, Relaxed);
         Process::start(
             arguments(&mut Command::new(&self.baton)),
             self.path(&format!("output/{number:03}-{label}.out")),

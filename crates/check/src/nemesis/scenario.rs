@@ -29,6 +29,8 @@ pub enum Scenario {
     BlinkingHolder,
     /// Two nodes lose their disks at once.
     Wipe,
+    /// The same, and then two others as soon as `fsck` says that the first loss is repaired.
+    WipeTwice,
     /// Two nodes come back with older copies of their disks.
     RollBack,
     /// A majority is killed, and later every node.
@@ -37,6 +39,8 @@ pub enum Scenario {
     Saturate,
     /// Faults of every kind and length, one after another.
     Random,
+    /// Pairs of faults, the second striking while the cluster deals with the first.
+    Overlap,
 }
 
 #[derive(Clone, Debug)]
@@ -48,6 +52,15 @@ pub struct Blow {
     pub hoard: bool,
     /// Copy the victims' disks while they are down, for a later roll-back.
     pub copy_disks: bool,
+    pub timing: Timing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Timing {
+    AfterCalm,
+    AfterRepair,
+    /// This long after the previous blow has begun.
+    Into(Duration),
 }
 
 impl Blow {
@@ -58,6 +71,7 @@ impl Blow {
             length: Duration::from_secs(seconds),
             hoard: false,
             copy_disks: false,
+            timing: Timing::AfterCalm,
         }
     }
 }
@@ -80,6 +94,14 @@ impl Scenario {
                 vec![Blow { hoard: true, ..Blow::new(Fault::Blink, one, BLINK) }]
             }
             Self::Wipe => vec![Blow::new(Fault::Wipe, two, BRIEFLY)],
+            Self::WipeTwice => {
+                let second = Blow::new(Fault::Wipe, &targets[TOLERATED..2 * TOLERATED], BRIEFLY);
+                vec![
+                    Blow::new(Fault::Wipe, two, BRIEFLY),
+                    Blow { timing: Timing::AfterRepair, ..second },
+                ]
+            }
+            Self::Overlap => overlap(targets, Duration::from_secs(seconds), rng),
             Self::RollBack => roll_back(two),
             Self::Blackout => vec![
                 Blow::new(Fault::Kill, &targets[..targets.len() - TOLERATED], STALL),
@@ -89,6 +111,26 @@ impl Scenario {
             Self::Random => random(targets, Duration::from_secs(seconds), rng),
         }
     }
+}
+
+/// The second blow often comes during the elections, or just as the first victim's lease runs out.
+fn overlap(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Blow> {
+    let (mut plan, mut pool) = (Vec::new(), targets[..targets.len() - 1].to_vec());
+    for _ in 0..length.div_duration_f64(Duration::from_secs(STALL) + CALM).ceil() as u64 {
+        let mut strike = |victim: u32, seconds| {
+            let fault = [Fault::Kill, Fault::Isolate, Fault::Pause][rng.usize(..3)];
+            Blow::new(fault, &[victim], rng.u64(seconds))
+        };
+        let (first, second) = (strike(pool[0], 11..=STALL), strike(pool[1], 1..=STALL));
+        let delay = Duration::from_millis(if rng.bool() {
+            rng.u64(..3_000)
+        } else {
+            rng.u64(8_000..11_000)
+        });
+        plan.extend([first, Blow { timing: Timing::Into(delay), ..second }]);
+        rng.shuffle(&mut pool);
+    }
+    plan
 }
 
 fn roll_back(victims: &[u32]) -> Vec<Blow> {

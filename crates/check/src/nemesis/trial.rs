@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 
 use super::cluster::Cluster;
 use super::process::Process;
-use super::scenario::{Blow, CALM};
+use super::scenario::{Blow, CALM, Timing};
 use super::{Args, Scenario};
 use crate::episode::{Episode, Fault, TOLERATED};
 use crate::history::{Clock, History, Line, Writer};
@@ -102,9 +102,8 @@ impl Trial<'_> {
         } else {
             CALM
         });
-        for blow in plan {
-            println!("  {:?} {:?} for {:?}", blow.fault, blow.victims, blow.length);
-            self.strike(blow)?;
+        for together in plan.chunk_by(|_, next| matches!(next.timing, Timing::Into(_))) {
+            self.strike_together(together)?;
             thread::sleep(CALM);
         }
         let render = render.stop()?;
@@ -188,7 +187,21 @@ impl Trial<'_> {
         Ok(Job { process, marker })
     }
 
+    fn strike_together(&self, blows: &[Blow]) -> anyhow::Result<()> {
+        thread::scope(|scope| {
+            let strikes: Vec<_> =
+                blows.iter().map(|blow| scope.spawn(|| self.strike(blow))).collect();
+            strikes.into_iter().try_for_each(|strike| strike.join().expect("a bug in the nemesis"))
+        })
+    }
+
     fn strike(&self, blow: &Blow) -> anyhow::Result<()> {
+        match blow.timing {
+            Timing::AfterCalm => {}
+            Timing::AfterRepair => self.cluster.fsck()?,
+            Timing::Into(delay) => thread::sleep(delay),
+        }
+        println!("  {:?} {:?} for {:?}", blow.fault, blow.victims, blow.length);
         let hoarders = if blow.hoard { self.start_hoard(blow.victims[0])? } else { Vec::new() };
         let from = Clock::Shared.now();
         let mut episode = Episode {

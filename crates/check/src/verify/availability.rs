@@ -51,7 +51,7 @@ pub fn check(history: &History) -> Finding {
     finding
 }
 
-/// What one fault cost. Each wait is the longest of any call that was running during the episode.
+/// What one fault cost. Each wait is the longest of any call, counted from the fault at the earliest.
 #[derive(Debug, Serialize)]
 pub struct Measurement {
     pub episode: Episode,
@@ -86,29 +86,30 @@ pub fn measure(history: &History) -> Vec<Measurement> {
 }
 
 fn measure_one(history: &History, episode: &Episode, saves: &HashMap<Saved, Time>) -> Measurement {
+    let waited = |call: &Call| call.end - call.start.max(episode.from);
     let longest = |target_s: f64, wanted: &dyn Fn(&Call) -> bool| {
         let during = history
             .calls
             .iter()
             .filter(|call| call.outcome.is_some() && episode.overlaps(call.start, call.end));
-        let call = during.filter(|call| wanted(call)).max_by_key(|call| call.end - call.start)?;
-        Some(Wait {
-            seconds: seconds(call.end - call.start),
-            target_s,
-            call: history.describe(call),
-        })
+        let call = during.filter(|call| wanted(call)).max_by_key(|call| waited(call))?;
+        Some(Wait { seconds: seconds(waited(call)), target_s, call: history.describe(call) })
     };
+    let together =
+        history.episodes.iter().filter(|other| other.overlaps(episode.from, episode.until));
+    let victims: Vec<u32> = together.flat_map(|other| &other.victims).copied().collect();
+    let severity = usize::from(victims.len() > 1);
     let on_victim = |call: &Call| episode.victims.contains(&call.node);
-    let on_survivor = |call: &Call| !on_victim(call) && episode.victims.len() <= TOLERATED;
+    let on_survivor = |call: &Call| !victims.contains(&call.node) && victims.len() <= TOLERATED;
     // The victims' files were still theirs if they had them open, even after a successful `fsync`.
     let held = |call: &Call| match (&call.op, call.op.holder()) {
         (Op::Load(saved), _) if saves.get(saved).is_some_and(|&at| at + SECOND < episode.from) => {
             false
         }
-        (_, Holder::Node(node)) => episode.victims.contains(&node),
+        (_, Holder::Node(node)) => victims.contains(&node),
         (_, holder) => holder == Holder::Anyone,
     };
-    let severity = usize::from(episode.victims.len() > 1);
+
     Measurement {
         episode: episode.clone(),
         held: longest(HELD_TARGET[severity], &|call| on_survivor(call) && held(call)),
