@@ -66,7 +66,7 @@ fn failed_test() -> anyhow::Result<Option<String>> {
 }
 
 fn cargo(switch: &str) -> anyhow::Result<Command> {
-    let mut cargo = Command::new(env!("CARGO"));
+    let mut cargo = Command::new("cargo");
     cargo
         .current_dir(env!("CARGO_MANIFEST_DIR"))
         .env("RUSTFLAGS", format!("--cfg sabotage=\"{switch}\""))
