@@ -67,6 +67,10 @@ impl Filesystem {
         let is_ours = self.is_ours(&request);
         let (work, began) = (meter::work(&op).filter(|_| !is_ours), self.host().now());
         request.ino = self.caches.ino_of(request.node);
+        // These three may be sent in the background, and so say nothing about their thread.
+        if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. }) {
+            self.caches.heard_from(&request);
+        }
         if let Err(error) = self.dispatch(&request, op).await {
             self.caches.device.fail(request.unique, error);
             self.activity.borrow_mut().failures += u64::from(error == Errno::IO);
@@ -111,8 +115,8 @@ impl Filesystem {
             }
             Op::ReadDir { io, plus } => Box::pin(self.read_dir(request, &io, plus)).await,
             Op::ReleaseDir { handle } => self.release_dir(request, handle),
-            Op::SetXattr { name, value, flags } => {
-                Box::pin(self.set_xattr(request, name, value, flags)).await
+            Op::SetXattr { name, value, args } => {
+                Box::pin(self.set_xattr(request, name, value, &args)).await
             }
             Op::GetXattr { name, room } => Box::pin(self.get_xattr(request, &name, room)).await,
             Op::ListXattr { room } => Box::pin(self.list_xattrs(request, room)).await,

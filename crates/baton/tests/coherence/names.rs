@@ -5,6 +5,7 @@ use std::{
     io::ErrorKind,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    process::Command,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
     time::Duration,
@@ -13,6 +14,16 @@ use std::{
 use crate::{Progress, common::Cluster, rounds, while_checking};
 
 const CHANGES: u64 = 6;
+const NOBODY: u32 = 65534;
+
+fn as_nobody<T>(action: impl FnOnce() -> T) -> T {
+    // SAFETY: it changes only this thread's identity.
+    let act_as = |uid| unsafe { libc::setfsuid(uid) };
+    act_as(NOBODY);
+    let outcome = action();
+    act_as(0);
+    outcome
+}
 
 /// A fresh directory, as seen from two mounts.
 fn directory(cluster: &Cluster, round: u64) -> [PathBuf; 2] {
@@ -163,7 +174,6 @@ fn opening_with_create_succeeds_whoever_makes_the_file() {
 
 #[test]
 fn losing_the_race_to_create_does_not_open_another_users_file() {
-    const NOBODY: u32 = 65534;
     let cluster = Cluster::up();
     rounds(|round| {
         let [here, there] = directory(&cluster, round);
@@ -174,10 +184,8 @@ fn losing_the_race_to_create_does_not_open_another_users_file() {
         assert_eq!(exists(&here.join("secret")) + exists(&here.join("secret")), 0);
         thread::scope(|scope| {
             scope.spawn(|| {
-                // SAFETY: it changes only this thread's identity.
-                unsafe { libc::setfsuid(NOBODY) };
                 thread::sleep(Duration::from_micros(round * 97 % 1500));
-                match open(&here) {
+                match as_nobody(|| open(&here)) {
                     Ok(file) => assert_eq!(file.metadata().unwrap().uid(), NOBODY),
                     Err(error) => assert_eq!(error.kind(), ErrorKind::PermissionDenied),
                 }
@@ -296,4 +304,46 @@ fn names_that_are_kept_renewed_are_still_recalled() {
             replaced.step(1, || replace(&there.join("scene"), 1));
         });
     }
+}
+
+#[test]
+fn access_control_lists_are_inherited_and_enforced_on_every_mount() {
+    Cluster::up().sh(
+        "as() { setpriv --reuid $1 --regid 100 --clear-groups \"${@:2}\" 2>/dev/null; }
+         refused() { if as \"$@\"; then echo \"allowed: $*\"; exit 1; fi; }
+         mkdir -m 750 mnt/0/show
+         setfacl -m u:1001:rx,d:u:1001:rwx,d:o::- mnt/0/show
+         mkdir mnt/1/show/shot
+         echo frame >mnt/2/show/shot/a
+         getfacl -n mnt/3/show/shot/a | grep -q '^user:1001:rwx'
+         as 1001 cat mnt/3/show/shot/a
+         refused 1002 cat mnt/3/show/shot/a
+         chmod g-r mnt/0/show/shot/a
+         refused 1001 cat mnt/3/show/shot/a
+         chmod g+r mnt/0/show/shot/a
+         as 1001 cat mnt/3/show/shot/a
+         setfacl -x u:1001 mnt/4/show
+         refused 1001 cat mnt/3/show/shot/a",
+    );
+}
+
+#[test]
+fn a_changed_access_control_list_binds_at_once() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let (file, refused) = (there.join("plate"), Progress::at(0));
+        let allow = |rights: &str| {
+            let rule = format!("u:{NOBODY}:{rights},o::-,m::r");
+            assert!(
+                Command::new("setfacl").args(["-m", &rule]).arg(&file).status().unwrap().success()
+            );
+        };
+        fs::write(&file, "").unwrap();
+        allow("r");
+        let open = || {
+            refused.check("open", || as_nobody(|| File::open(here.join("plate"))).is_err().into())
+        };
+        while_checking(&[&open], || refused.step(1, || allow("-")));
+    });
 }

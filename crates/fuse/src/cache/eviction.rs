@@ -9,7 +9,7 @@ use baton_wire::{
 };
 use futures::future::join;
 
-use super::{Caches, WAKE_MARGIN, names::Lease};
+use super::{Caches, names::Lease};
 use crate::kernel::{device::Device, request::Node};
 
 /// How long an eviction may be held up before its directory is barred instead.
@@ -40,8 +40,8 @@ impl Caches {
             lease.entry.is_some_and(|entry| all_expire || entry.kind == Kind::Dir)
         });
         let now = self.host.now();
-        let landed =
-            expired.iter().map(|(_, lease)| lease.told_at + WAKE_MARGIN).fold(now, Time::max);
+        let landed = self.names.borrow().landed(dir, expired.iter().map(|(name, _)| name));
+        let landed = landed.map_or(now, |time| time.max(now));
         // A kernel that cannot expire names is left to let their lifetimes run out.
         let (expired, outlived) = match self.features.expire_names {
             true => (expired, now),
@@ -72,6 +72,7 @@ impl Caches {
             }
             caches.progress.notify();
             if unfinished {
+                tracing::debug!(?dir, waited = ?(caches.host.now() - now), "outlived names in a locked directory");
                 work.await;
             }
         });
@@ -140,6 +141,7 @@ impl Caches {
         moved: Entry,
     ) {
         let mut names = self.names.borrow_mut();
+        names.hand_over(from, to);
         let Some(source) = names.directories.get(&from.0) else { return };
         let mut lease = source.leases.get(from.1).copied();
         if source.evictions > 0 {

@@ -10,6 +10,8 @@ use baton_wire::{
     fs::{Attr, Kind, Timestamp},
 };
 
+use crate::kernel::request::UNKNOWN_THREAD;
+
 /// A place in the order of this mount's own changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tick(u64);
@@ -47,6 +49,10 @@ pub struct Inode {
     /// The end of the last lifetime given to its attributes.
     pub attr_until: Time,
     pub recalled_at: Option<Time>,
+    /// The kernel may have an access control list, which it keeps until it next asks for attributes.
+    pub has_acl: bool,
+    /// When it was last given one without a token. Attributes get no lifetime until it has gone.
+    pub uncovered_acl: Option<Time>,
     /// Open handles that can read or map the file. With none, no page can be reached.
     pub readers: u32,
     pub watch_slot: Option<u32>,
@@ -91,6 +97,8 @@ impl Inode {
             own_lookups: 0,
             attr_until: Time::default(),
             recalled_at: None,
+            has_acl: false,
+            uncovered_acl: None,
             readers: 0,
             watch_slot: None,
             releasing: 0,
@@ -194,7 +202,8 @@ impl Inode {
 
     /// A thread that makes any other request has finished its write, and so have those before it.
     pub fn heard_from(&mut self, thread: u32) {
-        if let Some((_, end)) = self.landing.take_if(|(writer, _)| *writer == thread && thread != 0)
+        if let Some((_, end)) =
+            self.landing.take_if(|(writer, _)| *writer == thread && thread != UNKNOWN_THREAD)
         {
             self.floor = self.floor.max(end);
         }

@@ -3,10 +3,13 @@
 use std::{cell::Cell, time::Duration};
 
 use baton_host::Time;
-use baton_wire::fs::{Attr, Entry, Kind, Name};
+use baton_wire::{
+    Ino,
+    fs::{Attr, Entry, Kind, Name},
+};
 
 use super::{Caches, WAKE_MARGIN, names::Lease};
-use crate::kernel::request::Node;
+use crate::kernel::request::{Node, Request};
 
 /// The lifetimes of one reply. Nothing may be awaited between making it and sending it, so that no
 /// recall can come between the client's word and the record.
@@ -18,6 +21,27 @@ pub struct Lifetimes<'a> {
 }
 
 impl Caches {
+    /// The thread has finished with all earlier replies.
+    pub fn heard_from(&self, request: &Request) {
+        self.names.borrow_mut().heard_from(request.pid);
+        self.with_inode(request.ino, |inode| inode.heard_from(request.pid));
+    }
+
+    /// The kernel is about to cache an access control list, or that there is none.
+    pub fn told_acl(&self, ino: Ino, has_token: bool) {
+        self.with_inode(ino, |inode| {
+            inode.has_acl = true;
+            inode.uncovered_acl = inode.uncovered_acl.max((!has_token).then(|| self.host.now()));
+        });
+    }
+
+    /// The kernel drops an inode's lists just before it sends `GETATTR`. Call it as that arrives.
+    pub fn dropped_acl(&self, ino: Ino) {
+        self.with_inode(ino, |inode| {
+            inode.uncovered_acl.take_if(|told| *told + WAKE_MARGIN < self.host.now())
+        });
+    }
+
     pub fn lifetimes(&self) -> Lifetimes<'_> {
         Lifetimes { caches: self, now: self.host.now(), start: Cell::new(None) }
     }
@@ -31,8 +55,10 @@ impl Lifetimes<'_> {
         if is_barred || self.caches.is_spare(node) {
             return Duration::ZERO;
         }
-        let known = self.caches.with_inode(attr.ino, |inode| inode.attr_until = end);
-        known.map_or(Duration::ZERO, |()| self.until(end))
+        let recorded = self.caches.with_inode(attr.ino, |inode| {
+            inode.uncovered_acl.is_none().then(|| inode.attr_until = end)
+        });
+        recorded.flatten().map_or(Duration::ZERO, |()| self.until(end))
     }
 
     pub fn of_name(
@@ -48,12 +74,13 @@ impl Lifetimes<'_> {
             && !self.caches.is_spare(dir);
         let Some(until) = trusted.filter(|_| worthwhile) else { return Duration::ZERO };
         let absent_until = if entry.is_none() { until } else { Time::default() };
-        names.record(
-            dir,
-            name,
-            Lease { until, absent_until, entry, told_at: self.now, ..Lease::default() },
-        );
+        names.record(dir, name, Lease { until, absent_until, entry, ..Lease::default() });
         self.until(until)
+    }
+
+    /// Call it when a lookup's reply gives its name a lifetime.
+    pub fn hand_to(&self, thread: u32, place: (Node, &Name)) {
+        self.caches.names.borrow_mut().handed(thread, place, self.now);
     }
 
     /// Writes the reply. If it has become too late for its lifetimes, `without` is sent instead.

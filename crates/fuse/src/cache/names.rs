@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use baton_host::{Map, Time};
+use baton_host::{Map, Set, Time};
 use baton_wire::fs::{Entry, Name};
 
-use super::{AFTERLIFE, nodes};
-use crate::kernel::request::Node;
+use super::{AFTERLIFE, WAKE_MARGIN, nodes};
+use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// How long after a recall a directory's names go without lifetimes.
 const COOL_DOWN: Duration = Duration::from_secs(5);
@@ -28,9 +28,8 @@ pub struct Lease {
     pub until: Time,
     /// The end of the last lifetime that was given to the name's absence.
     pub absent_until: Time,
-    /// What the name was last said to mean, unless that was nothing, and when.
+    /// What the name was last said to mean, unless that was nothing.
     pub entry: Option<Entry>,
-    pub told_at: Time,
     pub renew_until: Time,
 }
 
@@ -39,7 +38,6 @@ impl Lease {
         self.until = self.until.max(other.until);
         self.absent_until = self.absent_until.max(other.absent_until);
         self.entry = other.entry.or(self.entry);
-        self.told_at = self.told_at.max(other.told_at);
     }
 }
 
@@ -72,11 +70,18 @@ pub struct Names {
     pub directories: Map<Node, Directory>,
     /// Fingerprints of names that were looked up.
     sought: Box<[u32]>,
+    /// The lookup whose lifetime each thread may still be about to start: its name's hash, and when
+    /// it was answered. No other reply can overtake an eviction, for they hold the directory's lock.
+    in_hand: Map<u32, (u64, Time)>,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self { directories: Map::default(), sought: vec![0; SOUGHT_MAX].into() }
+        Self {
+            directories: Map::default(),
+            sought: vec![0; SOUGHT_MAX].into(),
+            in_hand: Map::default(),
+        }
     }
 }
 
@@ -124,6 +129,35 @@ impl Names {
         }
     }
 
+    pub fn handed(&mut self, thread: u32, place: (Node, &Name), now: Time) {
+        self.in_hand.insert(thread, (nodes::hash(place), now));
+    }
+
+    /// A reply in hand starts the lifetime of whatever its name has been renamed to.
+    pub fn hand_over(&mut self, from: (Node, &Name), to: (Node, &Name)) {
+        let (from, to) = (nodes::hash(from), nodes::hash(to));
+        self.in_hand
+            .values_mut()
+            .filter(|(name, _)| *name == from)
+            .for_each(|(name, _)| *name = to);
+    }
+
+    /// A thread that asks again is done with its last reply.
+    pub fn heard_from(&mut self, thread: u32) {
+        if thread != UNKNOWN_THREAD {
+            self.in_hand.remove(&thread);
+        }
+    }
+
+    /// When no reply can start the lifetime of any of these names again.
+    pub fn landed<'a>(&self, dir: Node, names: impl Iterator<Item = &'a Name>) -> Option<Time> {
+        let names: Set<_> = names.map(|name| nodes::hash((dir, name))).collect();
+        let concerned = self.in_hand.iter().filter(|(thread, (name, _))| {
+            names.contains(name) || (**thread == UNKNOWN_THREAD && !names.is_empty())
+        });
+        concerned.map(|(_, (_, answered))| *answered + WAKE_MARGIN).max()
+    }
+
     pub fn record(&mut self, dir: Node, name: &Name, lease: Lease) {
         let leases = &mut self.directories.entry(dir).or_default().leases;
         match leases.get_mut(name) {
@@ -134,6 +168,7 @@ impl Names {
 
     /// Forgets the lifetimes that are long over.
     pub fn sweep(&mut self, now: Time) {
+        self.in_hand.retain(|_, (_, answered)| *answered + WAKE_MARGIN > now);
         self.directories.retain(|_, directory| {
             directory.leases.retain(|_, lease| lease.until + AFTERLIFE > now);
             directory.visits.take_if(|(_, last)| now - *last > VISIT_MEMORY);
@@ -165,6 +200,16 @@ mod tests {
         names.sought(Node(2), &name, start + REVISIT_AFTER);
         assert!(is_renewed(&names, start + RENEW_FOR));
         assert!(!is_renewed(&names, start + REVISIT_AFTER + RENEW_FOR * 2));
+    }
+
+    #[test]
+    fn a_reply_has_landed_once_its_thread_asks_again() {
+        let (mut names, [a, b]) = (Names::default(), [b"a", b"b"].map(|n| Name::new(n).unwrap()));
+        names.handed(9, (Node(2), &a), Time(0));
+        assert_eq!(names.landed(Node(2), [&a].into_iter()), Some(Time(0) + WAKE_MARGIN));
+        assert_eq!(names.landed(Node(2), [&b].into_iter()), None);
+        names.heard_from(9);
+        assert_eq!(names.landed(Node(2), [&a].into_iter()), None);
     }
 
     #[test]

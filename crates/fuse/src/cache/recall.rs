@@ -101,7 +101,9 @@ impl Caches {
         let now = self.host.now();
         let concerns = |ino: Ino| shard.is_none_or(|shard| ino.shard() == shard);
         let inos = (self.inodes.borrow().iter())
-            .filter(|(_, inode)| inode.attr_until + AFTERLIFE > now || inode.readers > 0)
+            .filter(|(_, inode)| {
+                inode.attr_until + AFTERLIFE > now || inode.readers > 0 || inode.has_acl
+            })
             .map(|(ino, _)| *ino)
             .filter(|ino| concerns(*ino))
             .collect();
@@ -142,12 +144,12 @@ impl Caches {
     pub(super) fn try_drop_attr(&self, ino: Ino) -> bool {
         let now = self.host.now();
         let dropped = self.with_inode(ino, |inode| {
-            let is_long_over = inode.attr_until + AFTERLIFE <= now;
+            let is_long_over = inode.attr_until + AFTERLIFE <= now && !inode.has_acl;
             let dropped = is_long_over
                 || self.device.drop_attr(self.own_node(ino))
                 || inode.attr_until <= now;
             if dropped {
-                inode.attr_until = Time::default();
+                (inode.attr_until, inode.has_acl) = Default::default();
             }
             dropped
         });

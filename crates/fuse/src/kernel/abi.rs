@@ -61,9 +61,11 @@ pub mod feature {
     pub const DO_READDIRPLUS: u64 = 1 << 13;
     pub const READDIRPLUS_AUTO: u64 = 1 << 14;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
+    pub const POSIX_ACL: u64 = 1 << 20;
     pub const MAX_PAGES: u64 = 1 << 22;
     pub const CACHE_SYMLINKS: u64 = 1 << 23;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
+    pub const SETXATTR_EXT: u64 = 1 << 29;
     pub const INIT_EXT: u64 = 1 << 30;
     pub const HAS_EXPIRE_ONLY: u64 = 1 << 35;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
@@ -91,6 +93,7 @@ pub mod flag {
     pub const READ_LOCK_OWNER: u32 = 1 << 1;
     pub const WRITE_CACHE: u32 = 1 << 0;
     pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
+    pub const ACL_KILL_SGID: u32 = 1 << 0;
     pub const LOCK_FLOCK: u32 = 1 << 0;
     pub const ENTRY_EXPIRE_ONLY: u32 = 1 << 0;
 }
@@ -138,7 +141,7 @@ layouts! {
     SizeOut { size: u32, padding: u32 }
     FlushIn { handle: u64, padding: u64, lock_owner: u64 }
     FallocateIn { handle: u64, offset: u64, len: u64, mode: u32, padding: u32 }
-    XattrIn { size: u32, flags: u32 }
+    SetXattrIn { size: u32, flags: u32, acl_flags: u32, padding: u32 }
     FileLock { start: u64, end: u64, kind: u32, pid: u32 }
     LockIn { handle: u64, owner: u64, lock: FileLock, flags: u32, padding: u32 }
     Dirent { ino: u64, next: u64, name_len: u32, kind: u32 }

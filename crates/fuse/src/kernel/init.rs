@@ -15,8 +15,8 @@ const MAX_PAGES_PER_REQUEST: u16 = 256;
 /// High, so that reads of a dead writer's files cannot use up the slots that other files need.
 const MAX_BACKGROUND: u16 = 8192;
 
-/// Without these, caches or locks would not be coherent between nodes.
-const REQUIRED: u64 = AUTO_INVAL_DATA | POSIX_LOCKS | FLOCK_LOCKS;
+/// Without these, caches, locks or permissions would not hold between nodes. Linux 5.13 has them.
+const REQUIRED: u64 = AUTO_INVAL_DATA | POSIX_LOCKS | FLOCK_LOCKS | POSIX_ACL | SETXATTR_EXT;
 /// Not `ATOMIC_O_TRUNC`: the kernel checks only after that open whether the file is being executed.
 const WANTED: u64 = REQUIRED
     | ASYNC_READ

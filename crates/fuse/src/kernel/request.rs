@@ -9,6 +9,9 @@ use zerocopy::FromBytes;
 
 use super::abi::{self, opcode};
 
+/// Stands for every thread outside our pid namespace.
+pub const UNKNOWN_THREAD: u32 = 0;
+
 /// The kernel's name for an inode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Node(pub u64);
@@ -27,7 +30,7 @@ pub struct Request {
     /// What the node stands for. Decoding assumes the usual case, in which they are one number.
     pub ino: Ino,
     pub caller: Caller,
-    /// The calling thread, or 0 if it is outside our pid namespace.
+    /// The calling thread.
     pub pid: u32,
 }
 
@@ -76,7 +79,7 @@ pub enum Op {
     SetXattr {
         name: Bytes,
         value: Option<Bytes>,
-        flags: u32,
+        args: abi::SetXattrIn,
     },
     GetXattr {
         name: Bytes,
@@ -158,12 +161,14 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
         opcode::READDIRPLUS => Op::ReadDir { io: body.take()?, plus: true },
         opcode::RELEASEDIR => Op::ReleaseDir { handle: body.take()? },
         opcode::SETXATTR => {
-            let abi::XattrIn { size, flags } = body.take()?;
-            Op::SetXattr { name: body.string()?, value: Some(body.bytes(size)?), flags }
+            let args: abi::SetXattrIn = body.take()?;
+            Op::SetXattr { name: body.string()?, value: Some(body.bytes(args.size)?), args }
         }
-        opcode::REMOVEXATTR => Op::SetXattr { name: body.string()?, value: None, flags: 0 },
+        opcode::REMOVEXATTR => {
+            Op::SetXattr { name: body.string()?, value: None, args: Default::default() }
+        }
         opcode::GETXATTR => {
-            let room = body.take::<abi::XattrIn>()?.size;
+            let room = body.take::<abi::SizeOut>()?.size;
             Op::GetXattr { name: body.string()?, room }
         }
         opcode::LISTXATTR => Op::ListXattr { room: body.take()? },

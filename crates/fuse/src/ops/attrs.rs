@@ -18,7 +18,9 @@ use crate::{
 /// How often attributes are fetched again because the file was truncated meanwhile.
 const SETTLE_TRIES: usize = 64;
 const STATFS_BLOCK: u64 = 4096;
-const ACL_PREFIX: &[u8] = b"system.";
+/// The kernel's own namespace, in which we keep only access control lists.
+const SYSTEM: &[u8] = b"system.";
+const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
 
 impl Filesystem {
     /// Gives these attributes or newer ones, once it is safe to put them in a reply. Await nothing
@@ -51,7 +53,7 @@ impl Filesystem {
     }
 
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
-        self.caches.with_inode(request.ino, |inode| inode.heard_from(request.pid));
+        self.caches.dropped_acl(request.ino);
         let since = self.caches.now();
         // A handle comes with it when the kernel is about to read, or to seek to the end.
         let attr = match self.client.cached_attr(request.ino) {
@@ -104,24 +106,44 @@ impl Filesystem {
         request: &Request,
         name: Bytes,
         value: Option<Bytes>,
-        flags: u32,
+        args: &abi::SetXattrIn,
     ) -> Result {
-        let mode = match flags as i32 {
-            _ if name.starts_with(ACL_PREFIX) => return Err(Errno::NOTSUP),
+        let mode = match args.flags as i32 {
+            _ if is_foreign(&name) => return Err(Errno::NOTSUP),
             0 => XattrMode::Any,
             libc::XATTR_CREATE => XattrMode::Create,
             libc::XATTR_REPLACE => XattrMode::Replace,
             _ => return Err(Errno::INVAL),
         };
+        if args.acl_flags & abi::flag::ACL_KILL_SGID != 0 {
+            self.drop_set_gid(request.ino).await?;
+        }
         self.client.set_xattr(request.ino, name, value, mode).await?;
         self.done(request)
     }
 
+    /// Setting an access control list is a `chmod`, after which only members may keep this bit.
+    async fn drop_set_gid(&self, ino: Ino) -> Result {
+        let mode = self.client.stat(ino).await?.mode;
+        let without = mode & !(libc::S_ISGID as u16);
+        if without != mode {
+            self.client
+                .set_attr(ino, SetAttr { mode: Some(without), ..Default::default() })
+                .await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn get_xattr(&self, request: &Request, name: &Bytes, room: u32) -> Result {
-        if name.starts_with(ACL_PREFIX) {
+        if is_foreign(name) {
             return Err(Errno::NOTSUP);
         }
+        let before = self.client.cached_attr(request.ino);
         let xattrs = self.client.xattrs(request.ino).await?;
+        if ACLS.contains(&&name[..]) {
+            let has_token = before.is_some() && before == self.client.cached_attr(request.ino);
+            self.caches.told_acl(request.ino, has_token);
+        }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;
         self.answer_within(request, value, room)
     }
@@ -163,4 +185,8 @@ impl Filesystem {
         };
         self.answer(request, &statfs)
     }
+}
+
+fn is_foreign(name: &[u8]) -> bool {
+    name.starts_with(SYSTEM) && !ACLS.contains(&name)
 }

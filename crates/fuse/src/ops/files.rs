@@ -288,7 +288,6 @@ impl Filesystem {
 
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
-        self.caches.with_inode(request.ino, |inode| inode.heard_from(request.pid));
         self.client.flush(Handle(args.handle), args.lock_owner).await?;
         self.done(request)
     }

@@ -87,6 +87,9 @@ impl Filesystem {
         let entry = Entry { ino: attr.ino, kind: attr.kind };
         let name_ttl =
             lifetimes.of_name(place, Some(entry), trusted.filter(|_| !self.caches.is_spare(node)));
+        if occasion == Occasion::Found && !name_ttl.is_zero() {
+            lifetimes.hand_to(request.pid, place);
+        }
         let can_revoke = occasion != Occasion::Made && self.caches.features.safe_lookup_attrs;
         let attr_ttl =
             lifetimes.of_attr(node, attr, self.client.trust_attr(attr).filter(|_| can_revoke));
