@@ -1,0 +1,62 @@
+# Keeping the kernel's caches right
+
+**Problem.** A token is returned only when the kernel cannot serve the old value either (I4), and no lifetime may outlast the
+window (I5). FUSE was not built for that: its notifications wait on locks that callers hold while they wait for us, and it
+discards replies without saying so. Experiments before the design had reproduced eight races, and found no cure for one.
+This is what we did about them, and what they had missed. Nothing here was chosen on speed.
+
+## The late reply
+
+A daemon stopped just before its `write` hands out a whole lifetime on waking. The known cure was a timer whose handler zeroes
+the lifetimes in the reply's buffer, with one fixed lifetime. We count each lifetime from a deadline 50 ms ahead instead, so it
+can be as long as the window allows. The handler only zeroes the reply's length field; the kernel refuses that message, and
+we send it again without lifetimes (`kernel/guard.rs`).
+
+## A recall against a local create
+
+Dropping a name needs the directory's lock. A local create holds it while it waits for the shard, which may be waiting for
+this recall. The plan was to wait out the lifetime, which is up to 1.85 s. Instead, after 50 ms we *bar* the directory: drop its
+attributes, hold back its `GETATTR`, and return the token. No walk gets past that. Barring at once would be worse, because a
+second create that is queued for the lock asks for those attributes while it holds it, and then the lifetime must be waited
+out after all. That can still happen, and is why names in recently recalled directories get no lifetime.
+
+We also do not drop a *directory's* name, as planned, since that makes `getcwd` fail and detaches mounts, and a recall need not
+mean that the name changes. We expire it, once the replies that could revive it have landed.
+
+## The size of an open file
+
+The kernel discards a reply if anything else touched the inode while the request was out, and the read goes on with the old
+size. A purge counts as touching it, so "purge, then tell" discards its own reply every time. Too small a size is a false end
+of file. Too large a one returns the zeros that pad the last page.
+
+| Option | Why not |
+|---|---|
+| Store the last byte with a notification | It only grows a file, and it needs that byte. |
+| Bypass the page cache for all reads | Right, but every 4 KiB read is a request, and `lseek` and `mmap` still use the size. |
+| Fail a short read that may have been overtaken | The kernel retries read-ahead, but we cannot tell it from a read that it will not retry. |
+| Make the kernel fetch attributes, by `open_by_handle_at` | It needs root. |
+| **The same through a hidden directory** | |
+
+A thread of the daemon looks the file up under a second name, and reads back the size that the kernel then has
+(`cache/door.rs`). A read that ends early is held until the kernel's size is no larger. That closes the shrinking file, for
+which there had been no cure. It is needed only while a file that is open for reading changes size, and files that are being
+written, or were recently recalled, bypass the page cache anyway.
+
+## What we got wrong
+
+Our own race tests found the first of these, pjdfstest the second, and the black-box checker the rest.
+
+- A lock did not wait for a purge that was already running, so a mapping showed the version before the last.
+- With `ATOMIC_O_TRUNC`, `O_RDONLY | O_TRUNC` emptied a running program and *then* failed with `ETXTBSY`: 4 runs in 150.
+- We counted our own write or truncation towards the kernel's size when we answered it. The kernel applies it when the caller
+  wakes. In between, one read in 27,000 ended early, and one in 150,000 returned zeros.
+- We had reasoned that a rename of a name that another node has just changed is harmless, because the kernel's belief then has
+  no lifetime left. But the kernel does more than cache. It marks the directory that it thinks was replaced as dead; it fails
+  a lookup with `ESTALE` if it cannot move a directory that it has under an old name (about once a second under the checker); and
+  it reports success, without asking, when both names of a rename gave the same inode, so that two nodes could both win. In those
+  cases an inode now gets a fresh node id (`cache/nodes.rs`). We first left out files with several names, as too unlikely. The
+  checker found that within twenty minutes.
+
+## What is left
+
+`docs/semantics.md` lists it: mappings, a frozen machine, and two windows of a few instructions inside the kernel.
