@@ -270,8 +270,8 @@ fn an_open_directory_that_escapes_an_rmdir_by_an_exchange_stays_usable() {
         thread::scope(|scope| {
             let (a, b) = (there.join("a"), there.join("b"));
             scope.spawn(|| renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE));
-            // From a tenth of a millisecond to fifty, since the exchange may take anything between.
-            thread::sleep(Duration::from_micros(100 << (round % 10)));
+            // The exchange waits about 100 ms for the names that were just looked up.
+            thread::sleep(Duration::from_micros(90_000 + round * 997 % 30_000));
             fs::remove_dir(here.join("a")).unwrap();
         });
         let survivor = fs::metadata(there.join("b")).unwrap().ino();
