@@ -82,12 +82,12 @@ impl Leader {
                     let sender = self.sender_of(&proposal);
                     let waited_for = self.clear(sender, &draft.footprint, &mut pins).await;
                     if waited_for.is_empty() {
-                        let (seq, changed) = (proposal.own_seq, &draft.footprint.changed);
+                        let (seq, footprint) = (proposal.own_seq, &draft.footprint);
                         let moves = Some(Moves::Across);
                         self.tokens.borrow_mut().keep(
                             sender,
                             (seq.unwrap_or(0), self.group.applied()),
-                            changed,
+                            footprint,
                             moves,
                         );
                         self.note_heat(session, &draft.footprint, &recalled);

@@ -83,23 +83,33 @@ impl Leader {
             Query::Lookup { dir, ref name, .. } => {
                 if let Some(entry) = draft.entry(dir, name)?.filter(|e| e.ino.shard() == self.shard)
                 {
-                    draft.inode(entry.ino)?;
+                    self.look_at(draft, session, entry.ino)?;
                 }
             }
             Query::List { dir, .. } => {
-                if draft.inode(dir)?.attr.kind != Kind::Dir {
+                if self.look_at(draft, session, dir)? != Kind::Dir {
                     return Err(Errno::NOTDIR.into());
                 }
                 draft.footprint.seen.extend(self.tokens.borrow().names_ahead(dir, session));
             }
             Query::Read { ino, .. } => {
-                draft.inode(ino)?;
+                self.look_at(draft, session, ino)?;
                 draft.exclude_writers(ino, session)?;
             }
-            Query::Stat { ino } | Query::Xattrs { ino } => drop(draft.inode(ino)?),
+            Query::Stat { ino } | Query::Xattrs { ino } => {
+                self.look_at(draft, session, ino)?;
+            }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Surveys an inode whose attributes will reach a program.
+    fn look_at(&self, draft: &mut Draft, session: SessionId, ino: Ino) -> Result<Kind, Halt> {
+        let kind = draft.inode(ino)?.attr.kind;
+        let (tokens, token) = (self.tokens.borrow(), Token::Inode(ino));
+        draft.footprint.seen.extend(tokens.behind_link_count(&token, session));
+        Ok(kind)
     }
 
     fn test_lock(&self, session: SessionId, ino: Ino, lock: Lock) -> Detail {

@@ -129,12 +129,7 @@ impl Leader {
             _ => None,
         };
         let sender = Sender::keeping_all(order.session);
-        self.tokens.borrow_mut().keep(
-            sender,
-            (order.seq, self.group.applied()),
-            &footprint.changed,
-            moves,
-        );
+        self.tokens.borrow_mut().keep(sender, (order.seq, self.group.applied()), footprint, moves);
         self.note_heat(order.session, footprint, recalled);
     }
 
@@ -154,7 +149,7 @@ impl Leader {
         session: SessionId,
         Receipt { outcome, subjects }: Receipt,
     ) -> Result<Answer, Refusal> {
-        let shown = Footprint { changed: Vec::new(), seen: subjects };
+        let shown = Footprint { seen: subjects, ..Footprint::default() };
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;
         let (mut report, mut draft) = (Report::new(self, session, true), self.rehearsal());

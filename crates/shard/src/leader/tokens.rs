@@ -65,6 +65,7 @@ struct Ahead {
     /// The change comes after this index in the log.
     after: u64,
     tokens: Vec<Token>,
+    /// Its marks among the telltales and recounts.
     telltales: Vec<Token>,
 }
 
@@ -84,6 +85,9 @@ pub struct TokenTable {
     /// The inodes that such a change linked, unlinked or moved. Their attributes show that it has
     /// happened, so they stand for all that it kept, whether or not they are held themselves.
     telltales: Marks,
+    /// The same for directories whose link counts it changed, but only towards those who ask for
+    /// them: other changes in the directory need not wait.
+    recounts: Marks,
     sessions: Map<SessionId, SessionState>,
     /// Where the sweep goes on.
     swept: Option<Token>,
@@ -91,8 +95,19 @@ pub struct TokenTable {
 
 impl TokenTable {
     pub fn new(capacity: usize) -> Self {
-        let (holders, pins, ahead, telltales, sessions, swept) = Default::default();
-        Self { capacity, count: 0, serial: 0, holders, pins, ahead, telltales, sessions, swept }
+        let (holders, pins, ahead, telltales, recounts, sessions, swept) = Default::default();
+        Self {
+            capacity,
+            count: 0,
+            serial: 0,
+            holders,
+            pins,
+            ahead,
+            telltales,
+            recounts,
+            sessions,
+            swept,
+        }
     }
 
     pub fn next_serial(&mut self) -> u64 {
@@ -109,7 +124,9 @@ impl TokenTable {
         while let Some(first) = state.ahead.first_entry().filter(|e| *e.key() < state.seen_below) {
             let (seq, Ahead { tokens, telltales, .. }) = first.remove_entry();
             for token in telltales {
-                self.telltales.remove(&(token, header.session, seq));
+                let mark = (token, header.session, seq);
+                self.telltales.remove(&mark);
+                self.recounts.remove(&mark);
             }
             for token in tokens {
                 self.ahead.remove(&(token, header.session, seq));
@@ -144,6 +161,7 @@ impl TokenTable {
             && !self.pins.contains_key(token)
             && self.others_ahead(token, session).next().is_none()
             && self.betrayed_by(token, session).next().is_none()
+            && self.behind_link_count(token, session).next().is_none()
     }
 
     /// Records a grant. The caller has asked [`Self::can_grant`], unless the session is bound to
@@ -208,10 +226,10 @@ impl TokenTable {
         &mut self,
         sender: Sender,
         (seq, after): (u64, u64),
-        changed: &[Token],
+        footprint: &Footprint,
         rename: Option<Moves>,
     ) {
-        let session = sender.session;
+        let (session, changed) = (sender.session, &footprint.changed);
         let kept = || changed.iter().filter(|token| sender.keeps(token));
         if rename.is_some_and(|m| m == Moves::Across || kept().any(|t| self.holds(t, session))) {
             let serial = self.next_serial();
@@ -228,10 +246,12 @@ impl TokenTable {
             changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
         self.telltales.extend(telltales.clone().map(|token| (token.clone(), session, seq)));
+        let recounts = footprint.recounted.iter().map(|dir| Token::Inode(*dir));
+        self.recounts.extend(recounts.clone().map(|token| (token, session, seq)));
         let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
         let ahead = ahead.or_insert(Ahead { after, tokens: Vec::new(), telltales: Vec::new() });
         ahead.tokens.extend(held);
-        ahead.telltales.extend(telltales.cloned());
+        ahead.telltales.extend(telltales.cloned().chain(recounts));
     }
 
     /// The grants that must end before the sender's request may go on.
@@ -266,6 +286,16 @@ impl TokenTable {
             .filter(|token| self.holds(token, session))
             .map(|token| (session, token))
             .collect()
+    }
+
+    /// What other sessions are ahead on through the changes that a directory's link count shows.
+    pub fn behind_link_count(
+        &self,
+        dir: &Token,
+        session: SessionId,
+    ) -> impl Iterator<Item = Token> {
+        let changes = marks_by_others(&self.recounts, dir, session);
+        changes.flat_map(|(other, seq)| self.kept_through(other, seq)).map(|(_, token)| token)
     }
 
     /// The names in a directory that another session is ahead on.
@@ -326,6 +356,7 @@ impl TokenTable {
             let sessions = &self.sessions;
             self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
             self.telltales.retain(|(_, session, _)| sessions.contains_key(session));
+            self.recounts.retain(|(_, session, _)| sessions.contains_key(session));
         }
     }
 

@@ -169,6 +169,9 @@ fn bind(
     inode.parts = (inode.parts + u64::from(to.is_some())).saturating_sub(was.is_some().into());
     inode.attr.nlink = inode.attr.nlink.saturating_add(is_dir(to)) - is_dir(was);
     draft.footprint.change(Token::Name(dir, name.clone()));
+    if is_dir(to) != is_dir(was) {
+        draft.footprint.recounted.push(dir);
+    }
     let key = Space::Entry.of(dir).and(name.cookie());
     match to {
         Some(entry) => draft.put(key, &(name, entry)),

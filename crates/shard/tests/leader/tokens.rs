@@ -86,6 +86,18 @@ fn a_link_count_shows_no_unlink_while_the_sender_may_still_resolve_the_name() {
 }
 
 #[test]
+fn a_parent_s_link_count_shows_no_mkdir_while_the_sender_may_still_miss_the_name() {
+    script(async |farm| {
+        let (sender, other) = (farm.mount().await, farm.mount().await);
+        sender.catches_up.set(false);
+        sender.look_up(ROOT, "d").await;
+        sender.make(ROOT, "d", Kind::Dir).await.unwrap();
+        assert_eq!(other.stat(ROOT).await.unwrap().nlink, 3);
+        assert!(sender.recalled.take().contains(&Token::Name(ROOT, name("d"))));
+    });
+}
+
+#[test]
 fn a_sender_that_has_caught_up_keeps_its_tokens() {
     script(async |farm| {
         let (sender, other) = (farm.mount().await, farm.mount().await);
