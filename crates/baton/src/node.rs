@@ -18,6 +18,9 @@ use crate::{
     logging,
 };
 
+/// What the log says when the storage roles have had to stop. The runbook quotes it.
+pub const STOPPED_STORING: &str = "this node has stopped storing data";
+
 #[derive(clap::Args)]
 #[command(after_help = "Set BATON_LOG=debug for a fuller log.")]
 pub struct Args {

@@ -121,6 +121,24 @@ fn a_wiped_node_comes_back_empty_and_catches_up() {
 }
 
 #[test]
+fn a_ruined_disk_is_taken_out_of_service_while_its_mount_goes_on() {
+    let cluster = Cluster::up();
+    write(&cluster, 2, "scene", "v1");
+    cluster.dev("kill", &["2"]);
+    cluster.sh("find data/2/shard -type f -exec shred --iterations 1 --exact {} +");
+    cluster.dev("restart", &["2"]);
+    let log = || fs::read_to_string(cluster.dir().join("log/2.log")).unwrap();
+    within(TAKEOVER, || log().contains("has stopped storing data").then_some(()));
+    let frame = "pixels ".repeat(100_000);
+    write(&cluster, 2, "frame", &frame);
+    assert!(read(&cluster, 2, "scene") == "v1" && read(&cluster, 0, "frame") == frame);
+
+    // As the runbook says.
+    cluster
+        .sh("baton dev kill . 2; baton dev wipe . 2; baton dev restart . 2; baton fsck --wait 120");
+}
+
+#[test]
 fn isolated_nodes_are_cut_off_until_healed_and_down_removes_the_rules() {
     let cluster = Cluster::up();
     cluster.dev("isolate", &["0", "1"]);

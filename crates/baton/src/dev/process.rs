@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, OpenOptions},
-    io,
+    io::{self, Write},
     os::{fd::OwnedFd, unix::process::CommandExt},
     path::Path,
     process::{Command, Stdio},
@@ -21,6 +21,8 @@ use rustix::{
 
 use super::Cluster;
 
+/// The line that separates one life of a node from the next in its log.
+const NEW_LIFE: &str = "--- started by baton dev";
 const BIRTH_FILE: &str = "process";
 /// Counting from the field after the command's name in `/proc/PID/stat`.
 const STATE_FIELD: usize = 0;
@@ -38,6 +40,7 @@ impl Process {
     /// Starts the node in a session of its own, holding nothing of the caller's.
     pub fn start(cluster: &Cluster, node: usize) -> Result<Self> {
         let log = OpenOptions::new().create(true).append(true).open(cluster.log_file(node))?;
+        writeln!(&log, "{NEW_LIFE}")?;
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(cluster.config_file(node));
         command.arg("--supervisor-pid-file").arg(cluster.supervisor_pid_file(node));
@@ -103,6 +106,12 @@ impl Process {
         let stopped = |state: &String| state.eq_ignore_ascii_case("T");
         states.iter().any(stopped) && states.iter().all(|state| stopped(state) || state == "D")
     }
+}
+
+/// What the node has logged since it was last started.
+pub fn latest_log(cluster: &Cluster, node: usize) -> String {
+    let log = fs::read(cluster.log_file(node)).unwrap_or_default();
+    String::from_utf8_lossy(&log).rsplit(NEW_LIFE).next().unwrap_or_default().trim().into()
 }
 
 fn open(pid: i32) -> io::Result<OwnedFd> {

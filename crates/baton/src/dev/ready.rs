@@ -1,6 +1,6 @@
 //! Waiting until nodes that have been started are of use.
 
-use std::{cell::Cell, fs, time::Duration};
+use std::{cell::Cell, time::Duration};
 
 use anyhow::{Result, bail};
 use baton_host::{Either, Host, race};
@@ -14,8 +14,16 @@ use baton_wire::{
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressFinish};
 
-use super::{Cluster, cluster::id, mounts, process::Process};
-use crate::admin::{Admin, Target};
+use super::{
+    Cluster,
+    cluster::id,
+    mounts,
+    process::{Process, latest_log},
+};
+use crate::{
+    admin::{Admin, Target},
+    node::STOPPED_STORING,
+};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(500);
@@ -117,6 +125,9 @@ async fn await_agent(cluster: &Cluster, node: usize, Admin { rpc, .. }: &Admin) 
     rpc.host().introduce(id(node), &cluster.address(node).to_string());
     let request = WatchMap { have: 0 };
     while !matches!(rpc.call(id(node), &request, HOLD * 3).await, Ok(Some(_))) {
+        if latest_log(cluster, node).contains(STOPPED_STORING) {
+            return eprintln!("node {node} cannot store:\n{}", log_tail(cluster, node));
+        }
         rpc.host().sleep(POLL).await;
     }
 }
@@ -139,7 +150,7 @@ fn gave_up(cluster: &Cluster, patience: Duration, why: &str) -> anyhow::Error {
 
 fn log_tail(cluster: &Cluster, node: usize) -> String {
     let path = cluster.log_file(node);
-    let log = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
+    let log = latest_log(cluster, node);
     let lines: Vec<_> = log.lines().collect();
     let tail = lines[lines.len().saturating_sub(LOG_LINES)..].join("\n");
     format!("{tail}\n(from {})", path.display())

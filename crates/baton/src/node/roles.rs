@@ -8,6 +8,7 @@ use baton_os::{Machine, Rights, RoleThread};
 use baton_wire::Role;
 use futures::future::{pending, select_all};
 
+use super::STOPPED_STORING;
 use crate::config::Config;
 
 const MIB: u64 = 1024 * 1024;
@@ -43,7 +44,7 @@ pub fn start_storage(
         let (result, _, others) = select_all(roles.map(|role| Box::pin(role.join()))).await;
         let cause = result?.err().unwrap_or_else(|| anyhow!("a role ended"));
         tracing::error!(
-            "this node has stopped storing data in {}: {cause:#}. The cluster carries on with the \
+            "{STOPPED_STORING} in {}: {cause:#}. The cluster carries on with the \
              other copies. If the disk has failed, replace or empty it, and restart the node",
             data_dir.display()
         );
