@@ -22,8 +22,6 @@ pub struct Report<'a> {
     records: Records<'a>,
     session: SessionId,
     may_grant: bool,
-    /// The session has just changed the directory, and takes its token however busy it is.
-    pub passes_baton: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -37,7 +35,6 @@ impl<'a> Report<'a> {
             leader,
             records: leader.records(),
             session,
-            passes_baton: false,
             may_grant: may_grant && !leader.fitness.is_detouring(session.node, now),
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
@@ -139,15 +136,6 @@ impl<'a> Report<'a> {
 
     fn grant_inode(&mut self, inode: &Inode) -> bool {
         self.leader.suspects.shown(inode);
-        let token = Token::Inode(inode.attr.ino);
-        if self.passes_baton && inode.attr.kind == Kind::Dir && !inode.is_in_doubt() {
-            let mut tokens = self.leader.tokens.borrow_mut();
-            let granted = self.may_grant && tokens.can_grant(&token, self.session);
-            if granted {
-                tokens.grant(token, self.session, self.serial);
-            }
-            return granted;
-        }
         !inode.is_in_doubt()
             && self.records.other_writer(inode, self.session).is_none()
             && self.grant(Token::Inode(inode.attr.ino))

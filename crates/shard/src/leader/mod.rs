@@ -74,8 +74,6 @@ pub struct Leader {
 
     tokens: RefCell<TokenTable>,
     heat: RefCell<HeatMap>,
-    /// For each directory, the right to change it. Its token goes to whoever had that last.
-    batons: RefCell<Map<Ino, baton_host::Gate>>,
     recalls: Recalls,
     transactions: Transactions,
     suspects: Suspects,
@@ -125,7 +123,6 @@ impl Leader {
             ended: Signal::default(),
             tokens: RefCell::new(TokenTable::new(around.tokens_max)),
             heat: RefCell::default(),
-            batons: RefCell::default(),
             recalls: Recalls::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),

@@ -28,19 +28,6 @@ impl Leader {
         let (session, seq) = (submit.header.session, submit.seq);
         self.ready().await?;
         self.admit(&submit.header).await?;
-        let baton = match submit.change {
-            Change::Create { dir, .. }
-            | Change::Remove { dir, .. }
-            | Change::Rename { dir, .. } => {
-                let new = || baton_host::Gate::new(1);
-                Some(self.batons.borrow_mut().entry(dir).or_insert_with(new).clone())
-            }
-            _ => None,
-        };
-        let _held = match &baton {
-            Some(baton) => Some(baton.enter(1).await),
-            None => None,
-        };
         let receipt = match self.records().receipt(session, seq) {
             Some(receipt) => receipt,
             None => {
@@ -166,7 +153,6 @@ impl Leader {
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;
         let (mut report, mut draft) = (Report::new(self, session, true), self.rehearsal());
-        report.passes_baton = true;
         for subject in &shown.seen {
             let (Token::Inode(ino) | Token::Name(ino, _)) = *subject;
             match (subject, draft.load(ino)) {

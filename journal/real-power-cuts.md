@@ -1,0 +1,24 @@
+# Power cuts, partitions and pauses on separate machines
+
+**Why.** Killing a process leaves its unsynced writes in the page cache, so no test on one machine can show that `fsync` is
+called where it must be. The simulator models lost writes, but only as we imagine them.
+
+**Set-up.** Seven virtual machines with four cores each, Linux 7.3, founded with `baton init` and `baton join`. A power cut
+kills every process and drops whatever was not synced in the data directory. Each machine ran `baton check record` and
+`baton bench render --quick --rate 5` throughout. Clocks were taken to agree within 50 ms, so a staleness shorter than 100 ms
+cannot show here; the checker on one machine covers that. The commands are in [docs/promises.md](../docs/promises.md).
+
+**First run**, 250 s, 404,067 calls. Every promise was kept, and `baton fsck` found nothing afterwards.
+
+| Fault | Longest wait for the victims' files | for other files |
+|---|---|---|
+| power cut of the council's leader, for 20 s | 12.2 s | 2.7 s |
+| power cut of two nodes, 6 s apart | 18.0 s | 2.8 s |
+| power cut of all seven | mounted again 1.5 s after the nodes were started | |
+| two nodes cut off for 25 s (their own calls failed within 17.2 s) | 12.3 s | 3.0 s |
+| one daemon stopped for 15 s | 10.0 s | 2.0 s |
+| one machine's programs frozen for 5 s; no error anywhere | 6.1 s | 2.2 s |
+
+**The main job with 3 ms round trips**, on the same machines, paced at 4 tasks a second, one run: each node's median task took
+315 to 424 ms and its worst 422 to 471 ms, with no error or wrong answer. We did not profile it. By count, about 80 cold reads
+from other nodes, one after another, would explain most of that.
