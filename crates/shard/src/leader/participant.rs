@@ -82,14 +82,9 @@ impl Leader {
                     let sender = self.sender_of(&proposal);
                     let waited_for = self.clear(sender, &draft.footprint, &mut pins).await;
                     if waited_for.is_empty() {
-                        let (seq, footprint) = (proposal.own_seq, &draft.footprint);
+                        let (seq, after) = (proposal.own_seq.unwrap_or(0), self.group.applied());
                         let moves = Some(Moves::Across);
-                        self.tokens.borrow_mut().keep(
-                            sender,
-                            (seq.unwrap_or(0), self.group.applied()),
-                            footprint,
-                            moves,
-                        );
+                        self.tokens.borrow_mut().keep(sender, seq, after, &draft.footprint, moves);
                         self.note_heat(session, &draft.footprint, &recalled);
                         prepare.cleared = draft.footprint;
                         self.propose(Command::Prepare(Box::new(prepare))).await?;

@@ -66,14 +66,9 @@ impl Leader {
             }
             match stall {
                 None => {
-                    self.note_change(&order, &footprint, &std::mem::take(&mut recalled));
+                    self.note_heat(order.session, &footprint, &std::mem::take(&mut recalled));
                     coordinator.before_commit(&order);
-                    let order = Box::new(Order {
-                        cleared: footprint,
-                        calm: self.calm_mark(),
-                        ..order.clone()
-                    });
-                    if let Some(receipt) = self.propose(Command::Change(order)).await?.receipt {
+                    if let Some(receipt) = self.log_order(&order, footprint).await? {
                         return Ok(receipt);
                     }
                 }
@@ -121,16 +116,22 @@ impl Leader {
         }
     }
 
-    /// The order is about to be proposed.
-    fn note_change(&self, order: &Order, footprint: &Footprint, recalled: &[Token]) {
+    /// Proposes without yielding first, so the footprint is still clear. Gives nothing if the order
+    /// turned out to need more.
+    async fn log_order(
+        &self,
+        order: &Order,
+        cleared: Footprint,
+    ) -> Result<Option<Receipt>, Refusal> {
         let moves = match order.change {
             Change::Rename { to_dir, .. } if to_dir.shard() == self.shard => Some(Moves::Within),
             Change::Rename { .. } => Some(Moves::Across),
             _ => None,
         };
-        let sender = Sender::keeping_all(order.session);
-        self.tokens.borrow_mut().keep(sender, (order.seq, self.group.applied()), footprint, moves);
-        self.note_heat(order.session, footprint, recalled);
+        let (sender, after) = (Sender::keeping_all(order.session), self.group.applied());
+        self.tokens.borrow_mut().keep(sender, order.seq, after, &cleared, moves);
+        let order = Order { cleared, calm: self.calm_mark(), ..order.clone() };
+        Ok(self.propose(Command::Change(Box::new(order))).await?.receipt)
     }
 
     pub(super) fn note_heat(&self, session: SessionId, footprint: &Footprint, recalled: &[Token]) {

@@ -225,7 +225,8 @@ impl TokenTable {
     pub fn keep(
         &mut self,
         sender: Sender,
-        (seq, after): (u64, u64),
+        seq: u64,
+        after: u64,
         footprint: &Footprint,
         rename: Option<Moves>,
     ) {

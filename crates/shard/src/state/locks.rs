@@ -5,6 +5,8 @@
 //! owner that already holds a lock on the file ignores the queue, and the leader lets anyone pass
 //! whom nothing but the queue has held up for long: that covers cycles through other files.
 
+use std::collections::BTreeMap;
+
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Lock, LockFamily, LockMode, Timestamp},
@@ -131,7 +133,10 @@ impl Records<'_> {
     /// Leaves out the locks of released sessions.
     pub fn locks(self, ino: Ino) -> Locks {
         let mut locks: Locks = self.get(Space::Locks.of(ino)).unwrap_or_default();
-        locks.held.retain(|held| !self.is_released(held.session));
+        let mut released = BTreeMap::new();
+        locks.held.retain(|Claim { session, .. }| {
+            !*released.entry(*session).or_insert_with(|| self.is_released(*session))
+        });
         locks
     }
 }
