@@ -18,7 +18,8 @@ If the new leader shows that entry to one mount while the old leader hides it fr
    inside its window when the answer arrives and knows of no later term. Outside its window it asks for the quorum round.
 
 **Choice.** 4. An uncached read is one round trip. It costs time only when a leader and a mount die together: reads on
-that shard then wait for the dead mount's window, as changes had to anyway.
+that shard then wait for the dead mount's window, as changes had to anyway. But that is every death, since every node is
+both, so we later [let it show what has not just changed](calm-reads-after-a-death.md).
 
 **That wait is shorter than designed.** The design settles a notice one window after it *commits*, which comes after the
 election. But the council knows when it last answered the dead mount, and any later answer would have carried the notice.

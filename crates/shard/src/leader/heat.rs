@@ -11,7 +11,7 @@ use baton_host::{Map, Time};
 use baton_wire::{Ino, SessionId, token::Token};
 
 /// Rivalry takes this many changes of hands, each within [`QUIET`] of the last.
-const RIVAL_TURNS: u32 = u32::MAX;
+const RIVAL_TURNS: u32 = 2;
 /// Rivalry ends when the thing has not changed hands for this long.
 const QUIET: Duration = Duration::from_secs(4);
 
@@ -20,13 +20,13 @@ const QUIET: Duration = Duration::from_secs(4);
 const RIVAL_ASKS: u32 = 12;
 
 /// Churn takes this many recalls, in a run of changes with no gap longer than [`PAUSE`].
-const CHURN_RECALLS: u32 = u32::MAX;
+const CHURN_RECALLS: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(200);
 /// A session that asks this often between two changes gains more than a recall will cost.
 const CHURN_ASKS: u32 = 3;
 
 /// After a write token was recalled, the file is written through for this long.
-const WANTED: Duration = Duration::ZERO;
+const WANTED: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct HeatMap(Map<Token, Heat>);
