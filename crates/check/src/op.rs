@@ -44,6 +44,8 @@ pub enum Op {
     },
     Stat(File),
     Read(File),
+    /// Opens the file, and reads it through a new mapping.
+    Map(File),
     /// Reads again through a descriptor that gave `before`. The file has perhaps been replaced since.
     Reread {
         file: File,
@@ -118,7 +120,8 @@ impl Op {
             Self::Write { file, .. }
             | Self::Seal { file, .. }
             | Self::Stat(file)
-            | Self::Read(file) => file.holder(),
+            | Self::Read(file)
+            | Self::Map(file) => file.holder(),
             Self::Save(saved) | Self::Load(saved) => Holder::Node(saved.node),
         }
     }
@@ -256,7 +259,7 @@ pub enum NameOp {
         mode: RenameMode,
     },
     Lookup(Place),
-    /// One `getdents` call. POSIX does not make a longer listing atomic.
+    /// POSIX does not make a listing atomic, but `docs/semantics.md` does for small directories.
     List(Dir),
 }
 

@@ -177,7 +177,9 @@ fn looks_after_a_close_are_fresh() {
     let look = |at, op, outcome| {
         keeps("closed or synced", &[&shrunk, &[call(1, at, at + 1, op, outcome)]])
     };
-    assert!(look(12, Op::Read(file), data(1, 800)) && look(12, Op::Read(file), data(2, 80)));
+    assert!(look(10, Op::Read(file), data(1, 800)) && look(10, Op::Read(file), data(2, 80)));
+    assert!(look(12, Op::Stat(file), Ok(Answer::Size(800))));
+    assert!(!look(12, Op::Read(file), data(1, 800)), "a read fetches buffered writes");
     assert!(
         look(14, Op::Read(file), data(2, 80)) && look(14, Op::Stat(file), Ok(Answer::Size(80)))
     );
@@ -187,7 +189,7 @@ fn looks_after_a_close_are_fresh() {
     assert!(!look(5, Op::Read(file), data(2, 800)), "from the future");
     assert!(!look(14, Op::Read(file), Err(ENOENT)));
     assert!(!look(
-        12,
+        10,
         Op::Read(file),
         Ok(Answer::Data(Seen { zeros: true, ..Seen::whole(1, 800) }))
     ));

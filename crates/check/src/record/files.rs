@@ -171,7 +171,11 @@ fn watch(site: &mut Site) -> Step {
         (_, Some(kept)) => read_open(kept, file),
         (_, None) => read(site, file),
     };
-    let op = if matches!(way, Way::Stat | Way::StatOpen) { Op::Stat(file) } else { Op::Read(file) };
+    let op = match way {
+        Way::Stat | Way::StatOpen => Op::Stat(file),
+        Way::Read | Way::ReadOpen => Op::Read(file),
+        Way::Map => Op::Map(file),
+    };
     site.watch(&op, until, |_| false, look)
 }
 

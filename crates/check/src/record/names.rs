@@ -215,12 +215,7 @@ impl View {
             }
             NameOp::List(dir) => {
                 let (base, path) = locate(Place(dir, '.'));
-                return list_once(rustix::fs::openat(
-                    base,
-                    path,
-                    OFlags::DIRECTORY,
-                    Mode::empty(),
-                )?);
+                return list(rustix::fs::openat(base, path, OFlags::DIRECTORY, Mode::empty())?);
             }
         }
         Ok(Answer::Done)
@@ -238,7 +233,7 @@ fn inode_of(opened: &OwnedFd) -> io::Result<u64> {
     .stx_ino)
 }
 
-fn list_once(dir: OwnedFd) -> io::Result<Answer> {
+fn list(dir: OwnedFd) -> io::Result<Answer> {
     let mut buffer = [MaybeUninit::uninit(); 4096];
     let (mut entries, mut listing) = (RawDir::new(dir, &mut buffer), Vec::new());
     while let Some(entry) = entries.next() {
@@ -247,9 +242,6 @@ fn list_once(dir: OwnedFd) -> io::Result<Answer> {
             b"." | b".." => {}
             [name] => listing.push((char::from(*name), entry.ino())),
             _ => listing.push((char::REPLACEMENT_CHARACTER, entry.ino())),
-        }
-        if entries.is_buffer_empty() {
-            break;
         }
     }
     listing.sort_unstable();

@@ -21,11 +21,20 @@ pub fn check(history: &History) -> Finding {
         | Op::Seal { file, .. }
         | Op::Stat(file)
         | Op::Read(file)
+        | Op::Map(file)
         | Op::Reread { file, .. } => Some(file),
         _ => None,
     });
     for (&file, calls) in &files {
-        check_file(history, file, calls, &mut finding);
+        let all = rewrites(file, calls);
+        let looks = calls
+            .iter()
+            .copied()
+            .filter(|call| !matches!(call.op, Op::Write { .. } | Op::Seal { .. }));
+        let (reads, others): (Vec<_>, Vec<_>) =
+            looks.partition(|call| matches!(call.op, Op::Read(_)));
+        check_looks(history, file, &all, &reads, Rewrite::readable, &mut finding);
+        check_looks(history, file, &all, &others, |rewrite| rewrite.sealed, &mut finding);
         check_agreement(history, calls, &mut finding);
     }
     finding
@@ -42,6 +51,14 @@ struct Rewrite<'a> {
     ordered: Time,
     /// When it was acknowledged as saved, if ever.
     sealed: Time,
+}
+
+impl Rewrite<'_> {
+    /// A `read` fetches buffered writes, so it must show one as soon as `write` has returned.
+    /// But only a seal tells us that no fault took it away.
+    fn readable(&self) -> Time {
+        if self.sealed == Time::MAX { Time::MAX } else { self.ordered }
+    }
 }
 
 fn rewrites<'a>(file: File, calls: &[&'a Call]) -> Vec<Rewrite<'a>> {
@@ -74,17 +91,23 @@ fn rewrites<'a>(file: File, calls: &[&'a Call]) -> Vec<Rewrite<'a>> {
     [empty].into_iter().chain(written).collect()
 }
 
-fn check_file(history: &History, file: File, calls: &[&Call], finding: &mut Finding) {
-    let all = rewrites(file, calls);
-    let mut by_seal: Vec<_> = all.iter().collect();
-    by_seal.sort_by_key(|rewrite| rewrite.sealed);
-    let (mut unsealed, mut unbegun) = (by_seal.into_iter().peekable(), all.iter().peekable());
+/// `due` says from when a rewrite must show in these looks.
+fn check_looks<'a>(
+    history: &History,
+    file: File,
+    all: &[Rewrite<'a>],
+    looks: &[&Call],
+    due: fn(&Rewrite<'a>) -> Time,
+    finding: &mut Finding,
+) {
+    let mut by_due: Vec<_> = all.iter().collect();
+    by_due.sort_by_key(|rewrite| due(rewrite));
+    let (mut undue, mut unbegun) = (by_due.into_iter().peekable(), all.iter().peekable());
     let (mut newest, mut live) = (&all[0], Vec::new());
 
-    for &look in calls.iter().filter(|call| !matches!(call.op, Op::Write { .. } | Op::Seal { .. }))
-    {
-        while let Some(sealed) = unsealed.next_if(|rewrite| rewrite.sealed < look.start) {
-            newest = if sealed.start > newest.start { sealed } else { newest };
+    for &look in looks {
+        while let Some(next) = undue.next_if(|rewrite| due(rewrite) < look.start) {
+            newest = if next.start > newest.start { next } else { newest };
         }
         let Some(outcome) = &look.outcome else { continue };
         live.extend(std::iter::from_fn(|| unbegun.next_if(|rewrite| rewrite.start <= look.end)));
