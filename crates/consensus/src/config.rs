@@ -9,7 +9,8 @@ pub struct Config {
     /// The state file's page cache.
     pub cache_bytes: u64,
     /// The time between a busy group's heartbeats. A follower stands for election after seven to ten
-    /// silent ticks, or at once if its connection to the leader breaks.
+    /// silent ticks (twice that in a group that has long been idle), or at once if its connection to
+    /// the leader breaks.
     pub tick: Duration,
     /// A checkpoint starts when the log, or the tables' recent writes, have grown by about this
     /// much. At eight times this, new entries wait for it.

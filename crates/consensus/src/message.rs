@@ -69,6 +69,7 @@ pub(crate) enum Raft {
         commit: Point,
         read: Bytes,
         answer: bool,
+        dozing: bool,
     },
     Alive {
         read: Bytes,
@@ -169,7 +170,7 @@ impl Raft {
             MessageType::MsgAppendResponse => Self::Appended { index: at.index },
             MessageType::MsgHeartbeat => {
                 let commit = Point { term: term_at(commit.index).unwrap_or(0), ..commit };
-                Self::Heartbeat { commit, read: message.context, answer: true }
+                Self::Heartbeat { commit, read: message.context, answer: true, dozing: false }
             }
             MessageType::MsgHeartbeatResponse => Self::Alive { read: message.context },
             MessageType::MsgRequestPreVote => campaign(Campaign::Trial),

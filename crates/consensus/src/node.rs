@@ -7,6 +7,7 @@
 mod elections;
 mod inbound;
 mod leading;
+mod pace;
 mod thrift;
 
 use std::{collections::VecDeque, rc::Rc};
@@ -21,6 +22,7 @@ use raft::{
 pub(crate) use self::inbound::LostEntry;
 use self::{
     elections::{ELECTION_TICKS, LOYAL_TICKS},
+    pace::Pace,
     thrift::Thrift,
 };
 use crate::{
@@ -56,12 +58,14 @@ pub(crate) struct Node {
     awaits_turn: bool,
 
     pub wanted: Replicas,
-    /// The tick at which each peer was last heard from, while leading.
+    /// While leading: the tick until which each peer counts as answering.
     heard: Map<u64, u64>,
     /// The commit index a tick ago: a follower that has it is keeping up.
     earlier_commit: u64,
-    /// The heartbeats of this tick need no answer.
-    is_murmuring: bool,
+    /// This replica's own while it leads, and otherwise what its leader last said.
+    pace: Pace,
+    idle_ticks: u64,
+    wants_answers: bool,
     hand_over_began: u64,
     congested_ticks: u64,
     thrift: Thrift,
@@ -110,7 +114,9 @@ impl Node {
             wanted: Replicas::new(),
             heard: Map::default(),
             earlier_commit: 0,
-            is_murmuring: false,
+            pace: Pace::Busy,
+            idle_ticks: 0,
+            wants_answers: true,
             hand_over_began: 0,
             congested_ticks: 0,
             thrift: Thrift::default(),
@@ -245,9 +251,11 @@ impl Node {
         let term_at = |index| self.stored.log.borrow().term(index);
         let Some(mut message) = Raft::from_raft(message, term_at) else { return };
         match &mut message {
-            Raft::Heartbeat { read, answer, .. } => {
-                *answer = !self.is_murmuring || !read.is_empty()
+            Raft::Heartbeat { read, answer, dozing, .. } => {
+                *answer = self.wants_answers || !read.is_empty();
+                *dozing = self.pace == Pace::Dozing;
             }
+
             Raft::Ballot { granted: true, .. } => self.give_way(),
             _ => {}
         }

@@ -138,7 +138,9 @@ impl Liar {
             }
             2 => Raft::Appended { index: at.index },
             3 => Raft::Refused { index: commit.index, hint: at },
-            4 if self.rng.chance(0.1) => Raft::Heartbeat { commit, read, answer: true },
+            4 if self.rng.chance(0.1) => {
+                Raft::Heartbeat { commit, read, answer: true, dozing: false }
+            }
             4 => Raft::Alive { read },
             5 => Raft::Campaign { kind, last: at, commit },
             6..9 => {

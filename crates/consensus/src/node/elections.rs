@@ -8,7 +8,7 @@ use std::{ops::Range, time::Duration};
 use baton_wire::NodeId;
 use raft::StateRole;
 
-use super::Node;
+use super::{Node, pace::Pace};
 
 /// For this many ticks after hearing from a leader, a follower votes for no one else.
 pub const LOYAL_TICKS: usize = 5;
@@ -53,6 +53,9 @@ impl Node {
     }
 
     pub(super) fn tick_as_follower(&mut self) {
+        if self.pace == Pace::Dozing && self.leader().is_some() && self.ticks.is_multiple_of(2) {
+            return;
+        }
         if self.ticks < self.eager_until && self.raw.raft.state != StateRole::Candidate {
             self.stand();
         }

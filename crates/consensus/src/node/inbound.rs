@@ -6,7 +6,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 
-use super::Node;
+use super::{Node, pace::Pace};
 use crate::{
     log::{Applied, Point},
     membership::raft_id,
@@ -30,12 +30,18 @@ impl Node {
             return Ok(());
         }
         if self.is_leader() && term == self.term() && self.raw.raft.prs().get(from).is_some() {
-            self.heard.insert(from, self.ticks);
+            self.note_answer(from);
         }
         if matches!(message, Raft::Campaign { .. }) && self.is_leader() {
             // A follower has lost touch. The sooner it is back, the fewer can be lost at once.
-            self.is_murmuring = false;
+            self.wants_answers = true;
             self.raw.ping();
+        }
+        match message {
+            _ if term < self.term() => {}
+            Raft::Heartbeat { dozing: true, .. } => self.pace = Pace::Dozing,
+            Raft::Heartbeat { .. } | Raft::Append { .. } => self.pace = Pace::Busy,
+            _ => {}
         }
         let wants_no_answer = matches!(message, Raft::Heartbeat { answer: false, .. });
         // The only errors are for replies from replicas that have been removed.

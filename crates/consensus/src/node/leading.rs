@@ -11,8 +11,6 @@ use crate::{
 
 /// Proposals wait while this many entries are uncommitted.
 const UNCOMMITTED_MAX: u64 = 8192;
-/// A follower that has been silent for longer is neither promoted nor handed the lead.
-const SILENT_TICKS: u64 = 5;
 /// Proposals wait during a hand-over, so one that takes longer is called off...
 const HAND_OVER_TICKS: u64 = 3;
 /// ...and the next begins no sooner than this after the last.
@@ -43,6 +41,7 @@ impl Node {
 
     /// `number` must be new in this term: late replies to a repeated one would confirm it falsely.
     pub fn start_read(&mut self, number: u64) {
+        self.idle_ticks = 0;
         self.raw.read_index(number.to_le_bytes().to_vec());
     }
 
@@ -105,30 +104,10 @@ impl Node {
         }
         self.steer();
         self.review_spares();
-        let is_idle = self.is_idle();
+        self.keep_pace(beat);
         self.earlier_commit = self.raw.raft.raft_log.committed;
-        let (now, progress) = (self.ticks, self.raw.raft.prs());
-        self.heard.retain(|peer, at| now - *at <= SILENT_TICKS && progress.get(*peer).is_some());
-        // raft-rs has one period for a follower's loyalty and for a leader's check that it still
-        // has a majority. The first sets the time of a failover; the second is better long, since
-        // a false alarm costs an election. So a leader's clock runs at half speed.
-        if beat.is_multiple_of(2) {
-            self.raw.tick();
-        } else if !is_idle {
-            self.raw.ping();
-        }
-        // Waking up is all that an idle node does. So an idle group has half the heartbeats, and
-        // only half of those are answered.
-        self.is_murmuring = is_idle && !beat.is_multiple_of(4);
-    }
-
-    /// Whether nothing has happened for a tick, and every follower that answers is up to date.
-    fn is_idle(&self) -> bool {
-        let raft = &self.raw.raft;
-        let last = raft.raft_log.last_index();
-        last == self.earlier_commit
-            && raft.pending_read_count() == 0
-            && raft.prs().iter().all(|(id, peer)| peer.matched == last || !self.answers(*id))
+        let now = self.ticks;
+        self.heard.retain(|_, until| now <= *until);
     }
 
     /// The index after which some follower needs entries, and whether one is getting a snapshot.
@@ -138,10 +117,6 @@ impl Node {
             let needs_after = peer.matched.max(peer.pending_snapshot);
             (after.min(needs_after), is_shipping || peer.state == ProgressState::Snapshot)
         })
-    }
-
-    fn answers(&self, peer: u64) -> bool {
-        self.heard.get(&peer).is_some_and(|at| self.ticks - at <= SILENT_TICKS)
     }
 
     pub(super) fn keeps_up(&self, peer: u64) -> bool {

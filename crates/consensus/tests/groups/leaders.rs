@@ -35,6 +35,23 @@ fn a_dead_leader_is_replaced_within_about_a_second() {
 }
 
 #[test]
+fn a_group_that_has_long_been_idle_is_quieter_and_still_fails_over() {
+    for seed in 0..30 {
+        let cluster = Cluster::new(seed, 1, Config::default());
+        let (world, before) = (&cluster.world, cluster.await_leader(0));
+        world.run_for(12 * SECOND);
+        world.reset_counters();
+        world.run_for(20 * SECOND);
+        assert!(world.counters().packets <= (51 + 26) * 4, "{:?}", world.counters());
+        assert_eq!(cluster.await_leader(0), before);
+        world.power_cut(NodeId(before.1));
+        let time = cluster.write(0, 1);
+        assert!(time < 2100 * MS, "seed {seed}: {time:?}");
+        world.shutdown();
+    }
+}
+
+#[test]
 fn a_leader_whose_process_dies_is_replaced_at_once() {
     for seed in 0..100 {
         let cluster = Cluster::new(seed, 1, Config::default());
