@@ -20,11 +20,16 @@ use std::{io, path::PathBuf, rc::Rc};
 
 use baton_client::Client;
 use baton_host::Host;
+use baton_wire::{Errno, Ino, fs::SetAttr};
+use rustix::process::{getegid, geteuid};
 
 pub use kernel::mount::{abort, unmount};
 pub use supervisor::{Supervisor, supervise};
 
 use crate::{cache::Caches, kernel::mount, ops::Filesystem, session::Session};
+
+/// The version of an inode that has never changed.
+const FIRST_VERSION: u64 = 1;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -46,6 +51,9 @@ pub async fn serve(host: Host, config: baton_client::Config, options: Options) -
     let link = Rc::new(cache::Link::default());
     let client = Client::start(host.clone(), config, link.clone());
     client.ready().await;
+    if let Err(error) = adopt_new_tree(&client).await {
+        tracing::warn!(%error, "cannot tell whether the tree is new; its root may belong to root");
+    }
 
     let mountpoint = mount::resolve(&options.mountpoint)?;
     let (session, features) = Session::begin(mount::mount(&mountpoint)?).await?;
@@ -55,4 +63,16 @@ pub async fn serve(host: Host, config: baton_client::Config, options: Options) -
     link.attach(&caches);
     tracing::info!(mountpoint = %mountpoint.display(), ?features, "mounted");
     session.run(Filesystem::new(client, caches)).await
+}
+
+/// A new tree belongs to root, so any other user who starts a cluster could put nothing in it.
+async fn adopt_new_tree(client: &Client) -> Result<(), Errno> {
+    if geteuid().is_root() {
+        return Ok(());
+    }
+    if client.stat(Ino::ROOT).await?.version == FIRST_VERSION {
+        let (uid, gid) = (Some(geteuid().as_raw()), Some(getegid().as_raw()));
+        client.set_attr(Ino::ROOT, SetAttr { uid, gid, ..Default::default() }).await?;
+    }
+    Ok(())
 }
