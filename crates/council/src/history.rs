@@ -2,11 +2,16 @@
 
 use std::{cell::OnceCell, collections::VecDeque};
 
-use baton_wire::map::{ClusterMap, MapChange, MapUpdate};
+use baton_wire::{
+    encode,
+    map::{ClusterMap, MapChange, MapUpdate, News},
+};
+use bytes::Bytes;
 
 pub struct History {
     map: ClusterMap,
-    recent: VecDeque<MapChange>,
+    /// Encoded.
+    recent: VecDeque<Bytes>,
     /// How many changes are kept. A copy that is further behind gets the whole map.
     depth: usize,
     /// A recent version, encoded. It is dropped long before the changes since then are.
@@ -26,16 +31,14 @@ impl History {
         if self.recent.len() >= self.depth {
             self.recent.pop_front();
         }
-        self.recent.push_back(change.clone());
+        self.recent.push_back(encode(&change).into());
         self.map.apply(change);
         if self.whole.get().is_some_and(|it| self.map.version - it.after > self.depth as u64 / 8) {
             self.whole.take();
         }
     }
 
-    /// Like [`ClusterMap::update`].
-    pub fn update(&mut self, update: MapUpdate) {
-        let (base, changes) = update.news_since(self.map.version);
+    pub fn take(&mut self, News { base, changes }: News) {
         if let Some(base) = base {
             *self = Self::new(base, self.depth);
         }
@@ -54,7 +57,7 @@ impl History {
         MapUpdate { changes: self.changes_after(whole.after).unwrap_or_default(), ..whole.clone() }
     }
 
-    fn changes_after(&self, version: u64) -> Option<Vec<MapChange>> {
+    fn changes_after(&self, version: u64) -> Option<Vec<Bytes>> {
         let known = (self.recent.len() as u64).checked_sub(self.map.version - version)?;
         Some(self.recent.range(known as usize..).cloned().collect())
     }

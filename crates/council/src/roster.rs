@@ -7,6 +7,7 @@ use baton_wire::{
     NodeId, TrioId,
     council::Usage,
     map::{ClusterMap, Standing},
+    timing::LEASE,
 };
 
 use crate::{
@@ -16,6 +17,10 @@ use crate::{
 
 /// A node is marked silent after this long without a report, so that writers avoid it.
 const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// When more nodes than this, and more than one in so many, are overdue together, the cluster is
+/// starting or we are overloaded. Marks would only add to the work, so they wait for a whole lease.
+const CROWD_MIN: usize = 32;
+const CROWD_SHARE: usize = 4;
 /// A capacity is logged again when it differs by more than one part in this many.
 const CAPACITY_TOLERANCE: u64 = 50;
 const COPIES: u64 = 3;
@@ -69,7 +74,10 @@ impl Roster {
     /// The nodes that the map describes wrongly. One that is marked silent stays so until it is
     /// heard from.
     pub fn corrections(&self, map: &ClusterMap) -> Vec<(NodeId, Condition)> {
-        let mut stale = Vec::new();
+        let overdue =
+            self.agents.values().filter(|heard| (SILENT_AFTER..LEASE).contains(&heard.silence));
+        let is_crowd = overdue.count() > CROWD_MIN.max(self.agents.len() / CROWD_SHARE);
+        let (silent_after, mut stale) = (if is_crowd { LEASE } else { SILENT_AFTER }, Vec::new());
         for (&node, heard) in &self.agents {
             let Some(info) = map.nodes.get(&node) else { continue };
             let logged =
@@ -81,7 +89,7 @@ impl Roster {
                     actual.capacity = report.capacity;
                 }
             }
-            actual.silent |= heard.silence >= SILENT_AFTER;
+            actual.silent |= heard.silence >= silent_after;
             if actual != logged {
                 stale.push((node, actual));
             }

@@ -22,6 +22,9 @@ const ATTEMPT: Duration = HOLD.saturating_add(Duration::from_millis(300));
 const PAUSE: Duration = Duration::from_millis(25);
 /// How long a node that failed to answer is reached through others, before it is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
+/// The same after a first failure. A leader that is starting or busy fails everyone once, and they
+/// must not all crowd on to one seat for long.
+const FIRST_DETOUR: Duration = Duration::from_millis(300);
 
 /// A node to ask first, and where it listens. Any storage node can point to the council.
 pub type Seed = (NodeId, String);
@@ -37,12 +40,17 @@ struct Link {
     candidates: RefCell<Vec<NodeId>>,
     route: Cell<Option<Route>>,
     last_leader: Cell<Option<NodeId>>,
-    /// When each node last failed to answer.
-    failures: RefCell<Map<NodeId, Time>>,
+    /// The nodes that failed to answer when they were last asked.
+    failures: RefCell<Map<NodeId, Failure>>,
     /// The last node that pointed to a leader, and so the first to ask when that one fails.
     guide: Cell<Option<NodeId>>,
     /// Notified when a hint changes the route.
     rerouted: Signal,
+}
+
+struct Failure {
+    at: Time,
+    detour: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,10 +155,11 @@ impl CouncilLink {
                 (seat, reply.map(|bytes| decode(&bytes?).ok()))
             }
         };
-        match reply {
-            Ok(_) => self.0.failures.borrow_mut().remove(&node),
-            Err(_) => self.0.failures.borrow_mut().insert(node, rpc.host().now()),
-        };
+        let mut failures = self.0.failures.borrow_mut();
+        let detour = if failures.remove(&node).is_some() { DETOUR } else { FIRST_DETOUR };
+        if reply.is_err() {
+            failures.insert(node, Failure { at: rpc.host().now(), detour });
+        }
         reply.ok().flatten()
     }
 
@@ -187,7 +196,7 @@ impl CouncilLink {
         let mut candidates = self.0.candidates.borrow_mut();
         let now = self.0.rpc.host().now();
         let failures = self.0.failures.borrow();
-        let is_rested = |node| failures.get(node).is_none_or(|at| now - *at > ATTEMPT * 2);
+        let is_rested = |node| failures.get(node).is_none_or(|it| now - it.at > ATTEMPT * 2);
         let index = candidates.iter().position(is_rested).unwrap_or(0);
         let node = *candidates.get(index)?;
         candidates[index..].rotate_left(1);
@@ -195,7 +204,7 @@ impl CouncilLink {
     }
 
     fn avoided_until(&self, node: NodeId) -> Option<Time> {
-        let until = *self.0.failures.borrow().get(&node)? + DETOUR;
+        let until = self.0.failures.borrow().get(&node).map(|it| it.at + it.detour)?;
         (self.0.rpc.host().now() < until).then_some(until)
     }
 }

@@ -8,9 +8,8 @@ use std::{
 
 use baton_host::{Host, Signal, Time};
 use baton_wire::{
-    NodeId,
     council::WatchMap,
-    map::{ClusterMap, MapUpdate, Standing},
+    map::{ClusterMap, MapUpdate, News, Standing},
     timing::{CUT_OFF, HOLD},
 };
 
@@ -73,10 +72,10 @@ impl MapWatch {
         if update.version() <= self.get().version {
             return;
         }
-        let moved = update.nodes();
-        self.0.map.borrow_mut().update(update);
+        let news = update.news_since(self.get().version);
+        introduce(self.0.rpc.host(), &news);
+        self.0.map.borrow_mut().take(news);
         let map = self.get();
-        introduce(self.0.rpc.host(), &map, moved);
         self.0.council.observe(&map);
         self.0.changed.notify();
     }
@@ -106,14 +105,12 @@ impl MapWatch {
     }
 }
 
-/// Tells the host where these nodes listen, or with `None`, where all do.
-pub fn introduce(host: &Host, map: &ClusterMap, nodes: Option<Vec<NodeId>>) {
-    for node in nodes.unwrap_or_else(|| map.nodes.keys().copied().collect()) {
-        if let Some(info) = map.nodes.get(&node) {
-            host.introduce(node, &info.endpoint);
-            if info.standing == Standing::Removed {
-                host.banish(node);
-            }
+/// Tells the host where the nodes in the news listen, and which have been removed.
+pub fn introduce(host: &Host, news: &News) {
+    for (node, info) in news.nodes() {
+        host.introduce(node, &info.endpoint);
+        if info.standing == Standing::Removed {
+            host.banish(node);
         }
     }
 }

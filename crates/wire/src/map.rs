@@ -122,14 +122,20 @@ pub enum MapChange {
     RebuildCap(Option<u64>),
 }
 
-/// Brings a map up to date.
+/// Brings a map up to date. Its parts travel encoded, so that the council encodes each only once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapUpdate {
-    /// For a copy that is far behind: the whole map at version `after`. It travels encoded, so
-    /// that the council can encode it once for all the nodes that start together.
+    /// For a copy that is far behind: the whole [`ClusterMap`] at version `after`.
     pub base: Option<Bytes>,
     pub after: u64,
-    /// Each raises the version by one.
+    /// Each is a [`MapChange`], and raises the version by one.
+    pub changes: Vec<Bytes>,
+}
+
+/// The part of an update that is new to some map.
+#[derive(Default)]
+pub struct News {
+    pub base: Option<ClusterMap>,
     pub changes: Vec<MapChange>,
 }
 
@@ -157,9 +163,11 @@ impl ClusterMap {
         }
     }
 
-    /// Takes what is new in the update. One that is late, repeated or leaves a gap does no harm.
     pub fn update(&mut self, update: MapUpdate) {
-        let (base, changes) = update.news_since(self.version);
+        self.take(update.news_since(self.version));
+    }
+
+    pub fn take(&mut self, News { base, changes }: News) {
         if let Some(base) = base {
             *self = base;
         }
@@ -181,24 +189,28 @@ impl MapUpdate {
         self.after.saturating_add(self.changes.len() as u64)
     }
 
-    /// The nodes whose entries it may change, or `None` if that could be any.
-    pub fn nodes(&self) -> Option<Vec<NodeId>> {
-        let node = |change: &MapChange| match change {
-            MapChange::Node(node, _) => Some(*node),
-            _ => None,
-        };
-        self.base.is_none().then(|| self.changes.iter().filter_map(node).collect())
+    /// An update that is late, repeated or leaves a gap has no news, and so does no harm.
+    pub fn news_since(&self, version: u64) -> News {
+        let base = self.base.as_ref().filter(|_| version < self.after);
+        let base = base.and_then(|base| decode::<ClusterMap>(base).ok());
+        let from = base.as_ref().map_or(version, |base| base.version);
+        let Some(known) = from.checked_sub(self.after) else { return News::default() };
+        let unknown = self.changes.iter().skip(known as usize);
+        News { base, changes: unknown.map_while(|change| decode(change).ok()).collect() }
     }
+}
 
-    /// What a map at this version lacks: perhaps a map to start from, and then changes.
-    pub fn news_since(mut self, version: u64) -> (Option<ClusterMap>, Vec<MapChange>) {
-        if let Some(known) = version.checked_sub(self.after) {
-            self.changes.drain(..self.changes.len().min(known as usize));
-            return (None, self.changes);
-        }
-        match self.base.and_then(|base| decode::<ClusterMap>(&base).ok()) {
-            Some(base) if base.version == self.after => (Some(base), self.changes),
-            _ => (None, Vec::new()),
-        }
+impl News {
+    /// The nodes that it describes.
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
+        let changed = self.changes.iter().filter_map(|change| match change {
+            MapChange::Node(node, info) => Some((node, info)),
+            _ => None,
+        });
+        self.base
+            .iter()
+            .flat_map(|base| &base.nodes)
+            .chain(changed)
+            .map(|(node, info)| (*node, info))
     }
 }

@@ -116,9 +116,9 @@ impl Agent {
     fn take_briefing(&self, briefing: Briefing) {
         self.seat_counts.replace(briefing.seat_counts);
         if briefing.update.version() > self.version() {
-            let moved = briefing.update.nodes();
-            self.history.borrow_mut().update(briefing.update);
-            introduce(self.host(), self.history.borrow().map(), moved);
+            let news = briefing.update.news_since(self.version());
+            introduce(self.host(), &news);
+            self.history.borrow_mut().take(news);
             self.link.observe(self.history.borrow().map());
             self.changed.notify();
         }

@@ -46,11 +46,16 @@ impl Leader {
             if founders.is_empty() {
                 tracing::warn!("this node's list of founders is damaged; another must lead");
                 self.group.transfer(None);
-            } else if self.commit(plan::founding(founders)).await.is_ok() {
+            } else if self.commit(self.plan_founding(founders.to_vec()).await).await.is_ok() {
                 return tracing::info!(nodes = founders.len(), "founded the cluster");
             }
             self.host().sleep(PLAN_EVERY).await;
         }
+    }
+
+    /// For a thousand nodes this takes longer than an election timeout.
+    async fn plan_founding(&self, founders: Vec<Founder>) -> Command {
+        self.host().blocking(move || plan::founding(&founders)).await
     }
 
     /// Never finishes: drop it when the term ends.
