@@ -12,7 +12,7 @@ use crate::state::{QUORUM, Step, holders};
 
 pub(super) const PER_RACK: usize = 1;
 /// How many trios each node is in, on average. See `journal/trios-per-node.md`.
-const TRIOS_PER_NODE: usize = 48;
+const TRIOS_PER_NODE: usize = 24;
 /// A trio cannot be split, so even a small cluster has enough to share out when it grows.
 const TRIOS_MIN: usize = 60;
 /// Writers may ask for more trios until there are this many times the usual number.
