@@ -48,7 +48,7 @@ enum Command {
     Node(node::Args),
     /// Say whether the data is safe, what is wrong and what to do
     Status(status::Args),
-    /// Show the busiest files, directories and shards, live
+    /// Show the busiest files, directories, shards and nodes, live
     Top(top::Args),
     /// Say why a file is slow or stuck: its copies, tokens, locks and waiters
     Explain(explain::Args),

@@ -1,25 +1,30 @@
-//! `baton top`: what the shards' leaders are busy with. Whatever a mount serves from its cache
-//! never reaches them, so this shows exactly the work that caching does not save.
+//! `baton top`: what the shards' leaders and the mounts are busy with. Whatever a mount serves from
+//! its cache never reaches a leader, so the files listed are those that caching does not help.
 
 use std::{
+    collections::BTreeMap,
     io::{IsTerminal, Write},
     process::ExitCode,
     time::Duration,
 };
 
 use anyhow::Result;
+use baton_host::Time;
 use baton_wire::{
-    Ino, ShardId,
+    Ino, NodeId, ShardId,
+    activity::GetActivity,
     audit::{Busy, GetBusy, Locate, Tally},
     map::ClusterMap,
 };
 use futures::future::join_all;
+use indicatif::HumanBytes;
 use serde::Serialize;
 
 use crate::admin::{Admin, Target};
 
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+const MOUNT_PATIENCE: Duration = Duration::from_millis(500);
 /// A path is not followed further up than this.
 const DEPTH_MAX: usize = 64;
 
@@ -33,7 +38,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// How many files, and how many shards, to list
+    /// How many files, shards and nodes to list
     #[arg(long, short = 'n', default_value_t = 12)]
     rows: usize,
     /// Print one JSON object and stop
@@ -45,6 +50,7 @@ pub struct Args {
 pub struct Busiest {
     pub files: Vec<Row>,
     pub shards: Vec<Row>,
+    pub nodes: Vec<NodeRow>,
     pub unanswered: Vec<ShardId>,
 }
 
@@ -55,6 +61,48 @@ pub struct Row {
     pub queries: f64,
     pub changes: f64,
     pub recalls: f64,
+}
+
+/// What a node's programs asked of its mount, per second.
+#[derive(Serialize)]
+pub struct NodeRow {
+    node: NodeId,
+    requests: u64,
+    bytes_read: u64,
+    bytes_written: u64,
+}
+
+/// Each mount's requests, bytes read and bytes written so far.
+struct Totals {
+    at: Time,
+    mounts: BTreeMap<NodeId, [u64; 3]>,
+}
+
+impl Totals {
+    async fn gather(admin: &Admin, map: &ClusterMap) -> Self {
+        let ask = async |&node| {
+            let activity = admin.rpc.call(node, &GetActivity, MOUNT_PATIENCE).await.ok()??;
+            let requests = activity.times.iter().flat_map(|times| times.counts).sum();
+            Some((node, [requests, activity.bytes_read, activity.bytes_written]))
+        };
+        let at = admin.rpc.host().now();
+        let replies = join_all(map.sessions.keys().map(ask)).await;
+        Self { at, mounts: replies.into_iter().flatten().collect() }
+    }
+
+    fn busiest_since(&self, earlier: &Self, rows: usize) -> Vec<NodeRow> {
+        let seconds = (self.at - earlier.at).as_secs_f64();
+        let row = |(&node, totals): (&NodeId, &[u64; 3])| {
+            let before = earlier.mounts.get(&node)?;
+            let [requests, bytes_read, bytes_written] =
+                [0, 1, 2].map(|i| (totals[i].saturating_sub(before[i]) as f64 / seconds) as u64);
+            Some(NodeRow { node, requests, bytes_read, bytes_written })
+        };
+        let mut nodes: Vec<_> = self.mounts.iter().filter_map(row).collect();
+        nodes.sort_by_key(|row| std::cmp::Reverse(row.requests));
+        nodes.truncate(rows);
+        nodes
+    }
 }
 
 impl Row {
@@ -74,10 +122,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let is_live = !args.json && std::io::stdout().is_terminal();
     args.target.run(async |admin| {
         // Leaders start counting when they are first asked.
-        busiest(&admin, &admin.map().await?, 0).await;
+        let map = admin.map().await?;
+        busiest(&admin, &map, 0).await;
+        let mut earlier = Totals::gather(&admin, &map).await;
         loop {
             admin.rpc.host().sleep(REFRESH).await;
-            let busiest = busiest(&admin, &admin.map().await?, args.rows).await;
+            let map = admin.map().await?;
+            let mut busiest = busiest(&admin, &map, args.rows).await;
+            let totals = Totals::gather(&admin, &map).await;
+            busiest.nodes = totals.busiest_since(&earlier, args.rows);
+            earlier = totals;
             let screen = match args.json {
                 true => serde_json::to_string_pretty(&busiest)?,
                 false => render(&busiest),
@@ -138,6 +192,11 @@ fn render(busiest: &Busiest) -> String {
             lines.push(format!("{queries:>9} {changes:>9} {recalls:>9}  {name}"));
         }
         lines.push(String::new());
+    }
+    lines.push(format!("{:>10} {:>11} {:>11}  NODE", "REQUESTS/s", "READ/s", "WRITTEN/s"));
+    for &NodeRow { node, requests, bytes_read, bytes_written } in &busiest.nodes {
+        let [read, written] = [bytes_read, bytes_written].map(|n| HumanBytes(n).to_string());
+        lines.push(format!("{requests:>10} {read:>11} {written:>11}  {node}"));
     }
     lines.extend(busiest.unanswered.iter().map(|shard| format!("Shard {shard} did not answer.")));
     lines.join("\n")

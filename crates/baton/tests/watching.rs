@@ -1,0 +1,72 @@
+//! `baton explain` and `baton top`, on real mounts.
+
+mod common;
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::Write,
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
+
+use common::{BATON, Cluster, within};
+use serde_json::{Value, json};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Gives `Null` if the command fails.
+fn ask(cluster: &Cluster, args: &[&str]) -> Value {
+    let mut command = Command::new(BATON);
+    let output = command.args(args).arg("--json").env("BATON_CLUSTER", cluster.dir()).output();
+    serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default()
+}
+
+#[test]
+fn explain_names_a_file_s_copies_its_lock_holder_and_who_waits() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("scene");
+    fs::write(path(0), vec![1; 100_000]).unwrap();
+    thread::scope(|scope| {
+        let holder = File::open(path(1)).unwrap();
+        holder.lock().unwrap();
+        let waiter = File::open(path(2)).unwrap();
+        scope.spawn(move || waiter.lock().unwrap());
+        let found = within(PATIENCE, || {
+            let found = ask(&cluster, &["explain", path(3).to_str().unwrap()]);
+            (found["waiters"][0]["node"] == 2).then_some(found)
+        });
+        assert_eq!(found["locks"][0]["node"], 1);
+        assert_eq!(found["data"][0]["bytes"], 100_000);
+        assert_eq!(found["data"][0]["copies"].as_array().map(Vec::len), Some(3));
+    });
+}
+
+#[test]
+fn top_finds_the_busy_file_and_the_busy_node() {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+
+    let (cluster, stopped) = (Cluster::up(), AtomicBool::new(false));
+    fs::create_dir(cluster.mount(0).join("out")).unwrap();
+    let mut options = OpenOptions::new();
+    let mut log = options.create(true).append(true).open(cluster.mount(4).join("out/log")).unwrap();
+    thread::scope(|scope| {
+        let _stop = Stop(&stopped);
+        scope.spawn(|| {
+            while !stopped.load(SeqCst) {
+                log.write_all(b"line\n").and_then(|()| log.sync_all()).unwrap();
+            }
+        });
+        within(PATIENCE, || {
+            let top = ask(&cluster, &["top"]);
+            let busiest = json!([top["files"][0]["name"], top["nodes"][0]["node"]]);
+            (busiest == json!(["/out/log", 4])).then_some(())
+        });
+    });
+}
