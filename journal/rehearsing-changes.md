@@ -24,7 +24,8 @@ threads' samples were in the kernel, mostly sending and waking. No function of t
 did not tune it.
 
 **Known weak spot.** If N nodes rename over *one* name at once, each commit lets one through and the others go round
-again, because their victim has changed. That is N²/2 entries. We have not met it in a workload.
+again, because their victim has changed. That is N²/2 entries. Sixteen processes on eight mounts that each made a file and
+renamed it over one name managed 290 a second together, with a p99 of 150 ms, on an overloaded machine. We left it.
 
 **Where we were wrong: what "reveals" a change.** A sender keeps its tokens through its own change, and others recall them
 before they see it (`tokens-through-own-changes.md`). We took "see it" to mean "look at a key that the sender holds". The
