@@ -49,6 +49,23 @@ fn up_lays_out_five_nodes_and_down_keeps_their_data() {
 }
 
 #[test]
+fn an_ordinary_user_can_run_a_cluster_and_owns_its_tree() {
+    // The private /dev/fuse has the mode that udev gives it, even in a container without udev.
+    Cluster::empty().sh(r#"
+        install $(command -v baton) baton; mkdir private; install -d -o nobody home
+        unshare --mount bash -euc '
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse
+            user="setpriv --reuid nobody --regid nogroup --clear-groups"
+            trap "$user ./baton dev down home" EXIT
+            $user ./baton dev up home; echo mine | $user tee home/mnt/0/file
+            $user ./baton dev restart home 1; $user grep mine home/mnt/1/file
+            $user ./baton dev down home
+            ! grep $PWD/home /proc/mounts'
+    "#);
+}
+
+#[test]
 fn mistakes_are_refused_clearly() {
     let cluster = Cluster::empty();
     assert!(cluster.dev_fails("up", &["--nodes", "4"]).contains("at least five"));
