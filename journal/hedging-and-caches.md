@@ -56,6 +56,10 @@ It is written behind the readers, a synced megabyte at a time, for at most an ei
 its pages would go out in large bursts in front of programs' syncs. With it on, `stream` read 3,574 and 3,532 MB/s; with it off,
 3,621 and 2,629 (8 nodes, 12 cores of a busy machine). The price is that a fast first pass over a large tree is only partly kept.
 
+At first its queue held only weak references into the memory cache. When that began to drop blocks that were wanted only once
+([first-touch-of-memory.md](first-touch-of-memory.md)), they were gone before they were written, and the restart test caught it. The
+queue now keeps up to 16 MiB itself.
+
 The design forgot that a cache of immutable chunks keeps deleted ones until the disk fills. Each minute a mount asks the stores about
 eight chunks of each cache file, and removes the file if six are gone. And a cache can outlive its cluster, where session numbers
 would start again, so chunk numbers start at random.

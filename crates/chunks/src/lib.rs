@@ -154,8 +154,8 @@ impl Parts {
             return self.cache.fill(&run, Ok(image), ahead);
         }
         self.cache.fill(&run, self.fetcher.fetch(run.blocks).await, ahead);
-        if !self.fetcher.is_local(run.blocks.chunk) {
-            self.spill.offer(&run);
+        if let Some(image) = run.ready().filter(|_| !self.fetcher.is_local(run.blocks.chunk)) {
+            self.spill.offer(run.blocks, image);
         }
     }
 

@@ -1,6 +1,6 @@
 //! The cache on the local disk, for blocks that had to come over the network.
 //!
-//! One task trails the memory cache and appends to a sequence of files, of which the oldest goes
+//! One task takes what was fetched and appends it to a sequence of files, of which the oldest goes
 //! first. It works at most a small share of the time and skips what it cannot keep up with, so no
 //! reader ever waits for it. It uses only space that nothing else is about to need.
 
@@ -11,16 +11,16 @@ use std::{
     cell::{Cell, RefCell},
     collections::VecDeque,
     io,
-    rc::{Rc, Weak},
+    rc::Rc,
     time::Duration,
 };
 
-use baton_host::Host;
+use baton_host::{Host, Signal};
 use baton_wire::block::Blocks;
 use bytes::Bytes;
 
 use self::index::Index;
-use crate::{cache::Run, fetch::Fetcher};
+use crate::fetch::Fetcher;
 
 /// The cache is kept in at least this many files, so that little is lost when one goes.
 const FILES_MIN: u64 = 16;
@@ -30,7 +30,8 @@ const RUNS_MAX: usize = 2 << 20;
 /// The cache shrinks while less than this share of the disk is free. Stores go on to half of that.
 const FREE_SHARE: u64 = 10;
 const BATCH_GOAL: usize = 1 << 20;
-const QUEUE_MAX: usize = 8192;
+/// The most bytes that wait to be written. What is offered beyond that is not kept.
+const QUEUE_MAX: usize = 16 << 20;
 /// After a batch, the writer rests this many times as long as that took.
 const REST_FACTOR: u32 = 7;
 /// How often the writer looks for a part of a batch to write, and at the free space.
@@ -46,8 +47,9 @@ pub struct Spill {
     host: Host,
     capacity: u64,
     index: RefCell<Index>,
-    /// Runs that are to be written, unless the memory cache lets go of them first.
-    queue: RefCell<VecDeque<Weak<Run>>>,
+    queue: RefCell<VecDeque<(Blocks, Bytes)>>,
+    queued_bytes: Cell<usize>,
+    queued: Signal,
 
     /// The file that is being appended to.
     newest: Cell<u64>,
@@ -57,8 +59,8 @@ pub struct Spill {
 
 impl Spill {
     pub fn new(host: Host, capacity: u64) -> Self {
-        let (index, queue, newest, stuck) = Default::default();
-        Self { host, capacity, index, queue, newest, stuck }
+        let (index, queue, queued_bytes, queued, newest, stuck) = Default::default();
+        Self { host, capacity, index, queue, queued_bytes, queued, newest, stuck }
     }
 
     /// The blocks' image, verified.
@@ -85,13 +87,14 @@ impl Spill {
         })
     }
 
-    pub fn offer(&self, run: &Rc<Run>) {
-        let mut queue = self.queue.borrow_mut();
-        if self.capacity > 0 {
-            if queue.len() == QUEUE_MAX {
-                queue.pop_front();
+    pub fn offer(&self, blocks: Blocks, image: Bytes) {
+        let bytes = self.queued_bytes.get() + image.len();
+        if self.capacity > 0 && bytes <= QUEUE_MAX {
+            self.queue.borrow_mut().push_back((blocks, image));
+            self.queued_bytes.set(bytes);
+            if bytes >= BATCH_GOAL {
+                self.queued.notify();
             }
-            queue.push_back(Rc::downgrade(run));
         }
     }
 
@@ -103,12 +106,13 @@ impl Spill {
         }
         loop {
             let (started, batch) = (self.host.now(), self.take_batch());
-            let is_full = batch.iter().map(|(_, image)| image.len()).sum::<usize>() >= BATCH_GOAL;
+
             if self.make_room().await && !batch.is_empty() {
                 self.write(batch).await;
             }
-            let rest = (self.host.now() - started) * REST_FACTOR;
-            self.host.sleep(if is_full { rest } else { rest.max(TICK) }).await;
+            self.host.sleep((self.host.now() - started) * REST_FACTOR).await;
+            let has_batch = self.queued.until(|| self.queued_bytes.get() >= BATCH_GOAL);
+            let _ = self.host.timeout(TICK, has_batch).await;
         }
     }
 
@@ -149,14 +153,12 @@ impl Spill {
     fn take_batch(&self) -> Vec<(Blocks, Bytes)> {
         let (mut queue, mut batch, mut bytes) = (self.queue.borrow_mut(), Vec::new(), 0);
         while bytes < BATCH_GOAL
-            && let Some(run) = queue.pop_front()
+            && let Some((blocks, image)) = queue.pop_front()
         {
-            if let Some((blocks, image)) = run.upgrade().and_then(|r| Some((r.blocks, r.ready()?)))
-            {
-                bytes += image.len();
-                batch.push((blocks, image));
-            }
+            bytes += image.len();
+            batch.push((blocks, image));
         }
+        self.queued_bytes.set(self.queued_bytes.get() - bytes);
         batch
     }
 
