@@ -6,7 +6,7 @@ many together.
 
 **What a moving token can buy here.** Less than usual. A create must be on three disks before it returns (I1), so even the
 holder cannot make it locally. What the holder gains is that it answers the kernel's `GETATTR`s for the directory from its own
-cache, three round trips a create. What it costs is that changes from different nodes cannot share a commit, and that each
+cache, two round trips a create. What it costs is that changes from different nodes cannot share a commit, and that each
 must first recall the token.
 
 **Both were built.** The moving token is the commit "Pass a directory's token to whoever changes it, one change at a time",
