@@ -35,6 +35,9 @@ Paced `shot`, quiet machine, 48 tasks, one run each:
 | follows, and polls for 0.4 ms | 161 | 210 | 168 | 380 to 420 |
 | follows, and polls for 3 ms | 191 | 226 | 201 | 550 to 750 |
 
+That table flatters the change. Its first row was also the first run on a fresh machine, which we learnt only later is
+[always slower](first-touch-of-memory.md). The other three rows can be compared with each other.
+
 **Limits.** It does nothing for several busy threads on one mount, whose requests interleave.
 
 **A bug found by the same counting.** One mount made 3,200 lookups a task instead of 1,100. It held the root's listing but
