@@ -13,7 +13,17 @@ switch". It checks only the right to search a directory, so it is the best that 
 | **the kernel checks** | 1,191 (1,169 in another run) | 18 (21) |
 | the daemon checks | 1,160 | 9 |
 
-**Choice: the kernel.** About ten requests in 1,200 is less than the spread between runs, so we did not time it. Against that:
+That is less than the spread between runs. So we also tried the worst case, `hotdir`, where each create walks a busy directory.
+Creates a second on two mounts, in alternating runs of 4 s, on twelve cores of a very busy machine:
+
+| | three runs |
+|---|---|
+| **the kernel checks** | 627, 595, 646 |
+| the daemon checks | 622, 657, 639 |
+
+The daemon needs the directory's current mode as much as the kernel does, and a create waits mostly for its commit.
+
+**Choice: the kernel.** There is no gain to set against these costs:
 
 - The kernel walks through a cached name without telling the daemon. So a directory that is not open to everyone could have no
   cached names at all, and a show's tree is usually just that kind.

@@ -40,12 +40,17 @@ impl Cluster {
 
     /// Only the directory.
     pub fn empty() -> Self {
+        Self::empty_for(LIFETIME)
+    }
+
+    /// The same for a test that has more to do than a small machine can in the usual time.
+    pub fn empty_for(lifetime: Duration) -> Self {
         let dir = TempDir::with_prefix("baton-test-").unwrap();
         fs::set_permissions(&dir, fs::Permissions::from_mode(0o755)).unwrap();
         let (alive, ended) = mpsc::channel();
         let path = dir.path().to_owned();
         thread::spawn(move || {
-            if ended.recv_timeout(LIFETIME) == Err(RecvTimeoutError::Timeout) {
+            if ended.recv_timeout(lifetime) == Err(RecvTimeoutError::Timeout) {
                 eprintln!("the test is taking too long; taking its cluster down");
                 dev(&path, "down", &[]);
             }

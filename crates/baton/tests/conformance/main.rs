@@ -3,6 +3,8 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+use std::time::Duration;
+
 use common::Cluster;
 
 const SETTINGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance");
@@ -36,5 +38,7 @@ fn pjdfstest_passes() {
 
 #[test]
 fn fsx_passes_a_million_operations_with_mmap() {
-    fsx(&Cluster::up(), 50, 20_000);
+    let cluster = Cluster::empty_for(Duration::from_secs(40 * 60));
+    cluster.dev("up", &[]);
+    fsx(&cluster, 50, 20_000);
 }
