@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Host, PACKET_MAX};
+use baton_host::{Host, PACKET_MAX, Packet};
 use baton_os::{Authority, Credentials, Identity, Machine, Rights, RoleThread};
 use baton_rpc::{CallError, Rpc};
 use baton_wire::{Address, NodeId, Role, call};
@@ -194,6 +194,23 @@ fn roles_that_dial_each_other_at_once_lose_nothing() {
         result.unwrap();
     };
     std::thread::scope(|scope| drop([0, 1].map(|me| scope.spawn(move || play(me)))));
+}
+
+#[test]
+fn one_peer_cannot_keep_many_connections_open() {
+    let (authority, server) = cluster();
+    let (broken, breaks) = std::sync::mpsc::channel();
+    let connect = |_| {
+        let (endpoint, broken) = (server.address.to_string(), broken.clone());
+        machine(&authority, 9, Rights::Workstation).spawn(Role::Mount, async move |host| {
+            host.introduce(SERVER, &endpoint);
+            host.on_net_event(Box::new(move |event| drop(broken.send(event))));
+            host.send(Address { node: SERVER, role: Role::Store }, Packet::default());
+            pending::<()>().await;
+        })
+    };
+    let _callers: Vec<_> = (0..12).map(connect).collect();
+    (0..4).for_each(|_| breaks.recv_timeout(PATIENT).map(drop).unwrap());
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{
     task::Waker,
 };
 
-use baton_host::{Packet, Time};
+use baton_host::{Packet, Signal, Time};
 use baton_wire::Address;
 
 use super::frame::Outbox;
@@ -24,12 +24,14 @@ pub(super) struct Link {
     pub answered: Cell<bool>,
     /// It is being closed, and takes no more packets.
     pub retired: Cell<bool>,
+    /// The peer has opened too many newer ones.
+    pub pushed_out: Signal,
 }
 
 impl Link {
     pub(super) fn new(peer: Address, dialled: Option<Time>) -> Self {
-        let (outbox, pump, answered, retired) = Default::default();
-        Self { peer, dialled, outbox, pump, answered, retired }
+        let (outbox, pump, answered, retired, pushed_out) = Default::default();
+        Self { peer, dialled, outbox, pump, answered, retired, pushed_out }
     }
 
     /// The pump runs after the tasks that are ready now, so all that they send goes in one write.

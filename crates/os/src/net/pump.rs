@@ -26,7 +26,7 @@ const SLICES_MAX: usize = 64;
 
 /// A connection is closed after one whole period without traffic. The dialler's period is the
 /// shorter, so normally it goes first.
-const IDLE_DIALLED: Duration = Duration::from_secs(120);
+const IDLE_DIALLED: Duration = Duration::from_millis(if cfg!(test) { 150 } else { 120_000 });
 const IDLE_ACCEPTED: Duration = Duration::from_secs(300);
 
 pub(super) struct Pump<'a> {
@@ -211,5 +211,75 @@ impl Write for NonBlocking<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_host::{NetEvent, Packet};
+    use baton_wire::{Address, NodeId, Role};
+    use bytes::Bytes;
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::{Authority, Identity, Machine, Rights};
+
+    /// The peers are sent to just before, while and after their connections are closed.
+    #[test]
+    fn closing_an_idle_connection_loses_no_packet() {
+        const PEERS: u32 = 12;
+        const ROUNDS: u32 = 6;
+        let authority = Authority::generate().unwrap();
+        let machine = |node| {
+            let identity = Identity { node: NodeId(node), rights: Rights::Storage };
+            Machine::without_disk(&authority.issue(identity).unwrap()).unwrap()
+        };
+        let start_echo = |node| {
+            let echo = machine(node);
+            let listener = echo.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+            let endpoint = listener.address().unwrap().to_string();
+            let role = echo.spawn(Role::Store, async |host| {
+                let replier = host.clone();
+                host.on_net_event(Box::new(move |event| {
+                    if let NetEvent::Packet { from, packet } = event {
+                        replier.send(from, packet);
+                    }
+                }));
+                drop(listener.serve().await);
+            });
+            (NodeId(node), endpoint, role.unwrap())
+        };
+        let echoes: Vec<_> = (0..PEERS).map(start_echo).collect();
+        let caller = machine(PEERS);
+        let result = caller.run(Role::Mount, async |host| {
+            let (events, mut inbox) = mpsc::unbounded_channel();
+            host.on_net_event(Box::new(move |event| drop(events.send(event))));
+            for (node, endpoint, _) in &echoes {
+                host.introduce(*node, endpoint);
+                let (sender, to) = (host.clone(), Address { node: *node, role: Role::Store });
+                host.spawn(async move {
+                    for _ in 0..ROUNDS {
+                        sender.send(
+                            to,
+                            Packet { head: Bytes::from_static(b"?"), ..Packet::default() },
+                        );
+                        sleep(
+                            IDLE_DIALLED * 2
+                                + Duration::from_millis(u64::from(to.node.0).pow(2) * 2),
+                        )
+                        .await;
+                    }
+                });
+            }
+            for _ in 0..PEERS * ROUNDS {
+                let event = host.timeout(Duration::from_secs(30), inbox.recv()).await;
+                assert!(matches!(event, Ok(Some(NetEvent::Packet { .. }))), "{event:?}");
+            }
+        });
+        result.unwrap();
+        // With TLS's overhead a packet takes 31 bytes here, and a greeting or a farewell 24.
+        let formalities =
+            (caller.traffic(Role::Mount).bytes_sent() as u32 - PEERS * ROUNDS * 31) / 24;
+        assert!(formalities > 4 * PEERS, "connections were hardly closed: {formalities}");
     }
 }

@@ -6,13 +6,14 @@
 
 use std::{
     cell::{RefCell, RefMut},
+    collections::hash_map::Entry,
     io,
     rc::Rc,
     sync::Arc,
     time::Duration,
 };
 
-use baton_host::{Map, NetEvent, PACKET_MAX, Packet, Set, Time};
+use baton_host::{Either, Map, NetEvent, PACKET_MAX, Packet, Set, Time, race};
 use baton_wire::{Address, NodeId, Role};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
@@ -32,6 +33,9 @@ const REDIAL: Duration = Duration::from_millis(5);
 const REDIAL_AFTER_HANDSHAKE: Duration = Duration::from_millis(100);
 /// When two roles dial each other within this time, both use the lower address's connection.
 const CROSSING: Duration = Duration::from_secs(1);
+/// The most connections accepted from one peer. One more ends the oldest, which is usually one
+/// whose other end went long ago.
+const ACCEPTED_MAX: usize = 8;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 
 type Receiver = Rc<dyn Fn(NetEvent)>;
@@ -41,6 +45,8 @@ pub(crate) struct Switch {
     address: Address,
     receiver: RefCell<Option<Receiver>>,
     links: RefCell<Map<Address, Rc<Link>>>,
+    /// Oldest first.
+    accepted: RefCell<Map<Address, Vec<Rc<Link>>>>,
     redial_at: RefCell<Map<Address, Time>>,
     complained: RefCell<Map<NodeId, Time>>,
     /// Their connections from before their removal are still open, but are not listened to.
@@ -53,13 +59,14 @@ impl Switch {
     pub(crate) fn start(exchange: Arc<Exchange>, role: Role) -> Rc<Self> {
         let inbox = exchange.open_inbox(role);
         let address = Address { node: exchange.identity.node, role };
-        let (receiver, links, redial_at, complained, banished) = Default::default();
+        let (receiver, links, accepted, redial_at, complained, banished) = Default::default();
         let scratch = RefCell::new(Vec::with_capacity(TURN_BYTES));
         let switch = Rc::new(Self {
             exchange,
             address,
             receiver,
             links,
+            accepted,
             redial_at,
             complained,
             banished,
@@ -171,12 +178,33 @@ impl Switch {
         tls: Box<rustls::Connection>,
     ) {
         let link = Rc::new(Link::new(peer, None));
-        let result = match TcpStream::from_std(socket) {
-            Ok(socket) => Pump::new(&self, &link, socket, *tls).run().await,
-            Err(error) => Err(error),
-        };
-        if let Err(error) = result {
-            self.broke(&link, &error);
+        let pushed_out = link.pushed_out.wait();
+        self.enter_accepted(&link);
+        let pump =
+            async { Pump::new(&self, &link, TcpStream::from_std(socket)?, *tls).run().await };
+        match race(pump, pushed_out).await {
+            Either::Left(Ok(())) => {}
+            Either::Left(Err(error)) => self.broke(&link, &error),
+            Either::Right(()) => self.broke(&link, &io::ErrorKind::ConnectionAborted.into()),
+        }
+        self.leave_accepted(&link);
+    }
+
+    fn enter_accepted(&self, link: &Rc<Link>) {
+        let mut accepted = self.accepted.borrow_mut();
+        let links = accepted.entry(link.peer).or_default();
+        links.push(link.clone());
+        if links.len() > ACCEPTED_MAX {
+            links.remove(0).pushed_out.notify();
+        }
+    }
+
+    fn leave_accepted(&self, link: &Rc<Link>) {
+        if let Entry::Occupied(mut links) = self.accepted.borrow_mut().entry(link.peer) {
+            links.get_mut().retain(|other| !Rc::ptr_eq(other, link));
+            if links.get().is_empty() {
+                links.remove();
+            }
         }
     }
 
