@@ -1,0 +1,50 @@
+# Journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and our wrong
+guesses. Each says what its figures ran on. Many come from a busy machine or a single run, and say so. Commits are named by
+their subject lines.
+
+**The design's five trade-offs**
+
+1. [No token moves for a directory](no-directory-write-token.md), and [when not to grant at all](when-not-to-grant.md)
+2. [The kernel checks permissions](who-checks-permissions.md)
+3. [Segments, not a file for each chunk](chunk-layout.md)
+4. [24 trios for each node](trios-per-node.md)
+5. [Short kernel lifetimes, renewed in bulk](kernel-lifetimes.md)
+
+**Shape**
+
+- [Roles are single-threaded async code](roles-as-async-code.md)
+- [Our own log file](own-log-or-raft-engine.md), and [tables behind an overlay](tables-behind-an-overlay.md)
+- [A change is rehearsed to find out what to recall](rehearsing-changes.md)
+- [Transactions between shards](transactions-between-shards.md)
+- [Joining with a token](joining-with-a-token.md)
+
+**Right answers**
+
+- [A mount keeps its tokens through its own changes](tokens-through-own-changes.md)
+- [Keeping the kernel's caches right](kernel-coherence.md)
+- [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md)
+- [Checking a seat's disk when there is no council](a-council-with-nobody-to-check-it.md)
+
+**Back in seconds**
+
+- [Noticing a dead leader](noticing-a-dead-leader.md), and [what its successor may show at once](calm-reads-after-a-death.md)
+- [Detours to a leader](detours-to-a-leader.md), and [connections after a partition](connections-after-a-partition.md)
+- [Repair has no plan](repair-from-the-map.md), and [evening out](evening-out.md)
+- [Freeing unlinked files](freeing-unlinked-files.md)
+
+**Speed**
+
+- [The baseline](baseline.md)
+- [Reads without a quorum](reads-without-a-quorum.md), and [three syncs a commit](three-syncs-a-commit.md)
+- [Following the caller](following-the-caller.md), and [wake-ups: what did not help](wake-ups.md)
+- [The first touch of memory](first-touch-of-memory.md), and [hedging and caches](hedging-and-caches.md)
+- [Starting hundreds of nodes](starting-hundreds-of-nodes.md)
+
+**Evidence**
+
+- [What the models found](what-the-models-found.md)
+- [The simulator](simulator.md)
+- [The black-box checker](black-box-checker.md)
+- [Real power cuts](real-power-cuts.md)
