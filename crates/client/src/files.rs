@@ -53,12 +53,14 @@ pub(crate) struct File {
     /// The leader found rival writers, so the token is not worth asking for until then.
     pub(crate) contended_until: Cell<Time>,
     pub(crate) locks: RefCell<HeldLocks>,
+    /// How many closed handles have yet to drop their locks.
+    pub(crate) releasing: Cell<usize>,
     pub(crate) writers: Cell<usize>,
     /// How often buffered data has been lost, and why it last was.
     losses: Cell<(u64, Errno)>,
     /// Rises whenever some of the buffer has been stored or committed.
     pub(crate) progress: Cell<u64>,
-    /// Notified when the buffer changes.
+    /// Notified when the buffer changes, and when a closed handle has dropped its locks.
     pub(crate) changed: Signal,
 }
 
@@ -148,6 +150,7 @@ impl Client {
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             locks: RefCell::default(),
+            releasing: Cell::default(),
             writers: Cell::default(),
             losses: Cell::new((0, Errno::IO)),
             progress: Cell::default(),

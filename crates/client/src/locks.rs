@@ -10,7 +10,7 @@ use baton_wire::{
     shard::{Answer, Change, Detail, Query, ticket},
 };
 
-use crate::{Client, Handle, Result, files::File, request::unexpected};
+use crate::{Client, Handle, Result, files::File, patience::Patience, request::unexpected};
 
 type Owner = (LockFamily, u64);
 
@@ -73,6 +73,7 @@ impl Client {
     ) -> Result<()> {
         let open = self.handle(handle)?;
         let file = &open.file;
+        self.await_releases(file).await?;
         // Whoever gets the range next must find what was written before, even if we die.
         self.drain(file).await?;
         let session = self.session().await?;
@@ -104,12 +105,25 @@ impl Client {
 
     /// A lock that would stand in the way of this one.
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<Lock>> {
-        let ino = self.handle(handle)?.file.ino;
+        let open = self.handle(handle)?;
+        self.await_releases(&open.file).await?;
+        let ino = open.file.ino;
         let answer = self.ask(ino.shard(), Query::TestLock { ino, lock }).await?;
         match answer.outcome {
             Ok(Detail::Conflict(conflict)) => Ok(conflict),
             _ => Err(unexpected(&answer)),
         }
+    }
+
+    /// `close` returns before the release that drops its `flock` and open-file-description locks,
+    /// and the next open may get the same owner number. That unlock must not undo a later lock.
+    /// A release never gives up, so whoever waits for one must.
+    async fn await_releases(&self, file: &File) -> Result<()> {
+        let mut patience = Patience::new(self);
+        while file.releasing.get() > 0 {
+            patience.wait(&file.changed, "a closed file's locks to be dropped").await?;
+        }
+        Ok(())
     }
 
     /// It must come before an unlock, or a stray could be granted afterwards and held for ever.
@@ -152,10 +166,16 @@ impl Client {
             let locks = file.locks.borrow();
             locks.by_owner.iter().find(|(_, held)| held.handle == handle).map(|(owner, _)| *owner)
         };
+        if next().is_none() {
+            return;
+        }
+        file.releasing.update(|releasing| releasing + 1);
         // A failure has already waited, and the end of the session empties the list.
         while let Some(owner) = next() {
             let _ = self.unlock_all(file, owner).await;
         }
+        file.releasing.update(|releasing| releasing - 1);
+        file.changed.notify();
     }
 
     async fn unlock_all(&self, file: &Rc<File>, (family, owner): Owner) -> Result<()> {

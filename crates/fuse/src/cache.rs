@@ -111,10 +111,6 @@ impl Caches {
         self.clock.get()
     }
 
-    pub fn progress(&self) -> &Signal {
-        &self.progress
-    }
-
     pub fn tidy(&self) {
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());

@@ -56,8 +56,6 @@ pub struct Inode {
     /// Open handles that can read or map the file. With none, no page can be reached.
     pub readers: u32,
     pub watch_slot: Option<u32>,
-    /// Handles whose locks are still being given up.
-    pub releasing: u32,
     /// Purges of the whole file that have not finished.
     pub purging: u32,
     /// One task at a time brings the kernel up to date.
@@ -101,7 +99,6 @@ impl Inode {
             uncovered_acl: None,
             readers: 0,
             watch_slot: None,
-            releasing: 0,
             purging: 0,
             settling: false,
             polled: false,

@@ -301,9 +301,6 @@ impl Filesystem {
         if self.files.borrow_mut().remove(&handle).is_some_and(|file| file.flags.reads()) {
             self.caches.remove_reader(ino);
         }
-        self.caches.with_inode(ino, |inode| inode.releasing += 1);
         self.client.release(Handle(handle)).await;
-        self.caches.with_inode(ino, |inode| inode.releasing = inode.releasing.saturating_sub(1));
-        self.caches.progress().notify();
     }
 }

@@ -1,7 +1,7 @@
 //! `fcntl` and `flock` locks, and the signals that end a wait for one.
 
 use baton_client::Handle;
-use baton_wire::{Ino, fs::LockMode};
+use baton_wire::fs::LockMode;
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
@@ -16,7 +16,6 @@ impl Filesystem {
         // before the next read. So an interrupt is kept even if the lock is not queued yet.
         let (interrupt, interrupted) = oneshot::channel();
         self.lock_waiters.borrow_mut().insert(request.unique, interrupt);
-        self.releases_done(request.ino).await;
         let outcome =
             self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
@@ -29,7 +28,6 @@ impl Filesystem {
     }
 
     pub(super) async fn test_lock(&self, request: &Request, args: &abi::LockIn) -> Result {
-        self.releases_done(request.ino).await;
         let conflict = self.client.test_lock(Handle(args.handle), convert::lock(args)?).await?;
         self.answer(request, &convert::lock_out(conflict))
     }
@@ -40,11 +38,5 @@ impl Filesystem {
             let _ = interrupt.send(());
         }
         Ok(())
-    }
-
-    /// `close` returns before the release that drops its `flock` and open-file-description locks.
-    async fn releases_done(&self, ino: Ino) {
-        let is_releasing = || self.caches.with_inode(ino, |i| i.releasing > 0) == Some(true);
-        self.caches.progress().until(|| !is_releasing()).await;
     }
 }

@@ -4,12 +4,12 @@ use baton_sim::name;
 use baton_wire::{
     Errno, Role,
     council::{Renew, WatchMap},
-    fs::{Kind, LockMode},
+    fs::{Kind, Lock, LockFamily, LockMode},
     shard::{Ask, Change, Detour, Request, Submit},
     token::Recall,
 };
 use baton_world::{Envelope, Verdict};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join, stream};
 
 use crate::script::*;
 
@@ -303,5 +303,47 @@ fn a_request_for_a_lock_that_is_never_answered_leaves_nothing_queued() {
         s.release();
         s.a.close(waiter).await.and(s.b.close(holder).await).unwrap();
         assert_eq!(s.c.lock(next, lock(next.0), SECOND).await, Ok(()));
+    });
+}
+
+/// Linux names a `flock`'s owner by an address that the next open is likely to get again.
+fn flock() -> Lock {
+    Lock { family: LockFamily::Flock, ..whole_file(1, LockMode::Exclusive) }
+}
+
+#[test]
+fn the_late_unlock_of_a_closed_file_does_not_undo_the_next_lock() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let [first, second, rival] =
+            [s.a.open(ino, false).await, s.a.open(ino, false).await, s.b.open(ino, false).await]
+                .map(Result::unwrap);
+        s.a.lock(first, flock(), SECOND).await.unwrap();
+        s.intercept(Verdict::Hold, |packet| {
+            matches!(change_in(packet), Some(Change::Lock { lock, .. }) if lock.mode == LockMode::Unlock)
+        });
+        s.a.close(first).await.unwrap();
+        s.world.sleep(10 * MILLI).await;
+        let deliver = async {
+            s.world.sleep(200 * MILLI).await;
+            s.release();
+        };
+        assert_eq!(join(s.a.lock(second, flock(), MINUTE), deliver).await.0, Ok(()));
+        s.world.sleep(SECOND).await;
+        assert_eq!(s.b.lock(rival, flock(), SECOND).await, Err(Errno::INTR));
+    });
+}
+
+#[test]
+fn in_a_minority_a_lock_does_not_wait_for_ever_behind_a_closed_file() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let [first, second] =
+            [s.a.open(ino, false).await, s.a.open(ino, false).await].map(Result::unwrap);
+        s.a.lock(first, flock(), SECOND).await.unwrap();
+        s.world.isolate(&[A]);
+        s.a.close(first).await.unwrap();
+        s.world.sleep(10 * MILLI).await;
+        assert_eq!(s.within(20 * SECOND, s.a.lock(second, flock(), MINUTE)).await, Err(Errno::IO));
     });
 }
