@@ -56,7 +56,11 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   it reports success, without asking, when both names of a rename gave the same inode, so that two nodes could both win. In those
   cases an inode now gets a fresh node id (`cache/nodes.rs`). We first left out files with several names, as too unlikely. The
   checker found that within twenty minutes.
+- The kernel also counts links for itself. An unlink that raced another node's `link` took its count to zero, and a local
+  `link` failed with `ENOENT`: once in about 45 trials. We now correct the count through the hidden directory before replying.
+  That only narrows the race, since any other reply can land between ours and the kernel's subtraction.
 
 ## What is left
 
-`docs/semantics.md` lists it: mappings, a frozen machine, and two windows of a few instructions inside the kernel.
+`docs/semantics.md` lists it: mappings, a frozen machine, two windows of a few instructions inside the kernel, and calls that
+fail without effect after losing a race that the kernel will not retry.

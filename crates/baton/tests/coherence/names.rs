@@ -347,3 +347,23 @@ fn a_changed_access_control_list_binds_at_once() {
         while_checking(&[&open], || refused.step(1, || allow("-")));
     });
 }
+
+#[test]
+fn link_counts_stay_right_when_an_unlink_races_another_mounts_link() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        fs::write(there.join("a"), "plate").unwrap();
+        let file = File::open(here.join("a")).unwrap();
+        // A recall makes the directory a contended one.
+        fs::write(there.join("other"), "").unwrap();
+        let linked = thread::scope(|scope| {
+            let link = scope.spawn(|| fs::hard_link(there.join("a"), there.join("b")).is_ok());
+            thread::sleep(Duration::from_micros(round * 97 % 3000));
+            fs::remove_file(here.join("a")).unwrap();
+            link.join().unwrap()
+        });
+        assert_eq!(file.metadata().unwrap().nlink(), u64::from(linked));
+        assert_eq!(fs::hard_link(here.join("b"), here.join("c")).is_ok(), linked);
+    });
+}

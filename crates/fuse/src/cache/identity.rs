@@ -1,6 +1,6 @@
 //! Counting the kernel's references, and choosing the id under which it gets each inode.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_host::Time;
 use baton_wire::{
@@ -10,6 +10,9 @@ use baton_wire::{
 
 use super::{Caches, Inode, eviction::Manner};
 use crate::kernel::request::{Node, Request};
+
+/// The way to the door may lead through the very directory that the caller has locked.
+const KNOCK_LIMIT: Duration = Duration::from_millis(100);
 
 impl Caches {
     pub fn ino_of(&self, node: Node) -> Ino {
@@ -100,6 +103,27 @@ impl Caches {
             Manner::Drop,
         );
         self.bar(own);
+    }
+
+    /// The file whose link count the kernel will lower if the caller's change removes this name.
+    pub fn file_at(&self, request: &Request, place: (Node, &Name)) -> Option<Ino> {
+        self.nodes.borrow().found_by(request.pid, place)
+    }
+
+    /// Whether the kernel may go on serving this name's old meaning until a change is answered.
+    pub fn may_serve(&self, (dir, name): (Node, &Name)) -> bool {
+        let (names, now) = (self.names.borrow(), self.host.now());
+        names.directories.get(&dir).is_some_and(|directory| {
+            directory.evictions > 0 || directory.leases.get(name).is_some_and(|l| l.until > now)
+        })
+    }
+
+    /// The kernel is about to lower its count for a file that still has `links` names. At zero it
+    /// would refuse a `link` that is waiting for the file, so it is told one more than that.
+    pub async fn keep_linked(&self, ino: Ino, links: u32) {
+        self.with_inode(ino, |inode| inode.set_links(links.saturating_add(1)));
+        self.device.drop_attr(ino.into());
+        let _ = self.host.timeout(KNOCK_LIMIT, self.door.knock(ino)).await;
     }
 
     pub fn removed(self: &Rc<Self>, (dir, name): (Node, &Name)) {

@@ -128,6 +128,10 @@ impl Inode {
         self.told.mode = mode;
     }
 
+    pub fn set_links(&mut self, links: u32) {
+        self.told.nlink = links;
+    }
+
     pub fn has_pages(&self) -> bool {
         self.pages.is_some() || self.purging > 0
     }

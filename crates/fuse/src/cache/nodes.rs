@@ -107,6 +107,12 @@ impl Nodes {
         Node(ino.0)
     }
 
+    /// The file that the thread has just found under this name.
+    pub fn found_by(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
+        let mut found = self.seekers.get(&thread)?.found.iter().flatten();
+        found.find(|(_, name)| *name == hash(place)).map(|(ino, _)| *ino)
+    }
+
     /// The thread is to walk its path again, and must then get the file's own id.
     pub fn send_back(&mut self, thread: u32, ino: Ino, now: Time) {
         self.seekers

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
@@ -20,6 +21,16 @@ use crate::{
 
 /// The door never changes, and nothing behind it has a lifetime.
 const DOOR_TTL: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// How long a change that has been made may be held up to recount a file's names.
+const RECOUNT_LIMIT: Duration = Duration::from_millis(100);
+
+/// The file that the kernel expects a change to take a name from.
+struct Unlinked {
+    ino: Ino,
+    had_token: bool,
+    began: Time,
+}
 
 /// Why a name is being told to the kernel.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,9 +154,11 @@ impl Filesystem {
 
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
         let victim = self.victim(request, (request.node, name)).filter(|_| directory);
+        let unlinked = self.unlinked(request, (request.node, name)).filter(|_| !directory);
         let removed =
             self.client.remove(request.ino, name, directory, victim, request.caller).await;
         self.note_victim(request, removed)?;
+        self.correct_links(unlinked, &[(request.node, name)]).await;
         self.caches.removed((request.node, name));
         self.done(request)
     }
@@ -167,11 +180,39 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let victim =
             self.victim(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
+        let unlinked =
+            self.unlinked(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
         let renamed = self.client.rename(from, to, mode, victim, request.caller).await;
         let (moved, other) = self.note_victim(request, renamed)?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
-        self.caches.renamed(request, [(request.node, name), (to_dir, to_name)], moved, swapped);
+        let places = [(request.node, name), (to_dir, to_name)];
+        self.correct_links(unlinked, &places).await;
+        self.caches.renamed(request, places, moved, swapped);
         self.done(request)
+    }
+
+    fn unlinked(&self, request: &Request, place: (Node, &Name)) -> Option<Unlinked> {
+        let ino = self.caches.file_at(request, place)?;
+        let had_token = self.client.cached_attr(ino).is_some();
+        Some(Unlinked { ino, had_token, began: self.host().now() })
+    }
+
+    /// Another node may have linked or moved the file since the kernel counted its names.
+    ///
+    /// The change is made, and other nodes will soon see it. So its reply is held up only if the
+    /// kernel has none of its names cached, which is so wherever names are contended.
+    async fn correct_links(&self, unlinked: Option<Unlinked>, places: &[(Node, &Name)]) {
+        let Some(Unlinked { ino, had_token, began }) = unlinked else { return };
+        let in_doubt = self.caches.with_inode(ino, |inode| {
+            inode.told().kind == Kind::File && (!had_token || inode.recalled_at >= Some(began))
+        });
+        if in_doubt == Some(true)
+            && !places.iter().any(|place| self.caches.may_serve(*place))
+            && let Ok(Ok(attr)) = self.host().timeout(RECOUNT_LIMIT, self.client.stat(ino)).await
+            && attr.nlink > 0
+        {
+            self.caches.keep_linked(ino, attr.nlink).await;
+        }
     }
 
     /// The directory that the kernel will take for dead if a change to this name succeeds.
