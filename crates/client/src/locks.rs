@@ -20,6 +20,8 @@ pub(crate) struct HeldLocks {
     by_owner: BTreeMap<Owner, Held>,
     /// The tickets of waiters whose callers have given up. They may be in the queue still.
     strays: Vec<u64>,
+    /// How many locks have been granted so far.
+    grants: u64,
 }
 
 struct Held {
@@ -27,6 +29,8 @@ struct Held {
     handle: Handle,
     /// Inclusive.
     ranges: Vec<(u64, u64)>,
+    /// The number of the owner's latest grant.
+    grant: u64,
 }
 
 impl HeldLocks {
@@ -40,8 +44,17 @@ impl HeldLocks {
         held.flat_map(|(_, held)| &held.ranges).any(|(start, end)| *start < to && *end >= from)
     }
 
-    fn record(&mut self, handle: Handle, lock: &Lock) {
+    /// `grants_before` is their count when the request was sent. An unlock that another thread's
+    /// grant overlapped may have come first, so the record stays: at worst it is unlocked twice.
+    fn record(&mut self, handle: Handle, lock: &Lock, grants_before: u64) {
         let owner = (lock.family, lock.owner);
+        let mut grant = self.by_owner.get(&owner).map_or(0, |held| held.grant);
+        if lock.mode != LockMode::Unlock {
+            self.grants += 1;
+            grant = self.grants;
+        } else if grant > grants_before {
+            return;
+        }
         let old = self.by_owner.remove(&owner);
         let mut ranges = Vec::new();
         for &(start, end) in old.iter().flat_map(|held| &held.ranges) {
@@ -56,7 +69,7 @@ impl HeldLocks {
             ranges.push((lock.start, lock.end));
         }
         if !ranges.is_empty() {
-            self.by_owner.insert(owner, Held { handle, ranges });
+            self.by_owner.insert(owner, Held { handle, ranges, grant });
         }
     }
 }
@@ -80,7 +93,7 @@ impl Client {
         open.check()?;
         self.cancel_strays(session, file).await?;
         let (ino, pending) = (file.ino, self.begin(session, file.ino.shard(), Vec::new()));
-        let ticket = ticket(session, pending.seq);
+        let (ticket, grants) = (ticket(session, pending.seq), file.locks.borrow().grants);
         let outcome = match self.finish(pending, Change::Lock { ino, lock, wait }).await {
             Ok(Answer { outcome: Ok(Detail::Queued { .. }), .. }) => {
                 self.await_lock(session, ino, ticket, interrupted).await
@@ -98,7 +111,7 @@ impl Client {
         }
         // After `EIO` the lock may be ours all the same, so a close must try to release it.
         if outcome.is_ok() || (outcome == Err(Errno::IO) && lock.mode != LockMode::Unlock) {
-            file.locks.borrow_mut().record(handle, &lock);
+            file.locks.borrow_mut().record(handle, &lock, grants);
         }
         outcome
     }
@@ -179,17 +192,36 @@ impl Client {
     }
 
     async fn unlock_all(&self, file: &Rc<File>, (family, owner): Owner) -> Result<()> {
-        if !file.locks.borrow().by_owner.contains_key(&(family, owner)) {
-            return Ok(());
-        }
+        let held = file.locks.borrow().by_owner.get(&(family, owner)).map(|held| held.handle);
+        let Some(handle) = held else { return Ok(()) };
         self.drain(file).await?;
         let session = self.session().await?;
         self.cancel_strays(session, file).await?;
         let lock = Lock { family, owner, pid: 0, mode: LockMode::Unlock, start: 0, end: u64::MAX };
         let pending = self.begin(session, file.ino.shard(), Vec::new());
+        let grants = file.locks.borrow().grants;
         // Any outcome will do: if the file has gone, so have its locks.
         self.finish(pending, Change::Lock { ino: file.ino, lock, wait: false }).await?;
-        file.locks.borrow_mut().by_owner.remove(&(family, owner));
+        file.locks.borrow_mut().record(handle, &lock, grants);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unlock_that_a_grant_overlapped_leaves_the_record() {
+        let lock =
+            |mode| Lock { family: LockFamily::Range, owner: 1, pid: 1, mode, start: 0, end: 9 };
+        let mut held = HeldLocks::default();
+        held.record(Handle(1), &lock(LockMode::Exclusive), 0);
+        let when_unlock_was_sent = held.grants;
+        held.record(Handle(2), &lock(LockMode::Exclusive), held.grants);
+        held.record(Handle(1), &lock(LockMode::Unlock), when_unlock_was_sent);
+        assert!(held.covers_any(0, 1));
+        held.record(Handle(2), &lock(LockMode::Unlock), held.grants);
+        assert!(held.is_empty());
     }
 }
