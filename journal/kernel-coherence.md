@@ -56,6 +56,8 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   it reports success, without asking, when both names of a rename gave the same inode, so that two nodes could both win. In those
   cases an inode now gets a fresh node id (`cache/nodes.rs`). We first left out files with several names, as too unlikely. The
   checker found that within twenty minutes.
+- Having the shard refuse a victim that the kernel did not expect cured the dead directory, but the kernel retries only once,
+  and two trials in 14 saw the second `ESTALE`. The retry now gets its victim under a spare id, and so needs no refusal.
 - The kernel also counts links for itself. An unlink that raced another node's `link` took its count to zero, and a local
   `link` failed with `ENOENT`: once in about 45 trials. We now correct the count through the hidden directory before replying.
   That only narrows the race, since any other reply can land between ours and the kernel's subtraction.

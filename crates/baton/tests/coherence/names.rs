@@ -11,6 +11,8 @@ use std::{
     time::Duration,
 };
 
+use rustix::fs::{AtFlags, CWD, RenameFlags, renameat_with, statat};
+
 use crate::{Progress, common::Cluster, rounds, while_checking};
 
 const CHANGES: u64 = 6;
@@ -365,5 +367,31 @@ fn link_counts_stay_right_when_an_unlink_races_another_mounts_link() {
         });
         assert_eq!(file.metadata().unwrap().nlink(), u64::from(linked));
         assert_eq!(fs::hard_link(here.join("b"), here.join("c")).is_ok(), linked);
+    });
+}
+
+#[test]
+fn removing_a_directory_that_others_keep_swapping_kills_neither() {
+    let cluster = Cluster::up();
+    let place = |node, name: &str| cluster.mount(node).join(name);
+    let held = ["a", "b"].map(|name| {
+        fs::create_dir(place(1, name)).unwrap();
+        fs::write(place(1, name).join("frame"), "").unwrap();
+        File::open(place(0, name)).unwrap()
+    });
+    let swap = |node| {
+        let [a, b] = ["a", "b"].map(|name| place(node, name));
+        renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
+    };
+    while_checking(&[&|| swap(1), &|| swap(2)], || {
+        rounds(|_| {
+            let refusal = fs::remove_dir(place(0, "a")).unwrap_err();
+            assert_eq!(refusal.kind(), ErrorKind::DirectoryNotEmpty);
+            // Its two lookups can find two directories, and the kernel then kills one.
+            fs::rename(place(0, "a"), place(0, "a")).unwrap();
+            for dir in &held {
+                statat(dir, "frame", AtFlags::empty()).unwrap();
+            }
+        });
     });
 }

@@ -179,7 +179,8 @@ impl Nodes {
         self.seekers.retain(|_, seeker| now - seeker.at < SEEKER_MEMORY);
     }
 
-    fn issue(&mut self, ino: Ino) -> Node {
+    /// A new spare id.
+    pub fn issue(&mut self, ino: Ino) -> Node {
         self.issued += 1;
         let node = Node(FRESH_IDS + self.issued);
         self.fresh.insert(node, (ino, 0));

@@ -4,10 +4,10 @@
 //! fresh id helps later walks, but whoever is already inside would find it empty for good. So the
 //! shard is told whom the kernel expects, and refuses with `ESTALE` to remove another.
 //!
-//! The kernel then looks again, but only once: a second `ESTALE` reaches the program. That is worth
-//! it only for a directory that is known to be open, so otherwise the second try is not guarded.
+//! The kernel then looks again, but only once: a second `ESTALE` would reach the program. So on the
+//! second try it gets the directory under a spare id, which it may kill without harm to anyone.
 
-use baton_host::{Map, Set};
+use baton_host::Map;
 use baton_wire::{
     Ino,
     fs::{Kind, Name},
@@ -17,13 +17,23 @@ use super::nodes::{Nodes, hash};
 use crate::kernel::request::Node;
 
 const RETRYING_MAX: usize = 1024;
+/// One call may look a name up twice as its source and twice as its target. Any more, and the retry
+/// ended without reaching us.
+const RETRY_LOOKUPS_MAX: u8 = 4;
 
 #[derive(Default)]
 pub struct Victims {
     /// By the hash of a name, the directory that the kernel last heard it to mean.
     believed: Map<u64, Ino>,
     /// The threads whose next try is their second.
-    retrying: Set<u32>,
+    retrying: Map<u32, Retry>,
+}
+
+struct Retry {
+    /// The hash of the name to be removed.
+    place: u64,
+    /// How often the thread has looked it up since.
+    lookups: u8,
 }
 
 impl Victims {
@@ -42,19 +52,28 @@ impl Victims {
         self.believed.extend(other.filter(|_| exchanged).map(|dir| (from, dir)));
     }
 
-    pub fn to_guard(
-        &self,
-        thread: u32,
-        place: (Node, &Name),
-        is_open: impl Fn(Ino) -> bool,
-    ) -> Option<Ino> {
-        let victim = self.believed.get(&hash(place)).copied();
-        victim.filter(|dir| !self.retrying.contains(&thread) || is_open(*dir))
+    /// Notes a lookup that found a directory. True if it is a retry's, and must get a spare id.
+    pub fn is_retry(&mut self, thread: u32, place: (Node, &Name)) -> bool {
+        let retry = self.retrying.get_mut(&thread).filter(|retry| retry.place == hash(place));
+        let Some(retry) = retry else { return false };
+        retry.lookups += 1;
+        let is_retry = retry.lookups <= RETRY_LOOKUPS_MAX;
+        if !is_retry {
+            self.retrying.remove(&thread);
+        }
+        is_retry
     }
 
-    pub fn answered(&mut self, thread: u32, is_stale: bool) {
-        if !self.retrying.remove(&thread) && is_stale {
-            self.retrying.insert(thread);
+    pub fn to_guard(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
+        let retry = self.retrying.get(&thread);
+        let is_retry = retry.is_some_and(|retry| retry.place == hash(place));
+        self.believed.get(&hash(place)).copied().filter(|_| !is_retry)
+    }
+
+    pub fn answered(&mut self, thread: u32, place: (Node, &Name), is_stale: bool) {
+        self.retrying.remove(&thread);
+        if is_stale {
+            self.retrying.insert(thread, Retry { place: hash(place), lookups: 0 });
         }
     }
 
@@ -74,15 +93,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_second_try_is_guarded_only_for_an_open_directory() {
+    fn a_second_try_gets_a_spare_instead_of_a_guard() {
         let (mut victims, name) = (Victims::default(), Name::new(b"d").unwrap());
         let place = (Node(1), &name);
         victims.told(place, Some((Ino(7), Kind::Dir)));
-        assert_eq!(victims.to_guard(1, place, |_| false), Some(Ino(7)));
-        victims.answered(1, true);
-        assert_eq!(victims.to_guard(1, place, |_| false), None);
-        assert_eq!(victims.to_guard(1, place, |_| true), Some(Ino(7)));
+        assert_eq!(victims.to_guard(1, place), Some(Ino(7)));
+        victims.answered(1, place, true);
+        assert!(victims.is_retry(1, place) && !victims.is_retry(2, place));
+        assert_eq!([1, 2].map(|thread| victims.to_guard(thread, place)), [None, Some(Ino(7))]);
         victims.told(place, Some((Ino(8), Kind::File)));
-        assert_eq!(victims.to_guard(2, place, |_| true), None);
+        assert_eq!(victims.to_guard(2, place), None);
     }
 }

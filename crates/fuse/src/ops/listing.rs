@@ -28,14 +28,7 @@ const DOT_DOT: u64 = 2;
 #[derive(Default)]
 pub(super) struct Listings {
     last_handle: u64,
-    directories: Map<u64, Ino>,
     pages: Map<u64, Rc<Page>>,
-}
-
-impl Listings {
-    pub(super) fn is_open(&self, dir: Ino) -> bool {
-        self.directories.values().any(|open| *open == dir)
-    }
 }
 
 struct Page {
@@ -60,14 +53,11 @@ impl Filesystem {
         let mut listings = self.listings.borrow_mut();
         listings.last_handle += 1;
         let handle = listings.last_handle;
-        listings.directories.insert(handle, request.ino);
         self.answer(request, &abi::OpenOut { handle, flags: 0, padding: 0 })
     }
 
     pub(super) fn release_dir(&self, request: &Request, handle: u64) -> Result {
-        let mut listings = self.listings.borrow_mut();
-        listings.directories.remove(&handle);
-        listings.pages.remove(&handle);
+        self.listings.borrow_mut().pages.remove(&handle);
         self.done(request)
     }
 

@@ -157,7 +157,7 @@ impl Filesystem {
         let unlinked = self.unlinked(request, (request.node, name)).filter(|_| !directory);
         let removed =
             self.client.remove(request.ino, name, directory, victim, request.caller).await;
-        self.note_victim(request, removed)?;
+        self.note_victim(request, (request.node, name), removed)?;
         self.correct_links(unlinked, &[(request.node, name)]).await;
         self.caches.removed((request.node, name));
         self.done(request)
@@ -183,7 +183,7 @@ impl Filesystem {
         let unlinked =
             self.unlinked(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
         let renamed = self.client.rename(from, to, mode, victim, request.caller).await;
-        let (moved, other) = self.note_victim(request, renamed)?;
+        let (moved, other) = self.note_victim(request, (to_dir, to_name), renamed)?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         let places = [(request.node, name), (to_dir, to_name)];
         self.correct_links(unlinked, &places).await;
@@ -217,13 +217,17 @@ impl Filesystem {
 
     /// The directory that the kernel will take for dead if a change to this name succeeds.
     fn victim(&self, request: &Request, place: (Node, &Name)) -> Option<Ino> {
-        let is_open = |dir| self.listings.borrow().is_open(dir);
-        self.caches.victims.borrow().to_guard(request.pid, place, is_open)
+        self.caches.victims.borrow().to_guard(request.pid, place)
     }
 
-    fn note_victim<T>(&self, request: &Request, outcome: Result<T>) -> Result<T> {
+    fn note_victim<T>(
+        &self,
+        request: &Request,
+        place: (Node, &Name),
+        outcome: Result<T>,
+    ) -> Result<T> {
         let is_stale = outcome.as_ref().is_err_and(|error| *error == Errno::STALE);
-        self.caches.victims.borrow_mut().answered(request.pid, is_stale);
+        self.caches.victims.borrow_mut().answered(request.pid, place, is_stale);
         outcome
     }
 }
