@@ -39,10 +39,19 @@ after unsharing the descriptor table, `/proc/self/fd` is the wrong table. And th
 files in one directory, where the kernel allows one create at a time; on a machine at load 100 it had not finished after
 180 s. They are now spread over 40 directories, which also brings every shard's fence into the test.
 
-**What it found.** We expected the faults to find the bugs. The first runs of every fault scenario were clean but for two
-bugs that need no fault, only directories renamed from two nodes at once. Both are in the kernel's picture of the tree,
-which the simulator does not have:
+**What it found.** We expected the faults to find the bugs, and they found none. Every breach needed no fault at all, and lay
+in the kernel's picture of a file, which the simulator does not have. The rates are in this workload, which renames the same
+few names from every node at once.
 
-1. `ESTALE` from a plain `stat` or `rename` of a directory that another node had moved, about once a second in that workload.
-2. A live directory that answered `ENOENT` for every name on one mount, because the kernel believed that a rename had
-   replaced it when the shard had in fact replaced another. It showed about once in 10,000 calls.
+| Breach | How often | Now |
+|---|---|---|
+| `ESTALE` from a plain `stat` or `rename` of a directory that another node had moved | Once a second | Fixed |
+| A live directory gave `ENOENT` for every name on one mount, whose kernel believed that it had been replaced | 1 call in 10,000 | Fixed, in two steps |
+| A read stopped short of another node's closed append, while a local append was in flight | Once | Fixed |
+| Zeros from a read that raced with a truncation on the same mount | Half of the trials | Fixed |
+| A rename of a hard-linked file reported success and did nothing | Twice | Fixed |
+| `link` gave `ENOENT` for a file that another node had just linked, during a local unlink of its old name | Once | Narrowed; the rest is in `docs/semantics.md` |
+| `rmdir` or `rename` gave `ESTALE` after losing two races in a row to other nodes' exchanges | 2 trials of one run's 14, at load 200 to 300 | Open |
+
+The last came with the fix for the second. The call has no effect, and `docs/semantics.md` admits it. We did not teach the
+checker to forgive it: that would only make a failing test less strict.
