@@ -17,6 +17,9 @@ use futures::future::{LocalBoxFuture, join_all};
 /// Notifications are written by another thread, which takes up to this many microseconds.
 const NOTIFY_MICROS: u64 = 400;
 
+/// How long `baton-fuse` waits for a directory's lock before it bars the directory instead.
+const BAR_AFTER: Duration = Duration::from_millis(50);
+
 pub type Key = (Ino, Name);
 
 /// Clones are the same kernel.
@@ -85,8 +88,9 @@ impl KernelCache {
     /// `moves` says which inode came to each of the two names, if the rename succeeded.
     pub fn end_rename(&self, from: &Key, to: &Key, moves: Option<[Option<Ino>; 2]>) {
         let state = &mut *self.state.borrow_mut();
-        state.incoming.retain(|key, _| key != from && key != to);
+        let [from_is_open, to_is_open] = [from, to].map(|key| state.incoming.remove(key).is_some());
         let Some([to_from, to_to]) = moves else { return };
+        let (to_from, to_to) = (to_from.filter(|_| from_is_open), to_to.filter(|_| to_is_open));
         let (old_from, old_to) = (state.names.remove(from), state.names.remove(to));
         for (key, dentry, came) in [(from, old_to, to_from), (to, old_from, to_to)] {
             // The adapter drops a dentry that turns out to have been stale.
@@ -131,13 +135,14 @@ impl KernelCache {
         })
     }
 
-    /// The lifetime's end bounds the wait for the lock, whose holder may be waiting for us.
+    /// The lock's holder may be waiting for this very recall. So after a while the adapter bars the
+    /// directory: no walk reaches the name any more, even if a rename in flight brings it there.
     async fn forget_name(self, key: Key, until: Time) {
-        let invalidate = async {
-            let _lock = self.lock(key.0).await;
-            self.state.borrow_mut().names.remove(&key);
-        };
-        race(invalidate, self.host.sleep_until(until)).await;
+        let limit = until.min(self.host.now() + BAR_AFTER);
+        let _lock = race(self.lock(key.0), self.host.sleep_until(limit)).await;
+        let state = &mut *self.state.borrow_mut();
+        state.names.remove(&key);
+        state.incoming.remove(&key);
     }
 }
 
