@@ -19,6 +19,10 @@ use baton_wire::{
 /// How long after a renewal's arrival its sender may still trust its caches.
 const TRUST: Duration = WINDOW.saturating_add(DRIFT_MARGIN);
 
+/// The map names only a node's latest expiry, but a node can start twice within one window. So to a
+/// new leader this incarnation, which no session has, stands for all those before the latest.
+const EARLIER: u32 = 0;
+
 pub struct Leases {
     /// The sessions that are live, or that have ended with a window still open.
     sessions: BTreeMap<SessionId, Lease>,
@@ -52,7 +56,8 @@ impl Leases {
         for (&node, info) in &map.sessions {
             let live = (info.incarnation > info.expired_through).then_some(info.incarnation);
             let ended = (info.expiry > map.expiry_settled).then_some(info.expired_through);
-            for incarnation in live.into_iter().chain(ended) {
+            let earlier = ended.filter(|&latest| latest > 1).map(|_| EARLIER);
+            for incarnation in live.into_iter().chain(ended).chain(earlier) {
                 let windows = VecDeque::from([Window { version: 0, closes: now + TRUST }]);
                 sessions
                     .insert(SessionId { node, incarnation }, Lease { windows, ..Lease::default() });
@@ -130,7 +135,9 @@ impl Leases {
 
     /// Whether a notice that the map already shows has settled for this session.
     pub fn has_settled_for(&self, session: SessionId, version: u64, now: Time) -> bool {
-        self.sessions.get(&session).is_none_or(|lease| version <= lease.settled_through(now))
+        let earlier = || self.sessions.get(&SessionId { incarnation: EARLIER, ..session });
+        let lease = self.sessions.get(&session).or_else(earlier);
+        lease.is_none_or(|lease| version <= lease.settled_through(now))
     }
 
     /// The latest version whose notices have settled for every session.

@@ -28,9 +28,28 @@ pub fn bytes_are_intact(history: &History) -> Result<(), String> {
 
 pub fn are_linearizable(history: &History) -> Result<(), String> {
     history.files.borrow().iter().try_for_each(|(ino, events)| {
-        let steps: Vec<_> = events.iter().filter_map(|event| step(event, events)).collect();
+        let mut steps: Vec<_> = events.iter().filter_map(|event| step(event, events)).collect();
+        place_failed_appends(&mut steps);
         linearize(File::default(), &steps).map_err(|why| format!("file {ino}: {why}"))
     })
+}
+
+/// In a file that is only appended to, the last read shows where each failed append landed, if it
+/// did. Without that, the search would try every order of them.
+fn place_failed_appends(steps: &mut Vec<Step<FileOp>>) {
+    let only_grows =
+        steps.iter().all(|s| matches!(s.op, FileOp::Append { .. }) || File::only_observes(&s.op));
+    let Some(FileOp::Read(row)) = steps.last().map(|last| last.op.clone()).filter(|_| only_grows)
+    else {
+        return;
+    };
+    steps.retain_mut(|step| match &mut step.op {
+        FileOp::Append { id, at: at @ None } => {
+            *at = row.iter().position(|cell| cell == id);
+            at.is_some()
+        }
+        _ => true,
+    });
 }
 
 fn step(this: &FileEvent, all: &[FileEvent]) -> Option<Step<FileOp>> {

@@ -347,3 +347,18 @@ fn in_a_minority_a_lock_does_not_wait_for_ever_behind_a_closed_file() {
         assert_eq!(s.within(20 * SECOND, s.a.lock(second, flock(), MINUTE)).await, Err(Errno::IO));
     });
 }
+
+#[test]
+fn a_new_council_leader_waits_for_the_kernel_of_a_mount_that_has_been_replaced_twice() {
+    play(async |s| {
+        let (ino, file) = (s.quiet_file("f", text("old")).await, name("f"));
+        assert_eq!(s.a.lookup(ROOT, &file).await, Ok(Some(ino)));
+        for _ in 0..2 {
+            s.restart(A);
+            s.world.sleep(20 * MILLI).await;
+        }
+        s.world.pause_role(s.status().await.council_leader, Role::Council);
+        s.b.remove(ROOT, &file, false).await.unwrap();
+        assert_eq!(s.a.lookup(ROOT, &file).await, Err(baton_sim::DISCONNECTED));
+    });
+}
