@@ -46,12 +46,14 @@ few names from every node at once.
 | Breach | How often | Now |
 |---|---|---|
 | `ESTALE` from a plain `stat` or `rename` of a directory that another node had moved | Once a second | Fixed |
-| A live directory gave `ENOENT` for every name on one mount, whose kernel believed that it had been replaced | 1 call in 10,000 | Fixed, in two steps |
+| A live directory gave `ENOENT` for every name on one mount, whose kernel believed that it had been replaced | 1 call in 10,000 | Fixed in two steps, and see below |
 | A read stopped short of another node's closed append, while a local append was in flight | Once | Fixed |
 | Zeros from a read that raced with a truncation on the same mount | Half of the trials | Fixed |
 | A rename of a hard-linked file reported success and did nothing | Twice | Fixed |
 | `link` gave `ENOENT` for a file that another node had just linked, during a local unlink of its old name | Once | Narrowed; the rest is in `docs/semantics.md` |
-| `rmdir` or `rename` gave `ESTALE` after losing two races in a row to other nodes' exchanges | 2 trials of one run's 14, at load 200 to 300 | Open |
+| `rmdir` or `rename` gave `ESTALE` after losing two races in a row to other nodes' exchanges | 2 trials of one run's 14, at load 200 to 300 | See below |
 
-The last came with the fix for the second. The call has no effect, and `docs/semantics.md` admits it. We did not teach the
-checker to forgive it: that would only make a failing test less strict.
+The last came with the fix for the second. That call has no effect, but we did not teach the checker to forgive it: that would
+only make a failing test less strict. The first attempt to remove it ("Give a retried rmdir or rename its victim under a spare
+id") passed its own test, and in the next run of the fault tests the dead directory was back, in one trial of 14. So rerun all of
+them after any change to how a removal's victim is checked.
