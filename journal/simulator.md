@@ -15,7 +15,7 @@ how the simulator works; this says why, and how it went.
   no special cases. That is what found the stale read.
 - **The search is best-first.** A call that failed may take effect at any later time, and a depth-first search tries
   every subset of such calls at each wrong turn. We did not build that to compare. Ours has a budget, and running out
-  of it fails the seed; none has. `baton check` has a search of its own on purpose, so that the two share no mistake.
+  of it fails the seed. One did, on the orders of many failed appends, which are now placed beforehand. `baton check` has a search of its own on purpose, so that the two share no mistake.
 - **A disk job runs in an instant, after its latency.** The other way round, an answer sent before its sync had
   finished would never be caught.
 
@@ -31,7 +31,33 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 | 3 | over 700 | 1 | 0 | Late messages of one kind; programs that only watch |
 | 4 | 100,000 | 16 | 6 | |
 | 5 | 234,826 | 24 | 0 | Attributes; calm reads |
-| 6 | 253,275 | 16 | 1 | Three syncs to a commit |
+| 6 | 253,275 | 16 | 1, and in part 13 more | Three syncs to a commit |
+| 7 | 140,555 | 9 | 8 | Changes that arrive after their session has ended |
+| 8 | 121,028 | 1 | 0 | The modelled kernel bars a locked directory |
+| 9 | 254,988 | 2 | not known | |
+| 10 | 123,016 | 2 | not known | |
+
+**No run of 100,000 seeds has been free of failures.** The last two, on nearly the same code, failed 4 of 378,004.
+
+| Removed safeguard | Caught by |
+|---|---|
+| The fence | seed 15, after it was first missed: see below |
+| The recall | seed 1 |
+| The table of duplicates | seed 0 |
+| The third sync | seed 199 |
+| The kernel's invalidation | more than ten of the coherence tests on real mounts |
+
+## Still open
+
+All four replay at the commit "Have a new council leader wait for every session that a node has lately replaced". In
+each, two disks are lost or rolled back within seconds, among other faults. None has been traced to its cause.
+
+| Seed | What happens | What is known |
+|---|---|---|
+| 6337200 | `fsck` finds that the replicas of two shards differ. No program got a wrong answer in that run, but one could. | A disk rolled back by 0.35 s went unnoticed (I8). One council seat was dead and one lagging; then all lost power and another was wiped. Probably the new stamp was on only one surviving disk, and not known there to be committed. |
+| 6184527 | One shard does not serve again in the 28 s after the faults end. | Two disks rotted and were replaced while the cluster grew to ten nodes. |
+| 5343479 | Mounts do not work again within 30 s. | Two seats' disks failed just after a seat had moved. |
+| 5308836 | No council forms within 30 s. | A seat's disk was rolled back after two seats had been replaced. |
 
 ## Bugs in the system
 
@@ -43,6 +69,7 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 | **No council, for good** | A seat that had missed a change of seats asked only the old ones to vouch for its disk. | 103302 |
 | **A council that nobody could find** | Its leader was on no disk's list of peers. | 192316 |
 | **A lock held by nobody** | A waiter whose request had been abandoned stayed in the queue, and was granted the lock after its file was closed. The sender can now work out its ticket, and cancels it before any unlock. | 146216 |
+| **Stale attributes on a killed mount** | The map names only a node's latest expiry. If the node started twice within a window, a new council leader did not wait for the first mount's kernel. | 3217336 |
 | A change seen early (I4) | A link count on another inode showed an unlink or a link while its sender's kernel still gave the name's old meaning. It took two rounds: first the inode itself, then its parent. | 113335 |
 | A new shard that never served | A deposed council leader had not heard of it, and its "no" was taken as final. | 2179 |
 | Waits of up to 5.2 s after one death, against a limit of 4 | A transaction waited out the same dead node twice, most often when that had led the council too. | 134207 |
@@ -50,7 +77,7 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 | `EIO` from a leader that mounts cannot reach | The design's rule that it hands over had not been built. | a script |
 
 Most of the permanent outages needed a change of members, a power cut of many nodes and two lost disks. All of that is
-within the promises. No seed has lost data that was acknowledged.
+within the promises. No checker has seen acknowledged data lost, but see the open seeds.
 
 ## Where we were wrong
 
@@ -61,6 +88,8 @@ within the promises. No seed has lost data that was acknowledged.
   changes up on purpose. A clean soak had been saying little about promise 4.
 - The checker of names was too strict three times, always about the mount's own kernel. Linux goes on resolving a name
   while its own unlink or mkdir is in progress, and does nothing at all for a rename between two links to one inode.
+- The modelled kernel waited out a name's lifetime where the real adapter bars the directory after 50 ms. That added 2 s to
+  some calls, and was the rest of the long waits. The model now assumes the bar, which only real mounts test.
 - We gave two deaths ten seconds apart the limit for two at once. If the second is the council's leader, the first one's
   lease starts afresh, and its files waited 20.4 s. The promise is 30.
 - Reading the code in order to model it found three holes that no seed had: see

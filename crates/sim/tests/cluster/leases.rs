@@ -29,7 +29,8 @@ fn outside_its_window_a_mount_asks_the_shards_and_caches_nothing() {
         s.intercept(Verdict::Drop, |packet| {
             packet.from.node == A && packet.to.role == Role::Council
         });
-        s.world.sleep(2 * SECOND).await;
+        // The window ends by the mount's own clock, which may be slow.
+        s.world.sleep(baton_wire::timing::WINDOW + baton_wire::timing::DRIFT_MARGIN).await;
         s.intercept(Verdict::Hold, |packet| {
             let trusting =
                 packet.from.node == A && packet.request::<Ask>().is_some_and(|ask| !ask.confirm);
