@@ -50,13 +50,13 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 ## Still open
 
 All four replay at the commit "Have a new council leader wait for every session that a node has lately replaced". In
-each, two disks are lost or rolled back within seconds, among other faults. None has been traced to its cause.
+each, two disks are lost or rolled back within seconds, among other faults. None has been traced all the way.
 
 | Seed | What happens | What is known |
 |---|---|---|
 | 6337200 | `fsck` finds that the replicas of two shards differ. No program got a wrong answer in that run, but one could. | A disk rolled back by 0.35 s went unnoticed (I8). One council seat was dead and one lagging; then all lost power and another was wiped. Probably the new stamp was on only one surviving disk, and not known there to be committed. |
-| 6184527 | One shard does not serve again in the 28 s after the faults end. | Two disks rotted and were replaced while the cluster grew to ten nodes. |
-| 5343479 | Mounts do not work again within 30 s. | Two seats' disks failed just after a seat had moved. |
+| 6184527 | One shard does not serve again in the 28 s after the faults end. | Two disks rotted while the cluster grew to ten nodes. A third voter, which had left the group and been taken back, erased itself half a second after its promotion, because the map no longer named it. Suspect the planner keeping a member that was on its way out, which is our own fix below, and reports of seats that lag. |
+| 5343479 | Mounts do not work again within 30 s. | Two seats' disks failed just after a seat had moved, and the seat that had missed the move restarted. The council's leader lost its quorum. |
 | 5308836 | No council forms within 30 s. | A seat's disk was rolled back after two seats had been replaced. |
 
 ## Bugs in the system
