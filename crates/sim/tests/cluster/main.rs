@@ -7,4 +7,5 @@ mod healing;
 mod leases;
 mod script;
 mod seeds;
+mod space;
 mod tokens;
