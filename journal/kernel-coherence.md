@@ -57,7 +57,9 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   cases an inode now gets a fresh node id (`cache/nodes.rs`). We first left out files with several names, as too unlikely. The
   checker found that within twenty minutes.
 - Having the shard refuse a victim that the kernel did not expect cured the dead directory, but the kernel retries only once,
-  and two trials in 14 saw the second `ESTALE`. The retry now gets its victim under a spare id, and so needs no refusal.
+  and two trials in 14 saw the second `ESTALE`. We then gave the retry its victim under a spare id and left it unguarded, and the
+  dead directory came back in the next run: the daemon cannot always tell which call is a retry. Now every try is guarded, against
+  what that very thread looked up, and the shard reserves the name for a moment so that the second try has no rival.
 - The kernel also counts links for itself. An unlink that raced another node's `link` took its count to zero, and a local
   `link` failed with `ENOENT`: once in about 45 trials. We now correct the count through the hidden directory before replying.
   That only narrows the race, since any other reply can land between ours and the kernel's subtraction.

@@ -37,7 +37,7 @@ use std::{
 use baton_chunks::Chunks;
 use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
-use baton_wire::{Errno, ShardId, council::Usage, token::Token};
+use baton_wire::{Errno, Ino, ShardId, council::Usage, fs::Name, token::Token};
 
 pub use files::{Access, Handle};
 pub use kernel::{Kernel, NoKernel};
@@ -86,6 +86,8 @@ struct Mount {
 
     /// The two names of each rename in flight.
     renames: RefCell<Vec<[Token; 2]>>,
+    /// The names that are reserved for a second try, latest first.
+    reserved: RefCell<Vec<(Ino, Name)>>,
 
     files: RefCell<files::Files>,
     /// One unit for each buffered byte.
@@ -113,6 +115,7 @@ impl Client {
             bypasses: RefCell::default(),
             cache: RefCell::default(),
             renames: RefCell::default(),
+            reserved: RefCell::default(),
             files: RefCell::default(),
             commits: Cell::default(),
         }));

@@ -16,6 +16,8 @@ use crate::{
 
 /// How often a lookup starts again because the inode went between finding and reading it.
 const LOOKUP_TRIES: usize = 16;
+/// How many reservations are remembered. One that is forgotten runs out by itself.
+const RESERVED_MAX: usize = 64;
 
 /// Part of a directory at one instant, in the order of [`Name::cookie`].
 #[derive(Clone, Debug)]
@@ -147,7 +149,9 @@ impl Client {
         caller: Caller,
     ) -> Result<()> {
         let change = Change::Remove { dir, name: name.clone(), directory, victim, caller };
-        self.change_name(self.session().await?, dir, name, change).await.map(drop)
+        let outcome = self.change_name(self.session().await?, dir, name, change).await.map(drop);
+        self.after_race(victim.is_some() && outcome == Err(Errno::STALE), &mut [(dir, name)]).await;
+        outcome
     }
 
     /// Gives what was moved, and what had the new name before. With a `victim`, it gives `ESTALE`
@@ -176,14 +180,33 @@ impl Client {
             let here = self.begin(session, dir.shard(), touched);
             self.rename_across(here, change(there.seq), there, to_dir).await
         };
-        let mut renames = self.0.renames.borrow_mut();
-        if let Some(place) = renames.iter().position(|pair| *pair == names) {
-            renames.swap_remove(place);
-        }
+        let place = self.0.renames.borrow().iter().position(|pair| *pair == names);
+        place.map(|place| self.0.renames.borrow_mut().swap_remove(place));
         let answer = answer?;
+        let lost = victim.is_some() && answer.outcome == Err(Errno::STALE);
+        self.after_race(lost, &mut [(dir, name), (to_dir, to_name)]).await;
         match answer.outcome.clone()? {
             Detail::Renamed { moved, other } => Ok((moved, other)),
             _ => Err(unexpected(&answer)),
+        }
+    }
+
+    /// The kernel tries once more after `ESTALE`, so a mount that has `lost` reserves the names for
+    /// that try. It takes them in order, so that two losers cannot each hold one.
+    async fn after_race(&self, lost: bool, places: &mut [(Ino, &Name)]) {
+        places.sort();
+        for &(dir, name) in places.iter() {
+            let (place, query) =
+                ((dir, name.clone()), Query::Reserve { dir, name: name.clone(), hold: lost });
+            if lost {
+                // Failing to reserve only leaves the second try to its luck.
+                let _ = self.ask(dir.shard(), query).await;
+                let mut reserved = self.0.reserved.borrow_mut();
+                reserved.truncate(RESERVED_MAX);
+                reserved.insert(0, place);
+            } else if self.0.reserved.borrow_mut().extract_if(.., |p| *p == place).count() > 0 {
+                self.spawn(|client| async move { drop(client.ask(dir.shard(), query).await) });
+            }
         }
     }
 

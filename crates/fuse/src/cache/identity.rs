@@ -32,9 +32,6 @@ impl Caches {
     pub fn name(self: &Rc<Self>, place: (Node, &Name), attr: &Attr, seeker: Option<u32>) -> Node {
         let before = self.own_node(attr.ino);
         let node = match (attr.kind, seeker) {
-            (Kind::Dir, Some(thread)) if self.victims.borrow_mut().is_retry(thread, place) => {
-                self.nodes.borrow_mut().issue(attr.ino)
-            }
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
             (_, Some(thread)) => {
                 self.nodes.borrow_mut().for_file(attr.ino, place, thread, self.host.now())

@@ -179,8 +179,7 @@ impl Nodes {
         self.seekers.retain(|_, seeker| now - seeker.at < SEEKER_MEMORY);
     }
 
-    /// A new spare id.
-    pub fn issue(&mut self, ino: Ino) -> Node {
+    fn issue(&mut self, ino: Ino) -> Node {
         self.issued += 1;
         let node = Node(FRESH_IDS + self.issued);
         self.fresh.insert(node, (ino, 0));

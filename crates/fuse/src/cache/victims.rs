@@ -4,8 +4,8 @@
 //! fresh id helps later walks, but whoever is already inside would find it empty for good. So the
 //! shard is told whom the kernel expects, and refuses with `ESTALE` to remove another.
 //!
-//! The kernel then looks again, but only once: a second `ESTALE` would reach the program. So on the
-//! second try it gets the directory under a spare id, which it may kill without harm to anyone.
+//! The kernel then looks again, but only once: a second `ESTALE` would reach the program. So the
+//! client reserves the name for that try, which is guarded like the first.
 
 use baton_host::Map;
 use baton_wire::{
@@ -16,24 +16,14 @@ use baton_wire::{
 use super::nodes::{Nodes, hash};
 use crate::kernel::request::Node;
 
-const RETRYING_MAX: usize = 1024;
-/// One call may look a name up twice as its source and twice as its target. Any more, and the retry
-/// ended without reaching us.
-const RETRY_LOOKUPS_MAX: u8 = 4;
+const SEEKERS_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Victims {
     /// By the hash of a name, the directory that the kernel last heard it to mean.
     believed: Map<u64, Ino>,
-    /// The threads whose next try is their second.
-    retrying: Map<u32, Retry>,
-}
-
-struct Retry {
-    /// The hash of the name to be removed.
-    place: u64,
-    /// How often the thread has looked it up since.
-    lookups: u8,
+    /// Each thread's last lookup, if it found a directory: the hash of the name, and that directory.
+    sought: Map<u32, (u64, Ino)>,
 }
 
 impl Victims {
@@ -41,6 +31,15 @@ impl Victims {
         match meaning {
             Some((dir, Kind::Dir)) => self.believed.insert(hash(place), dir),
             _ => self.believed.remove(&hash(place)),
+        };
+    }
+
+    /// A thread's call keeps what it was told, even if another thread is told something newer.
+    pub fn told_thread(&mut self, thread: u32, place: (Node, &Name), meaning: Option<(Ino, Kind)>) {
+        self.told(place, meaning);
+        match meaning {
+            Some((dir, Kind::Dir)) => self.sought.insert(thread, (hash(place), dir)),
+            _ => self.sought.remove(&thread),
         };
     }
 
@@ -52,38 +51,19 @@ impl Victims {
         self.believed.extend(other.filter(|_| exchanged).map(|dir| (from, dir)));
     }
 
-    /// Notes a lookup that found a directory. True if it is a retry's, and must get a spare id.
-    pub fn is_retry(&mut self, thread: u32, place: (Node, &Name)) -> bool {
-        let retry = self.retrying.get_mut(&thread).filter(|retry| retry.place == hash(place));
-        let Some(retry) = retry else { return false };
-        retry.lookups += 1;
-        let is_retry = retry.lookups <= RETRY_LOOKUPS_MAX;
-        if !is_retry {
-            self.retrying.remove(&thread);
-        }
-        is_retry
+    /// If the thread's lookup belonged to an earlier call, the cost is one needless retry.
+    pub fn take_victim(&mut self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
+        let sought = self.sought.remove(&thread).filter(|(at, _)| *at == hash(place));
+        sought.map(|(_, dir)| dir).or_else(|| self.believed.get(&hash(place)).copied())
     }
 
-    pub fn to_guard(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
-        let retry = self.retrying.get(&thread);
-        let is_retry = retry.is_some_and(|retry| retry.place == hash(place));
-        self.believed.get(&hash(place)).copied().filter(|_| !is_retry)
-    }
-
-    pub fn answered(&mut self, thread: u32, place: (Node, &Name), is_stale: bool) {
-        self.retrying.remove(&thread);
-        if is_stale {
-            self.retrying.insert(thread, Retry { place: hash(place), lookups: 0 });
-        }
-    }
-
-    /// Forgets the directories that the kernel no longer has there, and retries that never came.
+    /// Forgets the directories that the kernel no longer has there, and threads that may have ended.
     pub fn sweep(&mut self, nodes: &Nodes) {
         self.believed.retain(|place, dir| {
             nodes.place_of(nodes.own(*dir)).is_some_and(|(at, name)| hash((*at, name)) == *place)
         });
-        if self.retrying.len() > RETRYING_MAX {
-            self.retrying.clear();
+        if self.sought.len() > SEEKERS_MAX {
+            self.sought.clear();
         }
     }
 }
@@ -93,15 +73,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_second_try_gets_a_spare_instead_of_a_guard() {
+    fn another_threads_lookup_does_not_change_whom_a_call_will_kill() {
         let (mut victims, name) = (Victims::default(), Name::new(b"d").unwrap());
         let place = (Node(1), &name);
-        victims.told(place, Some((Ino(7), Kind::Dir)));
-        assert_eq!(victims.to_guard(1, place), Some(Ino(7)));
-        victims.answered(1, place, true);
-        assert!(victims.is_retry(1, place) && !victims.is_retry(2, place));
-        assert_eq!([1, 2].map(|thread| victims.to_guard(thread, place)), [None, Some(Ino(7))]);
-        victims.told(place, Some((Ino(8), Kind::File)));
-        assert_eq!(victims.to_guard(2, place), None);
+        victims.told_thread(1, place, Some((Ino(7), Kind::Dir)));
+        victims.told_thread(2, place, Some((Ino(8), Kind::Dir)));
+        assert_eq!(victims.take_victim(1, place), Some(Ino(7)));
+        assert_eq!(victims.take_victim(3, place), Some(Ino(8)));
+        victims.told_thread(2, place, Some((Ino(9), Kind::File)));
+        assert_eq!(victims.take_victim(2, place), None);
     }
 }

@@ -87,7 +87,8 @@ impl Filesystem {
         occasion: Occasion,
     ) -> abi::EntryOut {
         let place = (request.node, name);
-        self.caches.victims.borrow_mut().told(place, attr.map(|attr| (attr.ino, attr.kind)));
+        let meaning = attr.map(|attr| (attr.ino, attr.kind));
+        self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
         let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
         let Some(attr) = attr else {
             let ttl = lifetimes.of_name(place, None, trusted);
@@ -157,7 +158,7 @@ impl Filesystem {
         let unlinked = self.unlinked(request, (request.node, name)).filter(|_| !directory);
         let removed =
             self.client.remove(request.ino, name, directory, victim, request.caller).await;
-        self.note_victim(request, (request.node, name), removed)?;
+        removed?;
         self.correct_links(unlinked, &[(request.node, name)]).await;
         self.caches.removed((request.node, name));
         self.done(request)
@@ -183,7 +184,7 @@ impl Filesystem {
         let unlinked =
             self.unlinked(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
         let renamed = self.client.rename(from, to, mode, victim, request.caller).await;
-        let (moved, other) = self.note_victim(request, (to_dir, to_name), renamed)?;
+        let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         let places = [(request.node, name), (to_dir, to_name)];
         self.correct_links(unlinked, &places).await;
@@ -217,18 +218,9 @@ impl Filesystem {
 
     /// The directory that the kernel will take for dead if a change to this name succeeds.
     fn victim(&self, request: &Request, place: (Node, &Name)) -> Option<Ino> {
-        self.caches.victims.borrow().to_guard(request.pid, place)
-    }
-
-    fn note_victim<T>(
-        &self,
-        request: &Request,
-        place: (Node, &Name),
-        outcome: Result<T>,
-    ) -> Result<T> {
-        let is_stale = outcome.as_ref().is_err_and(|error| *error == Errno::STALE);
-        self.caches.victims.borrow_mut().answered(request.pid, place, is_stale);
-        outcome
+        let victim = self.caches.victims.borrow_mut().take_victim(request.pid, place);
+        // Under a spare id, each lookup gives a directory an id of its own, which nobody will miss.
+        victim.filter(|_| !self.caches.is_spare(place.0))
     }
 }
 

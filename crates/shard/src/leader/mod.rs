@@ -11,6 +11,7 @@ mod orphans;
 mod participant;
 mod query;
 mod recall;
+mod reservations;
 mod steering;
 mod submit;
 mod tokens;
@@ -75,6 +76,7 @@ pub struct Leader {
     tokens: RefCell<TokenTable>,
     heat: RefCell<HeatMap>,
     recalls: Recalls,
+    reservations: reservations::Reservations,
     transactions: Transactions,
     suspects: Suspects,
     activity: Activity,
@@ -124,6 +126,7 @@ impl Leader {
             tokens: RefCell::new(TokenTable::new(around.tokens_max)),
             heat: RefCell::default(),
             recalls: Recalls::default(),
+            reservations: Default::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),
             activity: Activity::default(),

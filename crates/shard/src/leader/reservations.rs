@@ -1,0 +1,61 @@
+//! Lets a mount that lost a race for a name win the next one.
+//!
+//! A removal that finds another directory than its sender's kernel expects fails with `ESTALE`.
+//! The kernel then looks the name up and tries again, but only once. So the sender reserves the
+//! name for that second try, and rivals stand back, holding nothing, until it is over.
+
+use std::{cell::RefCell, time::Duration};
+
+use baton_host::{Map, Time};
+use baton_wire::{
+    SessionId,
+    shard::{Detail, Refusal},
+    token::Token,
+};
+
+use super::Leader;
+use crate::state::{Command, draft::Footprint};
+
+/// The second try may never come: the lookup before it may find nothing to remove.
+const RESERVED_FOR: Duration = Duration::from_millis(300);
+/// How often a mount looks whether another's reservation is over.
+const RECHECK: Duration = Duration::from_millis(2);
+const RESERVATIONS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub struct Reservations(RefCell<Map<Token, (SessionId, Time)>>);
+
+impl Leader {
+    pub(super) async fn reserve(&self, session: SessionId, name: Token) -> Result<Detail, Refusal> {
+        while self.is_reserved_by_other(session, &name) {
+            self.host().sleep(RECHECK).await;
+        }
+        {
+            let (mut reserved, now) = (self.reservations.0.borrow_mut(), self.host().now());
+            reserved.retain(|_, (_, until)| *until > now);
+            if reserved.len() < RESERVATIONS_MAX {
+                reserved.insert(name, (session, now + RESERVED_FOR));
+            }
+        }
+        // Changes that are in the log already must be applied before the sender looks again.
+        self.propose(Command::Spare { inos: Vec::new() }).await?;
+        Ok(Detail::Done)
+    }
+
+    pub(super) fn end_reservation(&self, session: SessionId, name: &Token) -> Detail {
+        if !self.is_reserved_by_other(session, name) {
+            self.reservations.0.borrow_mut().remove(name);
+        }
+        Detail::Done
+    }
+
+    pub(super) fn meets_reservation(&self, session: SessionId, footprint: &Footprint) -> bool {
+        !self.reservations.0.borrow().is_empty()
+            && footprint.tokens().any(|token| self.is_reserved_by_other(session, token))
+    }
+
+    fn is_reserved_by_other(&self, session: SessionId, name: &Token) -> bool {
+        let reserved = self.reservations.0.borrow();
+        reserved.get(name).is_some_and(|(by, until)| *by != session && *until > self.host().now())
+    }
+}
