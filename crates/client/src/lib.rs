@@ -26,6 +26,7 @@ mod read_ahead;
 mod recall;
 mod request;
 mod runs;
+mod second_try;
 mod session;
 mod write;
 
@@ -37,7 +38,7 @@ use std::{
 use baton_chunks::Chunks;
 use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
-use baton_wire::{Errno, Ino, ShardId, council::Usage, fs::Name, token::Token};
+use baton_wire::{Errno, ShardId, council::Usage, token::Token};
 
 pub use files::{Access, Handle};
 pub use kernel::{Kernel, NoKernel};
@@ -86,8 +87,7 @@ struct Mount {
 
     /// The two names of each rename in flight.
     renames: RefCell<Vec<[Token; 2]>>,
-    /// The names that are reserved for a second try, latest first.
-    reserved: RefCell<Vec<(Ino, Name)>>,
+    reserved: RefCell<second_try::Reserved>,
 
     files: RefCell<files::Files>,
     /// One unit for each buffered byte.

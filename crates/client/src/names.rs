@@ -16,8 +16,6 @@ use crate::{
 
 /// How often a lookup starts again because the inode went between finding and reading it.
 const LOOKUP_TRIES: usize = 16;
-/// How many reservations are remembered. One that is forgotten runs out by itself.
-const RESERVED_MAX: usize = 64;
 
 /// Part of a directory at one instant, in the order of [`Name::cookie`].
 #[derive(Clone, Debug)]
@@ -149,8 +147,10 @@ impl Client {
         caller: Caller,
     ) -> Result<()> {
         let change = Change::Remove { dir, name: name.clone(), directory, victim, caller };
-        let outcome = self.change_name(self.session().await?, dir, name, change).await.map(drop);
-        self.after_race(victim.is_some() && outcome == Err(Errno::STALE), &mut [(dir, name)]).await;
+        let session = self.session().await?;
+        let race = self.enter_race(victim, &[(dir, name)]);
+        let outcome = self.change_name(session, dir, name, change).await.map(drop);
+        race.end(outcome == Err(Errno::STALE)).await;
         outcome
     }
 
@@ -171,6 +171,7 @@ impl Client {
             let (name, to_name) = (name.clone(), to_name.clone());
             Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, caller }
         };
+        let race = self.enter_race(victim, &[(dir, name), (to_dir, to_name)]);
         self.0.renames.borrow_mut().push(names.clone());
         let answer = if to_dir.shard() == dir.shard() {
             touched.extend(target);
@@ -183,30 +184,10 @@ impl Client {
         let place = self.0.renames.borrow().iter().position(|pair| *pair == names);
         place.map(|place| self.0.renames.borrow_mut().swap_remove(place));
         let answer = answer?;
-        let lost = victim.is_some() && answer.outcome == Err(Errno::STALE);
-        self.after_race(lost, &mut [(dir, name), (to_dir, to_name)]).await;
+        race.end(answer.outcome == Err(Errno::STALE)).await;
         match answer.outcome.clone()? {
             Detail::Renamed { moved, other } => Ok((moved, other)),
             _ => Err(unexpected(&answer)),
-        }
-    }
-
-    /// The kernel tries once more after `ESTALE`, so a mount that has `lost` reserves the names for
-    /// that try. It takes them in order, so that two losers cannot each hold one.
-    async fn after_race(&self, lost: bool, places: &mut [(Ino, &Name)]) {
-        places.sort();
-        for &(dir, name) in places.iter() {
-            let (place, query) =
-                ((dir, name.clone()), Query::Reserve { dir, name: name.clone(), hold: lost });
-            if lost {
-                // Failing to reserve only leaves the second try to its luck.
-                let _ = self.ask(dir.shard(), query).await;
-                let mut reserved = self.0.reserved.borrow_mut();
-                reserved.truncate(RESERVED_MAX);
-                reserved.insert(0, place);
-            } else if self.0.reserved.borrow_mut().extract_if(.., |p| *p == place).count() > 0 {
-                self.spawn(|client| async move { drop(client.ask(dir.shard(), query).await) });
-            }
         }
     }
 

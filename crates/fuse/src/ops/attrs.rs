@@ -91,6 +91,13 @@ impl Filesystem {
     /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
     /// The pages keep their old version, so the next `GETATTR` purges them.
     pub(super) async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
+        // A file that is being rewritten here is as restless as one that another node rewrites.
+        let now = self.host().now();
+        self.caches.with_inode(ino, |inode| {
+            if inode.told().size > 0 {
+                inode.recalled_at = Some(now);
+            }
+        });
         let attr = self.client.set_attr(ino, set).await?;
         let now = self.caches.tick();
         self.caches.with_inode(ino, |inode| inode.cut(&attr, now));

@@ -21,7 +21,7 @@ use crate::{
     },
 };
 
-/// How long after a recall a file is opened past the page cache.
+/// How long after a recall or a truncation a file is opened past the page cache.
 const COOL_DOWN: Duration = Duration::from_secs(5);
 /// How soon, and at last how often, a file whose pages have no token is checked for changes.
 const POLL_FIRST: Duration = Duration::from_millis(2);
@@ -224,13 +224,14 @@ impl Filesystem {
             self.client.write(handle, args.offset, data).await?;
             (args.offset, len)
         };
-        let now = self.caches.tick();
-        self.caches.with_inode(ino, |inode| inode.wrote_up_to(args.offset + len, request.pid, now));
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
             self.caches.purge_written(ino, wrong_from, wrong_len).await;
         }
+        // Only now may the door tell the larger size: a page padded with zeros could lie within it.
+        let now = self.caches.tick();
+        self.caches.with_inode(ino, |inode| inode.wrote_up_to(args.offset + len, request.pid, now));
         // `pwritev2` can ask this of a single write.
         if args.flags as i32 & libc::O_DSYNC != 0 && !file.flags.has(libc::O_DSYNC) {
             self.client.sync(handle).await?;

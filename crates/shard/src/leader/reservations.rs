@@ -16,8 +16,9 @@ use baton_wire::{
 use super::Leader;
 use crate::state::{Command, draft::Footprint};
 
-/// The second try may never come: the lookup before it may find nothing to remove.
-const RESERVED_FOR: Duration = Duration::from_millis(300);
+/// A mount ends its reservations itself. This covers one that has died, and is no longer than the
+/// window that others wait for anyway.
+const RESERVED_FOR: Duration = baton_wire::timing::WINDOW;
 /// How often a mount looks whether another's reservation is over.
 const RECHECK: Duration = Duration::from_millis(2);
 const RESERVATIONS_MAX: usize = 4096;
