@@ -20,6 +20,7 @@ Now a leader answers any campaign with a heartbeat.
 
 The second row alone took the idle node to 1.08% (shard thread 0.70), on 20 nodes and a busy machine, one run each. The
 third is affordable because changes wait 2.1 s for the dead node's window in any case; only reads are delayed.
+With it, 20 nodes on a quiet machine idled at 0.63% (shard thread 0.35).
 
 **Not chosen.** Stopping heartbeats altogether, and letting the council's view of liveness start elections, would be cheaper
 still. But a shard could then not replace its leader while the council was itself without one.
