@@ -32,7 +32,7 @@ their subject lines.
 - [Noticing a dead leader](noticing-a-dead-leader.md), and [what its successor may show at once](calm-reads-after-a-death.md)
 - [Detours to a leader](detours-to-a-leader.md), and [connections after a partition](connections-after-a-partition.md)
 - [Repair has no plan](repair-from-the-map.md), and [evening out](evening-out.md)
-- [Freeing unlinked files](freeing-unlinked-files.md)
+- [Freeing unlinked files](freeing-unlinked-files.md), and [how space comes back](space-comes-back.md)
 
 **Speed**
 
@@ -41,6 +41,7 @@ their subject lines.
 - [Following the caller](following-the-caller.md), and [wake-ups: what did not help](wake-ups.md)
 - [The first touch of memory](first-touch-of-memory.md), and [hedging and caches](hedging-and-caches.md)
 - [Does space come back on real disks?](space-comes-back.md)
+- [Wider workloads](wider-workloads.md)
 - [Starting hundreds of nodes](starting-hundreds-of-nodes.md)
 
 **Evidence**
