@@ -19,6 +19,17 @@ cannot show here; the checker on one machine covers that. The commands are in [d
 | one daemon stopped for 15 s | 10.0 s | 2.0 s |
 | one machine's programs frozen for 5 s; no error anywhere | 6.1 s | 2.2 s |
 
-**The main job with 3 ms round trips**, on the same machines, paced at 4 tasks a second, one run: each node's median task took
+**Second run**, after the last fixes, on new machines and with other victims: 200 s, 297,969 calls. Again every promise was kept and
+`baton fsck` was clean.
+
+| Fault | Longest wait for the victims' files | for other files |
+|---|---|---|
+| power cut of one node | 12.1 s | 3.1 s |
+| power cut of two nodes, 6 s apart | 16.5 s | 2.2 s |
+| power cut of all seven | mounted again 1.7 s after the nodes were started | |
+| two nodes cut off for 22 s (their own calls failed within 17.6 s) | 11.2 s | 2.2 s |
+| one daemon stopped for 15 s | 10.4 s | 1.9 s |
+
+**The main job with 3 ms round trips**, on the first run's machines, paced at 4 tasks a second, one run: each node's median task took
 315 to 424 ms and its worst 422 to 471 ms, with no error or wrong answer. We did not profile it. By count, about 80 cold reads
 from other nodes, one after another, would explain most of that.
