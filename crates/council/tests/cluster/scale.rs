@@ -6,7 +6,7 @@ use crate::harness::{Cluster, secs};
 
 #[test]
 fn hundreds_of_nodes_cost_a_few_packets_each_and_outlive_their_leader() {
-    let nodes = std::env::var("COUNCIL_NODES").map_or(400, |nodes| nodes.parse().unwrap());
+    let nodes = std::env::var("COUNCIL_NODES").map_or(1000, |nodes| nodes.parse().unwrap());
     let cluster = Cluster::start(1, nodes);
     cluster.world.run_for(secs(1.0));
     cluster.world.reset_counters();
