@@ -106,6 +106,26 @@ fn flock_waiters_on_other_nodes_are_served_in_turn() {
 }
 
 #[test]
+fn a_lock_is_free_on_every_node_as_soon_as_its_last_close_returns() {
+    let cluster = Cluster::up();
+    let take_turns = || {
+        // A program that another test starts would keep a shared descriptor open for a moment.
+        // SAFETY: this thread uses only descriptors that it opens from here on.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_FILES) }, 0);
+        let mut file = open(&cluster.mount(0));
+        for turn in 1..300 {
+            let next = open(&cluster.mount(turn % 5));
+            file.try_lock().unwrap();
+            fcntl(&file, F_OFD_SETLK, F_WRLCK, 0, 0).unwrap();
+            file = next;
+            let in_the_way = (turn % 2 == 0).then(|| fcntl(&file, F_GETLK, F_WRLCK, 0, 0).unwrap());
+            assert!(in_the_way.is_none_or(|lock| c_int::from(lock.l_type) == F_UNLCK));
+        }
+    };
+    thread::scope(|scope| drop(scope.spawn(take_turns)));
+}
+
+#[test]
 fn a_signal_ends_a_wait_for_a_lock_and_leaves_nothing_queued() {
     extern "C" fn ignore(_: c_int) {}
     // SAFETY: all zeros is a valid `sigaction`, and the handler does nothing.

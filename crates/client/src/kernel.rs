@@ -18,6 +18,11 @@ pub trait Kernel {
     /// This mount's own change or commit has replaced the inode's attributes. No recall follows.
     fn changed(&self, _ino: Ino) {}
 
+    /// Finishes once the client has been given every request that the kernel has queued by now.
+    fn caught_up(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
     /// Called after each renewal.
     fn window_moved(&self, _until: Time) {}
 }

@@ -1,13 +1,15 @@
 //! `fcntl` and `flock` locks. The shard's log holds them; the mount remembers only enough to write
 //! through inside them and to drop them at close.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{collections::BTreeMap, future::pending, rc::Rc};
 
 use baton_host::{Either, race};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Lock, LockFamily, LockMode},
     shard::{Answer, Change, Detail, Query, ticket},
+    timing::HOLD,
+    token::AwaitReleases,
 };
 
 use crate::{Client, Handle, Result, files::File, patience::Patience, request::unexpected};
@@ -84,6 +86,22 @@ impl Client {
         wait: bool,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
+        let outcome = self.request_lock(handle, lock, wait, interrupted).await;
+        if outcome != Err(Errno::AGAIN) || self.test_lock(handle, lock).await?.is_some() {
+            return outcome;
+        }
+        // The way is clear now. A lock that is in it next was granted during this call, so a
+        // second refusal is not on account of a handle that had been closed before.
+        self.request_lock(handle, lock, false, pending()).await
+    }
+
+    async fn request_lock(
+        &self,
+        handle: Handle,
+        lock: Lock,
+        wait: bool,
+        interrupted: impl Future<Output = ()>,
+    ) -> Result<()> {
         let open = self.handle(handle)?;
         let file = &open.file;
         self.await_releases(file).await?;
@@ -117,15 +135,37 @@ impl Client {
     }
 
     /// A lock that would stand in the way of this one.
+    ///
+    /// Its holder may have closed the file already, with the unlock still on its way. So a lock is
+    /// believed only if it is there after its mount has been asked to finish such unlocks.
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<Lock>> {
         let open = self.handle(handle)?;
         self.await_releases(&open.file).await?;
-        let ino = open.file.ino;
-        let answer = self.ask(ino.shard(), Query::TestLock { ino, lock }).await?;
-        match answer.outcome {
-            Ok(Detail::Conflict(conflict)) => Ok(conflict),
-            _ => Err(unexpected(&answer)),
+        let (ino, mut asked) = (open.file.ino, vec![self.0.host.node()]);
+        loop {
+            let answer = self.ask(ino.shard(), Query::TestLock { ino, lock }).await?;
+            let Ok(Detail::Conflict(conflict)) = answer.outcome else {
+                return Err(unexpected(&answer));
+            };
+            let Some((holder, held)) = conflict else { return Ok(None) };
+            if asked.contains(&holder.node) {
+                return Ok(Some(held));
+            }
+            asked.push(holder.node);
+            // A mount that does not answer may be dead, and then its locks last until its fence.
+            if self.0.map.get().nodes.get(&holder.node).is_some_and(|node| !node.silent) {
+                let _ = self.0.rpc.call(holder.node, &AwaitReleases { ino }, HOLD).await;
+            }
         }
+    }
+
+    pub(crate) async fn on_await_releases(self, AwaitReleases { ino }: AwaitReleases) {
+        let Some(file) = self.file_if_open(ino) else { return };
+        let released = async {
+            self.0.kernel.caught_up().await;
+            file.changed.until(|| file.releasing.get() == 0).await;
+        };
+        let _ = self.0.host.timeout(HOLD, released).await;
     }
 
     /// `close` returns before the release that drops its `flock` and open-file-description locks,

@@ -29,6 +29,8 @@ impl Client {
         self.0.rpc.serve(move |_, recall| client.clone().on_recall_write(recall));
         let client = self.clone();
         self.0.rpc.serve(move |_, census| client.clone().on_census(census));
+        let client = self.clone();
+        self.0.rpc.serve(move |_, request| client.clone().on_await_releases(request));
         for method in [Recall::METHOD, RecallWrite::METHOD, Census::METHOD] {
             self.0.rpc.restrict(method, &[Role::Shard]);
         }

@@ -242,8 +242,8 @@ pub enum Detail {
         compact: Option<(u64, u64)>,
     },
     Xattrs(Vec<(Bytes, Bytes)>),
-    /// A lock that stands in the way. Its pid is 0 if it is held on another node.
-    Conflict(Option<Lock>),
+    /// A lock that stands in the way, and its holder. Its pid is 0 if that is another node.
+    Conflict(Option<(SessionId, Lock)>),
     Queued {
         ticket: u64,
     },

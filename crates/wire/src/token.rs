@@ -78,3 +78,11 @@ pub struct Census {
     pub inos: Vec<Ino>,
 }
 call!(302, Mount, Census => Option<Vec<Ino>>);
+
+/// One mount asks another to answer once it has dropped the locks of every handle on this file
+/// whose last `close` has returned. The kernel tells a mount of those only afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitReleases {
+    pub ino: Ino,
+}
+call!(303, Mount, AwaitReleases => ());

@@ -12,7 +12,7 @@ use std::{
 use baton_client::Kernel;
 use baton_host::{Map, Time};
 use baton_wire::{Ino, ShardId, fs::Kind, token::Token};
-use futures::future::LocalBoxFuture;
+use futures::{FutureExt, future::LocalBoxFuture};
 
 use super::{
     AFTERLIFE, Caches,
@@ -59,6 +59,14 @@ impl Kernel for Link {
     fn changed(&self, ino: Ino) {
         if let Some(caches) = self.caches().filter(|caches| !caches.try_drop_attr(ino)) {
             caches.host.clone().spawn(async move { caches.drop_attr(ino).await });
+        }
+    }
+
+    /// The kernel's queue is first in, first out, so a request of our own marks its end.
+    fn caught_up(&self) -> LocalBoxFuture<'static, ()> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.door.knock(Ino::default()).map(drop)),
+            None => Box::pin(async {}),
         }
     }
 

@@ -122,7 +122,7 @@ impl Leader {
         let locks = self.records().locks(ino);
         Detail::Conflict(locks.obstacle(&Claim { session, lock }).map(|held| {
             let pid = if held.session.node == session.node { held.lock.pid } else { 0 };
-            Lock { pid, ..held.lock }
+            (held.session, Lock { pid, ..held.lock })
         }))
     }
 

@@ -36,7 +36,7 @@ async fn queue(farm: &Farm, mount: &Mount, ino: Ino, lock: Lock) -> (u64, Backgr
 async fn obstacle(mount: &Mount, ino: Ino, lock: Lock) -> Option<(LockMode, u64, u64)> {
     let outcome = mount.ask(ino, Query::TestLock { ino, lock }).await.outcome;
     let Ok(Detail::Conflict(lock)) = outcome else { panic!("{outcome:?}") };
-    lock.map(|lock| (lock.mode, lock.start, lock.end))
+    lock.map(|(_, lock)| (lock.mode, lock.start, lock.end))
 }
 
 async fn set_up(farm: &Farm) -> ([Mount; 3], Ino) {
