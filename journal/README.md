@@ -25,6 +25,8 @@ their subject lines.
 - [A mount keeps its tokens through its own changes](tokens-through-own-changes.md)
 - [Keeping the kernel's caches right](kernel-coherence.md)
 - [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md), and [locks that end at close](locks-that-end-at-close.md)
+- [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md)
+- [A buffered commit is never given up](commits-are-never-given-up.md)
 - [Checking a seat's disk when there is no council](a-council-with-nobody-to-check-it.md)
 
 **Back in seconds**

@@ -14,3 +14,16 @@ shards and declines to lead for a minute; without that, the council's preference
 **Wrong first version.** A detour was kept for 5 s. So a leader that merely stalled for a second sent every mount round it,
 took their tokens away and deposed itself. We saw that on reading it again, not in a run. A mount now probes the direct path
 as soon as it takes a detour.
+
+## A leader that cannot reach its peer
+
+**Problem.** Only mounts had a detour. A cut between two leaders failed every rename, link and rmdir that needed both. Writing
+the test for that showed a worse case: a leader that could not reach a *mount* could not recall its write token either. So it
+seized the token after 12 s, and a healthy node lost buffered writes, although its own detour worked all along.
+
+**Options.** Handing the shard over does not help, since the next leader may have a cut of its own, and it voids every token.
+Sharing the mount's code would have brought along its probes, which exist because a mount's detour costs it its tokens.
+
+**Choice.** After one silent attempt, a leader makes each call twice at once: directly, and through a member of its own shard
+(`shard/src/relay.rs`). It stops when the direct answer comes first. All of these calls could already arrive twice, so there is
+nothing to probe and no timer. A cut costs 0.6 s once. Read tokens need no relay: the council revokes them.

@@ -103,7 +103,14 @@ impl Attacker {
         let shard: ShardId = Ino::ROOT.shard();
         let leader = self.map.get().shards[&shard].leader.unwrap();
         let (session, done_below) = (self.session, self.seq + 1);
-        let header = Header { session, shard, expiry: 0, done_below, seen_below: done_below };
+        let header = Header {
+            session,
+            shard,
+            expiry: 0,
+            done_below,
+            abandoned_below: 0,
+            seen_below: done_below,
+        };
         let (rpc, rng, count) = (&self.rpc, &mut self.rng, 0..CALLS_PER_ROUND as u64);
         self.seq += count.end;
         let submits: Vec<_> = (count.clone())

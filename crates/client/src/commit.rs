@@ -172,13 +172,12 @@ impl Client {
             self.release_token(session, token).await;
         } else {
             let write = Change::Write { ino, extents, mtime, token: Some(token.number), release };
-            match self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write).await {
-                Ok(answer) => answer.outcome.map(drop)?,
-                Err(Abandoned) => {
-                    self.upload_again(file, token, batches);
-                    return Ok(());
-                }
+            let answer = self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write).await?;
+            if answer.outcome == Err(Errno::AGAIN) {
+                self.upload_again(file, token, batches);
+                return Ok(());
             }
+            answer.outcome?;
             self.0.commits.update(|commits| commits + 1);
         }
         let mut slot = file.buffer.borrow_mut();
@@ -192,8 +191,7 @@ impl Client {
         Ok(())
     }
 
-    /// A commit has no known outcome. Repeating it is harmless, since we hold the token and nothing
-    /// can come between, but a chunk may be named by only one change.
+    /// The commit took so long that the stores have taken its chunks for garbage.
     fn upload_again(&self, file: &Rc<File>, token: WriteToken, batches: usize) {
         let slot = file.buffer.borrow();
         let Some(buffer) = slot.as_ref().filter(|buffer| buffer.token == token) else { return };

@@ -37,6 +37,7 @@ pub(crate) struct Channel {
     shard: ShardId,
     next_seq: Cell<u64>,
     unanswered: RefCell<BTreeSet<u64>>,
+    abandoned_below: Cell<u64>,
     seen_below: Cell<u64>,
     seen_sent: Cell<u64>,
     reporting: Cell<bool>,
@@ -75,13 +76,13 @@ impl Pending<'_> {
     }
 
     fn is_cancelled(&self) -> bool {
-        !self.channel.unanswered.borrow().contains(&self.seq)
+        self.seq < self.channel.abandoned_below.get()
     }
 
-    /// Gives up on this change. The next request's `done_below` then cancels it, so it cannot land
-    /// after an unlock. That number cannot skip older changes, so they are given up too.
+    /// Gives up on this change. The next request's header then cancels it, so it cannot land after
+    /// an unlock. That number cannot skip older changes, so they are given up too.
     fn abandon(&self) {
-        self.channel.unanswered.borrow_mut().retain(|seq| *seq > self.seq);
+        self.channel.abandoned_below.update(|below| below.max(self.seq + 1));
         if self.client.session_is(self.channel.session) {
             self.client.void_tokens(Some(self.channel.shard));
         }
@@ -126,6 +127,7 @@ impl Client {
                 shard,
                 next_seq: Cell::new(1),
                 unanswered: RefCell::default(),
+                abandoned_below: Cell::new(1),
                 seen_below: Cell::new(1),
                 seen_sent: Cell::new(1),
                 reporting: Cell::new(false),
@@ -177,7 +179,8 @@ impl Client {
         Pending { client: self, channel, touched, seq }
     }
 
-    /// Repeats the change under one number until it has an outcome (I6).
+    /// Repeats the change under one number until it has an outcome (I6). A buffered one is repeated
+    /// for as long as the session lasts, since only its receipt can say whether the data was saved.
     pub(crate) async fn finish(
         &self,
         pending: Pending<'_>,
@@ -187,8 +190,9 @@ impl Client {
         let mut submit = Submit { header: self.header(channel), seq: pending.seq, change };
         let mut retries = Retries::new(self, WORKING_MAX);
         while self.session_is(channel.session)
-            && !pending.is_cancelled()
-            && retries.patience.check(format_args!("shard {shard}")).is_ok()
+            && (submit.change.is_buffered()
+                || !pending.is_cancelled()
+                    && retries.patience.check(format_args!("shard {shard}")).is_ok())
         {
             submit.header = self.header(channel);
             let flight = Flight::begin(&self.0.cache, shard);
@@ -225,6 +229,7 @@ impl Client {
             shard: channel.shard,
             expiry: self.0.session.borrow().expiry,
             done_below: channel.done_below(),
+            abandoned_below: channel.abandoned_below.get(),
             seen_below: channel.seen_below.get(),
         }
     }

@@ -16,6 +16,7 @@
 mod fitness;
 mod leader;
 mod peer;
+mod relay;
 mod replica;
 mod role;
 mod state;

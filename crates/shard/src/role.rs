@@ -12,12 +12,14 @@ use baton_wire::{
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Header, Refusal, Submit},
     timing::HOLD,
+    token::RecallWrite,
 };
 
 use crate::{
     Config, Error,
     leader::{Leader, Surroundings},
     peer::{Finish, Offer, Propose, Relayed, Resolve, Sight},
+    relay,
     replica::Replica,
     state::ShardMachine,
 };
@@ -107,6 +109,11 @@ impl ShardRole {
         let Surroundings { rpc, fitness, .. } = self.around.clone();
         let host = rpc.host().clone();
         rpc.serve(move |_, Offer| std::future::ready(fitness.is_fit(host.now())));
+        relay::serve::<Sight>(&rpc);
+        relay::serve::<Propose>(&rpc);
+        relay::serve::<Finish>(&rpc);
+        relay::serve::<Resolve>(&rpc);
+        relay::serve::<RecallWrite>(&rpc);
 
         self.around.rpc.serve(move |from, detour: Detour| {
             let rpc = rpc.clone();

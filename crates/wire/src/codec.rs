@@ -1,7 +1,7 @@
 //! Encoding, and the traits that tie a message to its number and its reply.
 //!
 //! Method numbers come in blocks: 100 council, 200 shard, 300 tokens, 400 store, 500 consensus,
-//! 600 between shards, 700 administration.
+//! 600 between shards, 700 administration. A call that one shard role relays for another adds 1000.
 
 use serde::{Serialize, de::DeserializeOwned};
 

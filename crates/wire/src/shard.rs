@@ -31,6 +31,9 @@ pub struct Header {
     /// The session's changes to this shard below this number are answered or abandoned. The shard
     /// forgets their outcomes, and refuses any that arrives late (I6).
     pub done_below: u64,
+    /// Those below this number are refused as well, unless they are
+    /// [buffered](Change::is_buffered): the sender never gives up on those.
+    pub abandoned_below: u64,
     /// The sender's caches, the kernel's included, reflect its own changes below this number.
     ///
     /// A mount keeps its tokens through its own changes. From the moment that such a change is
@@ -125,7 +128,7 @@ pub enum Change {
     /// Lays extents over the file, in order, and grows it to cover them.
     ///
     /// With `token` these were buffered: `EIO` unless the session still holds it, and `release`
-    /// gives it back. Without, they are written through, after recalling any other holder.
+    /// gives it back; `EAGAIN` if a chunk has been condemned, and must be stored anew. Without, they are written through, after recalling any other holder.
     Write { ino: Ino, extents: Vec<Extent>, mtime: Timestamp, token: Option<u64>, release: bool },
     /// Writes at the end of the file, after recalling any other holder. Gives [`Detail::Appended`].
     Append { ino: Ino, data: Data },
@@ -141,6 +144,14 @@ pub enum Change {
     Lock { ino: Ino, lock: Lock, wait: bool },
     /// Leaves the queue. Gives [`Detail::Cancelled`], or nothing if the lock was granted first.
     CancelLock { ino: Ino, ticket: u64 },
+}
+
+impl Change {
+    /// Whether it commits writes whose calls have returned. Its write token orders it against
+    /// everything else, so it may land however late.
+    pub fn is_buffered(&self) -> bool {
+        matches!(self, Self::Write { token: Some(_), .. })
+    }
 }
 
 /// The ticket that a session's change gets if it is a lock that has to wait. Its sender can work

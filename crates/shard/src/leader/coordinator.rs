@@ -15,7 +15,6 @@ use baton_wire::{
     Call, Ino, NodeId, SessionId, ShardId,
     map::ShardInfo,
     shard::{Change, Refusal},
-    timing::HOLD,
 };
 use futures::future::join_all;
 
@@ -30,8 +29,6 @@ use crate::{
     },
 };
 
-/// A leader answers within [`HOLD`], so silence for this long means that it is not there.
-const ATTEMPT: Duration = HOLD.saturating_mul(2);
 const RETRY: Duration = Duration::from_millis(25);
 /// How long to keep asking another shard. Claims elsewhere are held meanwhile, so it is only long
 /// enough for a recall from a dead node.
@@ -323,7 +320,7 @@ impl Leader {
         patience: Duration,
     ) -> Result<T, Refusal>
     where
-        C: Call<Reply = Result<T, Refusal>>,
+        C: Call<Reply = Result<T, Refusal>> + Clone,
     {
         let asking = async {
             let announced = || self.map.get().shards.get(&shard).and_then(|info| info.leader);
@@ -332,9 +329,8 @@ impl Leader {
                 let known = announced();
                 let replaced = self.map.changed().until(|| announced() != known);
                 let reply = match next {
-                    Some(node) => match race(self.rpc.call(node, request, ATTEMPT), replaced).await
-                    {
-                        Either::Left(reply) => reply.ok(),
+                    Some(node) => match race(self.routes.call(node, request), replaced).await {
+                        Either::Left(reply) => reply,
                         Either::Right(()) => Some(Err(Refusal::NotLeader(announced()))),
                     },
                     None => None,

@@ -44,6 +44,7 @@ use self::{
 use crate::{
     fitness::Fitness,
     peer::Ballot,
+    relay::Routes,
     state::{
         Command, Outcome, ShardMachine, change::Receipt, draft::Draft, intents::TxnId,
         records::Records,
@@ -66,6 +67,7 @@ pub struct Leader {
     rpc: Rpc,
     map: MapWatch,
     fitness: Rc<Fitness>,
+    routes: Routes,
     shard: ShardId,
     term: u64,
     group: Group<ShardMachine>,
@@ -114,6 +116,7 @@ impl Leader {
         group: Group<ShardMachine>,
     ) -> Rc<Self> {
         let leader = Rc::new(Self {
+            routes: Routes::new(around.rpc.clone(), around.map.clone(), shard),
             rpc: around.rpc,
             map: around.map,
             fitness: around.fitness,

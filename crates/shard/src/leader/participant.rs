@@ -103,7 +103,7 @@ impl Leader {
     fn sender_of(&self, proposal: &Propose) -> Sender {
         let session = proposal.session;
         let waits =
-            proposal.own_seq.is_some_and(|s| !self.tokens.borrow().is_abandoned(session, s));
+            proposal.own_seq.is_some_and(|s| !self.tokens.borrow().is_abandoned(session, s, false));
         let keeps = proposal.steps.iter().find_map(|step| match step {
             Step::Bind { dir, .. } if waits => Some(Keeps::Within(*dir)),
             _ => None,

@@ -11,15 +11,16 @@ use baton_wire::{
     Ino, SessionId,
     council::Revoke,
     shard::Refusal,
-    timing::{HOLD, SEIZE_AFTER},
+    timing::SEIZE_AFTER,
     token::{Progress, Recall, RecallWrite, Stamp, Token, WriteToken},
 };
 
 use super::{Leader, tokens::Sender};
-use crate::state::{Command, draft::Footprint, inode::Writer};
+use crate::{
+    relay::ATTEMPT,
+    state::{Command, draft::Footprint, inode::Writer},
+};
 
-/// A mount answers within [`HOLD`], so silence for this long means that it is not there.
-const ATTEMPT: Duration = HOLD.saturating_mul(2);
 /// How long a mount may work on a recall before the council is asked to void its tokens.
 const WORKING_MAX: Duration = Duration::from_secs(3);
 /// The pause before asking again, after an answer that came early or not at all.
@@ -228,7 +229,7 @@ impl Leader {
         while self.host().now() - progress_at < SEIZE_AFTER || self.records().is_fenced(session) {
             let pause = self.host().now() + RETRY;
             let recall = RecallWrite { session, token };
-            if let Ok(Progress::Working(now)) = self.rpc.call(session.node, &recall, ATTEMPT).await
+            if let Some(Progress::Working(now)) = self.routes.call(session.node, &recall).await
                 && Some(now) > progress
             {
                 (progress, progress_at) = (Some(now), self.host().now());

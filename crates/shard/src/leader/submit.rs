@@ -91,6 +91,7 @@ impl Leader {
             session: header.session,
             seq,
             done_below: header.done_below,
+            abandoned_below: header.abandoned_below,
             now: Default::default(),
             change,
             evidence: Evidence {
@@ -105,7 +106,7 @@ impl Leader {
 
     /// The outcomes that need no entry of their own.
     fn settled_without_log(&self, order: &Order) -> Option<Receipt> {
-        if self.tokens.borrow().is_abandoned(order.session, order.seq) {
+        if self.tokens.borrow().is_abandoned(order.session, order.seq, order.change.is_buffered()) {
             return Some(Receipt::bare(Err(Errno::IO)));
         }
         // If a stray copy of the request later gets the token, it is recalled like any other.

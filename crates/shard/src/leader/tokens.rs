@@ -53,6 +53,7 @@ struct Holder {
 #[derive(Default)]
 struct SessionState {
     done_below: u64,
+    abandoned_below: u64,
     seen_below: u64,
     /// Its grants up to this serial are void. They are left for the sweep to remove.
     void_through: u64,
@@ -119,6 +120,7 @@ impl TokenTable {
     pub fn hear(&mut self, header: &Header) -> bool {
         let state = self.sessions.entry(header.session).or_default();
         state.done_below = state.done_below.max(header.done_below);
+        state.abandoned_below = state.abandoned_below.max(header.abandoned_below);
         state.seen_below = state.seen_below.max(header.seen_below);
         let before = self.ahead.len();
         while let Some(first) = state.ahead.first_entry().filter(|e| *e.key() < state.seen_below) {
@@ -136,8 +138,11 @@ impl TokenTable {
     }
 
     /// The session no longer waits for this change, so it would not keep its caches in step.
-    pub fn is_abandoned(&self, session: SessionId, seq: u64) -> bool {
-        self.sessions.get(&session).is_some_and(|s| seq < s.done_below.max(s.seen_below))
+    pub fn is_abandoned(&self, session: SessionId, seq: u64, is_buffered: bool) -> bool {
+        self.sessions.get(&session).is_some_and(|state| {
+            seq < state.done_below.max(state.seen_below)
+                || seq < state.abandoned_below && !is_buffered
+        })
     }
 
     /// Every session that has been heard from and not dropped.

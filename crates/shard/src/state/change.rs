@@ -22,6 +22,7 @@ pub struct Order {
     pub session: SessionId,
     pub seq: u64,
     pub done_below: u64,
+    pub abandoned_below: u64,
     pub now: Timestamp,
     pub change: Change,
     pub evidence: Evidence,
@@ -81,7 +82,7 @@ pub fn apply(draft: &mut Draft, order: &Order) {
     if records.is_fenced(session) {
         return;
     }
-    sessions::retire(records, session, order.done_below);
+    sessions::retire(records, session, order.done_below, order.abandoned_below);
     if let Some(receipt) = records.receipt(session, order.seq) {
         draft.outcome.receipt = Some(receipt);
         return;
@@ -101,7 +102,8 @@ pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, St
     if draft.records.is_fenced(order.session) {
         return Err(Stall::Fenced);
     }
-    if order.seq < draft.records.floors(order.session).change {
+    let floors = draft.records.floors(order.session);
+    if order.seq < if order.change.is_buffered() { floors.change } else { floors.unbuffered } {
         return Err(Stall::Abandoned);
     }
     draft.now = order.now;

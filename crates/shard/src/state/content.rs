@@ -57,7 +57,11 @@ pub fn write(
     if mtime.nanos >= NANOS_PER_SECOND {
         return Err(Errno::INVAL.into());
     }
-    extents.iter().try_for_each(|extent| check_extent(draft, session, ino, extent))?;
+    match extents.iter().try_for_each(|extent| check_extent(draft, session, ino, extent)) {
+        // A chunk was condemned, but the bytes are still in the sender's buffer.
+        Err(Errno::IO) if token.is_some() => return Err(Errno::AGAIN.into()),
+        checked => checked?,
+    }
     let extents = extents.iter().filter(|extent| extent.data.size() > 0);
     if let Some(end) = extents.clone().map(Extent::end).max() {
         rewrite(draft, ino, mtime, size.max(end), extents.cloned().map(Piece::Data).collect())?;

@@ -44,6 +44,8 @@ struct Fence {
 pub struct Floors {
     /// Changes below this number are refused.
     pub change: u64,
+    /// So are those below this one, unless they are buffered. It is never the lower of the two.
+    pub unbuffered: u64,
     /// New chunks below this number are refused.
     pub chunk: u64,
 }
@@ -104,12 +106,14 @@ fn fence_key(node: NodeId) -> Key {
 }
 
 /// Forgets the outcomes of the session's changes below `done_below`, and refuses those from now on.
-pub fn retire(records: Records, session: SessionId, done_below: u64) {
+pub fn retire(records: Records, session: SessionId, done_below: u64, abandoned_below: u64) {
     /// Up to this many keys are deleted blindly, which is cheaper than looking which exist.
     const FEW: u64 = 8;
 
     let floors = records.floors(session);
-    if done_below <= floors.change {
+    let done_below = done_below.max(floors.change);
+    let unbuffered = floors.unbuffered.max(done_below).max(abandoned_below);
+    if (done_below, unbuffered) == (floors.change, floors.unbuffered) {
         return;
     }
     if done_below - floors.change <= FEW {
@@ -117,7 +121,7 @@ pub fn retire(records: Records, session: SessionId, done_below: u64) {
     } else {
         records.clear(receipt_key(session, floors.change), receipt_key(session, done_below));
     }
-    records.set_floors(session, Floors { change: done_below, ..floors });
+    records.set_floors(session, Floors { change: done_below, unbuffered, ..floors });
 }
 
 pub fn fence(draft: &Draft, through: u64, sessions: &[Expired]) {

@@ -49,6 +49,7 @@ impl Shard {
             session: SESSION,
             seq,
             done_below: 0,
+            abandoned_below: 0,
             now,
             change,
             evidence,
@@ -321,6 +322,6 @@ fn deleting_everything_leaves_only_the_root_and_the_session() {
     let garbage = shard.records().garbage(u64::MAX, usize::MAX);
     assert_eq!(garbage.len(), 1000);
     shard.apply(Command::Collected { index: garbage[999].index, chunk: garbage[999].chunk });
-    sessions::retire(shard.records(), SESSION, u64::MAX);
+    sessions::retire(shard.records(), SESSION, u64::MAX, 0);
     assert_eq!(shard.table.range(&[], &[u8::MAX], usize::MAX).len(), 2);
 }

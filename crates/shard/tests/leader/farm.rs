@@ -203,7 +203,7 @@ impl Mount {
         let done_below = unanswered.first().copied().unwrap_or(*last + 1);
         let seen_below = if self.catches_up.get() { done_below } else { 0 };
         let expiry = self.map.get().expiry;
-        Header { session: self.session, shard, expiry, done_below, seen_below }
+        Header { session: self.session, shard, expiry, done_below, abandoned_below: 0, seen_below }
     }
 
     pub fn draw(&self, shard: ShardId) -> u64 {

@@ -1,6 +1,7 @@
 //! Whole clusters in the simulated world: random seeds, and races told as scripts.
 
 mod costs;
+mod cuts;
 mod damage;
 mod differential;
 mod healing;

@@ -1,0 +1,89 @@
+//! A leader's way round a cut link: another node's shard role makes the call for it.
+//!
+//! Once a peer has been silent, each call goes to it both directly and through a relay, until the
+//! direct one is answered first. Any call may arrive twice in any case.
+
+use std::{cell::RefCell, pin::pin, time::Duration};
+
+use baton_host::{Either, Map, race};
+use baton_rpc::{MapWatch, Rpc};
+use baton_wire::{Address, Call, NodeId, Role, ShardId, timing::HOLD};
+use serde::{Deserialize, Serialize};
+
+/// Whoever is called answers within [`HOLD`], so silence for this long means that it is not there.
+pub const ATTEMPT: Duration = HOLD.saturating_mul(2);
+
+/// Asks a shard role to make this call, and to pass back the reply if one comes.
+#[derive(Serialize, Deserialize)]
+struct Via<C> {
+    node: NodeId,
+    request: C,
+}
+
+impl<C: Call> Call for Via<C> {
+    const METHOD: u16 = 1000 + C::METHOD;
+    const TO: Role = Role::Shard;
+    type Reply = Option<C::Reply>;
+}
+
+/// Makes calls of this type for other shard roles.
+pub fn serve<C: Call>(rpc: &Rpc) {
+    let relay = rpc.clone();
+    rpc.serve(move |_, Via::<C> { node, request }| {
+        let relay = relay.clone();
+        async move { relay.call(node, &request, ATTEMPT).await.ok() }
+    });
+    rpc.restrict(Via::<C>::METHOD, &[Role::Shard]);
+}
+
+/// One leader's routes.
+pub struct Routes {
+    rpc: Rpc,
+    map: MapWatch,
+    shard: ShardId,
+    /// The relay for each peer that has not answered directly.
+    relays: RefCell<Map<Address, NodeId>>,
+}
+
+impl Routes {
+    pub fn new(rpc: Rpc, map: MapWatch, shard: ShardId) -> Self {
+        Self { rpc, map, shard, relays: RefCell::default() }
+    }
+
+    /// Makes one attempt. After a failure, the next goes through another relay.
+    pub async fn call<C: Call + Clone>(&self, node: NodeId, request: &C) -> Option<C::Reply> {
+        let peer = Address { node, role: C::TO };
+        let direct = async {
+            let reply = self.rpc.call(node, request, ATTEMPT).await.ok()?;
+            self.relays.borrow_mut().remove(&peer);
+            Some(reply)
+        };
+        let relayed = async {
+            let relay = *self.relays.borrow().get(&peer)?;
+            self.rpc.call(relay, &Via { node, request: request.clone() }, ATTEMPT).await.ok()?
+        };
+        let (mut direct, mut relayed) = (pin!(direct), pin!(relayed));
+        let reply = match race(&mut direct, &mut relayed).await {
+            Either::Left(None) => relayed.await,
+            Either::Right(None) => direct.await,
+            Either::Left(reply) | Either::Right(reply) => reply,
+        };
+        if reply.is_none() {
+            self.choose_relay(peer);
+        }
+        reply
+    }
+
+    /// Takes the shard's own members in turn, since a leader is in touch with most of them.
+    fn choose_relay(&self, peer: Address) {
+        let (map, mut relays) = (self.map.get(), self.relays.borrow_mut());
+        let ends = [peer.node, self.rpc.host().node()];
+        let members = map.shards.get(&self.shard).into_iter().flat_map(|info| &info.seats.members);
+        let fit = members.map(|member| member.node).filter(|node| {
+            !ends.contains(node) && map.nodes.get(node).is_some_and(|info| !info.silent)
+        });
+        let failed = relays.remove(&peer);
+        relays
+            .extend(fit.min_by_key(|node| (Some(*node) <= failed, *node)).map(|next| (peer, next)));
+    }
+}

@@ -1,0 +1,113 @@
+//! One link is cut, or one kind of message is lost, and nobody gets an error for it.
+
+use baton_sim::name;
+use baton_wire::{
+    Errno, Ino, NodeId,
+    fs::{Kind, RenameMode},
+    shard::{Answer, Detour, Refusal, Submit},
+};
+use baton_world::{Envelope, Verdict};
+
+use crate::script::*;
+
+/// The answer that this packet brings to `A`, straight from a leader or by a detour.
+fn answer_to_a(packet: &Envelope) -> Option<Result<Answer, Refusal>> {
+    packet.reply::<Submit>().or(packet.reply::<Detour>()).filter(|_| packet.to.node == A)
+}
+
+/// A directory that is not led by the root's leader, and the two leaders.
+async fn led_elsewhere(s: &Stage) -> (Ino, [NodeId; 2]) {
+    s.world.sleep(5 * SECOND).await;
+    for number in 0..100 {
+        let dir = s.c.make(ROOT, &name(&format!("d{number}")), Kind::Dir, 0).await.unwrap();
+        let leaders = [s.leader_of(ROOT).await, s.leader_of(dir).await];
+        if leaders[0] != leaders[1] {
+            return (dir, leaders);
+        }
+    }
+    panic!("one node leads every shard");
+}
+
+#[test]
+fn a_close_succeeds_however_long_the_releasing_commit_went_unanswered() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.a.write(ino, handle, 0, big(1)).await.unwrap();
+        s.intercept(Verdict::Drop, |packet| answer_to_a(packet).is_some());
+        let other = s.b.open(ino, true).await.unwrap();
+        s.b.write(ino, other, 0, big(2)).await.and(s.b.close(other).await).unwrap();
+        // Giving up on a later change must not cancel the commit either.
+        assert_eq!(s.a.make(ROOT, &name("g"), Kind::File, 0).await, Err(Errno::IO));
+        s.world.sleep(20 * SECOND).await;
+        s.release();
+        assert_eq!(s.a.close(handle).await, Ok(()));
+        assert_eq!(s.c.get(ino).await.unwrap(), big(2), "the commit was applied twice");
+    });
+}
+
+#[test]
+fn a_close_succeeds_if_all_was_saved_before_the_token_was_seized() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.a.write(ino, handle, 0, big(1)).await.unwrap();
+        s.intercept(Verdict::Drop, |packet| answer_to_a(packet).is_some());
+        s.world.sleep(SECOND).await;
+        assert_eq!(s.b.get(ino).await.unwrap(), big(1));
+        s.world.sleep(10 * SECOND).await;
+        s.release();
+        assert_eq!(s.a.close(handle).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_commit_that_outlasts_its_chunks_stores_them_again() {
+    play_once(0, async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.a.write(ino, handle, 0, big(1)).await.unwrap();
+        s.intercept(Verdict::Drop, |packet| {
+            packet.request::<Submit>().is_some() || packet.request::<Detour>().is_some()
+        });
+        s.world.sleep(8 * MINUTE).await;
+        s.release();
+        assert_eq!(s.a.close(handle).await, Ok(()));
+        assert_eq!(s.b.get(ino).await.unwrap(), big(1));
+    });
+}
+
+#[test]
+fn transactions_go_round_a_cut_between_two_leaders() {
+    for is_one_way in [false, true] {
+        play(async |s| {
+            let (far, [here, there]) = led_elsewhere(s).await;
+            let (file, dir) = (name("f"), name("d"));
+            let ino = s.a.put(ROOT, &file, 0, text("kept")).await.unwrap();
+            match is_one_way {
+                true => s.world.partition_one_way(&[there], &[here]),
+                false => s.world.partition(&[here], &[there]),
+            }
+            let work = async {
+                s.a.rename((ROOT, &file), (far, &file), RenameMode::Replace).await?;
+                s.a.link(ino, far, &name("g")).await?;
+                s.a.make(far, &dir, Kind::Dir, 0).await?;
+                s.a.rename((far, &dir), (ROOT, &dir), RenameMode::Replace).await?;
+                s.a.remove(ROOT, &dir, true).await?;
+                s.b.lookup(far, &file).await
+            };
+            assert_eq!(s.within(4 * SECOND, work).await, Ok(Some(ino)));
+            assert_eq!([s.leader_of(ROOT).await, s.leader_of(far).await], [here, there]);
+        });
+    }
+}
+
+#[test]
+fn a_writer_that_its_leader_cannot_reach_is_recalled_and_loses_nothing() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("log"), 0).await.unwrap();
+        s.a.write(ino, handle, 0, text("one")).await.unwrap();
+        s.world.partition(&[A], &[s.leader_of(ROOT).await]);
+        assert_eq!(s.within(4 * SECOND, s.b.get(ino)).await.unwrap(), b"one");
+        s.a.write(ino, handle, 3, text(" two")).await.unwrap();
+        assert_eq!(s.a.close(handle).await, Ok(()));
+        assert_eq!(s.b.get(ino).await.unwrap(), b"one two");
+    });
+}
