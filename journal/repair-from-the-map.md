@@ -11,10 +11,29 @@ leader, a dead source and its own restart with no code for any of them.
 - **A durable seal.** No record per trio is needed. The store syncs its map's version, and after a restart waits for one as new.
 - **Members that are leaving.** A leaving member is trusted to have everything, which stops being true with the first write that goes
   to its successor. So a trio takes no chunks while any member is leaving. Writers have dozens of other trios.
-- **"Complete" is only the council's belief.** A disk can lose a file. So a new member copies from every holder's list, though one
-  complete list is enough to finish, and a reader does not believe one store's "not here" while another could be asked.
+- **"Complete" is only the council's belief.** A disk can lose a file. So a new member copies from every holder's list, and
+  a reader does not believe one store's "not here" while another could be asked.
 - **Copying garbage back.** Members that compare lists would undo each other's deletions for ever. The sweep therefore deletes on
   all holders, and a store remembers its last 65,536 deletions.
+
+## A list that is too short
+
+At first one complete holder's list was enough to finish. But a store makes its list from the files that it finds. If some were deleted
+while it was stopped, and the other holder did not answer, the new member was logged as complete without those chunks. A member that
+was leaving could then drop the last copy.
+
+1. *Always wait for two lists.* With two nodes dead there is only one, and that rebuild is the most urgent of all.
+2. *Distrust any store that has restarted, until it has compared lists.* After a power cut from which two nodes never return, their
+   trios would stay incomplete although nothing was lost.
+3. *Let a store know what it has lost.* Chosen. It keeps an empty file for each segment in `store/roll/`, and writes unused slots out, so
+   that a missing file, a short one and an unreadable slot all show at its start. That costs one directory sync for each 64 MiB.
+
+A store that finds a loss says so with its lists, and copies back what it lacks at once. Such a list finishes a rebuild only when every
+holder has been heard, or after ten minutes. Even a full list waits 20 s for a holder that is late but not silent, because a store
+cannot notice that its whole directory has been put back as it once was.
+
+My first version counted a new disk as one that had lost everything. Two old tests failed: they kill a source within three seconds of
+the cluster's start, before the stores have compared their empty lists.
 
 ## Pacing
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_wire::{
     ChunkId, NodeId, TrioId,
-    store::{INVENTORY_MAX, Inventory, ListChunks, Stored},
+    store::{Coverage, INVENTORY_MAX, Inventory, ListChunks, Stored},
 };
 
 use crate::Store;
@@ -16,14 +16,14 @@ pub struct Listing {
     node: NodeId,
     request: ListChunks,
     is_over: bool,
-    is_complete: bool,
+    coverage: Coverage,
 }
 
 impl Listing {
     /// With an epoch, the other store is sealed at it first.
     pub fn new(node: NodeId, trio: TrioId, epoch: Option<u64>) -> Self {
         let request = ListChunks { trio, epoch, after: None };
-        Self { node, request, is_over: false, is_complete: true }
+        Self { node, request, is_over: false, coverage: Coverage::All }
     }
 
     pub async fn next_page(&mut self, store: &Store) -> Option<Vec<Stored>> {
@@ -31,17 +31,17 @@ impl Listing {
             return None;
         }
         let reply = store.rpc.call(self.node, &self.request, LIST_TIMEOUT).await;
-        let failed = Inventory { chunks: Vec::new(), last: true, complete: false };
-        let Inventory { chunks, last, complete } = reply.ok().flatten().unwrap_or(failed);
+        let failed = Inventory { chunks: Vec::new(), last: true, coverage: Coverage::Some };
+        let Inventory { chunks, last, coverage } = reply.ok().flatten().unwrap_or(failed);
         self.request.after = chunks.last().map(|stored| stored.chunk.id);
         self.is_over = last || chunks.is_empty();
-        self.is_complete &= complete;
+        self.coverage = self.coverage.min(coverage);
         Some(chunks)
     }
 
-    /// Whether every page came, and from a store that had all the trio's chunks throughout.
-    pub fn was_complete(&self) -> bool {
-        self.is_over && self.is_complete
+    /// How much of the trio the pages so far have shown.
+    pub fn coverage(&self) -> Coverage {
+        if self.is_over { self.coverage } else { Coverage::Some }
     }
 }
 

@@ -3,7 +3,7 @@
 //! A store answers writes and reads (`serve`) from its `shelf`. Everything else it works out
 //! from the cluster map by itself, so there is no plan to lose in a crash or an election:
 //!
-//! - where the map calls it incomplete, it copies what it lacks (`rebuild`);
+//! - where the map calls it incomplete, or its disk has lost files, it copies what it lacks (`rebuild`);
 //! - it re-reads its chunks and compares lists with its fellow members (`scrub`);
 //! - it replaces any copy that turns out bad or absent (`mend`);
 //! - it gives back the space of what nobody needs (`sweep`).
@@ -26,7 +26,9 @@ use baton_host::{Gate, Host};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{Address, Cast, NodeId, Role, TrioId, council::DiskFailed, map::TrioInfo};
 
-use crate::{crowd::Crowds, mend::Suspects, pace::Pacer, seal::Seal, shelf::Shelf};
+use crate::{
+    crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::MadeGood, seal::Seal, shelf::Shelf,
+};
 
 /// How often the agent is told what the store holds, or that its disk has failed.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -63,6 +65,7 @@ struct Store {
     seal: Seal,
     pacer: Pacer,
     suspects: Suspects,
+    made_good: MadeGood,
     crowds: Crowds,
     /// The bytes of writes that have been let in and are not yet synced.
     writes: Gate,
@@ -85,6 +88,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     let store = Rc::new(Store {
         pacer: Pacer::new(host.clone(), map.clone()),
         suspects: Suspects::default(),
+        made_good: MadeGood::default(),
         crowds: Crowds::default(),
         writes: Gate::new(serve::WRITES_MAX),
         reads: Gate::new(serve::READS_MAX),

@@ -1,8 +1,8 @@
 //! Finding damage that no program has run into yet.
 //!
 //! Re-reading finds rot, and files that were truncated or deleted while the store ran. A chunk that
-//! was lost while it was stopped is not in its index at all, so it also compares lists with the
-//! other members.
+//! was lost without a trace while it was stopped is not in its index at all, so it also compares
+//! lists with the other members.
 
 use std::{rc::Rc, time::Duration};
 

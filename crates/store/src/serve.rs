@@ -6,8 +6,8 @@ use baton_wire::{
     Address, NodeId, Role, TrioId,
     block::Blocks,
     store::{
-        COPIES, Condition, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks, Ping,
-        Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Served, VerifyChunks,
+        COPIES, Condition, Coverage, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks,
+        Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Served, VerifyChunks,
     },
     timing::HOLD,
 };
@@ -120,7 +120,12 @@ impl Store {
             if purpose != Purpose::Repair {
                 self.suspect(blocks.chunk);
             }
-            let (epoch, complete) = (self.trio(trio, |info| info.epoch), self.is_complete(trio));
+            // A repair takes a complete store's word that a chunk has been deleted.
+            let complete = match purpose {
+                Purpose::Repair => self.coverage(trio) == Coverage::All,
+                _ => self.is_complete(trio),
+            };
+            let epoch = self.trio(trio, |info| info.epoch);
             match condition {
                 Condition::Absent => ReadRefusal::Absent { epoch, complete },
                 _ => ReadRefusal::Damaged,
@@ -155,7 +160,7 @@ impl Store {
         }
         let chunks = self.shelf.list(trio, after, INVENTORY_MAX);
         let last = chunks.len() < INVENTORY_MAX;
-        Some(Inventory { chunks, last, complete: self.is_complete(trio) })
+        Some(Inventory { chunks, last, coverage: self.coverage(trio) })
     }
 
     async fn verify(self: Rc<Self>, request: VerifyChunks) -> Vec<Condition> {

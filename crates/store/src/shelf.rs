@@ -6,6 +6,7 @@
 mod append;
 mod index;
 mod reap;
+mod roll;
 mod segment;
 mod vacancies;
 
@@ -29,7 +30,7 @@ use bytes::Bytes;
 
 use self::{
     append::Lanes,
-    index::Index,
+    index::{Check, Index},
     segment::{Place, SegmentId},
     vacancies::Vacancies,
 };
@@ -47,6 +48,7 @@ struct State {
     lanes: RefCell<Lanes>,
     vacancies: RefCell<Vacancies>,
     is_reaping: Cell<bool>,
+    is_intact: Cell<bool>,
     files: RefCell<BTreeMap<SegmentId, Arc<dyn File>>>,
     failure: OnceCell<String>,
     failed: Signal,
@@ -56,6 +58,8 @@ impl Shelf {
     pub async fn open(host: Host) -> io::Result<Self> {
         let (disk, now) = (host.disk(), host.now());
         let (index, next_segment) = host.blocking(move || recover(&*disk, Index::new(now))).await?;
+        let disk = host.disk();
+        let is_intact = Cell::new(host.blocking(move || roll::is_intact(&*disk)).await?);
         let (index, lanes) = (RefCell::new(index), RefCell::new(Lanes::new(next_segment)));
         let (vacancies, is_reaping, files, failure, failed) = Default::default();
         let shelf = Self(Rc::new(State {
@@ -64,6 +68,7 @@ impl Shelf {
             lanes,
             vacancies,
             is_reaping,
+            is_intact,
             files,
             failure,
             failed,
@@ -72,9 +77,29 @@ impl Shelf {
         Ok(shelf)
     }
 
+    /// Whether every chunk that was put here and not removed is in the index.
+    pub fn is_intact(&self) -> bool {
+        self.0.is_intact.get()
+    }
+
+    /// Whatever was lost has been replaced, or never will be.
+    pub fn note_made_good(&self) {
+        if !self.0.is_intact.replace(true) {
+            let disk = self.0.host.disk();
+            // If this fails, the next start only compares the lists again.
+            let noted = self.0.host.blocking(move || roll::note_made_good(&*disk));
+            self.0.host.spawn(async move { drop(noted.await) });
+        }
+    }
+
     /// Whether the chunk is here and has passed its checksums since this store started.
     pub fn has_verified(&self, chunk: ChunkRef) -> bool {
-        self.0.index.borrow().get(chunk).is_some_and(|entry| entry.is_verified)
+        self.0.index.borrow().get(chunk).is_some_and(|entry| entry.check == Check::Passed)
+    }
+
+    /// Whether the chunk is here and not known to be damaged.
+    pub fn seems_to_have(&self, chunk: ChunkRef) -> bool {
+        self.0.index.borrow().get(chunk).is_some_and(|entry| entry.check != Check::Failed)
     }
 
     pub fn has(&self, chunk: ChunkRef) -> bool {
@@ -116,7 +141,7 @@ impl Shelf {
         let disk = self.0.host.disk();
         match self.0.host.blocking(move || segment::verify(&*disk, place, chunk)).await {
             Ok(()) => {
-                self.0.index.borrow_mut().set_verified(chunk, place, true);
+                self.0.index.borrow_mut().set_check(chunk, place, Check::Passed);
                 Condition::Good
             }
             Err(error) => self.diagnose(chunk, place, &error),
@@ -180,7 +205,7 @@ impl Shelf {
         if !self.has(chunk) {
             return Condition::Absent;
         }
-        if self.0.index.borrow_mut().set_verified(chunk, place, false) {
+        if self.0.index.borrow_mut().set_check(chunk, place, Check::Failed) {
             tracing::warn!(?chunk, file = place.segment.path(), "a chunk is damaged: {error}");
         }
         Condition::Damaged
@@ -202,19 +227,36 @@ impl Shelf {
 
 /// Fills the index from the segments' tables, and gives a segment number that is unused.
 fn recover(disk: &dyn Disk, mut index: Index) -> io::Result<(Index, SegmentId)> {
+    let (mut unused, mut expected) = (SegmentId(0), roll::read(disk)?);
     disk.create_dir(segment::DIR)?;
     disk.sync_dir(segment::DIR)?;
-    let mut unused = SegmentId(0);
     for segment in disk.list(segment::DIR)?.iter().filter_map(|name| SegmentId::parse(name)) {
+        let is_expected = expected.remove(&segment);
         unused = unused.max(SegmentId(segment.0.saturating_add(1)));
         index.hold(segment);
-        for (chunk, place) in segment::recover(disk, segment)? {
+        // A segment that is not on the roll was being made or removed, and so may be torn.
+        let on_damage = || if is_expected { note_loss(disk, segment) } else { Ok(()) };
+        let (chunks, size) = segment::recover(disk, segment, on_damage)?;
+        if !is_expected && !chunks.is_empty() {
+            roll::enter(disk, segment)?;
+        }
+        for (chunk, place) in chunks {
             // A crash during a repair can leave both the bad copy and its replacement.
             let earlier = index.get(chunk).map(|entry| entry.place);
             let is_spare = earlier.is_some_and(|other| segment::verify(disk, other, chunk).is_ok());
-            index.recover(chunk, place, is_spare);
+            let check = if place.holds(chunk, size) { Check::Pending } else { Check::Failed };
+            index.recover(chunk, place, check, is_spare);
         }
         index.release(segment);
     }
+    for segment in expected {
+        note_loss(disk, segment)?;
+        roll::strike(disk, segment)?;
+    }
     Ok((index, unused))
+}
+
+fn note_loss(disk: &dyn Disk, segment: SegmentId) -> io::Result<()> {
+    tracing::warn!(file = segment.path(), "a file of chunks is damaged or gone; copying them back");
+    roll::note_loss(disk)
 }

@@ -117,8 +117,17 @@ pub struct Inventory {
     pub chunks: Vec<Stored>,
     /// No chunk follows these.
     pub last: bool,
-    /// By the store's own map, it has every chunk of the trio.
-    pub complete: bool,
+    pub coverage: Coverage,
+}
+
+/// How many of a trio's chunks a store has, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Coverage {
+    /// By its own map, it is not a complete holder.
+    Some,
+    /// It is a complete holder, but its disk has lost files that may have been of this trio.
+    AllButLost,
+    All,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

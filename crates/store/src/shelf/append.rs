@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 
 use super::{
-    Shelf,
+    Shelf, roll,
     segment::{self, Place, SegmentId, Tail},
 };
 
@@ -224,6 +224,9 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
     };
     let is_new = matches!(site, Site::Tail(tail) if tail.is_new());
     let file = disk.open(&site.segment().path(), is_new).map_err(classify)?;
+    if is_new {
+        segment::begin(&*file, site.segment()).map_err(classify)?;
+    }
     if let Err(error) = segment::write(&*file, &chunks, &images) {
         if let Site::Tail(tail) = site {
             tail.cut(&*file).map_err(Setback::Failed)?;
@@ -233,6 +236,7 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
     file.sync().map_err(Setback::Failed)?;
     if is_new {
         disk.sync_dir(segment::DIR).map_err(Setback::Failed)?;
+        roll::enter(disk, site.segment()).map_err(classify)?;
     }
     segment::confirm(&*file, &chunks);
     Ok(Written { file, chunks, tail })

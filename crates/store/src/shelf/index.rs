@@ -15,9 +15,17 @@ use super::segment::{Place, SegmentId};
 /// missed the deletion, from bringing garbage back. The sweep deals with any that are forgotten.
 const BURIED_MAX: usize = 64 * 1024;
 
+/// Whether a chunk has passed its checksums since the store started.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    Pending,
+    Passed,
+    Failed,
+}
+
 pub struct Entry {
     pub place: Place,
-    pub is_verified: bool,
+    pub check: Check,
     len: u32,
     /// Seconds after [`Index::started`].
     arrived: u32,
@@ -46,13 +54,14 @@ impl Index {
 
     /// Adds a chunk that has just been verified and synced.
     pub fn insert(&mut self, chunk: ChunkRef, place: Place, now: Time) {
-        let entry = Entry { place, is_verified: true, len: chunk.len, arrived: self.seconds(now) };
+        let entry =
+            Entry { place, check: Check::Passed, len: chunk.len, arrived: self.seconds(now) };
         self.add(chunk, entry, self.is_buried(chunk.id));
     }
 
     /// Adds a chunk that an earlier life stored.
-    pub fn recover(&mut self, chunk: ChunkRef, place: Place, is_spare: bool) {
-        self.add(chunk, Entry { place, is_verified: false, len: chunk.len, arrived: 0 }, is_spare);
+    pub fn recover(&mut self, chunk: ChunkRef, place: Place, check: Check, is_spare: bool) {
+        self.add(chunk, Entry { place, check, len: chunk.len, arrived: 0 }, is_spare);
     }
 
     fn add(&mut self, chunk: ChunkRef, entry: Entry, is_spare: bool) {
@@ -80,10 +89,10 @@ impl Index {
     }
 
     /// False if the chunk is no longer at that place.
-    pub fn set_verified(&mut self, chunk: ChunkRef, place: Place, is_verified: bool) -> bool {
+    pub fn set_check(&mut self, chunk: ChunkRef, place: Place, check: Check) -> bool {
         let entry = self.chunks.get_mut(&(chunk.trio, chunk.id));
         let entry = entry.filter(|entry| entry.place == place);
-        entry.map(|entry| entry.is_verified = is_verified).is_some()
+        entry.map(|entry| entry.check = check).is_some()
     }
 
     pub fn list(

@@ -9,7 +9,7 @@ use std::{
 use baton_host::Disk;
 
 use super::{
-    Shelf, append,
+    Shelf, append, roll,
     segment::{self, Place, SegmentId},
     vacancies::KEEP_FOR,
 };
@@ -99,6 +99,7 @@ impl Shelf {
         let (disk, open) = (self.0.host.disk(), self.0.files.borrow_mut().remove(&segment));
         let remove = move || {
             drop(open);
+            roll::strike(&*disk, segment)?;
             disk.remove(&segment.path())
         };
         self.0.host.blocking(remove).await

@@ -61,6 +61,8 @@ enum State {
     Confirmed(ChunkRef),
     /// The place holds nothing, but still takes up space.
     Vacant,
+    /// The slot has no place. It is written out so that any slot which cannot be read is damage.
+    Unused,
 }
 
 impl SegmentId {
@@ -68,8 +70,16 @@ impl SegmentId {
         u32::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok().map(Self)
     }
 
+    pub fn name(self) -> String {
+        format!("{:08x}{SUFFIX}", self.0)
+    }
+
     pub fn path(self) -> String {
-        format!("{DIR}/{:08x}{SUFFIX}", self.0)
+        format!("{DIR}/{}", self.name())
+    }
+
+    fn nowhere(self, slot: u8) -> Place {
+        Place { segment: self, slot, offset: 0, size: 0 }
     }
 
     fn record_place(self, slot: u8) -> u64 {
@@ -86,6 +96,11 @@ impl Place {
     /// Where in the file these blocks of the chunk begin.
     pub fn position(self, blocks: Blocks) -> u64 {
         u64::from(self.offset) + blocks.span().start as u64
+    }
+
+    /// Whether a file of this size has all of the chunk's image.
+    pub fn holds(self, chunk: ChunkRef, file_size: u64) -> bool {
+        u64::from(self.offset) + Blocks::all(chunk).span().len() as u64 <= file_size
     }
 
     fn end(self) -> u64 {
@@ -136,6 +151,11 @@ pub fn footprint(chunk: ChunkRef) -> u32 {
     (Blocks::all(chunk).span().len() as u32).next_multiple_of(PAGE)
 }
 
+/// Writes the table of a new segment.
+pub fn begin(file: &dyn File, segment: SegmentId) -> io::Result<()> {
+    clear(file, &Vec::from_iter((0..=u8::MAX).map(|slot| segment.nowhere(slot))))
+}
+
 /// Writes the images and then their slots. The caller syncs, and then calls [`confirm`].
 pub fn write(file: &dyn File, chunks: &[(ChunkRef, Place)], images: &[Bytes]) -> io::Result<()> {
     for ((_, place), image) in chunks.iter().zip(images) {
@@ -161,7 +181,11 @@ pub fn punch(file: &dyn File, places: &[Place]) -> io::Result<()> {
     for run in places.chunk_by(|place, next| place.end() == u64::from(next.offset)) {
         file.punch(run[0].offset.into(), run.iter().map(|place| u64::from(place.size)).sum())?;
     }
-    set_slots(file, places, |place| (*place, [0; RECORD]))
+    clear(file, places)
+}
+
+fn clear(file: &dyn File, places: &[Place]) -> io::Result<()> {
+    set_slots(file, places, |place| (*place, place.pack(State::Unused)))
 }
 
 /// Writes a record for each item, with one call for each run of neighbouring slots.
@@ -203,24 +227,39 @@ pub fn verify(disk: &dyn Disk, place: Place, chunk: ChunkRef) -> io::Result<()> 
     read(&*file, place, Blocks::all(chunk)).map(drop)
 }
 
-/// The chunks in a segment that an earlier life wrote. Afterwards all of them are synced, and the
-/// rest of the file takes up no space.
-pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<(ChunkRef, Place)>> {
+/// The chunks in a segment that an earlier life wrote, and the size that it had. Afterwards all of
+/// them are synced, and the rest of the file takes up no space. If it has been cut short or some
+/// slots cannot be read, `on_damage` is called first.
+pub fn recover(
+    disk: &dyn Disk,
+    segment: SegmentId,
+    on_damage: impl FnOnce() -> io::Result<()>,
+) -> io::Result<(Vec<(ChunkRef, Place)>, u64)> {
     let file = disk.open(&segment.path(), false)?;
     let size = file.size()?;
-    let mut table = vec![0; size.min(TABLE.into()) as usize];
-    file.read_at(&mut table, 0)?;
+    let mut table = vec![0; TABLE as usize];
+    file.read_at(&mut table[..size.min(TABLE.into()) as usize], 0)?;
 
     let (mut chunks, mut unconfirmed, mut vacant) = (Vec::new(), Vec::new(), Vec::new());
-    let slots = table.chunks_exact(RECORD).zip(0..=u8::MAX);
-    for (place, state) in slots.filter_map(|(bytes, slot)| segment.unpack(slot, bytes)) {
+    let mut unreadable = Vec::new();
+    for (bytes, slot) in table.chunks_exact(RECORD).zip(0..=u8::MAX) {
+        let Some((place, state)) = segment.unpack(slot, bytes) else {
+            unreadable.push(segment.nowhere(slot));
+            continue;
+        };
         match state {
+            State::Unused => {}
             State::Confirmed(chunk) if Blocks::all(chunk).is_valid() => chunks.push((chunk, place)),
             State::Unconfirmed(chunk) if !is_torn(&*file, place, chunk) => {
                 unconfirmed.push((chunk, place))
             }
             _ => vacant.push(place),
         }
+    }
+    if !unreadable.is_empty() || chunks.iter().any(|(chunk, place)| !place.holds(*chunk, size)) {
+        on_damage()?;
+        // If this fails or is lost, the next start merely finds the same damage.
+        let _ = clear(&*file, &unreadable);
     }
     if !unconfirmed.is_empty() || !vacant.is_empty() {
         vacate(&*file, &vacant)?;
@@ -233,7 +272,7 @@ pub fn recover(disk: &dyn Disk, segment: SegmentId) -> io::Result<Vec<(ChunkRef,
     if !chunks.is_empty() && size > end {
         file.set_size(end)?;
     }
-    Ok(chunks)
+    Ok((chunks, size))
 }
 
 /// A device error does not show that. Such a chunk is kept, for a repair to look at.

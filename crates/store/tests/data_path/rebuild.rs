@@ -198,3 +198,75 @@ fn a_rebuild_yields_while_a_program_uses_its_sources() {
     let (idle, in_use) = (rebuild_time(false), rebuild_time(true));
     assert!(in_use > idle * 5 && in_use < secs(20), "{idle:?} against {in_use:?}");
 }
+
+/// Ways in which a stopped store's disk loses chunks.
+const LOSSES: [fn(&Farm, &str); 4] = [
+    |farm, path| farm.world.disk(NodeId(0)).remove(path).unwrap(),
+    |farm, path| farm.world.disk(NodeId(0)).open(path, false).unwrap().set_size(100).unwrap(),
+    |farm, path| farm.world.disk(NodeId(0)).open(path, false).unwrap().punch(0, 4096).unwrap(),
+    |farm, _| {
+        let disk = farm.world.disk(NodeId(0));
+        let paths = farm.world.files(NodeId(0)).into_iter().map(|(path, _)| path);
+        paths.filter(|path| path.starts_with("store/")).for_each(|it| disk.remove(&it).unwrap());
+    },
+];
+
+#[test]
+fn the_list_of_a_holder_that_has_lost_files_does_not_complete_a_new_member() {
+    for (lose, is_silent) in LOSSES.iter().flat_map(|lose| [(lose, false), (lose, true)]) {
+        let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+        let written = farm.mount(HEAD).write(10, KIB);
+        (0..3).for_each(|node| farm.world.kill(NodeId(node)));
+        farm.set_silent(1, is_silent);
+        lose(&farm, &farm.segments(0)[0]);
+        farm.replace(TRIO, 2, 3);
+        // It must remember the loss through a second start.
+        for _ in 0..2 {
+            farm.world.kill(NodeId(0));
+            farm.start(0);
+            farm.world.run_for(secs(120));
+            assert!(!farm.is_whole());
+        }
+        farm.start(1);
+        farm.set_silent(1, false);
+        assert!(farm.await_whole() < secs(10));
+        farm.world.run_for(secs(6));
+        farm.assert_three_copies(&written);
+    }
+}
+
+#[test]
+fn a_holder_that_has_lost_nothing_or_made_good_its_loss_is_enough_by_itself() {
+    for lose in LOSSES.iter().map(Some).chain([None]) {
+        let farm = Farm::new(1, 5, &[[0, 1, 2]]);
+        let written = farm.mount(HEAD).write(10, KIB);
+        farm.world.kill(NodeId(0));
+        lose.inspect(|lose| lose(&farm, &farm.segments(0)[0]));
+        farm.start(0);
+        farm.world.run_for(secs(1));
+        (0..3).for_each(|node| farm.world.kill(NodeId(node)));
+        farm.start(0);
+        (1..3).for_each(|node| farm.set_silent(node, true));
+        farm.replace(TRIO, 2, 3);
+        assert!(farm.await_whole() < secs(5));
+        farm.replace(TRIO, 1, 4);
+        farm.await_whole();
+        farm.assert_three_copies(&written);
+    }
+}
+
+/// A store cannot notice that its files have been put back as they once were.
+#[test]
+fn a_holder_that_is_only_late_is_waited_for() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let old = farm.world.snapshot(NodeId(0));
+    let written = farm.mount(HEAD).write(10, KIB);
+    farm.world.roll_back(NodeId(0), &old);
+    farm.start(0);
+    farm.world.kill(NodeId(1));
+    farm.replace(TRIO, 2, 3);
+    farm.world.run_for(secs(10));
+    farm.start(1);
+    farm.await_whole();
+    assert_eq!(farm.listed(3, TRIO).len(), written.len());
+}
