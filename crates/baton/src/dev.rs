@@ -29,6 +29,7 @@ Examples:
   baton dev up /tmp/farm --nodes 8
   baton dev kill /tmp/farm 2 5
   baton dev wipe /tmp/farm 2 && baton dev restart /tmp/farm 2 5
+  baton dev cut /tmp/farm --from 0 --to 1,2 --one-way
   baton status -c /tmp/farm";
 
 #[derive(clap::Subcommand)]
@@ -70,7 +71,18 @@ pub enum Verb {
     Wipe(Nodes),
     /// Cut nodes off from the rest, as one group, by dropping packets (needs root and nftables)
     Isolate(Nodes),
-    /// Reconnect isolated nodes: those named, or all
+    /// Cut only the links between some nodes and some others (needs root and nftables)
+    Cut {
+        dir: PathBuf,
+        #[arg(long, required = true, value_name = "NODES", value_delimiter = ',')]
+        from: Vec<usize>,
+        #[arg(long, required = true, value_name = "NODES", value_delimiter = ',')]
+        to: Vec<usize>,
+        /// Packets in the other direction still arrive
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// Mend the links of the nodes named, or all links
     Heal { dir: PathBuf, nodes: Vec<usize> },
     /// Show each node's process, mount and duties
     Status {
@@ -105,6 +117,9 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
         Verb::Restart(nodes) => nodes.apply(faults::restart),
         Verb::Wipe(nodes) => nodes.apply(faults::wipe),
         Verb::Isolate(nodes) => nodes.apply(firewall::isolate),
+        Verb::Cut { dir, from, to, one_way } => {
+            firewall::cut(&Cluster::open(&dir)?, &from, &to, one_way)
+        }
         Verb::Heal { dir, nodes } => Nodes { dir, nodes }.apply(firewall::heal),
         Verb::Status { dir, json } => status::print(&Cluster::open(&dir)?, json),
     }?;

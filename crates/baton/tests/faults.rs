@@ -106,3 +106,38 @@ fn a_second_fault_strikes_during_the_first() {
 fn four_of_five_disks_are_lost_two_at_a_time() {
     trial("wipe-twice", &[]);
 }
+
+#[test]
+fn links_that_work_in_one_direction_only() {
+    trial("one-way", &["--leader"]);
+}
+
+#[test]
+fn a_cut_between_two_nodes_costs_no_error() {
+    trial("cut-link", &["--leader"]);
+}
+
+#[test]
+fn a_split_with_one_bridge_costs_no_lease() {
+    trial("split", &["--leader"]);
+}
+
+#[test]
+fn a_flapping_link_costs_no_error() {
+    trial("flap", &[]);
+}
+
+#[test]
+fn power_cuts_lose_nothing_that_was_saved() {
+    trial("power-cut", &[]);
+}
+
+#[test]
+fn a_stalling_disk_costs_no_error() {
+    trial("slow-disk", &["--leader"]);
+}
+
+#[test]
+fn a_failed_sync_and_a_corrupt_log_take_their_disks_out_of_service() {
+    trial("bad-disks", &[]);
+}

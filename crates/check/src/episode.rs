@@ -16,8 +16,22 @@ pub const TOLERATED: usize = 2;
 pub enum Fault {
     /// Killed, or its power cut, and later restarted.
     Kill,
+    /// Killed, and whatever its disk had not synced is gone.
+    PowerCut,
     /// Cut off from the others, with its programs still running.
     Isolate,
+    /// What it sends arrives, but nothing reaches it.
+    Deafen,
+    /// It hears the others, but nothing that it sends arrives.
+    Mute,
+    /// Two nodes cannot reach each other, but both reach all the rest.
+    Sever,
+    /// The same in one direction only.
+    SeverOneWay,
+    /// Two halves cannot reach each other, and one node reaches both.
+    Split,
+    /// Cut off for up to three seconds, again and again.
+    Flap,
     /// The daemon stopped for longer than its lease, with its programs still running.
     Pause,
     /// The same for five seconds at most, which may not cost even that node an error.
@@ -26,8 +40,28 @@ pub enum Fault {
     Wipe,
     /// Killed, and restarted with an older copy of its disk.
     RollBack,
+    /// Its disk stalls for seconds at a time, and once for longer than a lease.
+    SlowDisk,
+    /// Its disk fails every sync from now on.
+    BreakDisk,
+    /// Killed, and restarted with a damaged log.
+    Corrupt,
+    /// Its wall clock is set forwards or back.
+    ClockJump,
     /// Every core kept busy by other programs. It has no victims.
     Saturate,
+}
+
+impl Fault {
+    /// Whether the victims are out of action. If not, they are healthy and must keep their leases.
+    pub fn disables(self) -> bool {
+        use Fault::*;
+        match self {
+            Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
+            Sever | SeverOneWay | Split | Flap | Blink => false,
+            SlowDisk | BreakDisk | ClockJump | Saturate => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,10 +80,14 @@ impl Episode {
         self.from <= until && from <= self.until
     }
 
-    /// Whether calls on `node` may fail or hang during this episode.
+    /// Whether `node` may lose its lease during this episode.
+    pub fn may_expire(&self, node: u32) -> bool {
+        self.fault.disables() && (self.victims.contains(&node) || self.victims.len() > TOLERATED)
+    }
+
+    /// Whether calls on `node` may fail or hang. In a split, a node may not reach three disks.
     pub fn excuses(&self, node: u32) -> bool {
-        self.fault != Fault::Blink
-            && (self.victims.contains(&node) || self.victims.len() > TOLERATED)
+        self.may_expire(node) || self.fault == Fault::Split
     }
 }
 

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, bail};
 use rustix::time::{ClockId, clock_gettime};
@@ -23,18 +24,20 @@ pub const SECOND: Time = 1_000_000_000;
 pub enum Clock {
     /// Every recorder is on one machine, and reads its monotonic clock.
     Shared,
-    /// Each reads its own wall clock, which is within `error` of the true time.
+    /// Each reads its own wall clock once, when it is within `error` of the true time, and counts
+    /// on from there. So the clock may be set to anything while the recorder runs.
     Wall { error: Time },
 }
 
 impl Clock {
     pub fn now(self) -> Time {
-        let now = clock_gettime(if self == Self::Shared {
-            ClockId::Monotonic
-        } else {
-            ClockId::Realtime
-        });
-        now.tv_sec as Time * SECOND + now.tv_nsec as Time
+        fn read(clock: ClockId) -> Time {
+            let now = clock_gettime(clock);
+            now.tv_sec as Time * SECOND + now.tv_nsec as Time
+        }
+        static BOOTED: LazyLock<Time> =
+            LazyLock::new(|| read(ClockId::Realtime).saturating_sub(read(ClockId::Monotonic)));
+        (if self == Self::Shared { 0 } else { *BOOTED }) + read(ClockId::Monotonic)
     }
 
     pub fn error(self) -> Time {
@@ -183,6 +186,7 @@ impl History {
             }
             Some(Ok(Answer::Records(records))) => format!("{} records", records.len()),
             Some(Ok(Answer::Inventory(files))) => format!("{} files", files.len()),
+            Some(Ok(Answer::Roster(names))) => format!("{} names", names.len()),
             Some(Ok(answer)) => format!("{answer:?}"),
             Some(Err(errno)) => io::Error::from_raw_os_error(*errno).to_string(),
         };

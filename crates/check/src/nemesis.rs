@@ -3,6 +3,8 @@
 //! It acts only through the `baton` command, and never touches a mount itself, so no fault can block it.
 
 mod cluster;
+mod disk;
+mod faults;
 mod process;
 mod scenario;
 mod trial;

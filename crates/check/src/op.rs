@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::content::{Seen, Version};
 
-/// The length of a record in a log.
-pub const RECORD: usize = 104;
+/// The most names that are promised to be listed as they were at one instant.
+pub const SEATS: u16 = 512;
 /// The length of a locked range. Neighbours share pages, and one straddles two.
 pub const RANGE: usize = 1496;
 /// A hoard spans many directories, and so every shard.
@@ -21,6 +21,13 @@ pub enum Op {
     Open(Holder),
     Name(Arena, NameOp),
 
+    /// Renames one seat's file from this generation to the next.
+    Succeed(Seat),
+    /// Lists all the seats.
+    Roster,
+
+    /// Writes and closes a file that has been open and locked since the program began.
+    Sentry,
     Lock(Range),
     Unlock(Range),
     ReadRange(Range),
@@ -60,14 +67,14 @@ pub enum Op {
         node: u32,
     },
 
-    /// Writes one record with `O_APPEND`, then calls `close` or `fsync`.
+    /// Adds one record, then calls `close` or `fsync`, or unlocks.
     Append {
-        log: u8,
+        log: Log,
         record: Version,
     },
     /// Reads from record number `from` to the end.
     ReadLog {
-        log: u8,
+        log: Log,
         from: usize,
     },
 
@@ -86,6 +93,7 @@ pub enum Answer {
     Inode(u64),
     /// Names in order, with their inode numbers.
     Listing(Vec<(char, u64)>),
+    Roster(Vec<Seat>),
     Size(u64),
     Value(u64),
     Data(Seen),
@@ -112,6 +120,7 @@ impl Op {
                 Holder::Nobody
             }
             Self::Set(..) | Self::Get(_) | Self::DirTime { .. } => Holder::Nobody,
+            Self::Succeed(_) | Self::Roster | Self::Sentry => Holder::Nobody,
             Self::Open(holder) => *holder,
             Self::Lock(_) | Self::Unlock(_) | Self::ReadRange(_) | Self::WriteRange { .. } => {
                 Holder::Anyone
@@ -132,6 +141,30 @@ pub enum Attribute {
     FileMode,
     FileTime,
     DirMode,
+}
+
+/// One of a fixed number of files in a directory, and how often it has been renamed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seat(pub u16, pub u32);
+
+/// A file to which every node adds records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Log {
+    Contended,
+    /// It passes from node to node with its write token.
+    Quiet,
+    /// Its records are as long as an atomic append may be, and all nodes add theirs at once.
+    Huge,
+    /// Without `O_APPEND`: a writer takes a lock, asks for the size, writes there and unlocks.
+    Locked,
+}
+
+impl Log {
+    pub const ALL: [Self; 4] = [Self::Contended, Self::Quiet, Self::Huge, Self::Locked];
+
+    pub fn record_len(self) -> usize {
+        if self == Self::Huge { (1 << 20) - 4096 } else { 104 }
+    }
 }
 
 /// A file that is rewritten over and over.
@@ -155,12 +188,28 @@ pub enum Style {
     Closed,
     /// Opened with `O_TRUNC`, written and closed.
     Truncated,
-    /// Written under another name, closed and renamed. [`Op::Write`] does it all, and no seal follows.
+    /// Written under another name, closed and renamed.
     Replaced,
+    /// Overwritten and cut to size through an `O_DSYNC` descriptor that stays open.
+    WrittenThrough,
+    /// Overwritten through a shared mapping, always at one size, and synced with `msync`.
+    Mapped,
 }
 
 impl Style {
-    pub const ALL: [Self; 4] = [Self::Synced, Self::Closed, Self::Truncated, Self::Replaced];
+    pub const ALL: [Self; 6] = [
+        Self::Synced,
+        Self::Closed,
+        Self::Truncated,
+        Self::Replaced,
+        Self::WrittenThrough,
+        Self::Mapped,
+    ];
+
+    /// Whether [`Op::Write`] does it all, and no seal follows.
+    pub fn seals_itself(self) -> bool {
+        matches!(self, Self::Replaced | Self::WrittenThrough | Self::Mapped)
+    }
 }
 
 impl File {

@@ -7,6 +7,7 @@
 mod attributes;
 mod files;
 mod hoard;
+mod listings;
 mod locks;
 mod logs;
 mod mapping;
@@ -112,6 +113,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             [
                 names::audit,
                 attributes::audit,
+                listings::audit,
                 locks::audit,
                 files::audit,
                 logs::audit,
@@ -155,11 +157,19 @@ fn once<const N: usize>(
 fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     once(
         recorder,
-        [attributes::prepare, locks::prepare, files::prepare, logs::prepare, saves::prepare],
+        [
+            attributes::prepare,
+            listings::prepare,
+            locks::prepare,
+            files::prepare,
+            logs::prepare,
+            saves::prepare,
+        ],
     )?;
     let programs = [
         names::programs(),
         attributes::programs(),
+        listings::programs(),
         locks::programs(),
         files::programs(),
         logs::programs(),

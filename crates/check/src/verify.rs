@@ -8,6 +8,7 @@ mod availability;
 mod durability;
 mod fencing;
 mod freshness;
+mod listings;
 mod locks;
 mod names;
 
@@ -22,6 +23,7 @@ use crate::episode::Episode;
 use crate::history::{Call, History};
 use crate::linearize::{self, Model, Timed};
 pub use availability::Measurement;
+pub use listings::PROMISE as LISTINGS;
 
 /// How many breaches of one promise are kept as evidence, and how many of those may be alike.
 const EXAMPLES: usize = 10;
@@ -35,8 +37,8 @@ pub struct Args {
     /// History files, or directories that hold them.
     #[arg(required = true)]
     pub histories: Vec<PathBuf>,
-    /// A fault that was injected by other means, as FAULT:NODE,NODE:FROM:UNTIL. FAULT is kill, isolate,
-    /// pause or blink. The times are Unix seconds, from just before it until the nodes served again.
+    /// A fault that was injected by other means, as FAULT:NODE,NODE:FROM:UNTIL. FAULT is kill, power-cut,
+    /// isolate, deafen, mute, sever, split, flap, pause, blink, slow-disk or clock-jump. The times are Unix seconds, from just before it until the nodes served again.
     #[arg(long = "episode")]
     pub episodes: Vec<Episode>,
     /// Judge answers only, because the times of the faults are not known.
@@ -80,6 +82,7 @@ pub struct Finding {
 pub fn judge(history: &History) -> Verdict {
     let checkers = [
         names::check,
+        listings::check,
         locks::check,
         freshness::check,
         attributes::check,

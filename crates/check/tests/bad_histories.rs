@@ -4,8 +4,8 @@ use baton_check::content::{Seen, Version};
 use baton_check::episode::{Episode, Fault};
 use baton_check::history::{Call, History, SECOND};
 use baton_check::op::{
-    Answer, Arena, Attribute, Dir, File, LockFile, NameOp, Op, Outcome, Place, RANGE, Range,
-    RenameMode, Saved, Style,
+    Answer, Arena, Attribute, Dir, File, LockFile, Log, NameOp, Op, Outcome, Place, RANGE, Range,
+    RenameMode, SEATS, Saved, Seat, Style,
 };
 use baton_check::verify::judge;
 use libc::{EEXIST, EIO, ENOENT};
@@ -217,12 +217,13 @@ fn a_stalled_holder_is_told() {
 
 #[test]
 fn records_are_appended_exactly_once() {
-    let append = |at, record, outcome| call(0, at, at + 1, Op::Append { log: 0, record }, outcome);
+    let append =
+        |at, record, outcome| call(0, at, at + 1, Op::Append { log: Log::Quiet, record }, outcome);
     let appends = [append(1, 1, DONE), append(3, 2, Err(EIO)), append(5, 3, DONE)];
     let records = |records: &[Version]| {
         Ok(Answer::Records(records.iter().map(|&record| Some(record)).collect()))
     };
-    let whole = Op::ReadLog { log: 0, from: 0 };
+    let whole = Op::ReadLog { log: Log::Quiet, from: 0 };
     let ends_as =
         |last: &[Version]| keeps("appended", &[&appends, &[audit(whole.clone(), records(last))]]);
     assert!(ends_as(&[1, 3]) && ends_as(&[1, 2, 3]) && ends_as(&[1, 3, 2]));
@@ -281,4 +282,31 @@ fn modes_and_directory_times_are_fresh() {
     ];
     assert!(keeps("modes", &[&create, &[look(5, time.clone(), 8)]]));
     assert!(!keeps("modes", &[&create, &[look(5, time, 7)]]));
+}
+
+#[test]
+fn a_listing_shows_one_instant() {
+    let renames = [
+        call(0, 3, 4, Op::Succeed(Seat(0, 0)), DONE),
+        call(0, 5, 6, Op::Succeed(Seat(1, 0)), DONE),
+    ];
+    let lists = |start, end, first: &[Seat]| {
+        let seats = first.iter().copied().chain((2..SEATS).map(|seat| Seat(seat, 0))).collect();
+        keeps("512", &[&renames, &[call(1, start, end, Op::Roster, Ok(Answer::Roster(seats)))]])
+    };
+    assert!(lists(1, 9, &[Seat(0, 0), Seat(1, 0)]) && lists(1, 9, &[Seat(0, 1), Seat(1, 0)]));
+    assert!(!lists(1, 9, &[Seat(0, 0), Seat(1, 1)]), "two instants");
+    assert!(!lists(7, 9, &[Seat(0, 1), Seat(1, 0)]), "stale");
+    assert!(!lists(1, 2, &[Seat(0, 1), Seat(1, 0)]), "from the future");
+    assert!(!lists(1, 9, &[Seat(1, 0)]) && !lists(1, 9, &[Seat(0, 0), Seat(0, 1), Seat(1, 0)]));
+}
+
+#[test]
+fn a_split_may_cost_a_call_but_not_a_lease() {
+    let fails = |fault, op| {
+        let broken = Call { since: 0, ..call(0, 70, 71, op, Err(EIO)) };
+        keeps_under(&[episode(fault, &[0, 1, 2, 3], 10, 60)], "healthy", &[&[broken]])
+    };
+    assert!(fails(Fault::Split, Op::Prepare) && fails(Fault::Kill, Op::Sentry));
+    assert!(!fails(Fault::Split, Op::Sentry) && !fails(Fault::Flap, Op::Prepare));
 }

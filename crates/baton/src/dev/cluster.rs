@@ -38,6 +38,8 @@ pub struct Cluster {
     pub members: Vec<Member>,
     /// Groups of nodes that are cut off from all others.
     pub isolated: Vec<Vec<usize>>,
+    /// Packets from the first node of each pair do not reach the second.
+    pub cuts: Vec<(usize, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +77,8 @@ impl Cluster {
     pub fn found(dir: &Path, members: Vec<Member>, racks: Option<NonZeroUsize>) -> Result<Self> {
         let (block, port) = free_block()?;
         let dir = dir.canonicalize()?;
-        let mut cluster = Self { dir, block, port, racks, members: vec![], isolated: vec![] };
+        let mut cluster =
+            Self { dir, block, port, racks, members: vec![], isolated: vec![], cuts: vec![] };
         ensure!(
             fs::read_dir(cluster.dir.join("data")).map_or(0, Iterator::count) == 0,
             "{} has files in data/ but no {STATE}; remove them or choose another directory",
@@ -163,6 +166,10 @@ impl Cluster {
 
     pub fn is_isolated(&self, node: usize) -> bool {
         self.isolated.iter().any(|group| group.contains(&node))
+    }
+
+    pub fn has_all_links(&self) -> bool {
+        self.isolated.is_empty() && self.cuts.is_empty()
     }
 
     pub fn address(&self, node: usize) -> SocketAddr {

@@ -1,4 +1,4 @@
-//! `isolate` and `heal`: one nftables table for each cluster that has nodes cut off.
+//! `isolate`, `cut` and `heal`: one nftables table for each cluster that has nodes cut off.
 
 use std::{
     io::Write,
@@ -10,17 +10,29 @@ use anyhow::{Context, Result, ensure};
 use super::{Cluster, cluster::BLOCK_BITS};
 
 pub fn isolate(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
-    change(cluster, |groups| {
-        take_out(groups, nodes);
-        groups.push(nodes.into());
+    change(cluster, |Cluster { isolated, .. }| {
+        take_out(isolated, nodes);
+        isolated.push(nodes.into());
+    })
+}
+
+pub fn cut(cluster: &Cluster, from: &[usize], to: &[usize], one_way: bool) -> Result<()> {
+    let (from, to) = (cluster.select(from)?, cluster.select(to)?);
+    ensure!(!from.iter().any(|node| to.contains(node)), "a node cannot be cut from itself");
+    change(cluster, |Cluster { cuts, .. }| {
+        for (&from, &to) in from.iter().flat_map(|from| to.iter().map(move |to| (from, to))) {
+            cuts.push((from, to));
+            cuts.extend((!one_way).then_some((to, from)));
+        }
     })
 }
 
 /// With no nodes named, it heals all.
 pub fn heal(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
-    change(cluster, |groups| match nodes {
-        [] => groups.clear(),
-        _ => take_out(groups, nodes),
+    let nodes = if nodes.is_empty() { cluster.nodes().collect() } else { nodes.to_vec() };
+    change(cluster, |Cluster { isolated, cuts, .. }| {
+        take_out(isolated, &nodes);
+        cuts.retain(|(from, to)| !nodes.contains(from) && !nodes.contains(to));
     })
 }
 
@@ -29,13 +41,13 @@ fn take_out(groups: &mut Vec<Vec<usize>>, nodes: &[usize]) {
     groups.retain(|group| !group.is_empty());
 }
 
-fn change(cluster: &Cluster, edit: impl FnOnce(&mut Vec<Vec<usize>>)) -> Result<()> {
+fn change(cluster: &Cluster, edit: impl FnOnce(&mut Cluster)) -> Result<()> {
     let _lock = Cluster::lock(&cluster.dir)?;
     let mut cluster = Cluster::open(&cluster.dir)?;
-    let was_whole = cluster.isolated.is_empty();
-    edit(&mut cluster.isolated);
+    let was_whole = cluster.has_all_links();
+    edit(&mut cluster);
     // A cluster that is never cut needs neither root nor nftables.
-    if was_whole && cluster.isolated.is_empty() {
+    if was_whole && cluster.has_all_links() {
         return Ok(());
     }
     load(&script(&cluster)).context("cannot change the firewall, which needs root and nftables")?;
@@ -48,7 +60,7 @@ fn script(cluster: &Cluster) -> String {
     let Cluster { block, port, .. } = cluster;
     let table = format!("ip baton_{}_{port}", block.to_string().replace('.', "_"));
     let mut script = format!("add table {table}\ndelete table {table}\n");
-    if !cluster.isolated.is_empty() {
+    if !cluster.has_all_links() {
         script += &format!("add table {table}\n");
         script += &format!("add chain {table} cut {{ type filter hook input priority 0; }}\n");
     }
@@ -64,6 +76,14 @@ fn script(cluster: &Cluster) -> String {
                      ip {outside} {block} ip {outside} != {group} drop\n"
                 );
             }
+        }
+    }
+    for (from, to) in &cluster.cuts {
+        let (from, to) = (cluster.address(*from).ip(), cluster.address(*to).ip());
+        for end in ["sport", "dport"] {
+            script += &format!(
+                "add rule {table} cut tcp {end} {port} ip saddr {from} ip daddr {to} drop\n"
+            );
         }
     }
     script

@@ -5,19 +5,28 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
+use super::disk::Disk;
 use super::process::Process;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// What the runbook says that a node logs when it takes its disk out of service, and how soon.
+const OUT_OF_SERVICE: &str = "this node has stopped storing data";
+const NOTICE_WITHIN: Duration = Duration::from_secs(10);
+/// One byte in each this many of a corrupt log is wrong.
+const DAMAGE_EVERY: usize = 4096;
 
 pub struct Cluster {
     baton: PathBuf,
     /// Holds the cluster, the histories, and the output of every command.
     base: PathBuf,
     commands: AtomicU32,
+    /// One for each node, or none if the nodes keep their data in plain directories.
+    disks: Vec<Disk>,
     pub nodes: u32,
 }
 
@@ -29,10 +38,20 @@ impl Cluster {
             baton: std::env::current_exe()?,
             base: base.canonicalize()?,
             commands: AtomicU32::new(0),
+            disks: Vec::new(),
             nodes,
         };
         cluster.dev("up", ["--nodes".into(), nodes.to_string()])?;
         Ok(cluster)
+    }
+
+    pub fn give_each_node_a_disk(&mut self) -> anyhow::Result<()> {
+        self.act("down", &[])?;
+        for node in 0..self.nodes {
+            let image = self.path(&format!("disk-{node}.img"));
+            self.disks.push(Disk::adopt(self.data_dir(node), image)?);
+        }
+        self.act("up", &[])
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -70,6 +89,12 @@ impl Cluster {
         self.dev(verb, nodes.iter().map(u32::to_string)).map(drop)
     }
 
+    pub fn cut(&self, from: &[u32], to: &[u32], one_way: bool) -> anyhow::Result<()> {
+        let from = from.iter().map(|node| format!("--from={node}"));
+        let to = to.iter().map(|node| format!("--to={node}"));
+        self.dev("cut", from.chain(to).chain(one_way.then(|| "--one-way".into()))).map(drop)
+    }
+
     pub fn council_leader(&self) -> anyhow::Result<u64> {
         let status: serde_json::Value = serde_json::from_str(&self.dev("status", ["--json"])?)?;
         status["council_leader"].as_u64().context("the council has no leader")
@@ -83,8 +108,44 @@ impl Cluster {
         fsck.finish(2 * PATIENCE).map(drop)
     }
 
+    fn data_dir(&self, node: u32) -> PathBuf {
+        self.path(&format!("cluster/data/{node}"))
+    }
+
+    pub fn on_disks(
+        &self,
+        nodes: &[u32],
+        action: impl Fn(&Disk) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|&node| action(&self.disks[node as usize]))
+    }
+
+    pub fn wipe(&self, node: u32) -> anyhow::Result<()> {
+        self.disks.get(node as usize).map_or_else(|| self.act("wipe", &[node]), Disk::replace)
+    }
+
+    /// Damages the log of a stopped node's shards.
+    pub fn corrupt_log(&self, node: u32) -> anyhow::Result<()> {
+        let path = self.data_dir(node).join("shard/log");
+        let mut log = fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+        log.iter_mut().skip(DAMAGE_EVERY / 2).step_by(DAMAGE_EVERY).for_each(|byte| *byte ^= 0x55);
+        Ok(fs::write(path, log)?)
+    }
+
+    pub fn expect_out_of_service(&self, nodes: &[u32]) -> anyhow::Result<()> {
+        let deadline = Instant::now() + NOTICE_WITHIN;
+        for node in nodes {
+            let log = self.path(&format!("cluster/log/{node}.log"));
+            while !fs::read_to_string(&log)?.contains(OUT_OF_SERVICE) {
+                ensure!(Instant::now() < deadline, "node {node} did not say that its disk is bad");
+                thread::sleep(NOTICE_WITHIN / 100);
+            }
+        }
+        Ok(())
+    }
+
     fn disk_and_copy(&self, node: u32) -> (PathBuf, PathBuf) {
-        (self.path(&format!("cluster/data/{node}")), self.path(&format!("old-disk-{node}")))
+        (self.data_dir(node), self.path(&format!("old-disk-{node}")))
     }
 
     /// Takes a copy of a stopped node's disk.

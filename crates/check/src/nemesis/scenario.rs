@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use super::faults::LONG_STALL;
 use crate::episode::{Fault, TOLERATED};
 
 /// A death outlasts the promised 30 s, so that only a takeover can end the others' wait in time.
 const DEATH: u64 = 33;
+/// Longer than a call waits for a node that it cannot reach.
+const PAST_PATIENCE: u64 = 20;
 const STALL: u64 = 15;
 const BLINK: u64 = 5;
 const BRIEFLY: u64 = 2;
@@ -21,6 +24,14 @@ pub enum Scenario {
     IsolateOne,
     /// Two nodes are cut off together, and still reach each other.
     IsolateTwo,
+    /// A node hears nothing, and later is not heard.
+    OneWay,
+    /// One link is cut, then another in one direction. No call may fail.
+    CutLink,
+    /// Only one node reaches both halves of the cluster. No lease may be lost.
+    Split,
+    /// A node's link comes and goes every few seconds. No call may fail.
+    Flap,
     /// A daemon stops for longer than its lease while its programs run on.
     Pause,
     /// A node with 20,000 dirty files pauses for 15 s while the others rewrite them.
@@ -35,6 +46,12 @@ pub enum Scenario {
     RollBack,
     /// A majority is killed, and later every node.
     Blackout,
+    /// One node, two, and then all lose power and unsynced writes. Two of those return empty.
+    PowerCut,
+    /// A disk stalls again and again. No call may fail.
+    SlowDisk,
+    /// One disk fails its syncs, and another's log is corrupt. Later both are replaced.
+    BadDisks,
     /// Other programs keep every core busy.
     Saturate,
     /// Faults of every kind and length, one after another.
@@ -52,6 +69,8 @@ pub struct Blow {
     pub hoard: bool,
     /// Copy the victims' disks while they are down, for a later roll-back.
     pub copy_disks: bool,
+    /// These come back from a power cut with empty disks.
+    pub wiped: Vec<u32>,
     pub timing: Timing,
 }
 
@@ -71,12 +90,17 @@ impl Blow {
             length: Duration::from_secs(seconds),
             hoard: false,
             copy_disks: false,
+            wiped: Vec::new(),
             timing: Timing::AfterCalm,
         }
     }
 }
 
 impl Scenario {
+    pub fn needs_disks(self) -> bool {
+        matches!(self, Self::PowerCut | Self::SlowDisk | Self::BadDisks)
+    }
+
     /// `targets` is every node, the most wanted victim first. Only a blackout strikes the last.
     pub fn plan(self, targets: &[u32], seconds: u64, rng: &mut fastrand::Rng) -> Vec<Blow> {
         let (one, two) = (&targets[..1], &targets[..TOLERATED]);
@@ -86,6 +110,17 @@ impl Scenario {
             Self::KillTwo => vec![Blow::new(Fault::Kill, two, DEATH)],
             Self::IsolateOne => vec![Blow::new(Fault::Isolate, one, DEATH)],
             Self::IsolateTwo => vec![Blow::new(Fault::Isolate, two, DEATH)],
+            Self::OneWay => {
+                vec![Blow::new(Fault::Deafen, one, STALL), Blow::new(Fault::Mute, &two[1..], STALL)]
+            }
+            Self::CutLink => vec![
+                Blow::new(Fault::Sever, two, PAST_PATIENCE),
+                Blow::new(Fault::SeverOneWay, &[targets[2], targets[0]], PAST_PATIENCE),
+            ],
+            Self::Split => {
+                vec![Blow::new(Fault::Split, &targets[..targets.len() - 1], PAST_PATIENCE)]
+            }
+            Self::Flap => vec![Blow::new(Fault::Flap, one, DEATH)],
             Self::Pause => vec![Blow::new(Fault::Pause, one, DEATH)],
             Self::StalledHolder => {
                 vec![Blow { hoard: true, ..Blow::new(Fault::Pause, one, STALL) }]
@@ -106,6 +141,18 @@ impl Scenario {
             Self::Blackout => vec![
                 Blow::new(Fault::Kill, &targets[..targets.len() - TOLERATED], STALL),
                 Blow::new(Fault::Kill, targets, BRIEFLY),
+            ],
+            Self::PowerCut => vec![
+                Blow::new(Fault::PowerCut, one, BRIEFLY),
+                Blow::new(Fault::PowerCut, &targets[1..=TOLERATED], BRIEFLY),
+                Blow::new(Fault::PowerCut, targets, BRIEFLY),
+                Blow { wiped: two.into(), ..Blow::new(Fault::PowerCut, targets, BRIEFLY) },
+            ],
+            Self::SlowDisk => vec![Blow::new(Fault::SlowDisk, one, STALL + LONG_STALL.as_secs())],
+            Self::BadDisks => vec![
+                Blow::new(Fault::BreakDisk, one, STALL),
+                Blow::new(Fault::Corrupt, &two[1..], 0),
+                Blow::new(Fault::Wipe, two, BRIEFLY),
             ],
             Self::Saturate => vec![Blow::new(Fault::Saturate, &[], seconds)],
             Self::Random => random(targets, Duration::from_secs(seconds), rng),

@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use super::cluster::Cluster;
 use super::process::Process;
 use super::scenario::{Blow, CALM, Timing};
-use super::{Args, Scenario};
-use crate::episode::{Episode, Fault, TOLERATED};
+use super::{Args, Scenario, faults};
+use crate::episode::{Episode, TOLERATED};
 use crate::history::{Clock, History, Line, Writer};
 use crate::verify::{self, Finding, Verdict};
 
@@ -26,7 +26,10 @@ const JOB_MARGIN_SECONDS: u64 = 600;
 const HOARDERS: u32 = 2;
 
 pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
-    let cluster = Cluster::up(&args.dir, args.nodes)?;
+    let mut cluster = Cluster::up(&args.dir, args.nodes)?;
+    if args.scenario.needs_disks() {
+        cluster.give_each_node_a_disk()?;
+    }
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut targets: Vec<_> = (0..args.nodes).collect();
     rng.shuffle(&mut targets);
@@ -172,7 +175,7 @@ impl Trial<'_> {
         let marker = self.cluster.path("render.running");
         let victims = plan
             .iter()
-            .filter(|blow| blow.victims.len() <= TOLERATED)
+            .filter(|blow| blow.fault.disables() && blow.victims.len() <= TOLERATED)
             .flat_map(|blow| &blow.victims);
         let process = self.cluster.start("render", |baton| {
             baton.args(["bench", "render", "--quick", "--keep", "--json"]).arg(self.longest_job());
@@ -222,30 +225,12 @@ impl Trial<'_> {
 
     /// Returns the processes that are rewriting the hoard, if there is one.
     fn inflict_and_lift(&self, blow: &Blow, episode: &mut Episode) -> anyhow::Result<Vec<Process>> {
-        let (inflict, lift) = match blow.fault {
-            Fault::Kill | Fault::Wipe | Fault::RollBack => ("kill", "restart"),
-            Fault::Isolate => ("isolate", "heal"),
-            Fault::Pause | Fault::Blink => ("pause", "resume"),
-            Fault::Saturate => {
-                saturate(blow.length);
-                episode.lifted = Clock::Shared.now();
-                return Ok(Vec::new());
-            }
-        };
-        self.cluster.act(inflict, &blow.victims)?;
+        faults::inflict(&self.cluster, blow)?;
         let until = Instant::now() + blow.length;
         let raiders = if blow.hoard { self.start_raid(blow.victims[0])? } else { Vec::new() };
-        for &node in &blow.victims {
-            match blow.fault {
-                Fault::Wipe => self.cluster.act("wipe", &[node])?,
-                Fault::RollBack => self.cluster.restore_disk(node)?,
-                _ if blow.copy_disks => self.cluster.copy_disk(node)?,
-                _ => {}
-            }
-        }
-        thread::sleep(until.saturating_duration_since(Instant::now()));
+        faults::sustain(&self.cluster, blow, until, self.seed)?;
         episode.lifted = Clock::Shared.now();
-        self.cluster.act(lift, &blow.victims).map(|()| raiders)
+        faults::lift(&self.cluster, blow).map(|()| raiders)
     }
 
     fn start_raid(&self, hoarder: u32) -> anyhow::Result<Vec<Process>> {
@@ -271,16 +256,6 @@ impl Trial<'_> {
         }
         Ok(())
     }
-}
-
-fn saturate(length: Duration) {
-    let until = Instant::now() + length;
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    thread::scope(|scope| {
-        for _ in 0..cores {
-            scope.spawn(|| while Instant::now() < until {});
-        }
-    });
 }
 
 /// During an outage every node's calls may fail, so only wrong answers count.

@@ -17,7 +17,7 @@ const SHARED_SIZE: u64 = 70_000;
 /// The first is contended. The second passes from node to node with its write token.
 const SHARED: [File; 2] = [File::Shared(0), File::Shared(1)];
 const STRIPE: u64 = 1496;
-const WATCHERS: usize = 10;
+const WATCHERS: usize = 12;
 /// Long enough that most watchers of a paused node have their answer cached when it stops.
 const STINT: Time = 12 * SECOND;
 
@@ -59,27 +59,40 @@ fn rewrite(site: &mut Site, file: File, least_rest_ms: f64, most_rest_ms: f64) -
     while site.now() < until && !site.stopping() {
         let version = fresh_version();
         let size = match file {
-            File::Shared(_) => SHARED_SIZE,
+            File::Shared(_) | File::Own(_, Style::Mapped) => SHARED_SIZE,
             File::Stripe(_) => STRIPE,
             _ => site.some_size(LARGEST),
         };
         let write = Op::Write { file, version, size };
         if file.style() == Style::Replaced {
             site.act(write, || replace(site, file, version, size))?;
+        } else if file.style().seals_itself() {
+            kept = Some(site.act(write, || overwrite(site, kept.take(), file, version, size))?);
         } else {
             let opened = site.act(write, || overwrite(site, kept.take(), file, version, size))?;
             if site.rng.u8(..4) == 0 {
                 // Give a fault the chance to find unsynced data.
                 site.rest(least_rest_ms / 4.0, most_rest_ms / 4.0);
             }
+            let way = site.rng.u8(..4);
             kept = site.act(Op::Seal { file, version }, || match file.style() {
-                Style::Synced => opened.sync_all().map(|()| Some(opened)),
+                Style::Synced => sync(site, file, &opened, way).map(|()| Some(opened)),
                 _ => close(opened).map(|()| None),
             })?;
         }
         site.rest(least_rest_ms, most_rest_ms);
     }
     Ok(())
+}
+
+/// Each of these ways must save what was written through `opened`, which stays open.
+fn sync(site: &Site, file: File, opened: &fs::File, way: u8) -> io::Result<()> {
+    match way {
+        0 => opened.sync_all(),
+        1 => opened.sync_data(),
+        2 => close(opened.try_clone()?),
+        _ => open(site, file)?.sync_all(),
+    }
 }
 
 /// Leaves no hole at any moment, so a reader has no excuse for zeros.
@@ -90,16 +103,23 @@ pub fn overwrite(
     version: Version,
     size: u64,
 ) -> io::Result<fs::File> {
-    let flags = if file.style() == Style::Truncated {
-        OFlags::WRONLY | OFlags::TRUNC
-    } else {
-        OFlags::WRONLY
+    let flags = match file.style() {
+        Style::Truncated => OFlags::WRONLY | OFlags::TRUNC,
+        Style::WrittenThrough => OFlags::WRONLY | OFlags::DSYNC,
+        // Only its first version, which gives it its size, is not written through a mapping.
+        Style::Mapped => OFlags::RDWR | OFlags::DSYNC,
+        Style::Synced | Style::Closed | Style::Replaced => OFlags::WRONLY,
     };
     let opened = kept.map_or_else(|| site.open_file(&file.path(), flags), Ok)?;
     if matches!(file, File::Own(..)) && opened.metadata()?.len() > size {
         opened.set_len(size)?;
     }
-    opened.write_all_at(&encode(version, size as usize), offset(file))?;
+    let bytes = encode(version, size as usize);
+    if file.style() == Style::Mapped && opened.metadata()?.len() == size {
+        mapping::write(&opened, &bytes)?;
+    } else {
+        opened.write_all_at(&bytes, offset(file))?;
+    }
     Ok(opened)
 }
 
@@ -151,6 +171,7 @@ fn ways_to_see(file: File) -> &'static [Way] {
     use Way::{Map, Read, ReadOpen, Stat, StatOpen};
     match file {
         File::Own(_, Style::Replaced) => &[Stat, Read, Map],
+        File::Own(_, Style::Mapped) => &[Read, ReadOpen, Map],
         File::Own(..) => &[Stat, StatOpen, Read, Read, ReadOpen, ReadOpen],
         File::Stripe(_) => &[Read, ReadOpen],
         File::Shared(_) | File::Hoarded(_) => &[Read, ReadOpen, Map],

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{FlockOperation, OFlags};
 
-use super::site::{Site, Step};
+use super::site::{Site, Step, close};
 use super::{Program, program};
 use crate::content::{Seen, encode, fresh_version};
 use crate::history::{SECOND, Time};
@@ -30,7 +30,20 @@ pub fn programs() -> Vec<Program> {
         contended.map(|file| program(move |site| contend(site, file, 0.1))).into();
     programs.push(program(|site| contend(site, LockFile::Squatted(site.node), 500.0)));
     programs.push(program(|site| contend(site, LockFile::Squatted(site.next_node()), 0.1)));
+    programs.push(program(stand_sentry));
     programs
+}
+
+/// If this node loses its lease at any time, the descriptor fails for good.
+fn stand_sentry(site: &mut Site) -> Step {
+    let file = site.act(Op::Open(Holder::Node(site.node)), || {
+        let path = format!("locks/sentry-{}", fresh_version());
+        let file = site.open_file(&path, OFlags::RDWR | OFlags::CREATE)?;
+        rustix::fs::flock(&file, FlockOperation::LockExclusive)?;
+        Ok(file)
+    })?;
+    site.sleep_until(Time::MAX);
+    site.act(Op::Sentry, || file.write_all_at(b"awake", 0).and_then(|()| close(file)))
 }
 
 fn path(file: LockFile) -> String {

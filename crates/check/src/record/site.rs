@@ -192,15 +192,20 @@ impl<'a> Site<'a> {
             made.or_else(|e| if e.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(e) })
         };
         for dir in dirs {
-            let make = || Ok(rustix::fs::mkdirat(&self.root, dir, Mode::from_raw_mode(0o755))?);
-            self.act(Op::Prepare, || unless_there(make()))?;
+            self.act(Op::Prepare, || unless_there(self.make_dir(dir)))?;
         }
         for file in files {
-            let make =
-                || close(self.open_file(file, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?);
-            self.act(Op::Prepare, || unless_there(make()))?;
+            self.act(Op::Prepare, || unless_there(self.make_file(file)))?;
         }
         Ok(())
+    }
+
+    pub fn make_dir(&self, path: &str) -> io::Result<()> {
+        Ok(rustix::fs::mkdirat(&self.root, path, Mode::from_raw_mode(0o755))?)
+    }
+
+    pub fn make_file(&self, path: &str) -> io::Result<()> {
+        close(self.open_file(path, OFlags::CREATE | OFlags::EXCL | OFlags::WRONLY)?)
     }
 
     /// The names in a directory, or none if it does not exist.

@@ -24,6 +24,7 @@ const MINORITY_TARGET: f64 = 20.0;
 fn failed(call: &Call) -> bool {
     match (&call.op, call.errno()) {
         (Op::Name(_, op), Some(errno)) => op.refusal(errno).is_none(),
+        (Op::Succeed(_), Some(libc::ENOENT)) => false,
         (_, errno) => errno.is_some() || call.outcome.is_none(),
     }
 }
@@ -34,7 +35,8 @@ pub fn check(history: &History) -> Finding {
         let episodes = |since| {
             history.episodes.iter().filter(move |episode| episode.overlaps(since, call.end))
         };
-        let excused = |since| episodes(since).any(|episode| episode.excuses(call.node));
+        let excuse = if call.op == Op::Sentry { Episode::may_expire } else { Episode::excuses };
+        let excused = |since| episodes(since).any(|episode| excuse(episode, call.node));
         // A descriptor from before a fault may stay broken after it, but may not hang.
         let since = if call.errno().is_some() { call.since } else { call.start };
         if excused(since) {
@@ -42,7 +44,11 @@ pub fn check(history: &History) -> Finding {
         }
         finding.checked += 1;
         if failed(call) {
-            let what = call.errno().map_or("a call hung".into(), |errno| format!("errno {errno}"));
+            let what = match call.errno() {
+                None => "a call hung".into(),
+                Some(_) if call.op == Op::Sentry => "a healthy node lost its lease".into(),
+                Some(errno) => format!("errno {errno}"),
+            };
             finding.breach(history, &what, [call]);
         } else if call.end - call.start > LIMIT {
             finding.breach(history, "a call waited too long", [call]);
@@ -61,6 +67,8 @@ pub struct Measurement {
     pub other: Option<Wait>,
     /// On nodes that were cut off, until the call failed.
     pub minority: Option<Wait>,
+    /// On victims that were still healthy, and so were allowed no error.
+    pub hindered: Option<Wait>,
     /// From when the fault was lifted until every victim had saved a file.
     pub rejoin_s: f64,
 }
@@ -115,8 +123,9 @@ fn measure_one(history: &History, episode: &Episode, saves: &HashMap<Saved, Time
         held: longest(HELD_TARGET[severity], &|call| on_survivor(call) && held(call)),
         other: longest(OTHER_TARGET[severity], &|call| on_survivor(call) && !held(call)),
         minority: longest(MINORITY_TARGET, &|call| {
-            on_victim(call) && episode.fault == Fault::Isolate
+            on_victim(call) && matches!(episode.fault, Fault::Isolate | Fault::Deafen | Fault::Mute)
         }),
+        hindered: longest(seconds(LIMIT), &|call| on_victim(call) && !episode.fault.disables()),
         rejoin_s: seconds(episode.until - episode.lifted),
     }
 }
@@ -128,6 +137,7 @@ impl fmt::Display for Measurement {
             ("the victims' files", &self.held),
             ("other files", &self.other),
             ("the minority", &self.minority),
+            ("the victims' own calls", &self.hindered),
         ] {
             let Some(Wait { seconds, target_s, call }) = wait else { continue };
             write!(f, "    longest wait for {whose}: {seconds:.1} s")?;

@@ -68,11 +68,8 @@ fn rewrites<'a>(file: File, calls: &[&'a Call]) -> Vec<Rewrite<'a>> {
     let seals: HashMap<_, _> = calls.iter().filter_map(seal_of).collect();
     let written = calls.iter().filter_map(|&write| {
         let Op::Write { version, size, .. } = write.op else { return None };
-        let seal = if file.style() == Style::Replaced {
-            Some(write)
-        } else {
-            seals.get(&version).copied()
-        };
+        let seal =
+            if file.style().seals_itself() { Some(write) } else { seals.get(&version).copied() };
         let may_overtake = write.answer().is_none() && !matches!(file, File::Own(..));
         Some(Rewrite {
             write: Some(write),

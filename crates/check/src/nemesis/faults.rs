@@ -1,0 +1,124 @@
+//! How each fault is inflicted on a local cluster, kept up, and lifted.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::cluster::Cluster;
+use super::disk::Disk;
+use super::scenario::Blow;
+use crate::episode::Fault;
+
+/// Milliseconds for which a flapping link is down, and up.
+const FLAP: Rhythm = Rhythm { bad: 500..3_000, good: 1_000..2_000 };
+/// Milliseconds for which a slow disk stalls, and works.
+const STUTTER: Rhythm = Rhythm { bad: 200..2_500, good: 20..50 };
+/// A slow disk's last stall outlasts a lease.
+pub const LONG_STALL: Duration = Duration::from_secs(13);
+
+struct Rhythm {
+    bad: std::ops::Range<u64>,
+    good: std::ops::Range<u64>,
+}
+
+pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
+    let victims = &blow.victims[..];
+    let others: Vec<_> = (0..cluster.nodes).filter(|node| !victims.contains(node)).collect();
+    let (left, right) = victims.split_at(victims.len() / 2);
+    match blow.fault {
+        Fault::Kill | Fault::Wipe | Fault::RollBack | Fault::Corrupt => {
+            cluster.act("kill", victims)
+        }
+        Fault::PowerCut => {
+            // Paused first, so that no daemon sees its disk go and tells the others.
+            cluster.act("pause", victims)?;
+            cluster.on_disks(victims, Disk::cut_power)?;
+            cluster.act("kill", victims)?;
+            cluster.on_disks(victims, Disk::restore_power)
+        }
+        Fault::Isolate => cluster.act("isolate", victims),
+        Fault::Deafen => cluster.cut(&others, victims, true),
+        Fault::Mute => cluster.cut(victims, &others, true),
+        Fault::Sever | Fault::Split => cluster.cut(left, right, false),
+        Fault::SeverOneWay => cluster.cut(left, right, true),
+        Fault::Pause | Fault::Blink => cluster.act("pause", victims),
+        Fault::BreakDisk => cluster.on_disks(victims, Disk::fail),
+        Fault::Flap | Fault::SlowDisk | Fault::Saturate => Ok(()),
+        Fault::ClockJump => anyhow::bail!("nodes on one machine share its clock"),
+    }
+}
+
+/// Returns when the fault is to be lifted.
+pub fn sustain(cluster: &Cluster, blow: &Blow, until: Instant, seed: u64) -> anyhow::Result<()> {
+    let victims = &blow.victims[..];
+    let freeze = |frozen| cluster.on_disks(victims, |disk| disk.set_frozen(frozen));
+    match blow.fault {
+        Fault::Wipe => victims.iter().try_for_each(|&node| cluster.wipe(node))?,
+        Fault::PowerCut => blow.wiped.iter().try_for_each(|&node| cluster.wipe(node))?,
+        Fault::RollBack => victims.iter().try_for_each(|&node| cluster.restore_disk(node))?,
+        Fault::Corrupt => victims.iter().try_for_each(|&node| cluster.corrupt_log(node))?,
+        Fault::Kill if blow.copy_disks => {
+            victims.iter().try_for_each(|&node| cluster.copy_disk(node))?;
+        }
+        Fault::Flap => {
+            FLAP.play(until, seed, |down| {
+                cluster.act(if down { "isolate" } else { "heal" }, victims)
+            })?;
+        }
+        Fault::SlowDisk => {
+            STUTTER.play(until - LONG_STALL, seed, freeze)?;
+            freeze(true)?;
+            thread::sleep(LONG_STALL);
+            freeze(false)?;
+        }
+        Fault::Saturate => saturate(until),
+        _ => {}
+    }
+    thread::sleep(until.saturating_duration_since(Instant::now()));
+    Ok(())
+}
+
+pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
+    let victims = &blow.victims[..];
+    match blow.fault {
+        Fault::Kill | Fault::PowerCut | Fault::Wipe | Fault::RollBack => {
+            cluster.act("restart", victims)
+        }
+        Fault::Corrupt => {
+            cluster.act("restart", victims).and_then(|()| cluster.expect_out_of_service(victims))
+        }
+        // The disk stays broken until a later blow replaces it.
+        Fault::BreakDisk => cluster.expect_out_of_service(victims),
+        Fault::Isolate | Fault::Deafen | Fault::Mute => cluster.act("heal", victims),
+        Fault::Sever | Fault::SeverOneWay | Fault::Split => cluster.act("heal", victims),
+        Fault::Pause | Fault::Blink => cluster.act("resume", victims),
+        Fault::Flap | Fault::SlowDisk | Fault::Saturate | Fault::ClockJump => Ok(()),
+    }
+}
+
+impl Rhythm {
+    /// Switches a fault on and off, and leaves it off.
+    fn play(
+        &self,
+        until: Instant,
+        seed: u64,
+        switch: impl Fn(bool) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        while Instant::now() < until {
+            for (on, millis) in [(true, &self.bad), (false, &self.good)] {
+                switch(on)?;
+                thread::sleep(Duration::from_millis(rng.u64(millis.clone())));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn saturate(until: Instant) {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        for _ in 0..cores {
+            scope.spawn(|| while Instant::now() < until {});
+        }
+    });
+}
