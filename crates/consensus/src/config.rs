@@ -22,6 +22,8 @@ pub struct Config {
     pub catch_up_bytes: u64,
     /// Snapshots travel in pieces of about this size.
     pub piece_bytes: u64,
+    /// Entries go at once only to as many followers as a commit needs, and to the rest a tick later.
+    pub has_spares: bool,
 }
 
 impl Default for Config {
@@ -33,6 +35,7 @@ impl Default for Config {
             checkpoint_every: Duration::from_secs(60),
             catch_up_bytes: 32 * MIB,
             piece_bytes: MIB,
+            has_spares: true,
         }
     }
 }

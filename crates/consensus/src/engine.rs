@@ -162,6 +162,10 @@ impl<M: Machine> Engine<M> {
                 replica.transfers.note_receipt(from, attempt, next);
             }
             Body::Receipt { .. } => {}
+            Body::Inquiry { nonce } => replica.node.borrow_mut().answer_inquiry(from, nonce),
+            Body::Position(position) => {
+                replica.node.borrow_mut().note_position(from, envelope.term, *position);
+            }
         }
     }
 

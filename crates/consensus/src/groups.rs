@@ -8,8 +8,8 @@ use baton_wire::{NodeId, ReplicaId, encode};
 use futures::TryFutureExt;
 
 use crate::{
-    Config, Error, Machine, Members, NotLeader, Table, engine::Engine, node::Node,
-    replica::Replica, store::Store,
+    Config, Error, Machine, Members, NotLeader, Table, engine::Engine, membership::Wanted,
+    node::Node, replica::Replica, store::Store,
 };
 
 /// All the replicas of one role on one node. They talk to the same role on other nodes, and run
@@ -128,8 +128,11 @@ impl<M: Machine> Group<M> {
 
     /// Sets the voters to work towards whenever this replica leads. New replicas catch up as
     /// learners before they are swapped in, and a leader hands over before it is removed.
-    pub fn steer(&self, wanted: &[ReplicaId]) {
-        self.replica.node.borrow_mut().wanted = wanted.iter().copied().collect();
+    ///
+    /// `generation` orders these wishes. The group logs it, and ignores any from an earlier one.
+    pub fn steer(&self, generation: u64, voters: &[ReplicaId]) {
+        let voters = voters.iter().copied().collect();
+        self.replica.node.borrow_mut().wanted = Wanted { generation, voters };
     }
 
     /// Tries to hand the lead to that node, or else to the most up-to-date follower. Nothing

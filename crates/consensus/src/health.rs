@@ -12,6 +12,12 @@ pub enum Error {
     Disk(String),
     #[error("the metadata on this disk is corrupt: {0}")]
     Corrupt(String),
+    #[error(
+        "group {group} has committed other entries than this disk holds, at or before index \
+         {index}. That takes an old copy of a disk while two more nodes were away, and changes \
+         that were acknowledged just before may be lost. Keep a copy of this disk"
+    )]
+    Forked { group: u32, index: u64 },
 }
 
 impl Error {

@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, membership::Membership};
 
-/// A place in a log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A place in a log. Of two logs, the one that ends at the greater is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Point {
-    pub index: u64,
     pub term: u64,
+    pub index: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub(crate) struct HardState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Applied {
     pub last: Point,
+    /// A CRC of all those entries, by which replicas notice that they have come to differ.
+    pub checksum: u32,
     pub membership: Membership,
 }
 
@@ -58,11 +60,14 @@ pub(crate) struct Log {
 
 impl Entry {
     pub fn size(&self) -> u64 {
-        let data = match &self.content {
-            Content::Blank => 0,
-            Content::Command(data) | Content::Membership(data) => data.len(),
-        };
-        (data + size_of::<Self>()) as u64
+        (self.data().len() + size_of::<Self>()) as u64
+    }
+
+    pub fn data(&self) -> &[u8] {
+        match &self.content {
+            Content::Blank => &[],
+            Content::Command(data) | Content::Membership(data) => data,
+        }
     }
 
     pub fn from_raft(entry: eraftpb::Entry) -> Self {
@@ -101,7 +106,7 @@ impl Log {
         if founders.contains(&replica) {
             let last = Point { index: 1, term: 1 };
             log.hard.term = last.term;
-            log.restore(Applied { last, membership: Membership::founding(founders) });
+            log.restore(Applied { last, checksum: 0, membership: Membership::founding(founders) });
         }
         log
     }

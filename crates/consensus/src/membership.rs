@@ -15,13 +15,24 @@ pub(crate) type Replicas = BTreeSet<ReplicaId>;
 pub struct Members {
     /// The log index at which the group got these members; 0 before a new replica has learnt any.
     pub index: u64,
+    /// The latest generation of wanted voters that the group has taken up. It will never again add
+    /// a replica that only earlier ones named.
+    pub generation: u64,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
+}
+
+/// The voters to work towards.
+#[derive(Default)]
+pub(crate) struct Wanted {
+    pub generation: u64,
+    pub voters: Replicas,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub index: u64,
+    pub generation: u64,
     pub voters: Replicas,
     /// The former voters, while a swap needs a majority of them as well (joint consensus).
     pub outgoing: Replicas,
@@ -54,9 +65,19 @@ impl Membership {
     }
 
     pub fn members(&self) -> Members {
-        let voters = self.voters.union(&self.outgoing).copied().collect();
+        let voters = self.all_voters().copied().collect();
         let learners = self.learners.union(&self.retiring).copied().collect();
-        Members { index: self.index, voters, learners }
+        Members { index: self.index, generation: self.generation, voters, learners }
+    }
+
+    pub fn all_voters(&self) -> impl Iterator<Item = &ReplicaId> {
+        self.voters.union(&self.outgoing)
+    }
+
+    /// Whether the voters that pass the test could commit an entry.
+    pub fn is_quorum(&self, test: impl Fn(&ReplicaId) -> bool) -> bool {
+        let is_majority = |set: &Replicas| set.iter().filter(|it| test(it)).count() * 2 > set.len();
+        is_majority(&self.voters) && (self.outgoing.is_empty() || is_majority(&self.outgoing))
     }
 
     /// Whether raft-rs can take this. A lone voter would elect itself before its log was synced,
@@ -115,7 +136,7 @@ impl Membership {
     /// What the leader should do next, given the replicas that answer and have kept up.
     ///
     /// It keeps no plan, so `wanted` may change at any time, and a new leader carries on.
-    pub fn step(&self, leader: ReplicaId, wanted: &Replicas, healthy: &Replicas) -> Option<Step> {
+    pub fn step(&self, leader: ReplicaId, wanted: &Wanted, healthy: &Replicas) -> Option<Step> {
         if !self.outgoing.is_empty() {
             if !self.voters.contains(&leader) {
                 return self.voters.intersection(healthy).next().copied().map(Step::HandOver);
@@ -126,14 +147,15 @@ impl Membership {
         if !self.retiring.is_empty() {
             return Some(Step::Change(Self { retiring: Replicas::new(), ..self.clone() }));
         }
-        if wanted.is_empty() {
+        // A leader with an old map would bring back replicas that have been told to erase themselves.
+        if wanted.voters.is_empty() || wanted.generation < self.generation {
             return None;
         }
-        let learners = wanted - &self.voters;
-        if learners != self.learners {
-            return Some(Step::Change(Self { learners, ..self.clone() }));
+        let (generation, learners) = (wanted.generation, &wanted.voters - &self.voters);
+        if learners != self.learners || generation != self.generation {
+            return Some(Step::Change(Self { generation, learners, ..self.clone() }));
         }
-        self.swap(leader, wanted, healthy)
+        self.swap(leader, &wanted.voters, healthy)
     }
 
     /// Promotes the learners that have caught up, and removes as many unwanted voters.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     log::{Applied, Entry, Point},
+    membership::Membership,
     view::Pair,
 };
 
@@ -48,6 +49,29 @@ pub(crate) enum Body {
         attempt: u64,
         next: u64,
     },
+    /// A replica that has just started asks where the receiver stands.
+    Inquiry {
+        nonce: u64,
+    },
+    Position(Box<Position>),
+}
+
+/// Answers an inquiry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub nonce: u64,
+    pub last: Point,
+    pub committed: Point,
+    /// The sender is past its own probation.
+    pub is_proven: bool,
+    pub membership: Membership,
+}
+
+/// Stands for all the entries that a replica has applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    pub index: u64,
+    pub checksum: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +91,7 @@ pub(crate) enum Raft {
     /// The receiver has acknowledged `commit`, whose term is 0 if the leader has trimmed it.
     Heartbeat {
         commit: Point,
+        applied: Fingerprint,
         read: Bytes,
         answer: bool,
         dozing: bool,
@@ -170,7 +195,8 @@ impl Raft {
             MessageType::MsgAppendResponse => Self::Appended { index: at.index },
             MessageType::MsgHeartbeat => {
                 let commit = Point { term: term_at(commit.index).unwrap_or(0), ..commit };
-                Self::Heartbeat { commit, read: message.context, answer: true, dozing: false }
+                let (applied, read) = (Fingerprint::default(), message.context);
+                Self::Heartbeat { commit, applied, read, answer: true, dozing: false }
             }
             MessageType::MsgHeartbeatResponse => Self::Alive { read: message.context },
             MessageType::MsgRequestPreVote => campaign(Campaign::Trial),

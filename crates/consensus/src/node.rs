@@ -5,9 +5,11 @@
 //! copy counts towards a majority only once it is synced (I1).
 
 mod elections;
+mod forks;
 mod inbound;
 mod leading;
 mod pace;
+mod probation;
 mod thrift;
 
 use std::{collections::VecDeque, rc::Rc};
@@ -23,13 +25,14 @@ pub(crate) use self::inbound::LostEntry;
 use self::{
     elections::{ELECTION_TICKS, LOYAL_TICKS},
     pace::Pace,
+    probation::Probation,
     thrift::Thrift,
 };
 use crate::{
     Error,
     log::{Entry, HardState, Point, RaftStorage},
-    membership::{Membership, Replicas, raft_id, replica_id},
-    message::{Body, Envelope, Outbox, Raft},
+    membership::{Membership, Wanted, raft_id, replica_id},
+    message::{Body, Envelope, Fingerprint, Outbox, Raft},
     store::{Store, Stored},
 };
 
@@ -49,6 +52,13 @@ pub(crate) struct Node {
     /// raft-rs's batches, and messages, each with the record that it waits for.
     unsynced: VecDeque<(u64, u64)>,
     held: VecDeque<(u64, Envelope)>,
+    /// Messages that wait only for the next flush.
+    unsent: Vec<Envelope>,
+
+    /// Present until this replica is known to have all that it can ever have acknowledged.
+    probation: Option<Probation>,
+    /// What the leader had applied, to be compared when this replica gets that far.
+    expected: Option<Fingerprint>,
 
     ticks: u64,
     election_ticks: usize,
@@ -57,7 +67,7 @@ pub(crate) struct Node {
     /// Its leader's connection has broken, and it will stand unless another does first.
     awaits_turn: bool,
 
-    pub wanted: Replicas,
+    pub wanted: Wanted,
     /// While leading: the tick until which each peer counts as answering.
     heard: Map<u64, u64>,
     /// The commit index a tick ago: a follower that has it is keeping up.
@@ -101,17 +111,20 @@ impl Node {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raw = RawNode::new(&config, RaftStorage(stored.log.clone()), &logger)
             .expect("the settings are constant, and only sound memberships are stored");
-        Self {
+        let mut node = Self {
             raw,
             vote_record: store.recorded(),
             last_record: store.recorded(),
             unsynced: VecDeque::new(),
             held: VecDeque::new(),
+            unsent: Vec::new(),
+            probation: Some(Probation::default()),
+            expected: None,
             ticks: 0,
             election_ticks: ELECTION_TICKS.start,
             eager_until: 0,
             awaits_turn: false,
-            wanted: Replicas::new(),
+            wanted: Wanted::default(),
             heard: Map::default(),
             earlier_commit: 0,
             pace: Pace::Busy,
@@ -124,7 +137,9 @@ impl Node {
             store,
             stored,
             me,
-        }
+        };
+        node.serve_probation();
+        node
     }
 
     pub fn term(&self) -> u64 {
@@ -146,6 +161,7 @@ impl Node {
     pub fn tick(&mut self, beat: u64) {
         self.ticks += 1;
         self.trim();
+        self.serve_probation();
         if self.is_leader() {
             self.tick_as_leader(beat);
         } else {
@@ -157,6 +173,7 @@ impl Node {
     pub fn advance(&mut self, outbox: &mut Outbox) -> Chores {
         let mut chores = Chores::default();
         self.note_syncs();
+        self.unsent.drain(..).for_each(|envelope| outbox.push(envelope));
         self.release_gathered(outbox);
         if self.raw.has_ready() {
             self.take_batch(&mut chores, outbox);
@@ -171,9 +188,14 @@ impl Node {
     /// Notes that an entry has been applied. That may be before this replica has synced it: it is
     /// committed, so a majority has. raft-rs 0.7 would wait, and a leader's slow disk would then
     /// hold up its whole group.
-    pub fn applied(&mut self, last: Point) {
-        self.stored.log.borrow_mut().applied.last = last;
-        self.raw.raft.raft_log.applied = last.index;
+    pub fn applied(&mut self, index: u64, entry: &Entry) {
+        {
+            let applied = &mut self.stored.log.borrow_mut().applied;
+            applied.last = Point { index, term: entry.term };
+            applied.checksum = crc32c::crc32c_append(applied.checksum, entry.data());
+        }
+        self.raw.raft.raft_log.applied = index;
+        self.compare_fingerprints();
     }
 
     /// Applies an entry that changes the membership.
@@ -251,11 +273,11 @@ impl Node {
         let term_at = |index| self.stored.log.borrow().term(index);
         let Some(mut message) = Raft::from_raft(message, term_at) else { return };
         match &mut message {
-            Raft::Heartbeat { read, answer, dozing, .. } => {
+            Raft::Heartbeat { applied, read, answer, dozing, .. } => {
+                *applied = self.fingerprint();
                 *answer = self.wants_answers || !read.is_empty();
                 *dozing = self.pace == Pace::Dozing;
             }
-
             Raft::Ballot { granted: true, .. } => self.give_way(),
             _ => {}
         }

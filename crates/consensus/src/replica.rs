@@ -14,7 +14,7 @@ use futures::channel::oneshot;
 
 use crate::{
     Error, Machine,
-    log::{Content, Entry, Point},
+    log::{Content, Entry},
     membership::Membership,
     message::Outbox,
     node::Node,
@@ -185,7 +185,7 @@ impl<M: Machine> Replica<M> {
         let group = self.stored.group;
         let undecodable =
             |error| Error::corrupt(format!("entry {index} of group {group}: {error}"));
-        self.node.borrow_mut().applied(Point { index, term: entry.term });
+        self.node.borrow_mut().applied(index, &entry);
         match entry.content {
             Content::Blank => {}
             Content::Command(bytes) => {

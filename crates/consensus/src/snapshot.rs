@@ -157,7 +157,7 @@ impl<M: Machine> Engine<M> {
         term: u64,
         piece: Piece,
     ) {
-        if term < replica.node.borrow().term() {
+        if term < replica.node.borrow().term() || replica.node.borrow().is_mute() {
             return;
         }
         let (id, heard) = ((term, piece.attempt), self.host().now());

@@ -11,7 +11,7 @@ use crate::{
     Config, Groups, Machine, Table,
     log::{Applied, Content, Entry, Point},
     membership::Membership,
-    message::{Batch, Body, Campaign, Envelope, Piece, Raft},
+    message::{Batch, Body, Campaign, Envelope, Fingerprint, Piece, Raft},
     store::Store,
 };
 
@@ -116,7 +116,7 @@ impl Liar {
     fn membership(&mut self) -> Membership {
         let mut some = |chance| (0..5).filter(|_| self.rng.chance(chance)).map(replica).collect();
         let (voters, outgoing, learners, retiring) = (some(0.6), some(0.1), some(0.1), some(0.1));
-        Membership { index: 1, voters, outgoing, learners, retiring }
+        Membership { index: 1, generation: 0, voters, outgoing, learners, retiring }
     }
 
     fn entry(&mut self) -> Entry {
@@ -139,7 +139,8 @@ impl Liar {
             2 => Raft::Appended { index: at.index },
             3 => Raft::Refused { index: commit.index, hint: at },
             4 if self.rng.chance(0.1) => {
-                Raft::Heartbeat { commit, read, answer: true, dozing: false }
+                let applied = Fingerprint::default();
+                Raft::Heartbeat { commit, applied, read, answer: true, dozing: false }
             }
             4 => Raft::Alive { read },
             5 => Raft::Campaign { kind, last: at, commit },
@@ -149,7 +150,8 @@ impl Liar {
             9 => Raft::TakeOver,
             10 => return Body::Receipt { attempt: 1, next: at.index },
             _ => {
-                let completes = Some(Applied { last: at, membership: self.membership() });
+                let completes =
+                    Some(Applied { last: at, checksum: 0, membership: self.membership() });
                 let (attempt, number) = (self.rng.draw(), self.rng.below(2));
                 return Body::Piece(Box::new(Piece { attempt, number, pairs: vec![], completes }));
             }

@@ -6,6 +6,7 @@
 mod chaos;
 mod churn;
 mod disks;
+mod upheaval;
 
 use std::{
     cell::{Cell, RefCell},
@@ -154,6 +155,10 @@ impl Nemesis {
             Trouble::Churn => Some(self.churn().await),
             Trouble::Chaos => {
                 self.chaos().await;
+                None
+            }
+            Trouble::Upheaval => {
+                self.upheaval().await;
                 None
             }
         };

@@ -1,7 +1,7 @@
 //! What a seed stands for. Each run draws only some of the workloads and faults, because a bug
 //! that needs three things to meet is easily drowned out by all the others.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use baton_world::Rng;
 
@@ -34,7 +34,12 @@ pub enum Trouble {
     Churn,
     /// Any faults, overlapping. Calls may fail, but no answer may be wrong.
     Chaos,
+    /// The same, but only changes of members, lost and old disks, and blackouts.
+    Upheaval,
 }
+
+/// The seeds that stand for [`Trouble::Upheaval`].
+pub const UPHEAVALS: Range<u64> = 1_000_000_000..2_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -43,6 +48,7 @@ impl Plan {
         rng.shuffle(&mut jobs);
         let count = rng.pick(&[1, 1, 2, 2, 3]);
         let trouble = match rng.below(40) {
+            _ if UPHEAVALS.contains(&seed) => Trouble::Upheaval,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -52,14 +58,18 @@ impl Plan {
         let slowness = if trouble == Trouble::Churn { 8 } else { 1 };
         Self {
             seed,
-            storage_nodes: rng.pick(&[5, 5, 5, 5, 6, 7]),
+            storage_nodes: rng.pick(match trouble {
+                // Seats move only where there are nodes to spare.
+                Trouble::Upheaval => &[5, 6, 6, 7, 7, 8],
+                _ => &[5, 5, 5, 5, 6, 7],
+            }),
             workstations: rng.pick(&[0, 0, 1, 2]),
             jobs: jobs[..count].iter().map(|job| (*job, rng.within(1..6))).collect(),
             watchers: rng.pick(&[0, 1, 2, 3]),
             idle: Duration::from_millis(rng.within(200..900) * count as u64 * slowness),
             trouble,
             // Cramped limits make calls fail, which only chaos allows.
-            tuning: if rng.chance(0.5) && trouble == Trouble::Chaos {
+            tuning: if rng.chance(0.5) && matches!(trouble, Trouble::Chaos | Trouble::Upheaval) {
                 Tuning::Cramped
             } else {
                 Tuning::Shipped

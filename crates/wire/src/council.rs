@@ -103,6 +103,8 @@ pub struct ReportSeats {
     pub term: u64,
     /// The log index at which the group got these members; it orders reports.
     pub index: u64,
+    /// The latest generation of the wanted voters that the group has logged.
+    pub generation: u64,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
 }

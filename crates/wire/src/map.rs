@@ -75,11 +75,13 @@ pub struct SessionInfo {
 pub struct Seats {
     /// The first voters. They start from an empty log; all later replicas join as learners.
     pub founders: Vec<ReplicaId>,
-    /// The voters and learners as last reported by a leader. A replica that is neither here nor
-    /// in `wanted` may be erased.
+    /// The voters and learners as last reported by a leader, and any that a leader with an older
+    /// map may still add. A replica that is neither here nor in `wanted` may be erased.
     pub members: Vec<ReplicaId>,
     /// The voters that the group's leader steers towards, adding before it removes.
     pub wanted: Vec<ReplicaId>,
+    /// Rises whenever `wanted` changes.
+    pub generation: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,20 +56,28 @@ impl Node {
         if self.pace == Pace::Dozing && self.leader().is_some() && self.ticks.is_multiple_of(2) {
             return;
         }
-        if self.ticks < self.eager_until && self.raw.raft.state != StateRole::Candidate {
-            self.stand();
-        }
+        self.stand_if_eager();
         if self.raw.raft.election_elapsed == 0 {
             let extra = self.host.random_below(ELECTION_TICKS.len() as u64);
             self.election_ticks = ELECTION_TICKS.start + extra as usize;
         }
         // raft-rs draws from a generator of its own, which would keep a seed from replaying.
         self.raw.raft.set_randomized_election_timeout(self.election_ticks);
-        self.raw.tick();
+        if self.may_stand() {
+            self.raw.tick();
+        } else {
+            self.raw.raft.election_elapsed += 1;
+        }
+    }
+
+    pub(super) fn stand_if_eager(&mut self) {
+        if self.ticks < self.eager_until && self.raw.raft.state != StateRole::Candidate {
+            self.stand();
+        }
     }
 
     fn stand(&mut self) {
-        if self.leader().is_none() && self.raw.raft.promotable() {
+        if self.leader().is_none() && self.raw.raft.promotable() && self.may_stand() {
             let _ = self.raw.campaign();
         }
     }

@@ -19,13 +19,16 @@ pub(crate) struct LostEntry(pub u64);
 impl Node {
     /// Takes a message whose envelope is sound.
     pub fn receive(&mut self, from: ReplicaId, term: u64, message: Raft) -> Result<(), LostEntry> {
-        let from = raft_id(from);
-        if let Raft::Heartbeat { commit, .. } = message
+        if let Raft::Heartbeat { commit, applied, .. } = message
             && term >= self.term()
-            && self.has_lost(commit)
         {
-            return Err(LostEntry(commit.index));
+            if self.has_lost(commit) {
+                return Err(LostEntry(commit.index));
+            }
+            self.look_for_fork(commit, applied);
         }
+        self.inquire_of(from);
+        let from = raft_id(from);
         if !self.admits(from, term, &message) {
             return Ok(());
         }
@@ -81,11 +84,13 @@ impl Node {
         let last_index = raft.raft_log.last_index();
         let is_our_term = self.is_leader() && term == self.term();
         match message {
+            _ if self.is_mute() => false,
             // The leader will send them again.
             Raft::Append { entries, .. } => entries.is_empty() || !self.store.is_congested(),
             // Only a replica that has caught up is made a voter, so one that is asked to vote with
             // an empty log has lost its disk (I8).
-            Raft::Campaign { .. } => last_index > 0,
+            Raft::Campaign { last, .. } => last_index > 0 && self.may_back(*last),
+            Raft::TakeOver => self.may_stand(),
             // Nobody can have heard of a candidacy that is not durable yet.
             Raft::Ballot { trial: false, granted: true, .. }
                 if raft.state == StateRole::Candidate =>

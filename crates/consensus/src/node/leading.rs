@@ -67,7 +67,8 @@ impl Node {
             || (membership.outgoing.is_empty()
                 && membership.learners.is_empty()
                 && membership.retiring.is_empty()
-                && membership.voters == self.wanted)
+                && membership.generation == self.wanted.generation
+                && membership.voters == self.wanted.voters)
         {
             return;
         }

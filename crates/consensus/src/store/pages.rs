@@ -40,6 +40,12 @@ fn locate(page: u64) -> (u64, u64) {
     (run_start + (1 + page % RUN) * PAGE, run_start + page % RUN * CRC)
 }
 
+/// The size of a file of so many pages. A few bytes after them depend on their number, which shows
+/// a truncation: redb would take any whole number of pages for a resize that a crash interrupted.
+fn size_for(pages: u64) -> u64 {
+    if pages == 0 { 0 } else { pages * PAGE + 1 + pages % (PAGE - 1) }
+}
+
 /// The page number is mixed in, so that a write to the wrong place shows too.
 fn checksum(page: u64, bytes: &[u8]) -> [u8; CRC as usize] {
     crc32c::crc32c_append(page as u32, bytes).to_le_bytes()
@@ -63,13 +69,17 @@ fn damaged(what: String) -> io::Error {
 
 impl redb::StorageBackend for CheckedPages {
     fn len(&self) -> io::Result<u64> {
-        let pages = self.file.size()? / PAGE;
+        let size = self.file.size()?;
+        let pages = size / PAGE;
+        if size != size_for(pages) {
+            return Err(damaged(format!("the size is wrong: {size} bytes")));
+        }
         Ok((pages - pages.div_ceil(RUN + 1)) * PAGE)
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {
         let pages = len.div_ceil(PAGE);
-        self.writable()?.set_size((pages + pages.div_ceil(RUN)) * PAGE)
+        self.writable()?.set_size(size_for(pages + pages.div_ceil(RUN)))
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// The version of the state file and the log file together. It is the manifest's key.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const MANIFEST: TableDefinition<u32, &[u8]> = TableDefinition::new("manifest");
 /// Every table's id, and the bytes in its keys and values.
 const TABLES: TableDefinition<u64, u64> = TableDefinition::new("tables");

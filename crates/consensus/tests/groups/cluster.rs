@@ -180,8 +180,13 @@ impl Cluster {
     }
 
     pub fn steer(&self, nodes: &[u32]) {
+        self.steer_as_of(0, nodes);
+    }
+
+    pub fn steer_as_of(&self, generation: u64, nodes: &[u32]) {
         let wanted: Vec<_> = nodes.iter().map(|node| self.replica(*node)).collect();
-        self.shared.running.borrow().values().flatten().for_each(|group| group.steer(&wanted));
+        let running = self.shared.running.borrow();
+        running.values().flatten().for_each(|group| group.steer(generation, &wanted));
     }
 
     /// Waits until these nodes are each group's only members, and checks that they agree and have
@@ -203,6 +208,12 @@ impl Cluster {
             let digests: Vec<_> = handles().map(|it| self.world.block_on(it.digest()).1).collect();
             assert!(digests.iter().all(|digest| *digest == digests[0]), "{digests:?}");
         }
+    }
+
+    /// For a test that goes beyond the failures that a group can survive.
+    pub fn forget_promises(&self) {
+        self.shared.ledger.take();
+        self.shared.promised.take();
     }
 
     fn promised(&self, group: u32) -> u64 {

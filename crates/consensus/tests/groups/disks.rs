@@ -18,8 +18,13 @@ fn with_stopped_follower() -> (Cluster, u32, Snapshot) {
     let follower = others(cluster.await_leader(0).1)[0];
     cluster.write(0, 300);
     cluster.world.run_for(SECOND);
-    cluster.write(0, 5);
-    cluster.world.run_for(SECOND);
+    // A checkpoint among the last writes would leave less of a log to damage.
+    let mut state = Vec::new();
+    while state != contents(&cluster, follower, STATE) {
+        state = contents(&cluster, follower, STATE);
+        cluster.write(0, 5);
+        cluster.world.run_for(SECOND);
+    }
     cluster.world.kill(NodeId(follower));
     let disk = cluster.world.snapshot(NodeId(follower));
     (cluster, follower, disk)
@@ -27,6 +32,13 @@ fn with_stopped_follower() -> (Cluster, u32, Snapshot) {
 
 fn size(cluster: &Cluster, node: u32, path: &str) -> u64 {
     cluster.world.files(NodeId(node)).into_iter().find(|(name, _)| name == path).unwrap().1
+}
+
+fn contents(cluster: &Cluster, node: u32, path: &str) -> Vec<u8> {
+    let mut bytes = vec![0; size(cluster, node, path) as usize];
+    let file = cluster.world.disk(NodeId(node)).open(path, false).unwrap();
+    file.read_at(&mut bytes, 0).unwrap();
+    bytes
 }
 
 /// Starts a node with no one to catch up from, and gives its whole table's digest or its failure.

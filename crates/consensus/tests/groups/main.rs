@@ -6,3 +6,4 @@ mod disks;
 mod leaders;
 mod ledger;
 mod members;
+mod rollbacks;

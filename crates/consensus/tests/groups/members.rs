@@ -124,3 +124,15 @@ fn an_erased_replica_stays_stopped() {
     groups.start(0, new, &founders, machine());
     assert_eq!(reopen().stored(), [(0, new)]);
 }
+
+#[test]
+fn a_leader_with_an_old_wish_does_not_bring_back_a_voter_that_has_left() {
+    let (cluster, moved) = (Cluster::new(5, 1, cramped()), [0, 1, 2, 3, 5]);
+    cluster.start(5);
+    cluster.steer_as_of(1, &moved);
+    cluster.world.run_for(3 * SECOND);
+    assert_eq!(voters(&cluster), moved);
+    cluster.steer_as_of(0, &FOUNDERS);
+    cluster.world.run_for(3 * SECOND);
+    assert_eq!(voters(&cluster), moved);
+}

@@ -58,7 +58,9 @@ impl Agent {
     }
 
     async fn open_groups(&self) -> Result<Groups<Council>, Error> {
-        Ok(Groups::open(self.rpc.clone(), DIR, baton_consensus::Config::default()).await?)
+        // The more seats that have a stamp, the fewer failures can hide an older copy of its disk.
+        let config = baton_consensus::Config { has_spares: false, ..Default::default() };
+        Ok(Groups::open(self.rpc.clone(), DIR, config).await?)
     }
 
     async fn take_seats(&self, groups: &Groups<Council>) -> Forever {

@@ -12,7 +12,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_host::race;
 use baton_wire::{Address, NodeId, Role};
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 
 use super::{Agent, Forever};
 use crate::{
@@ -33,12 +33,21 @@ impl Agent {
         self.rpc.serve(move |from, vouch: Vouch| std::future::ready(agent.testify(from, &vouch)));
     }
 
-    /// Goes on asking even once it has its answer, since that is also how a seat makes itself known.
+    /// Asking is also how a seat makes itself known to one that missed its coming. So a seat goes
+    /// on asking whenever there is no leader, even though it needs no answer.
     pub(super) async fn seek_vouchers(&self) -> Forever {
         if self.identity.borrow().seat.is_some() {
             race(self.changed.until(|| self.version() > 0), self.canvass()).await;
         }
-        pending().await
+        let is_leaderless =
+            || self.seat.borrow().as_ref().is_some_and(|seat| seat.group.leader().is_none());
+        loop {
+            self.changed.until(is_leaderless).await;
+            self.host().sleep(WAIT_LONGEST).await;
+            if is_leaderless() {
+                self.ask_witnesses(WAIT_FIRST).await;
+            }
+        }
     }
 
     async fn canvass(&self) {

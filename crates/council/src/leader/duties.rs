@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use baton_consensus::Members;
 use baton_wire::{
     Address, Role,
     council::Nudge,
@@ -207,10 +208,10 @@ impl Leader {
 
     async fn steer_council(&self) {
         loop {
-            self.group.steer(&self.council.state().map().council.wanted);
-            let members = self.group.members();
-            let seated =
-                Seated { index: members.index, voters: members.voters, learners: members.learners };
+            let seats = self.council.state().map().council.clone();
+            self.group.steer(seats.generation, &seats.wanted);
+            let Members { index, generation, voters, learners } = self.group.members();
+            let seated = Seated { index, generation, voters, learners };
             let _ = self.seat(GroupId::Council, seated).await;
             self.host().sleep(HOLD).await;
             self.hand_over_if_set_aside();

@@ -54,8 +54,8 @@ impl Leader {
     }
 
     pub async fn report_seats(self: Rc<Self>, _: NodeId, report: ReportSeats) -> Answer<()> {
-        let ReportSeats { shard, index, voters, learners, .. } = report;
-        self.seat(GroupId::Shard(shard), Seated { index, voters, learners }).await
+        let ReportSeats { shard, index, generation, voters, learners, .. } = report;
+        self.seat(GroupId::Shard(shard), Seated { index, generation, voters, learners }).await
     }
 
     pub async fn report_complete(

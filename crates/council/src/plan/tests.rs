@@ -107,8 +107,12 @@ impl Model {
         let shards = map.shards.iter().map(|(&id, info)| (GroupId::Shard(id), &info.seats));
         for (group, seats) in shards.chain([(GroupId::Council, &map.council)]) {
             if seats.members != seats.wanted {
-                let seated =
-                    Seated { index: map.version, voters: seats.wanted.clone(), learners: vec![] };
+                let seated = Seated {
+                    index: map.version,
+                    generation: seats.generation,
+                    voters: seats.wanted.clone(),
+                    learners: vec![],
+                };
                 self.log(Command::Seated(group, seated)).unwrap();
             }
         }

@@ -83,6 +83,8 @@ pub enum GroupId {
 pub struct Seated {
     /// The index in the group's own log, which orders reports.
     pub index: u64,
+    /// The latest generation of the wanted voters that the group has logged.
+    pub generation: u64,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
 }

@@ -14,6 +14,12 @@ pub fn holders(trio: &TrioInfo) -> impl Iterator<Item = NodeId> {
     complete.map(|member| member.node).chain(trio.leaving.iter().copied())
 }
 
+fn include(replicas: &mut Vec<ReplicaId>, replica: ReplicaId) {
+    if !replicas.contains(&replica) {
+        replicas.push(replica);
+    }
+}
+
 impl Writer<'_> {
     pub(super) fn take_step(&mut self, step: Step) {
         match step {
@@ -34,17 +40,21 @@ impl Writer<'_> {
     pub(super) fn found_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Seats {
         let voters: Vec<_> = nodes.iter().map(|&node| self.new_replica(node)).collect();
         self.set_seated(group, Seated { voters: voters.clone(), ..Seated::default() });
-        Seats { founders: voters.clone(), members: voters.clone(), wanted: voters }
+        Seats { founders: voters.clone(), members: voters.clone(), wanted: voters, generation: 0 }
     }
 
-    /// A replica that has left the map may have been erased, so a late report cannot bring it back.
+    /// A replica that leaves the map is erased. So none leaves until the group has logged the
+    /// latest generation, after which no leader can add it, however old its map.
     pub(super) fn seat(&mut self, group: GroupId, mut seated: Seated) {
         let is_news = self.seated.get(&group).is_some_and(|known| known.index < seated.index);
         if let Some(seats) = self.seats(group).filter(|_| is_news) {
             let is_named = |it: &ReplicaId| seats.members.contains(it) || seats.wanted.contains(it);
             seated.voters.retain(is_named);
             seated.learners.retain(is_named);
-            let members = [seated.voters.as_slice(), &seated.learners].concat();
+            let mut members = [seated.voters.as_slice(), &seated.learners].concat();
+            if seated.generation < seats.generation {
+                seats.members.iter().for_each(|member| include(&mut members, *member));
+            }
             self.set_seats(group, Seats { members, ..seats.clone() });
             self.set_seated(group, seated);
         }
@@ -68,6 +78,7 @@ impl Writer<'_> {
         {
             seats.wanted.retain(|replica| replica.node != node);
             seats.wanted.push(self.new_replica(node));
+            seats.generation += 1;
             self.set_seats(group, seats);
         }
         let trios = self.map().trios.iter().filter(|(_, info)| {
@@ -108,7 +119,10 @@ impl Writer<'_> {
             // not been erased.
             let first_serial = self.map().nodes.get(&to).map_or(0, |info| info.first_serial);
             let member = seats.members.iter().find(|it| it.node == to && it.serial >= first_serial);
-            seats.wanted[place] = member.copied().unwrap_or_else(|| self.new_replica(to));
+            let successor = member.copied().unwrap_or_else(|| self.new_replica(to));
+            // It may have become a voter since the last report.
+            include(&mut seats.members, std::mem::replace(&mut seats.wanted[place], successor));
+            seats.generation += 1;
             self.set_seats(group, seats);
         }
     }

@@ -260,3 +260,18 @@ fn a_leader_that_nobody_has_on_disk_is_found_after_a_power_cut() {
         cluster.wait_until("all are back", 8.0, |it| nodes(7).all(|node| it.is_up(node)));
     }
 }
+
+#[test]
+fn a_seat_that_missed_a_change_of_seats_is_vouched_for_by_a_newcomer_that_never_stopped() {
+    let mut cluster = Cluster::start(12, 6);
+    let [absent, leaving, a, b] = cluster.other_seats()[..] else { panic!() };
+    cluster.world.run_for(secs(1.0));
+    cluster.world.power_cut(absent);
+    let drain = SetStanding { node: leaving, standing: Standing::Draining };
+    assert_eq!(cluster.ask(Role::Admin, &drain), Ok(()));
+    cluster.world.run_for(secs(6.0));
+    assert!(cluster.map().council.members.iter().all(|seat| seat.node != leaving));
+    [a, b].into_iter().for_each(|node| cluster.world.wipe(node));
+    [a, b, absent].into_iter().for_each(|node| cluster.boot(node));
+    cluster.wait_until("all are back", 10.0, |it| nodes(6).all(|node| it.is_up(node)));
+}

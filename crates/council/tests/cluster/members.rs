@@ -1,10 +1,10 @@
 //! The council replaces its own seats, enrols nodes and refuses what would break the promises.
 
 use baton_wire::{
-    NodeId, Role,
+    NodeId, Role, ShardId,
     admin::{Denied, SetRebuildCap, SetStanding},
-    council::NeedTrio,
-    map::{ClusterMap, Standing},
+    council::{NeedTrio, ReportSeats},
+    map::{ClusterMap, Seats, Standing},
 };
 
 use crate::harness::{Cluster, secs};
@@ -104,4 +104,29 @@ fn the_rebuild_cap_reaches_every_node() {
     cluster.wait_until("all know", 0.1, |it| {
         it.followers.borrow().values().all(|watch| watch.get().rebuild_cap == Some(1000))
     });
+}
+
+/// A replica that the map no longer names erases itself.
+#[test]
+fn a_replica_stays_named_for_as_long_as_a_leader_with_an_old_map_could_make_it_a_voter() {
+    let (cluster, shard) = (Cluster::start(8, 7), ShardId(0));
+    let seats = || cluster.map().shards[&shard].seats.clone();
+    let replace = |node| {
+        let before = seats();
+        assert_eq!(set(&cluster, node, Standing::Draining), Ok(()));
+        cluster.wait_until("a move", 3.0, |_| seats().wanted != before.wanted);
+        seats().wanted.into_iter().find(|it| !before.wanted.contains(it)).unwrap()
+    };
+    let report = |index, Seats { generation, wanted: voters, .. }| {
+        let learners = Vec::new();
+        let report = ReportSeats { shard, term: 2, index, generation, voters, learners };
+        cluster.ask(Role::Shard, &report);
+    };
+    let founding = seats();
+    let newcomer = replace(founding.wanted[0].node);
+    replace(newcomer.node);
+    report(10, founding);
+    assert!(seats().members.contains(&newcomer));
+    report(11, seats());
+    assert!(!seats().members.contains(&newcomer));
 }

@@ -31,7 +31,7 @@ impl Leader {
     pub(super) async fn steer(self: Rc<Self>) {
         loop {
             if let Some(info) = self.map.get().shards.get(&self.shard) {
-                self.group.steer(&info.seats.wanted);
+                self.group.steer(info.seats.generation, &info.seats.wanted);
             }
             self.map.changed().wait().await;
         }
@@ -77,6 +77,7 @@ impl Leader {
                 shard: self.shard,
                 term: self.term,
                 index: members.index,
+                generation: members.generation,
                 voters: members.voters,
                 learners: members.learners,
             };

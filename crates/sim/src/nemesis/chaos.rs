@@ -7,7 +7,7 @@ use baton_world::{DRIFT_MAX_PPM, DiskFaults, Verdict, Weather};
 
 use super::{Nemesis, Snare, millis};
 
-type Fault = fn(&Nemesis, NodeId, NodeId);
+pub type Fault = fn(&Nemesis, NodeId, NodeId);
 
 const FAULTS: [Fault; 29] = [
     Nemesis::kill,
@@ -96,7 +96,7 @@ impl Nemesis {
         }
     }
 
-    fn kill(&self, node: NodeId, _: NodeId) {
+    pub(super) fn kill(&self, node: NodeId, _: NodeId) {
         self.seize(node, self.span(), || self.note("kill", node).kill(node));
     }
 
@@ -105,7 +105,7 @@ impl Nemesis {
     }
 
     /// It may come while the node is recovering from a crash just before.
-    fn power_cut_mid_write(&self, node: NodeId, _: NodeId) {
+    pub(super) fn power_cut_mid_write(&self, node: NodeId, _: NodeId) {
         if self.seized.borrow_mut().insert(node) {
             let restarts = self.chance(0.3);
             if restarts {
@@ -123,7 +123,7 @@ impl Nemesis {
         }
     }
 
-    fn power_cut_many(&self, _: NodeId, _: NodeId) {
+    pub(super) fn power_cut_many(&self, _: NodeId, _: NodeId) {
         let share = self.pick(&[0.5, 1.0]);
         for node in self.cluster.nodes().into_iter().filter(|_| self.chance(share)) {
             self.seize(node, self.duration(0..1500), || {
@@ -157,7 +157,7 @@ impl Nemesis {
         self.cluster.nodes().into_iter().filter(|node| !side.contains(node)).collect()
     }
 
-    fn isolate(&self, node: NodeId, _: NodeId) {
+    pub(super) fn isolate(&self, node: NodeId, _: NodeId) {
         self.cut(vec![node], self.others(&[node]), true);
     }
 
@@ -165,7 +165,7 @@ impl Nemesis {
         self.cut(vec![a, b], self.others(&[a, b]), true);
     }
 
-    fn deafen_or_mute(&self, node: NodeId, _: NodeId) {
+    pub(super) fn deafen_or_mute(&self, node: NodeId, _: NodeId) {
         match self.chance(0.5) {
             true => self.cut(vec![node], self.others(&[node]), false),
             false => self.cut(self.others(&[node]), vec![node], false),
@@ -194,9 +194,15 @@ impl Nemesis {
 
     /// Many races need one kind of message to be late while all else goes on.
     fn snare(&self, node: NodeId, _: NodeId) {
-        let verdict =
-            if self.chance(0.3) { Verdict::Drop } else { Verdict::Delay(self.span() / 2) };
-        let snare = Snare { node, methods: self.pick(&SNARED), replies: self.chance(0.5), verdict };
+        let (verdict, methods) = (self.hindrance(), self.pick(&SNARED));
+        self.set_snare(Snare { node, methods, replies: self.chance(0.5), verdict });
+    }
+
+    pub(super) fn hindrance(&self) -> Verdict {
+        if self.chance(0.3) { Verdict::Drop } else { Verdict::Delay(self.span() / 2) }
+    }
+
+    pub(super) fn set_snare(&self, snare: Snare) {
         self.note("snare", &snare);
         self.lookout.snares.borrow_mut().push(snare.clone());
         self.after(self.span() * 2, move |this| {
@@ -217,7 +223,7 @@ impl Nemesis {
     }
 
     /// Starves a node's replicas for just long enough that others are elected.
-    fn depose(&self, node: NodeId, _: NodeId) {
+    pub(super) fn depose(&self, node: NodeId, _: NodeId) {
         let role = self.pick(&[Role::Council, Role::Shard, Role::Shard]);
         self.seize(node, self.duration(900..1500), || {
             self.note("depose", (node, role)).pause_role(node, role)

@@ -53,6 +53,12 @@ impl Nemesis {
         self.after(self.span(), move |this| this.ask_standing(node, Standing::Active));
     }
 
+    /// The operator may think better of it at once.
+    pub(super) fn drain(&self, node: NodeId, _: NodeId) {
+        self.ask_standing(node, Standing::Draining);
+        self.after(self.span(), move |this| this.ask_standing(node, Standing::Active));
+    }
+
     pub(super) fn evict(&self, node: NodeId, _: NodeId) {
         let cluster = self.cluster.clone();
         self.note("evict", node);

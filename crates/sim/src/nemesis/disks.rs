@@ -11,7 +11,7 @@ const INJURED_MAX: usize = 2;
 
 impl Nemesis {
     /// False if the node has no disk, or if two others have been injured.
-    fn may_injure(&self, node: NodeId) -> bool {
+    pub(super) fn may_injure(&self, node: NodeId) -> bool {
         let mut injured = self.injured.borrow_mut();
         if self.cluster.stores(node) && injured.len() < INJURED_MAX {
             injured.insert(node);
@@ -98,12 +98,16 @@ impl Nemesis {
     /// The worst that promise 1 covers: all nodes lose power at once, and two lose their disks.
     pub(super) async fn blackout(&self) {
         let (a, b) = self.aim().await;
-        self.over.set(true);
-        self.cluster.nodes().into_iter().for_each(|node| self.world.power_cut(node));
-        self.note("power cut", "everywhere");
+        self.cut_all_power();
         for node in [a, b].into_iter().filter(|node| self.may_injure(*node)) {
             self.note("wipe", node).wipe(node);
         }
         self.wait(0..500).await;
+    }
+
+    pub(super) fn cut_all_power(&self) {
+        self.over.set(true);
+        self.cluster.nodes().into_iter().for_each(|node| self.world.power_cut(node));
+        self.note("power cut", "everywhere");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use baton_sim::{Plan, run};
+use baton_sim::{Plan, UPHEAVALS, run};
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -16,6 +16,13 @@ fn pass(seeds: impl IntoIterator<Item = u64>) {
 #[test]
 fn a_fixed_set_passes() {
     pass(0..24);
+}
+
+#[test]
+fn some_fixed_and_some_fresh_upheavals_pass() {
+    let count = UPHEAVALS.end - UPHEAVALS.start;
+    let fresh = (0..4).map(|index| UPHEAVALS.start + RandomState::new().hash_one(index) % count);
+    pass(UPHEAVALS.take(12).chain(fresh));
 }
 
 #[test]

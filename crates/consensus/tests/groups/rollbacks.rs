@@ -1,0 +1,102 @@
+//! Disks that go back in time with no leader left to notice it (I8).
+
+use baton_consensus::{Config, Error};
+use baton_wire::NodeId;
+
+use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, ids, others};
+
+/// A quiet group, its leader, and its followers.
+fn settled(seed: u64) -> (Cluster, u32, [u32; 4]) {
+    let cluster = Cluster::new(seed, 1, Config::default());
+    cluster.settle(&FOUNDERS);
+    let (_, leader) = cluster.await_leader(0);
+    (cluster, leader, others(leader).try_into().unwrap())
+}
+
+fn cut_all_power(cluster: &Cluster) {
+    ids(&FOUNDERS).into_iter().for_each(|node| cluster.world.power_cut(node));
+    cluster.world.heal();
+}
+
+#[test]
+fn a_write_survives_on_its_last_good_disk_though_that_starts_last() {
+    for seed in 0..20 {
+        let (cluster, leader, [old, good, c, d]) = settled(seed);
+        let copies = [leader, old].map(|node| cluster.world.snapshot(NodeId(node)));
+        cluster.world.isolate(&ids(&[c, d]));
+        cluster.write(0, 3);
+        cut_all_power(&cluster);
+        cluster.world.roll_back(NodeId(old), &copies[1]);
+        let is_wiped = seed % 2 == 0;
+        match is_wiped {
+            true => cluster.replace_disk(leader),
+            false => cluster.world.roll_back(NodeId(leader), &copies[0]),
+        }
+        others(good).into_iter().for_each(|node| cluster.start(node));
+        cluster.world.run_for(if is_wiped { 1500 * MS } else { 300 * MS });
+        cluster.start(good);
+        cluster.settle(&FOUNDERS);
+    }
+}
+
+#[test]
+fn a_replica_that_has_forgotten_a_term_does_not_follow_the_leader_before_it() {
+    let (cluster, deposed, [a, b, c, loyal]) = settled(1);
+    let copies = [a, b, c].map(|node| (node, cluster.world.snapshot(NodeId(node))));
+    cluster.world.isolate(&ids(&[deposed, loyal]));
+    cluster.world.pause(NodeId(deposed));
+    cluster.await_that("a successor", || cluster.claimants(0).len() == 2);
+    let (_, successor) = cluster.claimants(0)[1];
+    assert!(cluster.world.block_on(cluster.try_write(successor, 0, 8)));
+
+    cluster.world.kill(NodeId(successor));
+    let (old, copy) = copies.iter().find(|(node, _)| *node != successor).unwrap();
+    cluster.world.roll_back(NodeId(*old), copy);
+    cluster.start(*old);
+    cluster.world.heal_between(&ids(&[*old]), &ids(&[deposed, loyal]));
+    cluster.world.resume(NodeId(deposed));
+    assert!(!cluster.world.block_on(cluster.try_write(deposed, 0, 8)));
+}
+
+#[test]
+fn nobody_waits_for_ever_for_a_longer_log_that_has_died() {
+    let (cluster, leader, followers) = settled(2);
+    cluster.world.isolate(&ids(&[leader]));
+    assert!(!cluster.world.block_on(async {
+        let writing = cluster.world.timeout(50 * MS, cluster.try_write(leader, 0, 8));
+        writing.await.unwrap_or(false)
+    }));
+    cut_all_power(&cluster);
+    FOUNDERS.into_iter().for_each(|node| cluster.start(node));
+    cluster.world.run_for(200 * MS);
+    [leader, followers[0]].into_iter().for_each(|node| cluster.world.power_cut(NodeId(node)));
+    assert!(cluster.await_that("a leader", || !cluster.claimants(0).is_empty()) < 5 * SECOND);
+}
+
+/// The third failure. In one case the old disk leads the same term twice, so no term tells.
+#[test]
+fn replicas_that_have_come_to_differ_stop_and_say_so() {
+    for forgets_a_term in [false, true] {
+        let (cluster, leader, [old, good, c, d]) = settled(3);
+        let copy = cluster.world.snapshot(NodeId(old));
+        cluster.world.isolate(&ids(&[c, d]));
+        if forgets_a_term {
+            cluster.group(leader, 0).unwrap().transfer(Some(NodeId(old)));
+            cluster.await_that("the hand-over", || cluster.claimants(0) == [(3, old)]);
+        }
+        cluster.write(0, 3);
+        cluster.world.run_for(SECOND);
+
+        cluster.world.heal();
+        cluster.world.isolate(&ids(&[leader, good]));
+        cluster.world.roll_back(NodeId(old), &copy);
+        cluster.start(old);
+        cluster.forget_promises();
+        cluster.world.run_for(5 * SECOND);
+        assert_eq!(cluster.await_leader(0).0, 3);
+        cluster.write(0, 3);
+        cluster.world.heal();
+        let has_stopped = |node| matches!(cluster.failure(node), Some(Error::Forked { .. }));
+        cluster.await_that("the alarm", || has_stopped(leader) && has_stopped(good));
+    }
+}
