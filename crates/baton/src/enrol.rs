@@ -31,7 +31,11 @@ use crate::{
 
 const NODE_PORT: u16 = 7447;
 const POLL: Duration = Duration::from_millis(200);
+/// While many have yet to come, those who wait leave the desk to them.
+const POLL_PER_MISSING: Duration = Duration::from_millis(3);
 const DESK_PATIENCE: Duration = Duration::from_secs(5);
+/// Once the desk has answered, silence means only that hundreds of others are being served.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 #[command(
@@ -47,6 +51,10 @@ pub struct InitArgs {
     /// How long the token lasts
     #[arg(long, default_value_t = 60)]
     minutes: u32,
+    /// Take the token from this file, so that a script can start `init` and every `join` at once.
+    /// It must be 64 random hexadecimal digits, such as `openssl rand -hex 32` prints
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     #[command(flatten)]
     place: Place,
 }
@@ -99,13 +107,14 @@ fn lifetime(minutes: u32) -> Duration {
 
 pub fn init(args: &InitArgs) -> Result<ExitCode> {
     ensure!(args.nodes >= VOTERS, crate::TOO_FEW_NODES);
+    let token = args.token_file.as_deref().map_or_else(Token::generate, Token::read)?;
     let disk = args.place.claim()?;
     let register = Register::create(args.place.config_dir())?;
     let desk = Desk::new(register, Purpose::Found, args.nodes);
     let me = args.place.application(&args.address);
     desk.apply(&me);
     desk.confirm(&me.endpoint);
-    desk.serve(&args.address, lifetime(args.minutes))?;
+    desk.serve(&args.address, &token, lifetime(args.minutes))?;
     args.place.install(&disk, &me, &desk.admission(&me.endpoint)?)?;
     drop(disk);
     args.place.start()
@@ -118,7 +127,7 @@ pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
     let register = Register::open(&config.credentials, &map)?;
     let rights = if args.workstations { Rights::Workstation } else { Rights::Storage };
     let desk = Desk::new(register, Purpose::Grow { rights, map: map.into() }, args.nodes);
-    desk.serve(&config.endpoint, lifetime(args.minutes))?;
+    desk.serve(&config.endpoint, &Token::generate()?, lifetime(args.minutes))?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -134,7 +143,7 @@ pub fn join(args: &JoinArgs) -> Result<ExitCode> {
         let rpc = Rpc::new(host);
         let admission = await_admission(&rpc, &me).await?;
         args.place.install(&disk, &me, &admission)?;
-        let confirmed = ask(&rpc, &Installed { endpoint: address }).await;
+        let confirmed = ask(&rpc, &Installed { endpoint: address }, QUEUE_PATIENCE).await;
         // The desk may give an unconfirmed place to a second applicant.
         confirmed.inspect_err(|_| args.place.uninstall())
     })??;
@@ -144,28 +153,30 @@ pub fn join(args: &JoinArgs) -> Result<ExitCode> {
 
 async fn await_admission(rpc: &Rpc, me: &Apply) -> Result<Admission> {
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let mut patience = DESK_PATIENCE;
     loop {
-        match ask(rpc, me).await? {
+        match ask(rpc, me, patience).await? {
             Verdict::Admitted(admission) => return Ok(admission),
             Verdict::Refused(why) => bail!("the inviter refused: {why}"),
             Verdict::Waiting { missing } => {
                 spinner.set_message(format!("waiting for {missing} more machines to join"));
-                rpc.host().sleep(POLL).await;
+                patience = QUEUE_PATIENCE;
+                rpc.host().sleep(POLL + POLL_PER_MISSING * missing.min(1000) as u32).await;
             }
         }
     }
 }
 
-async fn ask<C: Call>(rpc: &Rpc, request: &C) -> Result<C::Reply> {
+async fn ask<C: Call>(rpc: &Rpc, request: &C, patience: Duration) -> Result<C::Reply> {
     let retries = async {
         loop {
-            match rpc.call(DESK, request, DESK_PATIENCE).await {
+            match rpc.call(DESK, request, patience / 2).await {
                 Ok(reply) => return reply,
                 Err(_) => rpc.host().sleep(POLL).await,
             }
         }
     };
-    rpc.host().timeout(DESK_PATIENCE, retries).await.ok().context(
+    rpc.host().timeout(patience, retries).await.ok().context(
         "the inviter does not answer: the token is wrong, used up or expired, or a firewall is in \
          the way. `baton invite` makes a new token",
     )

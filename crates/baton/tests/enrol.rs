@@ -19,8 +19,9 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
     Cluster::empty().sh(&format!(
         r#"{MACHINES}
         fails 'at least five' baton init $net.1 --nodes 4 $(place 1)
-        baton init $net.1 $(place 1) >founding & waiting=($!)
-        await grep -q join founding
+        printf %064d $RANDOM$RANDOM >token
+        baton init $net.1 --token-file token $(place 1) >founding & waiting=($!)
+        await grep -q "join .* $(cat token)" founding
         fails 'token is wrong' baton join $net.1 $(printf %064d 7) $(place 9)
         for i in 2 3 4 5; do $(cat founding) --address $net.$i $(place $i) & waiting+=($!); done
         for job in ${{waiting[@]}}; do wait $job; done

@@ -1,5 +1,6 @@
 //! The command line.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ Examples:
   baton bench shot --fsync --rate 4 --warmup 10 --seconds 30 /tmp/farm/mnt/*
   baton bench shot --fsync --rate 4 --seconds 65 --victim 3 \\
       --fault 'baton dev kill /tmp/farm 3' --fault-at 5 /tmp/farm/mnt/*
+  baton bench shot --rate 90 --meet render01:7450 --machine 17 --machines 400 /mnt/baton
 
 Exit status: 0 clean, 1 a wrong answer (or it could not run), 3 failed calls only.";
 
@@ -45,10 +47,13 @@ pub struct Args {
     /// Multiply the number of files to set up by this [default: 1, or 0.05 with --quick].
     #[arg(long, value_parser = positive)]
     pub scale: Option<f64>,
+    /// For `cold`: the files in each directory. It makes a million in all, times --scale.
+    #[arg(long, default_value = "1000", value_name = "FILES")]
+    pub per_dir: NonZeroUsize,
     /// All content and all choices follow from this.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// A mount (counted from 0) that will be made to fail. It does its share of the work and may not
+    /// A mount (counted from 0 on this machine) that will be made to fail. It does its share of the work and may not
     /// give a wrong answer, but its errors and waits are left out of the figures.
     #[arg(long = "victim", value_name = "MOUNT")]
     pub victims: Vec<usize>,
@@ -58,6 +63,26 @@ pub struct Args {
     /// Seconds into the measured time at which to run --fault.
     #[arg(long, default_value = "2", value_parser = seconds, requires = "fault")]
     pub fault_at: Duration,
+    /// Add figures for the minute that begins this many seconds into the measured time.
+    #[arg(long = "mark", value_name = "SECONDS", value_parser = seconds)]
+    pub marks: Vec<Duration>,
+    /// A shell command that prints lines of `NODE NAME NUMBER`. It runs as the measured time starts
+    /// and ends, and each name's growth is reported (or its last value, if it ends in `_now`).
+    #[arg(long, value_name = "COMMAND")]
+    pub probe: Option<String>,
+    /// For a run on several machines: where machine 0 waits for the others, as HOST:PORT. Give all
+    /// the same options but for --machine, --victim and --fault. Machine 0 prints the report.
+    #[arg(long, value_name = "ADDRESS", requires = "machines")]
+    pub meet: Option<String>,
+    /// Which machine this is, counted from 0.
+    #[arg(long, default_value_t = 0, requires = "meet")]
+    pub machine: usize,
+    /// How many machines take part.
+    #[arg(long, default_value_t = 1, requires = "meet")]
+    pub machines: usize,
+    /// Work in this directory of the mounts, and leave it. `cold` adds only the files that it lacks.
+    #[arg(long, value_name = "NAME")]
+    pub dir: Option<String>,
     /// Create this local file when measuring starts, and stop measuring early if it is removed.
     #[arg(long, value_name = "FILE")]
     pub while_exists: Option<PathBuf>,
@@ -67,6 +92,9 @@ pub struct Args {
     /// Print one line of JSON instead of the summary.
     #[arg(long)]
     pub json: bool,
+    /// Append that line to a file as well.
+    #[arg(long, value_name = "FILE")]
+    pub save: Option<PathBuf>,
 }
 
 impl Args {

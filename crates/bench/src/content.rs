@@ -11,6 +11,8 @@ use crate::flaw::{Checked, Flaw};
 
 pub const UNIT: usize = 128;
 const WORD: usize = 8;
+/// How many versions a machine may be behind in hearing of them.
+const UNHEARD_MAX: u64 = 64;
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Scrambles two numbers into one.
@@ -32,6 +34,11 @@ impl Content {
         }
         unit[..WORD].copy_from_slice(&version.to_le_bytes());
         unit
+    }
+
+    /// The version that a unit claims to be of.
+    pub fn version_of(unit: &[u8]) -> u64 {
+        unit.first_chunk().map_or(0, |word| u64::from_le_bytes(*word))
     }
 
     /// The first `len` bytes of a version.
@@ -116,6 +123,17 @@ impl Versions {
         write(version)?;
         self.published.store(version, SeqCst);
         Ok(())
+    }
+
+    /// Learns from the writer's machine that a version has been published. Word of later ones may
+    /// still be on its way.
+    pub fn hear(&self, version: u64) {
+        self.begun.store(version + UNHEARD_MAX, SeqCst);
+        self.published.store(version, SeqCst);
+    }
+
+    pub fn published(&self) -> u64 {
+        self.published.load(SeqCst)
     }
 
     /// Runs a read, and says which versions it was allowed to see.

@@ -14,7 +14,9 @@ use anyhow::Context;
 use crate::content::mix;
 use crate::farm::{Farm, lock};
 use crate::flaw::Flaw;
+use crate::probe::{Probe, Readings};
 use crate::trigger::Trigger;
+use crate::waits::Waits;
 use crate::workload::{Worker, Workload};
 use crate::{Args, progress};
 
@@ -27,6 +29,7 @@ const REST_AFTER_FAILURE: Duration = Duration::from_millis(50);
 /// One task on a survivor. Times count from the start of the warm-up.
 #[derive(Clone, Copy)]
 pub struct Sample {
+    pub mount: usize,
     pub due: Duration,
     pub end: Duration,
     pub outcome: Outcome,
@@ -43,6 +46,9 @@ pub enum Outcome {
 pub struct Timings {
     /// The tasks that were due or running in the measured time.
     pub samples: Vec<Sample>,
+    /// The background rounds that began in it.
+    pub background: Waits,
+    pub readings: Readings,
     pub from: Duration,
     pub until: Duration,
 }
@@ -58,6 +64,7 @@ struct Run {
     turns: Vec<Mutex<()>>,
     over: AtomicBool,
     samples: Mutex<Vec<Sample>>,
+    background: Mutex<Waits>,
 }
 
 pub fn drive(
@@ -65,7 +72,9 @@ pub fn drive(
     farm: &Arc<Farm>,
     workload: &Arc<dyn Workload>,
     trigger: Option<Trigger>,
+    probe: Option<Probe>,
 ) -> anyhow::Result<Timings> {
+    farm.crew.wait_for_all()?;
     let run = Arc::new(Run {
         farm: farm.clone(),
         workload: workload.clone(),
@@ -75,27 +84,34 @@ pub fn drive(
         turns: (0..farm.mounts()).map(|_| Mutex::new(())).collect(),
         over: AtomicBool::new(false),
         samples: Mutex::default(),
+        background: Mutex::default(),
     });
-    let threads = run.spawn(args.seed);
-    let supervised = run.supervise(args, trigger);
+    let threads = run.spawn(args);
+    let supervised = run.supervise(args, trigger, probe);
     run.over.store(true, SeqCst);
-    let (from, until) = (args.warming(), supervised?);
+    let (from, (until, readings)) = (args.warming(), supervised?);
     run.await_threads(&threads);
 
     let mut samples = std::mem::take(&mut *lock(&run.samples));
     samples.extend(run.unserved(until));
     samples.retain(|sample| sample.end >= from && sample.due < until);
-    Ok(Timings { samples, from, until })
+    let background = lock(&run.background).clone();
+    Ok(Timings { samples, background, readings, from, until })
 }
 
 impl Run {
     /// Starts all threads and returns the survivors'. A victim's may never come back.
-    fn spawn(self: &Arc<Self>, seed: u64) -> Vec<JoinHandle<()>> {
-        let run = self.clone();
-        let mut threads = vec![thread::spawn(move || run.background())];
-        for id in 0..self.farm.workers() {
+    fn spawn(self: &Arc<Self>, args: &Args) -> Vec<JoinHandle<()>> {
+        let mut threads = Vec::new();
+        for mount in self.workload.background_mounts(&self.farm) {
+            let (run, from) = (self.clone(), args.warming());
+            if self.farm.local_survivors().any(|local| local == mount) {
+                threads.push(thread::spawn(move || run.background(mount, from)));
+            }
+        }
+        for id in self.farm.local_workers() {
             let (run, mount) = (self.clone(), id % self.farm.mounts());
-            let rng = fastrand::Rng::with_seed(mix(seed, id as u64));
+            let rng = fastrand::Rng::with_seed(mix(args.seed, id as u64));
             let thread = thread::spawn(move || run.work(Worker { id, mount, task: 0, rng }));
             threads.extend(self.farm.survives(mount).then_some(thread));
         }
@@ -107,7 +123,8 @@ impl Run {
             let result = self.workload.task(&self.farm, &mut worker);
             let outcome = if result.is_ok() { Outcome::Done } else { Outcome::Failed };
             if self.farm.survives(worker.mount) {
-                let sample = Sample { due, end: self.start.elapsed(), outcome };
+                let sample =
+                    Sample { mount: worker.mount, due, end: self.start.elapsed(), outcome };
                 lock(&self.samples).push(sample);
             }
             if let Err(flaw) = result {
@@ -118,14 +135,17 @@ impl Run {
         }
     }
 
-    fn background(&self) {
+    fn background(&self, mount: usize, measured_from: Duration) {
         let Some(period) = self.workload.background_period() else { return };
-        let mount = self.farm.first_survivor();
         let (mut round, mut due) = (0, period);
         while self.sleep_until(due) {
-            if let Err(flaw) = self.workload.background(&self.farm, mount, round) {
-                self.farm.note(mount, flaw);
+            let began = self.start.elapsed();
+            let result = self.workload.background(&self.farm, mount, round);
+            if began >= measured_from {
+                let outcome = if result.is_ok() { Outcome::Done } else { Outcome::Failed };
+                lock(&self.background).add(self.start.elapsed() - began, outcome);
             }
+            result.unwrap_or_else(|flaw| self.farm.note(mount, flaw));
             (round, due) = (round + 1, (due + period).max(self.start.elapsed()));
         }
     }
@@ -133,6 +153,9 @@ impl Run {
     /// Waits for the mount's next task, and says when it was due.
     fn next_arrival(&self, mount: usize) -> Option<Duration> {
         let Some(rate) = self.rate else {
+            while !self.workload.has_work(&self.farm, mount) && !self.over.load(SeqCst) {
+                thread::sleep(TICK);
+            }
             return (!self.over.load(SeqCst)).then(|| self.start.elapsed());
         };
         let _turn = lock(&self.turns[mount]);
@@ -153,12 +176,9 @@ impl Run {
             (self.started[mount].load(Relaxed)..)
                 .map(move |arrival| self.due(rate, mount, arrival))
                 .take_while(|&due| due < until)
+                .map(move |due| Sample { mount, due, end: until, outcome: Outcome::Unserved })
         };
-        let survivors = (0..self.farm.mounts()).filter(|&mount| self.farm.survives(mount));
-        survivors
-            .flat_map(waiting)
-            .map(|due| Sample { due, end: until, outcome: Outcome::Unserved })
-            .collect()
+        self.farm.local_survivors().flat_map(waiting).collect()
     }
 
     /// False if the run ended first.
@@ -173,9 +193,15 @@ impl Run {
     }
 
     /// Shows progress and fires the fault. Returns when the measured time ended.
-    fn supervise(&self, args: &Args, mut trigger: Option<Trigger>) -> anyhow::Result<Duration> {
+    fn supervise(
+        &self,
+        args: &Args,
+        mut trigger: Option<Trigger>,
+        mut probe: Option<Probe>,
+    ) -> anyhow::Result<(Duration, Readings)> {
         let (from, until) = (args.warming(), args.warming() + args.measured());
         self.watch("warming up", Duration::ZERO, from, |_| Ok(true))?;
+        probe.iter_mut().for_each(Probe::begin);
         if let Some(marker) = &args.while_exists {
             fs::write(marker, "").with_context(|| format!("creating {}", marker.display()))?;
         }
@@ -186,8 +212,9 @@ impl Run {
             Ok(args.while_exists.as_ref().is_none_or(|marker| marker.exists()))
         })?;
         self.over.store(true, SeqCst);
-        trigger.map(Trigger::finish).transpose()?;
-        Ok(ended)
+        let readings = probe.map(Probe::end).transpose().context("the --probe command")?;
+        trigger.map(Trigger::finish).transpose().context("the --fault command")?;
+        Ok((ended, readings.unwrap_or_default()))
     }
 
     fn watch(
@@ -221,7 +248,7 @@ impl Run {
             if !thread.is_finished() {
                 let flaw =
                     Flaw::failed("hung task", format!("still running {GRACE:?} after the end"));
-                self.farm.note(self.farm.first_survivor(), flaw);
+                self.farm.note_own(flaw);
             }
         }
     }

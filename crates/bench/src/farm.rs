@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::fd::IntoRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -11,6 +12,7 @@ use std::thread;
 use anyhow::{Context, ensure};
 
 use crate::content::{Content, mix};
+use crate::crew::Crew;
 use crate::flaw::{Checked, During, Flaw, MISSING, Tally};
 use crate::{Args, progress};
 
@@ -22,8 +24,12 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// Mounts are numbered across all the machines, but each machine can use only its own.
 pub struct Farm {
-    /// The run's own fresh directory, as each mount sees it.
+    pub crew: Crew,
+    /// The number of each machine's first mount, and last of all the number of mounts.
+    firsts: Vec<usize>,
+    /// The run's own fresh directory, as each of this machine's mounts sees it.
     roots: Vec<PathBuf>,
     survivors: Vec<usize>,
     threads: usize,
@@ -33,6 +39,18 @@ pub struct Farm {
     pub errors: Mutex<Tally>,
 }
 
+/// The run's directory, each machine's first mount, and the survivors.
+type Roll = (String, Vec<usize>, Vec<usize>);
+
+/// Each machine says which of its mounts survive.
+fn call_the_roll(args: &Args, machines: Vec<Vec<bool>>) -> Vec<Roll> {
+    let name = args.dir.clone().unwrap_or_else(|| format!("bench-{:08x}", fastrand::u32(..)));
+    let mut firsts = vec![0];
+    machines.iter().for_each(|mounts| firsts.push(firsts[firsts.len() - 1] + mounts.len()));
+    let survivors = machines.iter().flatten().enumerate().filter(|(_, survives)| **survives);
+    vec![(name, firsts, survivors.map(|(mount, _)| mount).collect()); machines.len()]
+}
+
 impl Farm {
     pub fn create(args: &Args) -> anyhow::Result<Self> {
         let mounts = args.mounts.len();
@@ -40,44 +58,68 @@ impl Farm {
             args.victims.iter().all(|&v| v < mounts),
             "--victim must be below {mounts}, the number of mounts"
         );
-        let survivors: Vec<_> = (0..mounts).filter(|mount| !args.victims.contains(mount)).collect();
-        ensure!(!survivors.is_empty(), "at least one mount must not be a victim");
-
-        let name = format!("bench-{:08x}", fastrand::u32(..));
-        let roots: Vec<_> = args.mounts.iter().map(|mount| mount.join(&name)).collect();
-        fs::create_dir(&roots[0]).with_context(|| format!("creating {}", roots[0].display()))?;
-        for (root, mount) in roots.iter().zip(&args.mounts) {
-            fs::metadata(root).with_context(|| {
-                format!("{} does not show the first mount's tree", mount.display())
-            })?;
-        }
-        Ok(Self {
-            roots,
+        let crew = Crew::meet(args)?;
+        let survives = (0..mounts).map(|mount| !args.victims.contains(&mount)).collect();
+        let (name, firsts, survivors) = crew.confer(survives, |all| call_the_roll(args, all))?;
+        ensure!(
+            survivors.first().is_some_and(|&first| first < firsts[1]),
+            "at least one mount of the first machine must not be a victim"
+        );
+        let farm = Self {
+            crew,
+            firsts,
+            roots: args.mounts.iter().map(|mount| mount.join(&name)).collect(),
             survivors,
             threads: args.threads.into(),
             seed: args.seed,
             fsync: args.fsync,
             wrong: Mutex::default(),
             errors: Mutex::default(),
+        };
+        let root = &farm.roots[0];
+        farm.once(|| match fs::create_dir(root) {
+            Err(_) if args.dir.is_some() && root.is_dir() => Ok(()),
+            made => made.map_err(|error| Flaw::failed(&error.to_string(), root.display())),
         })
+        .with_context(|| format!("creating {}", root.display()))?;
+        for (root, mount) in farm.roots.iter().zip(&args.mounts) {
+            fs::metadata(root).with_context(|| {
+                format!("{} does not show the first mount's tree", mount.display())
+            })?;
+        }
+        Ok(farm)
     }
 
     pub fn mounts(&self) -> usize {
-        self.roots.len()
+        self.firsts[self.firsts.len() - 1]
     }
 
     pub fn workers(&self) -> usize {
         self.mounts() * self.threads
     }
 
+    pub fn local_mounts(&self) -> Range<usize> {
+        self.firsts[self.crew.machine()]..self.firsts[self.crew.machine() + 1]
+    }
+
+    pub fn local_workers(&self) -> impl Iterator<Item = usize> {
+        (0..self.workers()).filter(|worker| self.local_mounts().contains(&(worker % self.mounts())))
+    }
+
+    pub fn local_survivors(&self) -> impl Iterator<Item = usize> {
+        self.local_mounts().filter(|&mount| self.survives(mount))
+    }
+
+    /// The mount must be one of this machine's.
     pub fn path(&self, mount: usize, relative: impl AsRef<Path>) -> PathBuf {
-        self.roots[mount].join(relative)
+        self.roots[mount - self.local_mounts().start].join(relative)
     }
 
     pub fn survives(&self, mount: usize) -> bool {
-        self.survivors.contains(&mount)
+        self.survivors.binary_search(&mount).is_ok()
     }
 
+    /// It is on machine 0.
     pub fn first_survivor(&self) -> usize {
         self.survivors[0]
     }
@@ -95,7 +137,7 @@ impl Farm {
 
     /// Counts a flaw. A victim may fail, but may not be wrong.
     pub fn note(&self, mount: usize, mut flaw: Flaw) {
-        if flaw.kind == MISSING && !self.roots[mount].exists() {
+        if flaw.kind == MISSING && !self.path(mount, "").exists() {
             // The answer came from the bare mount point, between an unmount and the next mount.
             flaw = Flaw::failed("not mounted", flaw.detail);
         }
@@ -104,6 +146,11 @@ impl Farm {
         } else if self.survives(mount) {
             lock(&self.errors).add(flaw);
         }
+    }
+
+    /// Counts a flaw that belongs to no victim.
+    pub fn note_own(&self, flaw: Flaw) {
+        lock(if flaw.wrong { &self.wrong } else { &self.errors }).add(flaw);
     }
 
     pub fn make_dir(&self, mount: usize, relative: impl AsRef<Path>) -> Checked {
@@ -136,6 +183,14 @@ impl Farm {
         if closed { Ok(()) } else { Err(io::Error::last_os_error()).during("close", path) }
     }
 
+    /// Does a job on machine 0, while the others wait.
+    pub fn once(&self, job: impl FnOnce() -> Checked) -> Checked {
+        if self.crew.machine() == 0 {
+            job()?;
+        }
+        self.crew.wait_for_all()
+    }
+
     /// Does `job(mount, index)` for each index below `count`, on mount `index % mounts`.
     pub fn spread(
         &self,
@@ -143,13 +198,39 @@ impl Farm {
         count: usize,
         job: impl Fn(usize, usize) -> Checked + Sync,
     ) -> Checked {
-        let bar = progress::bar(phase, count as u64);
-        in_parallel(self.workers(), |worker| {
-            (worker..count).step_by(self.workers()).try_for_each(|index| {
+        let workers: Vec<_> = self.local_workers().collect();
+        let bar = progress::bar(phase, (count * workers.len()).div_ceil(self.workers()) as u64);
+        in_parallel(workers.len(), |thread| {
+            (workers[thread]..count).step_by(self.workers()).try_for_each(|index| {
                 bar.inc(1);
                 job(index % self.mounts(), index)
             })
-        })
+        })?;
+        self.crew.wait_for_all()
+    }
+
+    /// Takes things that threads have written, as `(worker, number)`, and has each checked from the
+    /// survivor after its writer's mount, on whichever machine that is.
+    pub fn check_elsewhere(
+        &self,
+        written: impl Iterator<Item = (usize, u64)>,
+        check: impl Fn(usize, usize, u64) -> Checked,
+    ) {
+        let reader = |worker: usize| self.next_survivor(worker % self.mounts());
+        let share_out = |machines: Vec<Vec<(usize, u64)>>| {
+            let mut shares = vec![Vec::new(); machines.len()];
+            for item in machines.into_iter().flatten() {
+                shares[self.firsts.partition_point(|&first| first <= reader(item.0)) - 1]
+                    .push(item);
+            }
+            shares
+        };
+        match self.crew.confer(written.collect(), share_out) {
+            Ok(share) => share.into_iter().for_each(|(worker, number)| {
+                check(reader(worker), worker, number).unwrap_or_else(|flaw| self.note_own(flaw));
+            }),
+            Err(flaw) => self.note_own(flaw),
+        }
     }
 
     /// Removes the run's directory. The measurement stands even if that fails.
@@ -163,7 +244,7 @@ impl Farm {
     fn remove_tree(&self, root: &Path) -> Checked {
         let files = files_below(root).during("readdir", root)?;
         let (bar, next) = (progress::bar("tidying", files.len() as u64), AtomicUsize::new(0));
-        in_parallel(self.workers(), |_| {
+        in_parallel(self.local_workers().count(), |_| {
             while let Some(file) = files.get(next.fetch_add(1, Relaxed)) {
                 fs::remove_file(file).during("unlink", file)?;
                 bar.inc(1);

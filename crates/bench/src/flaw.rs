@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::{fmt, io};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub const MISSING: &str = "missing file";
 
@@ -58,10 +58,10 @@ impl<T> During<T> for io::Result<T> {
 }
 
 /// Flaws counted by kind, with the first of each as an example.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally(pub BTreeMap<String, Count>);
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Count {
     pub count: u64,
     pub example: String,
@@ -70,6 +70,12 @@ pub struct Count {
 impl Tally {
     pub fn add(&mut self, flaw: Flaw) {
         self.0.entry(flaw.kind).or_insert(Count { count: 0, example: flaw.detail }).count += 1;
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (kind, Count { count, example }) in other.0 {
+            self.0.entry(kind).or_insert(Count { count: 0, example }).count += count;
+        }
     }
 
     pub fn total(&self) -> u64 {

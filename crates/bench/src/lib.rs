@@ -2,49 +2,65 @@
 //!
 //! This crate makes POSIX calls and knows nothing of the file system under it, so the same command
 //! measures BatonFS, its peers and a local directory. A [`workload`] says what one task is, the
-//! [`driver`] decides when tasks start, and the [`report`] turns their times into figures.
+//! [`driver`] decides when tasks start, and the [`report`] turns their times into figures. The
+//! [`crew`] joins the processes of a run that spans machines.
 
 mod args;
 mod content;
+mod crew;
 mod driver;
 mod farm;
 mod flaw;
+mod probe;
 mod progress;
 mod report;
 mod trigger;
+mod waits;
 mod workload;
 mod zipf;
 
+use std::fs::File;
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::Arc;
+
+use anyhow::Context;
 
 pub use args::Args;
 pub use report::Report;
 
 use farm::Farm;
+use probe::Probe;
+use report::Results;
 use trigger::Trigger;
 
 /// Runs the benchmark and prints its report.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report = measure(&args)?;
-    if args.json {
-        println!("{}", serde_json::to_string(&report)?);
-    } else {
-        print!("{report}");
+    if args.machine != 0 {
+        return Ok(report.exit_code());
+    }
+    let line = serde_json::to_string(&report)? + "\n";
+    print!("{}", if args.json { line.clone() } else { report.to_string() });
+    if let Some(path) = &args.save {
+        let file = File::options().create(true).append(true).open(path);
+        file.and_then(|mut file| file.write_all(line.as_bytes()))
+            .with_context(|| format!("writing {}", path.display()))?;
     }
     Ok(report.exit_code())
 }
 
-/// Sets up, runs, checks and tidies one benchmark.
+/// Sets up, runs, checks and tidies one benchmark. Machine 0's report covers all the machines.
 pub fn measure(args: &Args) -> anyhow::Result<Report> {
-    let trigger = args.fault.as_deref().map(Trigger::arm).transpose()?;
+    let trigger = args.fault.as_deref().map(Trigger::arm_aloud).transpose()?;
+    let probe = args.probe.as_deref().map(Probe::arm).transpose()?;
     let farm = Arc::new(Farm::create(args)?);
     let workload = workload::prepare(args, &farm)?;
-    let timings = driver::drive(args, &farm, &workload, trigger)?;
+    let timings = driver::drive(args, &farm, &workload, trigger, probe)?;
     workload.audit(&farm);
-    let report = Report::new(args, &farm, &timings, workload.notes());
-    if !args.keep {
+    let results = farm.crew.gather(Results::new(args, &farm, timings, workload.notes()))?;
+    if args.machine == 0 && !args.keep && args.dir.is_none() {
         farm.tidy();
     }
-    Ok(report)
+    Ok(Report::new(args, &farm, results))
 }

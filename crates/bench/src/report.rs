@@ -5,21 +5,91 @@ use std::fmt;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Args;
 use crate::driver::{Outcome, Sample, Timings};
 use crate::farm::{Farm, lock};
 use crate::flaw::Tally;
+use crate::probe::{Readings, Spread};
+use crate::waits::{Figures, Waits};
 
 /// The summary's chart has at most this many rows.
 const CHART_ROWS: usize = 30;
 const CHART_WIDTH: f64 = 40.0;
 
+/// What one machine saw, in a form that adds up.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Results {
+    seconds: f64,
+    /// For each survivor, the tasks that ended within the measured time with no flaw.
+    done: Vec<u64>,
+    after_fault: Waits,
+    /// By the second in which the tasks were due.
+    timeline: Vec<Waits>,
+    background: Waits,
+    wrong: Tally,
+    errors: Tally,
+    notes: BTreeMap<String, u64>,
+    readings: Readings,
+}
+
+impl Results {
+    pub fn new(args: &Args, farm: &Farm, timings: Timings, notes: BTreeMap<&str, u64>) -> Self {
+        let Timings { samples, background, readings, from, until } = timings;
+        let seconds = (until - from).as_secs_f64();
+        let mut timeline = vec![Waits::default(); (seconds.ceil() as usize).max(1)];
+        let mut done: BTreeMap<_, _> = farm.local_survivors().map(|mount| (mount, 0)).collect();
+        let mut after_fault = Waits::default();
+        for Sample { mount, due, end, outcome } in samples {
+            timeline[due.saturating_sub(from).as_secs() as usize].add(end - due, outcome);
+            *done.entry(mount).or_default() += u64::from(outcome == Outcome::Done && end <= until);
+            if end >= from + args.fault_at {
+                after_fault.add(end - due, outcome);
+            }
+        }
+        Self {
+            seconds,
+            done: done.into_values().collect(),
+            after_fault,
+            timeline,
+            background,
+            wrong: lock(&farm.wrong).clone(),
+            errors: lock(&farm.errors).clone(),
+            notes: notes.into_iter().map(|(note, count)| (note.into(), count)).collect(),
+            readings,
+        }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.seconds = self.seconds.max(other.seconds);
+        self.done.extend(other.done);
+        self.after_fault.merge(&other.after_fault);
+        self.timeline.resize(self.timeline.len().max(other.timeline.len()), Waits::default());
+        self.timeline.iter_mut().zip(&other.timeline).for_each(|(ours, theirs)| ours.merge(theirs));
+        self.background.merge(&other.background);
+        self.wrong.merge(other.wrong);
+        self.errors.merge(other.errors);
+        other.notes.into_iter().for_each(|(note, n)| *self.notes.entry(note).or_default() += n);
+        for (name, values) in other.readings {
+            self.readings.entry(name).or_default().extend(values);
+        }
+        self
+    }
+
+    fn figures_between(&self, from: Duration, until: Duration) -> Figures {
+        let seconds = self.timeline.iter().take(until.as_secs_f64().ceil() as usize);
+        let mut waits = Waits::default();
+        seconds.skip(from.as_secs() as usize).for_each(|second| waits.merge(second));
+        waits.figures()
+    }
+}
+
 /// The result of one run. Victims count only towards `wrong`.
 #[derive(Debug, Serialize)]
 pub struct Report {
     workload: String,
+    machines: usize,
     mounts: usize,
     threads: u16,
     victims: Vec<usize>,
@@ -28,85 +98,57 @@ pub struct Report {
     seconds: f64,
     /// Tasks a second that ended within the measured time with no flaw.
     pub rate: f64,
+    /// How many of those the slowest mount had, as a share of the mean.
+    slowest_share: f64,
     #[serde(flatten)]
     all: Figures,
     after_fault: Option<Figures>,
+    /// The minute from each `--mark`.
+    after_marks: Vec<(u64, Figures)>,
+    /// The publisher's or the listers' rounds.
+    background: Figures,
     /// Calls that succeeded with a wrong answer, and acknowledged writes that were lost.
     pub wrong: u64,
     wrong_by_kind: Tally,
     /// Calls that failed.
     pub errors: u64,
     errors_by_kind: Tally,
-    notes: BTreeMap<&'static str, u64>,
+    notes: BTreeMap<String, u64>,
+    probe: BTreeMap<String, Spread>,
     /// The tasks that were due in each second.
     timeline: Vec<Figures>,
 }
 
-/// Waits include tasks that failed, ended late or were never reached.
-#[derive(Debug, Serialize)]
-struct Figures {
-    tasks: usize,
-    failed: usize,
-    unserved: usize,
-    p50_ms: f64,
-    p99_ms: f64,
-    max_ms: f64,
-}
-
-impl Figures {
-    fn of<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> Self {
-        let mut samples: Vec<_> = samples.into_iter().map(|s| (s.end - s.due, s.outcome)).collect();
-        samples.sort_unstable_by_key(|&(wait, _)| wait);
-        let count = |outcome| samples.iter().filter(|sample| sample.1 == outcome).count();
-        let percentile = |percent: usize| {
-            let rank = (samples.len() * percent).div_ceil(100).saturating_sub(1);
-            samples.get(rank).map_or(0.0, |(wait, _)| wait.as_micros() as f64 / 1e3)
+impl Report {
+    pub(crate) fn new(args: &Args, farm: &Farm, machines: Vec<Results>) -> Self {
+        let all = machines.into_iter().fold(Results::default(), Results::merge);
+        let done = all.done.iter().sum::<u64>() as f64;
+        let slowest = all.done.iter().min().map_or(0, |fewest| fewest * all.done.len() as u64);
+        let after_mark = |mark: &Duration| {
+            (mark.as_secs(), all.figures_between(*mark, *mark + Duration::from_secs(60)))
         };
         Self {
-            tasks: samples.len(),
-            failed: count(Outcome::Failed),
-            unserved: count(Outcome::Unserved),
-            p50_ms: percentile(50),
-            p99_ms: percentile(99),
-            max_ms: percentile(100),
-        }
-    }
-}
-
-impl Report {
-    pub(crate) fn new(
-        args: &Args,
-        farm: &Farm,
-        timings: &Timings,
-        notes: BTreeMap<&'static str, u64>,
-    ) -> Self {
-        let Timings { samples, from, until } = timings;
-        let seconds = (*until - *from).as_secs_f64();
-        let done = samples.iter().filter(|s| s.outcome == Outcome::Done && s.end <= *until).count();
-        let ending_after =
-            |moment: Duration| Figures::of(samples.iter().filter(|s| s.end >= moment));
-        let mut by_second = vec![Vec::new(); (seconds.ceil() as usize).max(1)];
-        for sample in samples {
-            by_second[sample.due.saturating_sub(*from).as_secs() as usize].push(sample);
-        }
-        let (wrong, errors) = (lock(&farm.wrong).clone(), lock(&farm.errors).clone());
-        Self {
             workload: format!("{:?}", args.workload).to_lowercase(),
+            machines: args.machines,
             mounts: farm.mounts(),
             threads: args.threads,
-            victims: args.victims.clone(),
+            victims: (0..farm.mounts()).filter(|&mount| !farm.survives(mount)).collect(),
             fsync: args.fsync,
             arrival_rate: args.rate,
-            seconds,
-            rate: if done == 0 { 0.0 } else { done as f64 / seconds },
-            all: Figures::of(samples),
-            after_fault: args.fault.as_ref().map(|_| ending_after(*from + args.fault_at)),
-            wrong: wrong.total(),
-            wrong_by_kind: wrong,
-            errors: errors.total(),
-            errors_by_kind: errors,
-            notes,
-            timeline: by_second.into_iter().map(Figures::of).collect(),
+            seconds: all.seconds,
+            rate: if done == 0.0 { 0.0 } else { done / all.seconds },
+            slowest_share: slowest as f64 / done.max(1.0),
+            all: all.figures_between(Duration::ZERO, Duration::MAX),
+            after_fault: args.fault.as_ref().map(|_| all.after_fault.figures()),
+            after_marks: args.marks.iter().map(after_mark).collect(),
+            background: all.background.figures(),
+            wrong: all.wrong.total(),
+            wrong_by_kind: all.wrong,
+            errors: all.errors.total(),
+            errors_by_kind: all.errors,
+            notes: all.notes,
+            probe: all.readings.into_iter().map(|(name, it)| (name, Spread::of(it))).collect(),
+            timeline: all.timeline.iter().map(Waits::figures).collect(),
         }
     }
 
@@ -128,43 +170,42 @@ impl Report {
         }
         Ok(())
     }
-}
 
-impl fmt::Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { tasks, failed, unserved, p50_ms, p99_ms, max_ms } = self;
-        write!(
-            f,
-            "median {p50_ms:.1} ms, p99 {p99_ms:.1} ms, longest {max_ms:.1} ms ({tasks} tasks, {failed} failed"
-        )?;
-        if *unserved > 0 {
-            write!(f, ", {unserved} never started")?;
+    fn waits(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "  a task's wait    {}", self.all)?;
+        if let Some(after) = &self.after_fault {
+            writeln!(f, "  after the fault  {after}")?;
         }
-        write!(f, ")")
+        for (mark, minute) in &self.after_marks {
+            writeln!(f, "  {:<16} {minute}", format!("minute from {mark}"))?;
+        }
+        if self.background.tasks > 0 {
+            writeln!(f, "  in the background {}", self.background)?;
+        }
+        Ok(())
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { workload, mounts, threads, seconds, .. } = self;
+        let Self { workload, mounts, threads, seconds, victims, rate, slowest_share, .. } = self;
         let pace =
             self.arrival_rate.map_or("flat out".into(), |rate| format!("{rate} arrivals a second"));
         writeln!(
             f,
             "{workload} on {mounts} mounts with {threads} threads each, {pace}, for {seconds:.0} s"
         )?;
-        if !self.victims.is_empty() {
+        if !victims.is_empty() {
             writeln!(
                 f,
-                "  victims          mounts {:?}, whose waits and errors are left out",
-                self.victims
+                "  victims          mounts {victims:?}; their waits and errors are left out"
             )?;
         }
-        writeln!(f, "  tasks a second   {:.1}", self.rate)?;
-        writeln!(f, "  a task's wait    {}", self.all)?;
-        if let Some(after) = &self.after_fault {
-            writeln!(f, "  after the fault  {after}")?;
-        }
+        writeln!(
+            f,
+            "  tasks a second   {rate:.1} (slowest mount: {slowest_share:.2} of the mean)"
+        )?;
+        self.waits(f)?;
         for (title, tally) in
             [("wrong answers", &self.wrong_by_kind), ("failed calls", &self.errors_by_kind)]
         {
@@ -176,7 +217,13 @@ impl fmt::Display for Report {
         for (note, count) in self.notes.iter().filter(|note| *note.1 > 0) {
             writeln!(f, "  {note:<16} {count}")?;
         }
-        if self.after_fault.is_some() || !self.victims.is_empty() {
+        for (name, Spread { nodes, sum, median, max }) in &self.probe {
+            writeln!(
+                f,
+                "  {name:<16} {sum:.1} on {nodes} nodes; median {median:.2}, most {max:.2}"
+            )?;
+        }
+        if self.after_fault.is_some() || !victims.is_empty() {
             self.chart(f)?;
         }
         Ok(())

@@ -1,13 +1,17 @@
 //! What a task is. Each workload sets up its files, runs tasks, and audits what they left behind.
 
 mod assets;
+mod cold;
 mod frames;
+mod hotdir;
 mod image;
 mod listing;
 mod mapped;
 mod publish;
 mod python;
+mod reads;
 mod render;
+mod storm;
 mod tail;
 mod tree;
 
@@ -15,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 use crate::Args;
 use crate::farm::Farm;
@@ -41,6 +45,26 @@ pub enum Kind {
     Listing,
     /// Unpack a tree of 1,000 files, walk it from a second mount and remove it from a third.
     Tree,
+    /// Stat one of a million small files, or one time in ten change its time.
+    Cold,
+    /// Read a whole texture, chosen by popularity.
+    Skewed,
+    /// Read a 1 MiB file that this mount has never touched.
+    Fresh,
+    /// Read a 4 MiB scene again each time that one node has changed 4 KiB of it.
+    Storm,
+    /// Read a 64 MB scene again each time that one node has replaced it.
+    Scene,
+    /// Create a 4 KiB file in one directory of 50,000 entries, which four mounts keep listing.
+    Hotdir,
+}
+
+impl Kind {
+    /// The others pass things between mounts inside the process.
+    fn spans_machines(self) -> bool {
+        use Kind::{Image, Listing, Mapped, Publish, Python, Tail, Tree};
+        !matches!(self, Python | Mapped | Image | Tail | Publish | Listing | Tree)
+    }
 }
 
 /// One thread on one mount.
@@ -63,12 +87,22 @@ pub trait Workload: Send + Sync {
     /// One timed task. It ends at its first flaw.
     fn task(&self, farm: &Farm, worker: &mut Worker) -> Checked;
 
+    /// Without `--rate`, a thread starts its next task once this says so.
+    fn has_work(&self, _farm: &Farm, _mount: usize) -> bool {
+        true
+    }
+
     /// How often to call [`Self::background`], if at all.
     fn background_period(&self) -> Option<Duration> {
         None
     }
 
-    /// Untimed work that disturbs the tasks, on one mount that is not a victim.
+    /// Where to call it. Victims are left out.
+    fn background_mounts(&self, farm: &Farm) -> Vec<usize> {
+        vec![farm.first_survivor()]
+    }
+
+    /// Work that disturbs the tasks, and is timed apart from them.
     fn background(&self, _farm: &Farm, _mount: usize, _round: u64) -> Checked {
         Ok(())
     }
@@ -86,6 +120,10 @@ pub fn prepare(args: &Args, farm: &Farm) -> anyhow::Result<Arc<dyn Workload>> {
     fn shared(workload: Checked<impl Workload + 'static>) -> anyhow::Result<Arc<dyn Workload>> {
         Ok(Arc::new(workload.context("setting up")?))
     }
+    ensure!(
+        args.machines == 1 || args.workload.spans_machines(),
+        "this workload needs all its mounts on one machine"
+    );
     match args.workload {
         Kind::Shot => shared(render::Render::prepare(args, farm, render::SHOT)),
         Kind::Render => shared(render::Render::prepare(args, farm, render::RENDER)),
@@ -96,5 +134,11 @@ pub fn prepare(args: &Args, farm: &Farm) -> anyhow::Result<Arc<dyn Workload>> {
         Kind::Publish => shared(publish::Publish::prepare(farm)),
         Kind::Listing => shared(listing::Listing::prepare(args, farm)),
         Kind::Tree => shared(Ok(tree::Tree::new(args))),
+        Kind::Cold => shared(cold::Cold::prepare(args, farm)),
+        Kind::Skewed => shared(reads::Skewed::prepare(args, farm)),
+        Kind::Fresh => shared(reads::Fresh::prepare(args, farm)),
+        Kind::Storm => shared(storm::Storm::prepare(args, farm, storm::STORM)),
+        Kind::Scene => shared(storm::Storm::prepare(args, farm, storm::REPLACE)),
+        Kind::Hotdir => shared(hotdir::Hotdir::prepare(args, farm)),
     }
 }

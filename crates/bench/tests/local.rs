@@ -1,8 +1,9 @@
 //! A local directory is a correct file system, so every workload must be clean on it, and must not
 //! be once something tampers with its files.
 
-use std::fs;
+use std::net::TcpListener;
 use std::path::Path;
+use std::{fs, thread};
 
 use baton_bench::{Args, Report, measure};
 use clap::Parser;
@@ -31,9 +32,7 @@ fn bench(dir: &Path, workload: &str, options: &[&str]) -> Report {
 
 #[test]
 fn every_workload_is_clean_and_leaves_nothing_behind() {
-    for workload in
-        ["shot", "render", "python", "mapped", "image", "tail", "publish", "listing", "tree"]
-    {
+    for workload in ["shot", "python", "mapped", "image", "tail", "publish", "listing", "tree"] {
         let dir = tempfile::tempdir().unwrap();
         let report = bench(dir.path(), workload, &[]);
         assert_eq!((report.wrong, report.errors), (0, 0), "{report}");
@@ -51,4 +50,39 @@ fn tampering_is_a_wrong_answer() {
         let report = bench(dir.path(), "render", &["--fault", &fault, "--fault-at=0"]);
         assert!(report.wrong > 0 && report.to_string().contains(expected), "{report}");
     }
+}
+
+/// Runs three machines' processes as threads, and gives the report of machine 0.
+fn bench_together(dir: &Path, workload: &str, options: &[&str]) -> Report {
+    let port = TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let machine = |machine: usize| {
+        let place = [format!("--meet=127.0.0.1:{port}"), format!("--machine={machine}")];
+        let crew = [&place[0], &place[1], "--machines=3"];
+        bench(dir, workload, &[&crew[..], if machine == 2 { options } else { &[] }].concat())
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| machine(1));
+        scope.spawn(|| machine(2));
+        machine(0)
+    })
+}
+
+#[test]
+fn workloads_that_span_machines_are_clean_too() {
+    for workload in ["render", "cold", "skewed", "fresh", "storm", "scene", "hotdir"] {
+        let dir = tempfile::tempdir().unwrap();
+        let report = bench_together(dir.path(), workload, &[]);
+        assert_eq!((report.wrong, report.errors), (0, 0), "{report}");
+        assert!(report.to_string().contains("on 6 mounts"), "{report}");
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn the_report_has_what_other_machines_saw() {
+    let dir = tempfile::tempdir().unwrap();
+    let fault = format!("touch $(echo {}/bench-*)/frames/ghost", dir.path().display());
+    let options = ["--fault", &fault, "--fault-at=0", "--probe=echo a load_now 7"];
+    let report = bench_together(dir.path(), "render", &options).to_string();
+    assert!(report.contains("phantom file") && report.contains("7.0 on 1 nodes"), "{report}");
 }

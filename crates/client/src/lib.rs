@@ -38,7 +38,7 @@ use std::{
 use baton_chunks::Chunks;
 use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
-use baton_wire::{Errno, ShardId, council::Usage, token::Token};
+use baton_wire::{Errno, ShardId, activity::ShardTraffic, council::Usage, token::Token};
 
 pub use files::{Access, Handle};
 pub use kernel::{Kernel, NoKernel};
@@ -94,6 +94,7 @@ struct Mount {
     dirty: Gate,
     /// How many buffered commits have finished.
     commits: Cell<u64>,
+    traffic: RefCell<ShardTraffic>,
 }
 
 impl Client {
@@ -118,6 +119,7 @@ impl Client {
             reserved: RefCell::default(),
             files: RefCell::default(),
             commits: Cell::default(),
+            traffic: RefCell::default(),
         }));
         client.serve_recalls();
         client.spawn(Self::keep_session);
@@ -133,6 +135,10 @@ impl Client {
 
     pub fn usage(&self) -> Usage {
         self.0.session.borrow().usage
+    }
+
+    pub fn shard_traffic(&self) -> ShardTraffic {
+        *self.0.traffic.borrow()
     }
 
     pub fn is_in_window(&self) -> bool {

@@ -40,6 +40,7 @@ impl Client {
         if !self.session_is(recall.session) {
             return Progress::NotMine;
         }
+        self.0.traffic.borrow_mut().recalls += 1;
         self.learn_term(recall.shard, recall.stamp.term);
         self.0.cache.borrow_mut().shard(recall.shard).void(&recall.tokens);
         // Whoever sees one name of our rename must not be able to see the other's old meaning here.

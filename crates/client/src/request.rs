@@ -246,6 +246,7 @@ impl Client {
         request: &impl Routable,
         retries: &mut Retries<'_>,
     ) -> Option<Answer> {
+        self.0.traffic.borrow_mut().requests += 1;
         let leader = self.leader(channel.shard);
         let replaced = || self.0.map.changed().until(|| self.leader(channel.shard) != leader);
         if let Some(node) = leader.filter(|_| self.usable_session().is_some()) {

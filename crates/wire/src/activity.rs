@@ -25,8 +25,17 @@ pub struct Activity {
     pub bytes_written: u64,
     /// Requests that failed with `EIO`.
     pub failures: u64,
+    pub traffic: ShardTraffic,
     /// Indexed by [`Work`].
     pub times: [Times; Work::ALL.len()],
+}
+
+/// What the mount's caches did not spare the shards.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ShardTraffic {
+    /// Each retry counts.
+    pub requests: u64,
+    pub recalls: u64,
 }
 
 /// Kinds of request whose times are alike.

@@ -52,11 +52,11 @@ impl Desk {
     }
 
     /// Listens on the port after the node's, until every place is taken or the token expires.
-    pub fn serve(&self, node: &Endpoint, lifetime: Duration) -> Result<()> {
+    pub fn serve(&self, node: &Endpoint, token: &Token, lifetime: Duration) -> Result<()> {
         let port = node.port().checked_add(1).context("the node's port must be below 65535")?;
         let endpoint = Endpoint::try_from(format!("{}:{port}", node.host()));
         let endpoint = endpoint.map_err(anyhow::Error::msg)?;
-        let token = Token::generate()?;
+        baton_os::raise_file_limit();
         let machine = token.machine()?;
         let listener = machine
             .listen(listen_address(&endpoint))

@@ -1,8 +1,8 @@
 //! The join token, and what an applicant and the desk say to each other.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, fs, path::Path, str::FromStr};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use baton_os::{Authority, Identity, Machine, Rights};
 use baton_wire::{NodeId, call};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -21,6 +21,11 @@ impl Token {
         let mut secret = [0; 32];
         getrandom(&mut secret, GetRandomFlags::empty())?;
         Ok(Self(secret))
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || fs::read_to_string(path)?.trim().parse().map_err(anyhow::Error::msg);
+        read().with_context(|| format!("cannot take a token from {}", path.display()))
     }
 
     /// A machine that can talk to those with the same token, and to no other.

@@ -27,14 +27,16 @@ pub fn start_storage(
         endpoint: config.endpoint.as_str().into(),
         rack: config.rack().into(),
     };
+    let mut shard = baton_shard::Config::default();
+    if let Some(mib) = config.memory.metadata_cache_mib {
+        shard.consensus.cache_bytes = u64::from(mib.get()) * MIB;
+    }
     let roles = [
         start(machine, Role::Council, async |host| {
             baton_os::raise_council_priority();
             Ok(baton_council::run(host, council).await?)
         })?,
-        start(machine, Role::Shard, async |host| {
-            Ok(baton_shard::run(host, baton_shard::Config::default()).await?)
-        })?,
+        start(machine, Role::Shard, async |host| Ok(baton_shard::run(host, shard).await?))?,
         start(machine, Role::Store, async |host| {
             Ok(baton_store::run(host, baton_store::Config::default()).await?)
         })?,

@@ -1,15 +1,15 @@
 //! What a render task reads: textures and scenes that a publisher keeps changing, and a cold archive.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use super::Worker;
 use crate::Args;
-use crate::content::Versions;
 use crate::farm::Farm;
 use crate::flaw::{Checked, During, Flaw, require};
 use crate::zipf::Zipf;
@@ -23,20 +23,19 @@ const SCENES: usize = 20;
 const SCENE_SIZE: usize = 256 << 10;
 /// The publisher changes this many of the most popular scenes and textures.
 const REPUBLISHED: usize = 4;
-const ARCHIVE_FILE_SIZE: usize = 32 << 10;
+const FIRST_SCENE: usize = 0;
+const FIRST_TEXTURE: usize = REPUBLISHED;
 const ARCHIVE_FILES_PER_DIR: usize = 100;
 
 struct Texture {
     path: PathBuf,
     size: usize,
-    versions: Versions,
 }
 
 pub struct Assets {
     /// The most popular first, as are the scenes.
     textures: Vec<Texture>,
     texture_popularity: Zipf,
-    scenes: Vec<Versions>,
     scene_popularity: Zipf,
 }
 
@@ -50,6 +49,19 @@ fn scene_path(scene: usize) -> String {
     format!("scenes/scene{scene}.usd")
 }
 
+/// Runs a read, and says which versions it was allowed to see. The scenes and then the textures
+/// that change are the run's published files; `first` says which of the two `rank` is among.
+fn around<T>(
+    farm: &Farm,
+    (first, rank): (usize, usize),
+    read: impl FnOnce() -> Checked<T>,
+) -> Checked<(T, RangeInclusive<u64>)> {
+    match rank < REPUBLISHED {
+        true => farm.crew.versions(first + rank).around(read),
+        false => Ok((read()?, 0..=0)),
+    }
+}
+
 impl Assets {
     pub fn prepare(args: &Args, farm: &Farm) -> Checked<Self> {
         let count = args.scaled(TEXTURES).max(REPUBLISHED);
@@ -58,14 +70,16 @@ impl Assets {
         let texture = |rank| Texture {
             path: texture_dir(rng.usize(..dirs)).join(format!("texture{rank}.tx")),
             size: (TILE as f64 * MOST_TILES.powf(rng.f64())) as usize,
-            versions: Versions::default(),
         };
         let textures: Vec<_> = (0..count).map(texture).collect();
 
         let parents: BTreeSet<_> =
             textures.iter().filter_map(|texture| texture.path.parent()).collect();
-        parents.into_iter().try_for_each(|dir| farm.make_dir(0, dir))?;
-        farm.make_dir(0, "scenes")?;
+        let dirs: Vec<_> = parents.into_iter().chain([Path::new("scenes")]).collect();
+        farm.spread("making directories", dirs.len(), |mount, dir| {
+            farm.make_dir(mount, dirs[dir])
+        })?;
+        farm.crew.expect_versions(2 * REPUBLISHED);
         farm.spread("writing textures", count, |mount, rank| {
             let Texture { path, size, .. } = &textures[rank];
             farm.write_new(
@@ -80,7 +94,6 @@ impl Assets {
         Ok(Self {
             textures,
             texture_popularity: Zipf::new(count),
-            scenes: (0..SCENES).map(|_| Versions::default()).collect(),
             scene_popularity: Zipf::new(SCENES),
         })
     }
@@ -107,7 +120,7 @@ impl Assets {
         let scene = self.scene_popularity.draw(&mut worker.rng);
         let path = farm.path(worker.mount, scene_path(scene));
         let (data, allowed) =
-            self.scenes[scene].around(|| fs::read(&path).during("read", &path))?;
+            around(farm, (FIRST_SCENE, scene), || fs::read(&path).during("read", &path))?;
         require(data.len() == SCENE_SIZE, "wrong size", &path)?;
         farm.content("scene", scene as u64).check_one_of(&path, 0, &data, allowed)
     }
@@ -118,24 +131,38 @@ impl Assets {
         let path = farm.path(worker.mount, &texture.path);
         let offset = worker.rng.usize(..texture.size / TILE) * TILE;
         let mut tile = [0; TILE];
-        let ((), allowed) = texture.versions.around(|| {
+        let ((), allowed) = around(farm, (FIRST_TEXTURE, rank), || {
             let file = File::open(&path).during("open", &path)?;
             file.read_exact_at(&mut tile, offset as u64).during("read", &path)
         })?;
         farm.content("texture", rank as u64).check_mixed(&path, offset, &tile, allowed)
     }
 
+    /// Reads a whole texture while none is being published, and gives its size.
+    pub fn read_texture(&self, farm: &Farm, worker: &mut Worker) -> Checked<usize> {
+        let rank = self.texture_popularity.draw(&mut worker.rng);
+        let (path, size) =
+            (farm.path(worker.mount, &self.textures[rank].path), self.textures[rank].size);
+        let (file, mut tile) = (File::open(&path).during("open", &path)?, [0; TILE]);
+        for offset in (0..size).step_by(TILE) {
+            let piece = &mut tile[..TILE.min(size - offset)];
+            file.read_exact_at(piece, offset as u64).during("read", &path)?;
+            farm.content("texture", rank as u64).check(&path, offset, piece)?;
+        }
+        Ok(size)
+    }
+
     /// Replaces a popular scene by rename, and rewrites a popular texture in place.
     pub fn publish(&self, farm: &Farm, mount: usize, round: u64) -> Checked {
         let rank = round % REPUBLISHED as u64;
-        self.scenes[rank as usize].publish(|version| {
+        farm.crew.publish(FIRST_SCENE + rank as usize, |version| {
             let path = farm.path(mount, scene_path(rank as usize));
             let draft = path.with_extension(format!("draft{version}"));
             farm.write_new(&draft, &farm.content("scene", rank).bytes(version, SCENE_SIZE))?;
             fs::rename(&draft, &path).during("rename", &draft)
         })?;
         let texture = &self.textures[rank as usize];
-        texture.versions.publish(|version| {
+        farm.crew.publish(FIRST_TEXTURE + rank as usize, |version| {
             let path = farm.path(mount, &texture.path);
             let file = File::options().write(true).open(&path).during("open", &path)?;
             farm.write_and_close(
@@ -147,10 +174,11 @@ impl Assets {
     }
 }
 
-/// Small files that each mount reads once, so that no cache of its own can help.
+/// Files that each mount reads once, so that no cache of its own can help.
 pub struct Archive {
+    size: usize,
     /// For each mount, the files that it did not write, starting at a different place.
-    unread: Vec<Vec<usize>>,
+    unread: BTreeMap<usize, Vec<usize>>,
     next: Vec<AtomicUsize>,
     rereads: AtomicU64,
 }
@@ -164,13 +192,15 @@ fn archive_path(file: usize) -> String {
 }
 
 impl Archive {
-    pub fn prepare(farm: &Farm, files: usize) -> Checked<Self> {
+    pub fn prepare(farm: &Farm, files: usize, size: usize) -> Checked<Self> {
         let mounts = farm.mounts();
         let files = files.next_multiple_of(mounts);
-        (0..files.div_ceil(ARCHIVE_FILES_PER_DIR))
-            .try_for_each(|dir| farm.make_dir(0, archive_dir(dir)))?;
+        let dirs = files.div_ceil(ARCHIVE_FILES_PER_DIR);
+        farm.spread("making directories", dirs, |mount, dir| {
+            farm.make_dir(mount, archive_dir(dir))
+        })?;
         farm.spread("writing archive", files, |mount, file| {
-            let bytes = farm.content("archive", file as u64).bytes(0, ARCHIVE_FILE_SIZE);
+            let bytes = farm.content("archive", file as u64).bytes(0, size);
             farm.write_new(&farm.path(mount, archive_path(file)), &bytes)
         })?;
         let unread = |mount: usize| {
@@ -178,19 +208,20 @@ impl Archive {
             in_turn.filter(|file| mounts == 1 || file % mounts != mount).collect()
         };
         Ok(Self {
-            unread: (0..mounts).map(unread).collect(),
+            size,
+            unread: farm.local_mounts().map(|mount| (mount, unread(mount))).collect(),
             next: (0..mounts).map(|_| AtomicUsize::new(0)).collect(),
             rereads: AtomicU64::new(0),
         })
     }
 
     pub fn read_next(&self, farm: &Farm, mount: usize) -> Checked {
-        let (unread, turn) = (&self.unread[mount], self.next[mount].fetch_add(1, Relaxed));
+        let (unread, turn) = (&self.unread[&mount], self.next[mount].fetch_add(1, Relaxed));
         self.rereads.fetch_add((turn >= unread.len()).into(), Relaxed);
         let file = unread[turn % unread.len()];
         let path = farm.path(mount, archive_path(file));
         let data = fs::read(&path).during("read", &path)?;
-        require(data.len() == ARCHIVE_FILE_SIZE, "wrong size", &path)?;
+        require(data.len() == self.size, "wrong size", &path)?;
         farm.content("archive", file as u64).check(&path, 0, &data)
     }
 

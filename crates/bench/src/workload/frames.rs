@@ -5,8 +5,10 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Mutex;
 
+use serde::{Deserialize, Serialize};
+
 use super::Worker;
-use crate::content::UNIT;
+use crate::content::{Content, UNIT};
 use crate::farm::{Farm, files_below, lock};
 use crate::flaw::{Checked, During, Flaw, require};
 
@@ -17,7 +19,7 @@ const READ_BACK_PER_THREAD: usize = 8;
 const MANIFEST: &str = "manifest";
 
 /// What one thread has been told. Frames and records go by their task's serial number.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Ledger {
     /// Frames that must be there, oldest first.
     frames: VecDeque<u64>,
@@ -41,8 +43,10 @@ fn record(farm: &Farm, serial: u64) -> Vec<u8> {
 
 impl Frames {
     pub fn prepare(farm: &Farm) -> Checked<Self> {
-        farm.make_dir(0, "frames")?;
-        farm.write_new(&farm.path(0, MANIFEST), &[])?;
+        farm.once(|| {
+            farm.make_dir(0, "frames")?;
+            farm.write_new(&farm.path(0, MANIFEST), &[])
+        })?;
         Ok(Self { ledgers: (0..farm.workers()).map(|_| Mutex::default()).collect() })
     }
 
@@ -72,18 +76,24 @@ impl Frames {
     }
 
     pub fn audit(&self, farm: &Farm) {
-        let auditor = farm.next_survivor(farm.first_survivor());
         // A victim's last task may still be running, so hold its ledger still while we look.
         let ledgers: Vec<_> = self.ledgers.iter().map(lock).collect();
-        let ledgers: Vec<&Ledger> = ledgers.iter().map(|ledger| &**ledger).collect();
-        let mut results =
-            vec![audit_listing(farm, auditor, &ledgers), audit_manifest(farm, auditor, &ledgers)];
-        for (worker, ledger) in ledgers.iter().enumerate() {
-            let reader = farm.next_survivor(worker % farm.mounts());
-            let newest = ledger.frames.iter().rev().take(READ_BACK_PER_THREAD);
-            results.extend(newest.map(|&serial| read_back(farm, reader, serial)));
+        let ours: Vec<_> = farm.local_workers().map(|worker| ledgers[worker].clone()).collect();
+        match farm.crew.gather(ours) {
+            Ok(all) if farm.crew.machine() == 0 => {
+                let (all, auditor) = (all.concat(), farm.local_survivors().take(2).last());
+                for audit in [audit_listing, audit_manifest] {
+                    let audited = audit(farm, auditor.unwrap_or_default(), &all);
+                    audited.unwrap_or_else(|flaw| farm.note_own(flaw));
+                }
+            }
+            Ok(_) => {}
+            Err(flaw) => farm.note_own(flaw),
         }
-        results.into_iter().filter_map(Result::err).for_each(|flaw| farm.note(auditor, flaw));
+        let newest = ledgers.iter().enumerate().flat_map(|(worker, ledger)| {
+            ledger.frames.iter().rev().take(READ_BACK_PER_THREAD).map(move |frame| (worker, *frame))
+        });
+        farm.check_elsewhere(newest, |mount, _, serial| read_back(farm, mount, serial));
     }
 }
 
@@ -108,7 +118,7 @@ fn read_back(farm: &Farm, mount: usize, serial: u64) -> Checked {
     farm.content("frame", serial).check(&path, 0, &data)
 }
 
-fn audit_listing(farm: &Farm, mount: usize, ledgers: &[&Ledger]) -> Checked {
+fn audit_listing(farm: &Farm, mount: usize, ledgers: &[Ledger]) -> Checked {
     let dir = farm.path(mount, "frames");
     let files = files_below(&dir).during("readdir", &dir)?;
     let mut unclaimed: HashSet<&Path> = files.iter().map(AsRef::as_ref).collect();
@@ -130,12 +140,12 @@ fn audit_listing(farm: &Farm, mount: usize, ledgers: &[&Ledger]) -> Checked {
     Ok(())
 }
 
-fn audit_manifest(farm: &Farm, mount: usize, ledgers: &[&Ledger]) -> Checked {
+fn audit_manifest(farm: &Farm, mount: usize, ledgers: &[Ledger]) -> Checked {
     let path = farm.path(mount, MANIFEST);
     let mut unseen: HashMap<u64, bool> =
         ledgers.iter().flat_map(|ledger| ledger.records.clone()).collect();
     for (index, seen) in fs::read(&path).during("read", &path)?.chunks(UNIT).enumerate() {
-        let serial = seen.first_chunk().map_or(0, |word| u64::from_le_bytes(*word));
+        let serial = Content::version_of(seen);
         if seen != record(farm, serial) {
             farm.note(mount, Flaw::wrong("corrupt record", format!("record {index}")));
         } else if unseen.remove(&serial).is_none() {

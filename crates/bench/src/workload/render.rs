@@ -24,6 +24,7 @@ pub const RENDER: Appetite = Appetite { stats: 100, tiles: 20, cold_files: 0 };
 const MISSES_IN_TEN: usize = 3;
 /// The archive's size when no arrival rate says how much of it will be read.
 const ARCHIVE_FILES: usize = 20_000;
+const ARCHIVE_FILE_SIZE: usize = 32 << 10;
 
 pub struct Render {
     appetite: Appetite,
@@ -46,7 +47,7 @@ impl Render {
         Ok(Self {
             appetite,
             assets: Assets::prepare(args, farm)?,
-            archive: Archive::prepare(farm, archive_files)?,
+            archive: Archive::prepare(farm, archive_files, ARCHIVE_FILE_SIZE)?,
             frames: Frames::prepare(farm)?,
         })
     }

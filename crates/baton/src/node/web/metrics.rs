@@ -5,7 +5,7 @@ use std::{fmt::Display, fs, time::Duration};
 use baton_os::{Machine, Traffic};
 use baton_wire::{
     Role,
-    activity::{Activity, BUCKETS, Times, Work},
+    activity::{Activity, BUCKETS, ShardTraffic, Times, Work},
     admin::{NodeStatus, Status},
 };
 use rustix::time::{ClockId, clock_gettime};
@@ -41,6 +41,9 @@ fn add_mount(page: &mut Page, activity: &Activity) {
     page.counter("baton_mount_read_bytes_total", "Read into the kernel.", activity.bytes_read);
     page.counter("baton_mount_written_bytes_total", "Written by programs.", activity.bytes_written);
     page.counter("baton_mount_failures_total", "Requests that gave EIO.", activity.failures);
+    let ShardTraffic { requests, recalls } = activity.traffic;
+    page.counter("baton_mount_shard_requests_total", "Sent to shards' leaders.", requests);
+    page.counter("baton_mount_recalls_total", "Times that a leader took tokens back.", recalls);
     page.begin("baton_mount_request_seconds", "histogram", "The time to serve the kernel.");
     for (work, times) in Work::ALL.iter().zip(&activity.times) {
         let label = format!("work=\"{work:?}\"").to_lowercase();

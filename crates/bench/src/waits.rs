@@ -1,0 +1,98 @@
+//! A histogram of waits. Those of several machines add up, which their percentiles would not.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::driver::Outcome;
+
+/// A wait is rounded up to this many binary digits, which adds under 1%.
+const DIGITS: u32 = 8;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Waits {
+    /// By microseconds.
+    counts: BTreeMap<u64, u64>,
+    longest: u64,
+    failed: u64,
+    unserved: u64,
+}
+
+/// Waits include tasks that failed, ended late or were never reached.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub tasks: u64,
+    failed: u64,
+    unserved: u64,
+    p50_ms: f64,
+    p99_ms: f64,
+    pub max_ms: f64,
+}
+
+impl Waits {
+    pub fn add(&mut self, wait: Duration, outcome: Outcome) {
+        let micros = wait.as_micros() as u64;
+        let step = 1 << (u64::BITS - micros.leading_zeros()).saturating_sub(DIGITS);
+        *self.counts.entry(micros.next_multiple_of(step)).or_default() += 1;
+        self.longest = self.longest.max(micros);
+        self.failed += u64::from(outcome == Outcome::Failed);
+        self.unserved += u64::from(outcome == Outcome::Unserved);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.counts.iter().for_each(|(wait, n)| *self.counts.entry(*wait).or_default() += n);
+        self.longest = self.longest.max(other.longest);
+        self.failed += other.failed;
+        self.unserved += other.unserved;
+    }
+
+    pub fn figures(&self) -> Figures {
+        let tasks: u64 = self.counts.values().sum();
+        let percentile = |percent: u64| {
+            let (rank, mut seen) = ((tasks * percent).div_ceil(100), 0);
+            let reached = self.counts.iter().find(|(_, count)| {
+                seen += *count;
+                seen >= rank
+            });
+            reached.map_or(0, |(wait, _)| self.longest.min(*wait)) as f64 / 1e3
+        };
+        Figures {
+            tasks,
+            failed: self.failed,
+            unserved: self.unserved,
+            p50_ms: percentile(50),
+            p99_ms: percentile(99),
+            max_ms: percentile(100),
+        }
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { tasks, failed, unserved, p50_ms, p99_ms, max_ms } = self;
+        write!(f, "median {p50_ms:.1} ms, p99 {p99_ms:.1} ms, longest {max_ms:.1} ms")?;
+        write!(f, " ({tasks} tasks, {failed} failed")?;
+        if *unserved > 0 {
+            write!(f, ", {unserved} never started")?;
+        }
+        write!(f, ")")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_percentiles_are_those_of_all_the_waits() {
+        let (mut quick, mut slow) = (Waits::default(), Waits::default());
+        (1..=900).for_each(|ms| quick.add(Duration::from_millis(ms), Outcome::Done));
+        (901..=1000).for_each(|ms| slow.add(Duration::from_millis(ms), Outcome::Done));
+        quick.merge(&slow);
+        let Figures { tasks, p50_ms, p99_ms, max_ms, .. } = quick.figures();
+        assert_eq!((tasks, max_ms), (1000, 1000.0));
+        assert!((500.0..505.0).contains(&p50_ms) && (990.0..999.9).contains(&p99_ms));
+    }
+}
