@@ -60,6 +60,9 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   and two trials in 14 saw the second `ESTALE`. We then gave the retry its victim under a spare id and left it unguarded, and the
   dead directory came back in the next run: the daemon cannot always tell which call is a retry. Now every try is guarded, against
   what that very thread looked up, and the shard reserves the name for a moment so that the second try has no rival.
+  That still failed in two trials of nine. A history showed why: the reservation belonged to the mount, so another thread's rename
+  of the same two names, slipping in between the tries, used it up. It now belongs to one thread's call. A test with twelve
+  threads fighting over two names failed within 15 s before, and passed 40 s after.
 - A read on the writer's own mount once returned zeros while the file was truncated and written again. We did not reproduce it.
   By reading, the hidden directory could tell the kernel the larger size before the write's purge had dropped a padded page. The
   size now rises after the purge, and a file that was just truncated here is opened past the page cache.

@@ -43,6 +43,7 @@ use baton_wire::{Errno, ShardId, activity::ShardTraffic, council::Usage, token::
 pub use files::{Access, Handle};
 pub use kernel::{Kernel, NoKernel};
 pub use names::Listing;
+pub use second_try::Attempt;
 
 type Result<T> = std::result::Result<T, Errno>;
 

@@ -10,7 +10,7 @@ use baton_wire::{
 use bytes::Bytes;
 
 use crate::{
-    Access, Client, Handle, Result,
+    Access, Attempt, Client, Handle, Result,
     request::{Abandoned, Pending, attr_of, unexpected},
 };
 
@@ -137,41 +137,40 @@ impl Client {
     }
 
     /// Unlinks a name, or with `directory` removes an empty directory.
-    /// With a `victim`, it gives `ESTALE` rather than remove anything else.
     pub async fn remove(
         &self,
         dir: Ino,
         name: &Name,
         directory: bool,
-        victim: Option<Ino>,
+        attempt: Attempt,
         caller: Caller,
     ) -> Result<()> {
+        let victim = attempt.victim;
         let change = Change::Remove { dir, name: name.clone(), directory, victim, caller };
         let session = self.session().await?;
-        let race = self.enter_race(victim, &[(dir, name)]);
+        let race = self.enter_race(attempt, &[(dir, name)]);
         let outcome = self.change_name(session, dir, name, change).await.map(drop);
         race.end(outcome == Err(Errno::STALE)).await;
         outcome
     }
 
-    /// Gives what was moved, and what had the new name before. With a `victim`, it gives `ESTALE`
-    /// unless that is what it replaces.
+    /// Gives what was moved, and what had the new name before.
     pub async fn rename(
         &self,
         (dir, name): (Ino, &Name),
         (to_dir, to_name): (Ino, &Name),
         mode: RenameMode,
-        victim: Option<Ino>,
+        attempt: Attempt,
         caller: Caller,
     ) -> Result<(Entry, Option<Entry>)> {
         let session = self.session().await?;
         let names = [Token::Name(dir, name.clone()), Token::Name(to_dir, to_name.clone())];
         let (mut touched, target) = (self.touched_by(dir, name), self.touched_by(to_dir, to_name));
         let change = |to_seq| {
-            let (name, to_name) = (name.clone(), to_name.clone());
+            let (name, to_name, victim) = (name.clone(), to_name.clone(), attempt.victim);
             Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, caller }
         };
-        let race = self.enter_race(victim, &[(dir, name), (to_dir, to_name)]);
+        let race = self.enter_race(attempt, &[(dir, name), (to_dir, to_name)]);
         self.0.renames.borrow_mut().push(names.clone());
         let answer = if to_dir.shard() == dir.shard() {
             touched.extend(target);

@@ -169,7 +169,10 @@ impl Mount {
             "remove",
             ((dir, name.clone()), directory),
             async |daemon, (key, directory)| {
-                daemon.client.remove(key.0, &key.1, directory, None, Caller::default()).await?;
+                daemon
+                    .client
+                    .remove(key.0, &key.1, directory, Default::default(), Caller::default())
+                    .await?;
                 daemon.kernel.drop_attr(key.0);
                 daemon.kernel.unlink(&key);
                 Ok(())
@@ -195,7 +198,13 @@ impl Mount {
         self.request("rename", keys, async |Daemon { client, kernel, .. }, (from, to, mode)| {
             kernel.begin_rename(&from, &to);
             let outcome = client
-                .rename((from.0, &from.1), (to.0, &to.1), mode, None, Caller::default())
+                .rename(
+                    (from.0, &from.1),
+                    (to.0, &to.1),
+                    mode,
+                    Default::default(),
+                    Caller::default(),
+                )
                 .await;
             let moves = outcome.ok().map(|(moved, other)| {
                 let other = other.map(|other| other.ino);

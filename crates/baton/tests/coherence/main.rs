@@ -7,6 +7,7 @@
 mod common;
 mod names;
 mod pages;
+mod retries;
 mod stopped;
 
 use std::{

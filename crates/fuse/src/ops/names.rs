@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_client::Attempt;
 use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
@@ -156,8 +157,10 @@ impl Filesystem {
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
         let victim = self.victim(request, (request.node, name)).filter(|_| directory);
         let unlinked = self.unlinked(request, (request.node, name)).filter(|_| !directory);
-        let removed =
-            self.client.remove(request.ino, name, directory, victim, request.caller).await;
+        let removed = self
+            .client
+            .remove(request.ino, name, directory, attempt(request, victim), request.caller)
+            .await;
         removed?;
         self.correct_links(unlinked, &[(request.node, name)]).await;
         self.caches.removed((request.node, name));
@@ -183,7 +186,8 @@ impl Filesystem {
             self.victim(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
         let unlinked =
             self.unlinked(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
-        let renamed = self.client.rename(from, to, mode, victim, request.caller).await;
+        let renamed =
+            self.client.rename(from, to, mode, attempt(request, victim), request.caller).await;
         let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         let places = [(request.node, name), (to_dir, to_name)];
@@ -222,6 +226,10 @@ impl Filesystem {
         // Under a spare id, each lookup gives a directory an id of its own, which nobody will miss.
         victim.filter(|_| !self.caches.is_spare(place.0))
     }
+}
+
+fn attempt(request: &Request, victim: Option<Ino>) -> Attempt {
+    Attempt { thread: request.pid, victim }
 }
 
 pub(super) fn new_inode(request: &Request, mode: u32, umask: u32) -> Result<NewInode> {

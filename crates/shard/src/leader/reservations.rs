@@ -6,7 +6,7 @@
 
 use std::{cell::RefCell, time::Duration};
 
-use baton_host::{Map, Time};
+use baton_host::Time;
 use baton_wire::{
     SessionId,
     shard::{Detail, Refusal},
@@ -21,21 +21,33 @@ use crate::state::{Command, draft::Footprint};
 const RESERVED_FOR: Duration = baton_wire::timing::WINDOW;
 /// How often a mount looks whether another's reservation is over.
 const RECHECK: Duration = Duration::from_millis(2);
-const RESERVATIONS_MAX: usize = 4096;
+const RESERVATIONS_MAX: usize = 1024;
 
 #[derive(Default)]
-pub struct Reservations(RefCell<Map<Token, (SessionId, Time)>>);
+pub struct Reservations(RefCell<Vec<Reservation>>);
+
+struct Reservation {
+    name: Token,
+    session: SessionId,
+    number: u64,
+    until: Time,
+}
 
 impl Leader {
-    pub(super) async fn reserve(&self, session: SessionId, name: Token) -> Result<Detail, Refusal> {
+    pub(super) async fn reserve(
+        &self,
+        session: SessionId,
+        name: Token,
+        number: u64,
+    ) -> Result<Detail, Refusal> {
         while self.is_reserved_by_other(session, &name) {
             self.host().sleep(RECHECK).await;
         }
         {
             let (mut reserved, now) = (self.reservations.0.borrow_mut(), self.host().now());
-            reserved.retain(|_, (_, until)| *until > now);
+            reserved.retain(|reservation| reservation.until > now);
             if reserved.len() < RESERVATIONS_MAX {
-                reserved.insert(name, (session, now + RESERVED_FOR));
+                reserved.push(Reservation { name, session, number, until: now + RESERVED_FOR });
             }
         }
         // Changes that are in the log already must be applied before the sender looks again.
@@ -43,10 +55,9 @@ impl Leader {
         Ok(Detail::Done)
     }
 
-    pub(super) fn end_reservation(&self, session: SessionId, name: &Token) -> Detail {
-        if !self.is_reserved_by_other(session, name) {
-            self.reservations.0.borrow_mut().remove(name);
-        }
+    pub(super) fn end_reservation(&self, session: SessionId, name: &Token, number: u64) -> Detail {
+        let mut reserved = self.reservations.0.borrow_mut();
+        reserved.retain(|r| (r.session, &r.name, r.number) != (session, name, number));
         Detail::Done
     }
 
@@ -56,7 +67,7 @@ impl Leader {
     }
 
     fn is_reserved_by_other(&self, session: SessionId, name: &Token) -> bool {
-        let reserved = self.reservations.0.borrow();
-        reserved.get(name).is_some_and(|(by, until)| *by != session && *until > self.host().now())
+        let (reserved, now) = (self.reservations.0.borrow(), self.host().now());
+        reserved.iter().any(|r| r.name == *name && r.session != session && r.until > now)
     }
 }
