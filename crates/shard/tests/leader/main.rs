@@ -3,6 +3,7 @@
 mod farm;
 mod locks;
 mod model;
+mod reservations;
 mod sessions;
 mod tokens;
 mod transactions;
