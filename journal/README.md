@@ -27,7 +27,8 @@ their subject lines.
 - [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md), and [locks that end at close](locks-that-end-at-close.md)
 - [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md)
 - [A buffered commit is never given up](commits-are-never-given-up.md)
-- [Checking a seat's disk when there is no council](a-council-with-nobody-to-check-it.md)
+- [Checking a seat's disk when there is no council](a-council-with-nobody-to-check-it.md), and [a disk that is a moment old](a-disk-that-is-a-moment-old.md)
+- [Changing members from an old map](members-and-old-maps.md)
 
 **Back in seconds**
 

@@ -20,15 +20,17 @@ overtake the record just by being started often enough. The check itself changes
 earlier start cannot condemn a good disk.
 
 **A rollback by less than the time between stamps** (2 s; up to 10 s in a large cluster) passes the check. It shows when a Raft
-leader finds a log shorter than was acknowledged. The replicas then stop, and the agent registers the disk as a new one. Until
-that moment they can vote, and if no leader remembers the longer log it is never noticed.
+leader finds a log shorter than was acknowledged. The replicas then stop, and the agent registers the disk as a new one. If no
+leader remembers the longer log it is never noticed, and at first such a disk could vote as if it were whole. That lost data:
+see [a disk that is a moment old](a-disk-that-is-a-moment-old.md).
 
 **What the simulator found.** Eleven seeds in about 335,000 never recovered, none of them with a wrong answer. All had a change of
 seats shortly before the council lost its quorum.
 
 - A seat asked only the seats on its own disk. If it had missed the change and two disks were lost, it could never gather two
   answers. We had assumed that the lists agree. What does hold is that the later of any two seats knows the earlier, so a seat now
-  also asks whoever has asked it.
+  also asks whoever has asked it. That was half a fix, since only a seat that had restarted asked anyone (seed 5343479). Now
+  every seat does, whenever it has no leader.
 - The newest seat was elected, and no other node had its address on disk, so nobody could point to it.
 
 Both have scripted tests, and the council has a fault test of its own in which seats move all the time (1,500 seeds pass).

@@ -34,8 +34,8 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 | 6 | 253,275 | 16 | 1, and in part 13 more | Three syncs to a commit |
 | 7 | 140,555 | 9 | 8 | Changes that arrive after their session has ended |
 | 8 | 121,028 | 1 | 0 | The modelled kernel bars a locked directory |
-| 9 | 254,988 | 2 | not known | |
-| 10 | 123,016 | 2 | not known | |
+| 9 | 254,988 | 2 | 0 | |
+| 10 | 123,016 | 2 | 0 | |
 
 **No run of 100,000 seeds has been free of failures.** The last two, on nearly the same code, failed 4 of 378,004.
 
@@ -47,23 +47,21 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 | The third sync | seed 199 |
 | The kernel's invalidation | more than ten of the coherence tests on real mounts |
 
-## Still open
+## Upheavals
 
-All four replay at the commit "Have a new council leader wait for every session that a node has lately replaced". In
-each, two disks are lost or rolled back within seconds, among other faults. None has been traced all the way.
-
-| Seed | What happens | What is known |
-|---|---|---|
-| 6337200 | `fsck` finds that the replicas of two shards differ. No program got a wrong answer in that run, but one could. | A disk rolled back by 0.35 s went unnoticed (I8). One council seat was dead and one lagging; then all lost power and another was wiped. Probably the new stamp was on only one surviving disk, and not known there to be committed. |
-| 6184527 | One shard does not serve again in the 28 s after the faults end. | Two disks rotted while the cluster grew to ten nodes. A third voter, which had left the group and been taken back, erased itself half a second after its promotion, because the map no longer named it. Suspect the planner keeping a member that was on its way out, which is our own fix below, and reports of seats that lag. |
-| 5343479 | Mounts do not work again within 30 s. | Two seats' disks failed just after a seat had moved, and the seat that had missed the move restarted. The council's leader lost its quorum. |
-| 5308836 | No council forms within 30 s. | A seat's disk was rolled back after two seats had been replaced. |
+The four seeds that runs 9 and 10 left had the same shape: members changed, some node missed it, and two disks were lost or
+rolled back. Chaos draws five of 29 kinds of fault, so that came up once in 100,000 seeds. A mix with nothing else in it, and with
+rollbacks too short for any stamp, failed 29 of its first 978 seeds on the same code. It has seeds of its own, from 1,000,000,000,
+so that the others keep their meaning.
 
 ## Bugs in the system
 
 | Effect | Cause | First seed |
 |---|---|---|
 | **Stale data after another node's close** | A mount laid its buffer over newer extents when its write token had ended without its knowing: the answer to its last commit was lost. Views now say which tokens have ended. | 11052 |
+| **Acknowledged changes lost, and replicas that differ** | [An old disk outvoted the last good one.](a-disk-that-is-a-moment-old.md) | 6337200, 5308836 |
+| **A shard without a quorum, for good** | [A leader with an old map brought back a voter](members-and-old-maps.md) that then erased itself. | 6184527 |
+| **No council, for good** | A seat that had missed a change of seats needed the newcomer's word, and the newcomer had no reason to speak. | 5343479 |
 | **A shard without a quorum, for good** | A voter that a swap had removed erased its log. That the swap had ended was committed, but on no disk. After a power cut the group needed that vote again. Removed voters now stay for one more entry. | 88 |
 | **No council, for good** | A learner never stands for election, so it named its dead leader for ever, and told restarting seats that the council still sat. | 806 |
 | **No council, for good** | A seat that had missed a change of seats asked only the old ones to vouch for its disk. | 103302 |
@@ -77,7 +75,7 @@ each, two disks are lost or rolled back within seconds, among other faults. None
 | `EIO` from a leader that mounts cannot reach | The design's rule that it hands over had not been built. | a script |
 
 Most of the permanent outages needed a change of members, a power cut of many nodes and two lost disks. All of that is
-within the promises. No checker has seen acknowledged data lost, but see the open seeds.
+within the promises.
 
 ## Where we were wrong
 
@@ -91,7 +89,9 @@ within the promises. No checker has seen acknowledged data lost, but see the ope
 - The modelled kernel waited out a name's lifetime where the real adapter bars the directory after 50 ms. That added 2 s to
   some calls, and was the rest of the long waits. The model now assumes the bar, which only real mounts test.
 - We gave two deaths ten seconds apart the limit for two at once. If the second is the council's leader, the first one's
-  lease starts afresh, and its files waited 20.4 s. The promise is 30.
+  lease starts afresh, and its files waited 20.4 s. The leader now tells the other seats which sessions are silent, and its
+  successor counts on from there, after listening for 3 s itself. In a script with the second death at 9.5 s, the expiry settles
+  after 13.1 to 13.4 s (ten seeds).
 - Reading the code in order to model it found three holes that no seed had: see
   [what-the-models-found.md](what-the-models-found.md). The black-box checker found others in `crates/fuse`, which the
   simulator does not run.

@@ -23,6 +23,17 @@ const TRUST: Duration = WINDOW.saturating_add(DRIFT_MARGIN);
 /// new leader this incarnation, which no session has, stands for all those before the latest.
 const EARLIER: u32 = 0;
 
+/// A session that has been silent for this long is made known to the other seats...
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
+/// ...up to this many.
+const OVERDUE_MAX: usize = 64;
+/// A new leader listens this long at least before it expires anyone: the session may have come back
+/// since the last word of it, and has yet to find the new leader.
+const SECOND_CHANCE: Duration = Duration::from_secs(3);
+
+/// Sessions, and how long each has been silent.
+pub type Overdue = Vec<(SessionId, Duration)>;
+
 pub struct Leases {
     /// The sessions that are live, or that have ended with a window still open.
     sessions: BTreeMap<SessionId, Lease>,
@@ -64,6 +75,21 @@ impl Leases {
             }
         }
         Self { sessions, shown: BTreeMap::new(), inherited: map.version }
+    }
+
+    pub fn overdue(&self) -> Overdue {
+        let silences = self.sessions.iter().map(|(&session, lease)| (session, lease.silence));
+        silences.filter(|(_, silence)| *silence >= OVERDUE_AFTER).take(OVERDUE_MAX).collect()
+    }
+
+    /// Goes on counting where the last leader left off. Only time depends on this: an expiry is
+    /// safe whenever it comes, since it is logged and fenced, and waits out the session's windows.
+    pub fn inherit(&mut self, overdue: &Overdue) {
+        for (session, silence) in overdue {
+            if let Some(lease) = self.sessions.get_mut(session) {
+                lease.silence = (*silence).min(LEASE - SECOND_CHANCE);
+            }
+        }
     }
 
     /// Notes a sign of life. It counts even if the renewal cannot be answered.

@@ -8,6 +8,8 @@ use baton_wire::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::leases::Overdue;
+
 /// Which disk, and how far through its life. A count is synced before it is reported, so a disk
 /// that shows less than the council has heard is an older copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +73,8 @@ pub struct Briefing {
     pub wants_trios: bool,
     /// For a seat: the other seats' stamp counts, so that it can answer [`Vouch`].
     pub seat_counts: Vec<(NodeId, u64)>,
+    /// For a seat, in case it leads next.
+    pub overdue: Overdue,
 }
 
 /// A seat that finds no council asks another whether it may help to elect one unchecked.

@@ -30,6 +30,7 @@ use crate::{
     Config, Error, Founder, LABEL_MAX,
     founding::{first_seats, read_founders},
     history::History,
+    leases::Overdue,
 };
 
 /// The node's other roles follow closely, so few changes need keeping for them.
@@ -57,7 +58,9 @@ struct Agent {
     history: RefCell<History>,
     /// Who last answered a report, and when that was sent.
     heard: Cell<Option<(NodeId, Time)>>,
+    /// These two are as of that report.
     seat_counts: RefCell<Vec<(NodeId, u64)>>,
+    overdue: RefCell<Overdue>,
     /// The seats that have asked this one to vouch for them.
     askers: RefCell<BTreeSet<NodeId>>,
     seat: RefCell<Option<Seat>>,
@@ -141,6 +144,7 @@ impl Agent {
             is_registering: Cell::new(false),
             history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
             heard: Cell::new(None),
+            overdue: RefCell::default(),
             askers: RefCell::default(),
             seat: RefCell::new(None),
             space: Cell::new(space),

@@ -115,6 +115,7 @@ impl Agent {
 
     fn take_briefing(&self, briefing: Briefing) {
         self.seat_counts.replace(briefing.seat_counts);
+        self.overdue.replace(briefing.overdue);
         if briefing.update.version() > self.version() {
             let news = briefing.update.news_since(self.version());
             introduce(self.host(), &news);

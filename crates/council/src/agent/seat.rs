@@ -16,6 +16,8 @@ const GROUP: u32 = 0;
 /// need not wait for an election timeout.
 const CAMPAIGN_EVERY: Duration = Duration::from_millis(100);
 const CAMPAIGNS: usize = 5;
+/// Word of silent sessions outlasts an election, but no more: they may have been heard since.
+const OVERDUE_AGE_MAX: Duration = Duration::from_secs(3);
 
 pub struct Seat {
     replica: ReplicaId,
@@ -149,6 +151,10 @@ impl Agent {
             tracing::info!(term, "leading the council");
             let leader =
                 Rc::new(Leader::new(self.rpc.clone(), group.clone(), council.clone(), term));
+            if self.heard.get().is_some_and(|(_, sent)| self.host().now() - sent < OVERDUE_AGE_MAX)
+            {
+                leader.inherit(&self.overdue.borrow());
+            }
             let lead = async {
                 leader.found(&self.founders).await;
                 self.set_leader(Some(leader.clone()));

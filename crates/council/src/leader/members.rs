@@ -45,11 +45,13 @@ impl Leader {
         }
         self.confirm().await?;
         let state = self.council.state();
+        let is_seat = state.map().council.members.iter().any(|seat| seat.node == node);
         Ok(state.admits(node, disk).map(|()| Briefing {
             leader: self.host().node(),
             update: state.history.since(have),
             wants_trios: self.roster.borrow().trios(node).is_none(),
-            seat_counts: self.seat_counts_for(node),
+            seat_counts: if is_seat { self.seat_counts() } else { Vec::new() },
+            overdue: if is_seat { self.leases.borrow().overdue() } else { Vec::new() },
         }))
     }
 
@@ -96,12 +98,9 @@ impl Leader {
         Some(reported.filter(|stamp| stamp.continues(logged)).unwrap_or(logged))
     }
 
-    fn seat_counts_for(&self, node: NodeId) -> Vec<(NodeId, u64)> {
+    fn seat_counts(&self) -> Vec<(NodeId, u64)> {
         let state = self.council.state();
         let seats = state.map().council.members.iter().map(|seat| seat.node);
-        if !seats.clone().any(|seat| seat == node) {
-            return Vec::new();
-        }
         seats.filter_map(|seat| Some((seat, self.latest_stamp(seat)?.count))).collect()
     }
 }

@@ -27,7 +27,7 @@ use sessions::Revocations;
 use status::Progress;
 
 use crate::{
-    leases::Leases,
+    leases::{Leases, Overdue},
     roster::Roster,
     state::{Command, Council},
 };
@@ -85,6 +85,10 @@ impl Leader {
             settling,
             calm_for,
         }
+    }
+
+    pub fn inherit(&self, overdue: &Overdue) {
+        self.leases.borrow_mut().inherit(overdue);
     }
 
     fn host(&self) -> &Host {

@@ -151,3 +151,24 @@ fn an_evicted_node_is_fenced_at_once_and_rejoins() {
     assert_eq!(cluster.map().expiry_settled, 1);
     assert_eq!(cluster.session(NodeId(3)).incarnation, 2);
 }
+
+#[test]
+fn a_lease_does_not_start_afresh_when_the_leader_dies_just_before_it_ends() {
+    for seed in 0..10 {
+        let cluster = Cluster::start(seed, 7);
+        let (dead, paused) = (cluster.session(NodeId(5)), cluster.session(NodeId(6)));
+        let (began, leader) = (cluster.world.now(), cluster.leader());
+        cluster.world.power_cut(dead.node);
+        cluster.world.run_for(secs(5.0));
+        cluster.world.pause(paused.node);
+        cluster.world.run_for(secs(4.5));
+        cluster.world.power_cut(leader);
+        cluster.world.run_for(secs(0.5));
+        cluster.world.resume(paused.node);
+        cluster.wait_until("it has settled", 15.0, |it| it.map().expiry_settled > 0);
+        let took = cluster.world.now() - began;
+        assert!(cluster.map().has_expired(dead) && took < secs(15.0), "{took:?}");
+        cluster.world.run_for(secs(12.0));
+        assert!(!cluster.map().has_expired(paused));
+    }
+}

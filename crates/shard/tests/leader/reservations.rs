@@ -44,11 +44,13 @@ fn a_move_that_meets_a_reservation_holds_nothing_that_its_holder_needs() {
         holder.make(from, "first", Kind::Dir).await.unwrap();
         let second = holder.make(from, "second", Kind::Dir).await.unwrap();
         reserve(&holder, to, "target", true).await;
-        let rivals_move = farm
-            .background(async move { rival.rename((from, "second"), (to, "target"), Replace).await });
+        let rivals_move = farm.background(async move {
+            rival.rename((from, "second"), (to, "target"), Replace).await
+        });
         farm.sleep(ms(200)).await;
 
-        let (moved, took) = farm.timed(holder.rename((from, "first"), (to, "target"), Replace)).await;
+        let (moved, took) =
+            farm.timed(holder.rename((from, "first"), (to, "target"), Replace)).await;
         assert!(moved.is_ok() && took < ms(500), "{moved:?} after {took:?}");
         assert!(!rivals_move.is_done());
         reserve(&holder, to, "target", false).await;
