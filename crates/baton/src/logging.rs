@@ -1,11 +1,13 @@
 //! Where messages go, and what a panic does.
 
+mod throttle;
+
 use std::{
     backtrace::Backtrace,
     io::{IsTerminal, Write, stderr},
 };
 
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
 
 /// `EX_SOFTWARE`.
 const PANICKED: i32 = 70;
@@ -14,14 +16,18 @@ const PANICKED: i32 = 70;
 pub fn start(default_level: &str) {
     let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| default_level.into());
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let subscriber = subscriber.with_ansi(stderr().is_terminal()).finish();
     // A second call changes nothing.
-    let _ = subscriber.with_ansi(stderr().is_terminal()).try_init();
+    let _ = subscriber.with(throttle::Throttle::default()).try_init();
 }
 
 /// A role that has panicked has broken an invariant, and half a node is worse than none: the
 /// cluster knows how to carry on without a dead one.
 pub fn end_process_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
+        if baton_host::is_panic_contained() {
+            return;
+        }
         let thread = std::thread::current();
         let _ = writeln!(
             stderr(),

@@ -2,15 +2,9 @@
 
 mod common;
 
-use std::{
-    fs,
-    io::{self, Write},
-    net::TcpStream,
-    process::Command,
-    time::Duration,
-};
+use std::{fs, process::Command, time::Duration};
 
-use common::{BATON, Cluster, process_figure, within};
+use common::{BATON, Cluster, http_get, process_figure, within};
 
 /// The promised time for a dead node's files to be available again.
 const TAKEOVER: Duration = Duration::from_secs(30);
@@ -210,12 +204,8 @@ fn an_idle_node_is_small_and_unmounts_on_sigterm() {
 #[test]
 fn each_node_serves_its_health_and_metrics() {
     let cluster = Cluster::up();
-    let address = cluster.status()["nodes"][1]["http"].as_str().unwrap().to_owned();
-    let get = |path: &str| {
-        let mut socket = TcpStream::connect(&address).unwrap();
-        write!(socket, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
-        io::read_to_string(socket).unwrap()
-    };
+    let address = cluster.web_address(1);
+    let get = |path| http_get(&address, path);
     write(&cluster, 1, "frame", "pixels");
     assert!(get("/health").starts_with("HTTP/1.1 200"));
     assert!(get("/metrics").contains("\nbaton_mount_written_bytes_total 6\n"));

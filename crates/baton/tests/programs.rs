@@ -165,3 +165,22 @@ fn permissions_bind_other_users_on_every_node() {
         as 1001 rm mnt/4/scratch/a
     "#);
 }
+
+#[test]
+fn access_control_lists_are_inherited_and_bind_every_node_at_once() {
+    Cluster::up().sh(r#"
+        as() { setpriv --reuid $1 --regid $1 --clear-groups "${@:2}"; }
+        refused() { if as "$@" 2>complaint; then return 1; fi; grep -qi denied complaint; }
+        mkdir -m 700 mnt/0/show; setfacl -m u:1001:rx,d:u:1001:rwx mnt/0/show
+        mkdir mnt/1/show/shot; echo take >mnt/2/show/shot/a
+        getfacl -n mnt/3/show/shot | grep -x default:user:1001:rwx
+        as 1001 sh -c 'echo again >>mnt/3/show/shot/a'
+        refused 1002 cat mnt/3/show/shot/a
+        for round in $(seq 20); do
+            as 1001 cat mnt/4/show/shot/a; chmod g-r mnt/0/show/shot/a
+            refused 1001 cat mnt/4/show/shot/a; chmod g+r mnt/1/show/shot/a
+        done
+        as 1001 cat mnt/4/show/shot/a; setfacl -x u:1001 mnt/2/show
+        refused 1001 cat mnt/4/show/shot/a
+    "#);
+}

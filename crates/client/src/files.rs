@@ -78,11 +78,19 @@ impl Open {
     /// A handle whose writes or locks may have been lost fails for good, so that no later call on
     /// it can suggest otherwise.
     pub(crate) fn check(&self) -> Result<()> {
-        match self.file.losses.get() {
-            _ if self.fenced.get() => Err(Errno::IO),
-            (losses, cause) if self.access.write && losses > self.losses_before => Err(cause),
-            _ => Ok(()),
+        let (error, why) = match self.file.losses.get() {
+            _ if self.fenced.get() => {
+                (Errno::IO, "this node lost its lease while the file was open")
+            }
+            (losses, cause) if self.access.write && losses > self.losses_before => {
+                (cause, "writes to the file have been lost since it was opened")
+            }
+            _ => return Ok(()),
+        };
+        if error == Errno::IO {
+            tracing::warn!(ino = %self.file.ino, "EIO: {why}");
         }
+        Err(error)
     }
 }
 

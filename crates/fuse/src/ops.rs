@@ -73,7 +73,11 @@ impl Filesystem {
         }
         if let Err(error) = self.dispatch(&request, op).await {
             self.caches.device.fail(request.unique, error);
-            self.activity.borrow_mut().failures += u64::from(error == Errno::IO);
+            if error == Errno::IO {
+                // Whatever decided on it has just logged why.
+                tracing::warn!(pid = request.pid, ino = %request.ino, ?work, "a program was given EIO");
+                self.activity.borrow_mut().failures += 1;
+            }
         }
         if let Some(work) = work {
             self.activity.borrow_mut().times[work as usize].record(self.host().now() - began);

@@ -17,6 +17,11 @@ use serde::{Deserialize, Serialize};
 const PATIENT: Duration = Duration::from_secs(30);
 const SERVER: NodeId = NodeId(0);
 
+/// Tells the server that this node has been removed.
+#[derive(Serialize, Deserialize)]
+struct Banish(NodeId);
+call!(2, Store, Banish => ());
+
 /// Answered with the caller's address, the number and the bulk.
 #[derive(Serialize, Deserialize)]
 struct Echo(u64);
@@ -31,7 +36,11 @@ fn machine(authority: &Authority, node: u32, rights: Rights) -> Machine {
 }
 
 fn serve_echo(host: Host) -> Rpc {
-    let rpc = Rpc::new(host);
+    let rpc = Rpc::new(host.clone());
+    rpc.serve(move |_, Banish(node)| {
+        host.banish(node);
+        async {}
+    });
     rpc.serve_with(async |from, Echo(number), bulk| ((from, number), bulk));
     rpc
 }
@@ -118,6 +127,20 @@ fn a_workstation_can_only_be_a_mount() {
     assert_eq!(server.echo_from(&workstation, Role::Mount).unwrap().node, NodeId(9));
     for role in [Role::Council, Role::Shard, Role::Store, Role::Admin] {
         assert_eq!(server.echo_from(&workstation, role), Err(CallError::Unreachable));
+    }
+}
+
+#[test]
+fn a_removed_node_is_heard_on_neither_an_old_connection_nor_a_new_one() {
+    let (authority, server) = cluster();
+    for (node, role) in [(1, Role::Mount), (2, Role::Shard), (3, Role::Admin)] {
+        let removed = machine(&authority, node, Rights::Storage);
+        server.call_from(&removed, role, async |rpc| {
+            rpc.call(SERVER, &Banish(NodeId(node)), PATIENT).await.unwrap();
+            let echo = rpc.call(SERVER, &Echo(1), Duration::from_millis(300)).await;
+            assert_eq!(echo, Err(CallError::TimedOut), "as {role:?}");
+        });
+        assert_eq!(server.echo_from(&removed, role), Err(CallError::Unreachable));
     }
 }
 

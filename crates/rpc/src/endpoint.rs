@@ -14,6 +14,8 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
 use serde::Serialize;
 
+use crate::ration::{Ration, Rations, Share};
+
 const REQUEST: u8 = 0;
 const REPLY: u8 = 1;
 const PREFIX: usize = 11;
@@ -29,8 +31,16 @@ pub enum CallError {
     Garbled,
 }
 
-type Handler = Rc<dyn Fn(Address, u64, Packet) -> Result<(), DecodeError>>;
+struct Request {
+    from: Address,
+    number: u64,
+    packet: Packet,
+    /// Kept for as long as a mount's request is in hand.
+    share: Option<Share>,
+}
 
+type Handler = Rc<dyn Fn(Request) -> Result<(), DecodeError>>;
+type Screen = Rc<dyn Fn(Address, u16) -> bool>;
 type Watcher = Rc<dyn Fn(Address)>;
 
 /// One role's end of the network. Clones are the same endpoint.
@@ -43,6 +53,8 @@ struct Endpoint {
     calls: RefCell<Map<u64, (Address, oneshot::Sender<Packet>)>>,
     handlers: RefCell<Map<u16, Handler>>,
     watcher: RefCell<Option<Watcher>>,
+    screen: RefCell<Option<Screen>>,
+    rations: Rc<Rations>,
 }
 
 /// Forgets a call whose caller has gone.
@@ -66,7 +78,7 @@ impl Receiver {
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        drop((self.0.handlers.take(), self.0.watcher.take()));
+        self.0.close();
     }
 }
 
@@ -74,9 +86,16 @@ impl Rpc {
     pub fn new(host: Host) -> Self {
         // A random start keeps a reply to this node's previous life from matching a new call.
         let next_call = Cell::new(host.random() >> 1);
-        let (calls, handlers, watcher) = Default::default();
-        let endpoint =
-            Rc::new(Endpoint { host: host.clone(), next_call, calls, handlers, watcher });
+        let (calls, handlers, watcher, screen, rations) = Default::default();
+        let endpoint = Rc::new(Endpoint {
+            host: host.clone(),
+            next_call,
+            calls,
+            handlers,
+            watcher,
+            screen,
+            rations,
+        });
         let receiver = Receiver(endpoint.clone());
         host.on_net_event(Box::new(move |event| receiver.receive(event)));
         Self(endpoint)
@@ -137,12 +156,13 @@ impl Rpc {
         F: Future<Output = (C::Reply, Bytes)> + 'static,
     {
         let host = self.host().clone();
-        self.register(C::METHOD, move |from, number, packet| {
+        self.register(C::METHOD, move |Request { from, number, packet, share }| {
             let work = handler(from, decode(&packet.head)?, packet.bulk);
             let replier = host.clone();
             host.spawn(async move {
                 let (reply, bulk) = work.await;
                 replier.send(from, pack(REPLY, C::METHOD, number, &reply, bulk));
+                drop(share);
             });
             Ok(())
         });
@@ -152,17 +172,27 @@ impl Rpc {
     /// roles. A workstation's certificate lets it be a mount and nothing else.
     pub fn restrict(&self, method: u16, senders: &'static [Role]) {
         let handler = self.0.handlers.borrow_mut().remove(&method).expect("the method is served");
-        self.register(method, move |from, number, packet| {
-            if senders.contains(&from.role) {
-                return handler(from, number, packet);
+        self.register(method, move |request| {
+            if senders.contains(&request.from.role) {
+                return handler(request);
             }
-            tracing::warn!(?from, method, "dropped a request that its sender may not make");
+            forbid(request.from, method);
             Ok(())
         });
     }
 
+    /// Drops every request whose sender and method do not pass. There is one such test for a role.
+    pub fn screen(&self, passes: impl Fn(Address, u16) -> bool + 'static) {
+        assert!(self.0.screen.replace(Some(Rc::new(passes))).is_none(), "a second screen");
+    }
+
+    /// Replaces the default for what each mount may have in hand.
+    pub fn ration(&self, ration: Ration) {
+        self.0.rations.each.set(ration);
+    }
+
     pub fn listen<C: Cast>(&self, handler: impl Fn(Address, C) + 'static) {
-        self.register(C::METHOD, move |from, _, packet| {
+        self.register(C::METHOD, move |Request { from, packet, .. }| {
             decode(&packet.head).map(|message| handler(from, message))
         });
     }
@@ -174,13 +204,13 @@ impl Rpc {
 
     /// Stops serving. Handlers hold their role's state, so this is also what frees it.
     pub fn close(&self) {
-        drop((self.0.handlers.take(), self.0.watcher.take()));
+        self.0.close();
     }
 
     fn register(
         &self,
         method: u16,
-        handler: impl Fn(Address, u64, Packet) -> Result<(), DecodeError> + 'static,
+        handler: impl Fn(Request) -> Result<(), DecodeError> + 'static,
     ) {
         let previous = self.0.handlers.borrow_mut().insert(method, Rc::new(handler));
         assert!(previous.is_none(), "two handlers for method {method}");
@@ -188,6 +218,10 @@ impl Rpc {
 }
 
 impl Endpoint {
+    fn close(&self) {
+        drop((self.handlers.take(), self.watcher.take(), self.screen.take()));
+    }
+
     fn receive(&self, event: NetEvent) {
         match event {
             NetEvent::Packet { from, packet } => self.dispatch(from, packet),
@@ -205,22 +239,42 @@ impl Endpoint {
         }
         let (kind, method, number) =
             (packet.head.get_u8(), packet.head.get_u16_le(), packet.head.get_u64_le());
-        if kind == REPLY {
-            let mut calls = self.calls.borrow_mut();
-            if calls.get(&number).is_some_and(|(to, _)| *to == from)
-                && let Some((_, caller)) = calls.remove(&number)
-            {
-                let _ = caller.send(packet);
-            }
-            return;
+        match kind {
+            REPLY => self.take_reply(from, number, packet),
+            _ => self.take_request(from, method, number, packet),
+        }
+    }
+
+    fn take_reply(&self, from: Address, number: u64, packet: Packet) {
+        let mut calls = self.calls.borrow_mut();
+        if calls.get(&number).is_some_and(|(to, _)| *to == from)
+            && let Some((_, caller)) = calls.remove(&number)
+        {
+            let _ = caller.send(packet);
+        }
+    }
+
+    fn take_request(&self, from: Address, method: u16, number: u64, packet: Packet) {
+        let screen = self.screen.borrow().clone();
+        if screen.is_some_and(|passes| !passes(from, method)) {
+            return forbid(from, method);
+        }
+        let (is_rationed, len) = (from.role == Role::Mount, packet.head.len());
+        let share = is_rationed.then(|| self.rations.draw(from.node, method, len)).flatten();
+        if is_rationed && share.is_none() {
+            return tracing::warn!(?from, method, len, "dropped a request beyond a mount's ration");
         }
         let handler = self.handlers.borrow().get(&method).cloned();
-        match handler.map(|handler| handler(from, number, packet)) {
+        match handler.map(|handler| handler(Request { from, number, packet, share })) {
             Some(Ok(())) => {}
             Some(Err(error)) => tracing::warn!(?from, method, %error, "dropped a request"),
             None => tracing::debug!(?from, method, "dropped a request that nothing serves yet"),
         }
     }
+}
+
+fn forbid(from: Address, method: u16) {
+    tracing::warn!(?from, method, "dropped a request that its sender may not make");
 }
 
 fn pack(kind: u8, method: u16, number: u64, message: &impl Serialize, bulk: Bytes) -> Packet {

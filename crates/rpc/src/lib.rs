@@ -3,7 +3,9 @@
 mod council;
 mod endpoint;
 mod map;
+mod ration;
 
 pub use council::{CouncilLink, Seed};
 pub use endpoint::{CallError, Rpc};
 pub use map::{MapWatch, introduce};
+pub use ration::Ration;

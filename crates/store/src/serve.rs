@@ -3,7 +3,7 @@
 use std::{future::ready, rc::Rc};
 
 use baton_wire::{
-    Address, NodeId, Role, TrioId,
+    Address, Call, NodeId, Role, TrioId,
     block::Blocks,
     store::{
         COPIES, Condition, Coverage, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks,
@@ -53,6 +53,9 @@ impl Store {
         self.rpc.serve(move |_, request: ListChunks| store.clone().list(request));
         let store = self.clone();
         self.rpc.serve(move |_, request: VerifyChunks| store.clone().verify(request));
+        for method in [ListChunks::METHOD, VerifyChunks::METHOD] {
+            self.rpc.restrict(method, &[Role::Store, Role::Admin]);
+        }
     }
 
     async fn put(

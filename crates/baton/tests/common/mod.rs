@@ -5,6 +5,8 @@
 use std::{
     ffi::OsStr,
     fs,
+    io::{self, Write},
+    net::TcpStream,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     process::{Command, Output},
@@ -89,6 +91,15 @@ impl Cluster {
         serde_json::from_str(&self.dev("status", &["--json"])).unwrap()
     }
 
+    pub fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.dir().join(format!("log/{node}.log"))).unwrap()
+    }
+
+    /// Where the node serves HTTP.
+    pub fn web_address(&self, node: usize) -> String {
+        self.status()["nodes"][node]["http"].as_str().unwrap().into()
+    }
+
     /// Runs a bash script, which must succeed, in the cluster's directory, and gives its output.
     /// `baton` is on its path, and finds this cluster.
     #[track_caller]
@@ -132,6 +143,13 @@ fn succeeded(what: &str, Output { status, stdout, stderr }: Output) -> String {
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     assert!(status.success(), "{what}\nended with {status}\n{stdout}{stderr}");
     stdout.into()
+}
+
+/// The whole response, from its status line on.
+pub fn http_get(address: &str, path: &str) -> String {
+    let mut socket = TcpStream::connect(address).unwrap();
+    write!(socket, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+    io::read_to_string(socket).unwrap()
 }
 
 /// Waits until the attempt gives something, for at most this long.

@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
 };
 
-use baton_host::File;
+use baton_host::{File, contain_panic};
 use baton_wire::{decode, encode};
 use redb::{
     Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
@@ -65,8 +64,8 @@ impl StateFile {
         let open =
             || Database::builder().set_cache_size(cache_bytes as usize).create_with_backend(pages);
         // Parts of redb's header have no checksum, and it asserts what they say.
-        let opened = catch_unwind(AssertUnwindSafe(open))
-            .map_err(|_| Error::corrupt("the state file's header makes no sense"))?;
+        let opened = contain_panic(open)
+            .ok_or_else(|| Error::corrupt("the state file's header makes no sense"))?;
         Ok(Self { database: opened.map_err(redb::Error::from)?, abandoned })
     }
 

@@ -3,12 +3,12 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Either, Map, race};
-use baton_rpc::Seed;
+use baton_rpc::{Ration, Seed};
 use baton_wire::{
     Address, Call, NodeId, Role,
-    council::{Join, Led, Redirect, Relay},
+    council::{Join, Led, Redirect, Relay, Renew},
     decode, encode,
-    map::ClusterMap,
+    map::{ClusterMap, Standing},
     timing::HOLD,
 };
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use super::Agent;
 use crate::{
     LABEL_MAX,
     leader::{Answer, Leader},
-    messages::{CheckIn, Forward},
+    messages::{CheckIn, Forward, Register, Report},
 };
 
 /// How long a call is held in the hope of an election's end, so that callers do not spin.
@@ -28,6 +28,12 @@ const ELECTION_WAIT: Duration = Duration::from_millis(100);
 const FORWARD_WAIT: Duration = HOLD.saturating_add(Duration::from_millis(150));
 /// A node with no seat points to the leader that answered it within this time.
 const HINT_AGE_MAX: Duration = Duration::from_secs(1);
+
+/// An honest mount has a few small requests in hand. Any more could queue in front of renewals.
+const RATION: Ration = Ration { requests: 32, bytes: 64 * 1024, largest: 16 * 1024 };
+/// The calls whose answers tell a node that it was removed. It may make no others.
+const FOR_THE_REMOVED: [u16; 5] =
+    [Join::METHOD, Renew::METHOD, CheckIn::METHOD, Register::METHOD, Report::METHOD];
 
 const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
 
@@ -52,7 +58,7 @@ impl Agent {
         routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
         routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
         routes.add(&[Role::Council], Leader::report);
-        routes.add(ANYONE, Leader::get_status);
+        routes.add(&[Role::Admin], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add(&[Role::Admin], Leader::set_standing);
         routes.add(&[Role::Admin], Leader::evict);
@@ -63,6 +69,17 @@ impl Agent {
         let relayer = routes.clone();
         self.rpc.serve(move |from, relay: Relay| relayer.clone().relay(from, relay));
         self.rpc.serve(move |seat, forward: Forward| routes.clone().take_forward(seat, forward));
+
+        let agent = self.clone();
+        self.rpc.screen(move |from, method| {
+            FOR_THE_REMOVED.contains(&method) || !agent.has_removed(from.node)
+        });
+        self.rpc.ration(RATION);
+    }
+
+    fn has_removed(&self, node: NodeId) -> bool {
+        let history = self.history.borrow();
+        history.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed)
     }
 
     async fn answer<T, F>(&self, work: impl FnOnce(Rc<Leader>) -> F) -> Led<T>

@@ -28,6 +28,8 @@ pub(super) enum Arrival {
     /// A connection that has been authenticated.
     Connection {
         peer: Address,
+        /// Whose certificate it showed. A command goes by another number.
+        holder: NodeId,
         socket: TcpStream,
         tls: Box<rustls::Connection>,
     },
@@ -79,9 +81,9 @@ impl Exchange {
         self.banished.read().unwrap_or_else(PoisonError::into_inner).contains(&node)
     }
 
-    /// A removed node has to be able to learn that it was removed.
-    pub(super) fn takes_the_banished(role: Role) -> bool {
-        role == Role::Council
+    /// A removed node has to be able to learn that it was removed, but not to give commands.
+    pub(super) fn takes_the_banished(from: Role, to: Role) -> bool {
+        to == Role::Council && from != Role::Admin
     }
 
     pub(super) fn open_inbox(&self, role: Role) -> mpsc::Receiver<Arrival> {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use baton_host::{Packet, Signal, Time};
-use baton_wire::Address;
+use baton_wire::{Address, NodeId};
 
 use super::frame::Outbox;
 
@@ -15,6 +15,8 @@ const OUTBOX_MAX: usize = 64 * 1024 * 1024;
 
 pub(super) struct Link {
     pub peer: Address,
+    /// Whose certificate the peer has.
+    pub holder: NodeId,
     /// When this end began to dial, if it was this end.
     pub dialled: Option<Time>,
     pub outbox: RefCell<Outbox>,
@@ -29,9 +31,9 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn new(peer: Address, dialled: Option<Time>) -> Self {
+    pub(super) fn new(peer: Address, holder: NodeId, dialled: Option<Time>) -> Self {
         let (outbox, pump, answered, retired, pushed_out) = Default::default();
-        Self { peer, dialled, outbox, pump, answered, retired, pushed_out }
+        Self { peer, holder, dialled, outbox, pump, answered, retired, pushed_out }
     }
 
     /// The pump runs after the tasks that are ready now, so all that they send goes in one write.

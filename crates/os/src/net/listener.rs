@@ -113,20 +113,18 @@ impl Door {
         let [Some(&role), Some(&to)] = greeting.map(|role| ROLES.get(usize::from(role))) else {
             return Err(refuse("it named an unknown role"));
         };
-        let Identity { node, .. } = (tls.peer_certificates())
+        let Identity { node: holder, .. } = (tls.peer_certificates())
             .and_then(|chain| Identity::of(chain.first()?))
             .filter(|identity| identity.rights.allow(role))
             .ok_or_else(|| refuse(&format!("its certificate does not allow the role {role:?}")))?;
-        if self.exchange.is_banished(node)
-            && (role == Role::Admin || !Exchange::takes_the_banished(to))
-        {
-            return Err(refuse(&format!("node {node} has been removed from the cluster")));
+        if self.exchange.is_banished(holder) && !Exchange::takes_the_banished(role, to) {
+            return Err(refuse(&format!("node {holder} has been removed from the cluster")));
         }
-        let node = if role == Role::Admin { self.number_a_command() } else { node };
+        let node = if role == Role::Admin { self.number_a_command() } else { holder };
         let (peer, socket, tls) =
             (Address { node, role }, socket.into_std()?, Box::new(tls.into()));
         // If the role is not running, dropping the connection tells the peer so.
-        let _ = self.exchange.post(to, Arrival::Connection { peer, socket, tls });
+        let _ = self.exchange.post(to, Arrival::Connection { peer, holder, socket, tls });
         Ok(())
     }
 

@@ -86,9 +86,7 @@ impl Switch {
 
     pub(crate) fn banish(&self, node: NodeId) {
         self.exchange.banish(node);
-        if !Exchange::takes_the_banished(self.address.role) {
-            self.banished.borrow_mut().insert(node);
-        }
+        self.banished.borrow_mut().insert(node);
     }
 
     pub(crate) fn set_receiver(&self, receiver: Box<dyn Fn(NetEvent)>) {
@@ -128,7 +126,7 @@ impl Switch {
         let mut links = self.links.borrow_mut();
         // Commands do not listen.
         if !links.contains_key(&to) && to.role != Role::Admin {
-            let link = Rc::new(Link::new(to, Some(clock::now())));
+            let link = Rc::new(Link::new(to, to.node, Some(clock::now())));
             links.insert(to, link.clone());
             spawn_local(self.clone().dial(link));
         }
@@ -164,8 +162,9 @@ impl Switch {
         while let Some(arrival) = inbox.recv().await {
             match arrival {
                 Arrival::Event(event) => self.tell(event),
-                Arrival::Connection { peer, socket, tls } => {
-                    spawn_local(self.clone().adopt(peer, socket, tls));
+                Arrival::Connection { peer, holder, socket, tls } => {
+                    let link = Rc::new(Link::new(peer, holder, None));
+                    spawn_local(self.clone().adopt(link, socket, tls));
                 }
             }
         }
@@ -173,11 +172,10 @@ impl Switch {
 
     async fn adopt(
         self: Rc<Self>,
-        peer: Address,
+        link: Rc<Link>,
         socket: std::net::TcpStream,
         tls: Box<rustls::Connection>,
     ) {
-        let link = Rc::new(Link::new(peer, None));
         let pushed_out = link.pushed_out.wait();
         self.enter_accepted(&link);
         let pump =
@@ -209,7 +207,9 @@ impl Switch {
     }
 
     pub(super) fn received(&self, link: &Rc<Link>, packet: Packet) {
-        if self.banished.borrow().contains(&link.peer.node) {
+        if self.banished.borrow().contains(&link.holder)
+            && !Exchange::takes_the_banished(link.peer.role, self.address.role)
+        {
             return;
         }
         link.answered.set(true);

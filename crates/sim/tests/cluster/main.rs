@@ -11,3 +11,4 @@ mod script;
 mod seeds;
 mod space;
 mod tokens;
+mod trust;

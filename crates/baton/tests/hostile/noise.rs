@@ -1,16 +1,12 @@
-//! Fuzzes a real cluster with a stolen workstation certificate. No node may stop, lose its disk or
-//! swell, and afterwards the cluster must work.
+//! Fuzzes the cluster with the stolen certificate.
 //!
 //! Noise goes to every method of every role, which tries the decoders. Noise that happens to decode
 //! is also sent inside a live session, which tries what lies behind them, a shard's log included.
 //! `BATON_FUZZ=SEED,ROUNDS` goes further afield.
 
-mod common;
-
-use std::{fs, time::Duration};
+use std::time::Duration;
 
 use baton_host::Packet;
-use baton_os::{Credentials, Machine};
 use baton_rpc::{CouncilLink, MapWatch, Rpc};
 use baton_wire::{
     Address, Ino, NodeId, Role, SessionId, ShardId,
@@ -20,12 +16,12 @@ use baton_wire::{
     store::{PutChunk, ReadBlocks},
 };
 use bytes::Bytes;
-use common::{Cluster, process_figure};
 use fastrand::Rng;
 use futures::future::{join_all, join4};
 use serde::de::DeserializeOwned;
 
-const STORAGE_NODES: u32 = 5;
+use crate::{STORAGE_NODES, Victim};
+
 const DEFAULT_RUN: (u64, u64) = (3, 1_000);
 const METHODS: std::ops::Range<u16> = 100..800;
 const CALLS_PER_ROUND: usize = 32;
@@ -141,18 +137,13 @@ fn chosen_run() -> (u64, u64) {
 #[test]
 fn a_hostile_workstation_cannot_bring_a_node_down() {
     let (seed, rounds) = chosen_run();
-    let cluster = Cluster::up_with(&["--mounts", "6"]);
-    cluster.sh(
-        r"cd mnt/5; touch $'\1' $'\2'; head -c 300K /dev/zero >$'\3'; ln -s x $'\4'; mkdir $'\5'",
+    let victim = Victim::up();
+    victim.cluster.sh(
+        r"cd mnt/0; touch $'\1' $'\2'; head -c 300K /dev/zero >$'\3'; ln -s x $'\4'; mkdir $'\5'",
     );
-    cluster.dev("kill", &["5"]);
-    let status = cluster.status();
-    let endpoint = |node: u32| status["nodes"][node as usize]["endpoint"].as_str().unwrap().into();
-    let seeds: Vec<_> = (0..STORAGE_NODES).map(|node| (NodeId(node), endpoint(node))).collect();
-
-    let stolen = Credentials::load(&cluster.dir().join("conf/5")).unwrap();
     let attack = async |host| {
-        let (mut attacker, mut taken) = (Attacker::join(Rpc::new(host), &seeds, seed).await, 0);
+        let (mut attacker, mut taken) =
+            (Attacker::join(Rpc::new(host), &victim.seeds, seed).await, 0);
         for _ in 0..rounds {
             attacker.renew().await;
             taken += attacker.call().await;
@@ -161,17 +152,10 @@ fn a_hostile_workstation_cannot_bring_a_node_down() {
         taken
     };
     let limit = Duration::from_secs(60 + rounds);
-    let machine = Machine::without_disk(&stolen).unwrap();
+    let machine = victim.stolen();
     let taken =
         machine.run(Role::Mount, async |host| host.clone().timeout(limit, attack(host)).await);
 
-    for node in 0..STORAGE_NODES as usize {
-        let log = fs::read_to_string(cluster.dir().join(format!("log/{node}.log"))).unwrap();
-        let is_grave = |line: &&str| line.contains("panicked") || line.contains("stopped storing");
-        let grave: Vec<_> = log.lines().skip_while(|line| !is_grave(line)).take(20).collect();
-        assert!(grave.is_empty(), "node {node}:\n{}", grave.join("\n"));
-        assert!(process_figure(cluster.pid(node), "VmHWM") < 256 * 1024, "node {node} swelled");
-    }
+    victim.assert_unharmed(256);
     assert!(taken.unwrap().unwrap() > 0, "nothing reached the shard");
-    cluster.sh("baton evict 5; echo well >mnt/0/all; grep well mnt/1/all");
 }
