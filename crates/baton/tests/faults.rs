@@ -141,3 +141,8 @@ fn a_stalling_disk_costs_no_error() {
 fn a_failed_sync_and_a_corrupt_log_take_their_disks_out_of_service() {
     trial("bad-disks", &[]);
 }
+
+#[test]
+fn nodes_join_and_leave_under_load() {
+    trial("resize", &[]);
+}

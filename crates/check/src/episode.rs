@@ -46,6 +46,14 @@ pub enum Fault {
     BreakDisk,
     /// Killed, and restarted with a damaged log.
     Corrupt,
+    /// Its mount is fenced by an operator.
+    Evict,
+    /// Everything is moved off it, and it leaves for good. It runs no test programs.
+    Drain,
+    /// The same, after it has been killed.
+    DrainDead,
+    /// Two nodes join. It has no victims.
+    Grow,
     /// Its wall clock is set forwards or back.
     ClockJump,
     /// Every core kept busy by other programs. It has no victims.
@@ -58,7 +66,8 @@ impl Fault {
         use Fault::*;
         match self {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
-            Sever | SeverOneWay | Split | Flap | Blink => false,
+            Evict | DrainDead => true,
+            Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
             SlowDisk | BreakDisk | ClockJump | Saturate => false,
         }
     }

@@ -31,7 +31,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn up(base: &Path, nodes: u32) -> anyhow::Result<Self> {
+    /// The spare nodes come last, and run no test programs.
+    pub fn up(base: &Path, nodes: u32, spares: u32) -> anyhow::Result<Self> {
         fs::create_dir_all(base.join("output"))
             .with_context(|| format!("creating {}", base.display()))?;
         let cluster = Self {
@@ -41,7 +42,7 @@ impl Cluster {
             disks: Vec::new(),
             nodes,
         };
-        cluster.dev("up", ["--nodes".into(), nodes.to_string()])?;
+        cluster.dev("up", ["--nodes".into(), (nodes + spares).to_string()])?;
         Ok(cluster)
     }
 
@@ -87,6 +88,19 @@ impl Cluster {
     /// Runs `baton dev VERB` on these nodes.
     pub fn act(&self, verb: &str, nodes: &[u32]) -> anyhow::Result<()> {
         self.dev(verb, nodes.iter().map(u32::to_string)).map(drop)
+    }
+
+    /// Runs an operator's command, `baton VERB NODE`, on each of these nodes.
+    pub fn operate(&self, verb: &str, nodes: &[u32]) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|node| {
+            let words = [verb, &node.to_string(), "-c"];
+            let command = self.start(verb, |baton| baton.args(words).arg(self.path("cluster")))?;
+            command.finish(2 * PATIENCE).map(drop)
+        })
+    }
+
+    pub fn grow(&self) -> anyhow::Result<()> {
+        self.dev("add", ["--nodes=2"]).map(drop)
     }
 
     pub fn cut(&self, from: &[u32], to: &[u32], one_way: bool) -> anyhow::Result<()> {

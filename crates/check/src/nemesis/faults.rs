@@ -42,6 +42,12 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::SeverOneWay => cluster.cut(left, right, true),
         Fault::Pause | Fault::Blink => cluster.act("pause", victims),
         Fault::BreakDisk => cluster.on_disks(victims, Disk::fail),
+        Fault::Evict => cluster.operate("evict", victims),
+        Fault::Drain => cluster.operate("drain", victims),
+        Fault::DrainDead => {
+            cluster.act("kill", victims).and_then(|()| cluster.operate("drain", victims))
+        }
+        Fault::Grow => cluster.grow(),
         Fault::Flap | Fault::SlowDisk | Fault::Saturate => Ok(()),
         Fault::ClockJump => anyhow::bail!("nodes on one machine share its clock"),
     }
@@ -92,6 +98,7 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Sever | Fault::SeverOneWay | Fault::Split => cluster.act("heal", victims),
         Fault::Pause | Fault::Blink => cluster.act("resume", victims),
         Fault::Flap | Fault::SlowDisk | Fault::Saturate | Fault::ClockJump => Ok(()),
+        Fault::Evict | Fault::Drain | Fault::DrainDead | Fault::Grow => Ok(()),
     }
 }
 

@@ -9,6 +9,8 @@ use crate::episode::{Fault, TOLERATED};
 const DEATH: u64 = 33;
 /// Longer than a call waits for a node that it cannot reach.
 const PAST_PATIENCE: u64 = 20;
+/// Longer than the cluster waits before it replaces a node's copies.
+const PAST_REPLACEMENT: u64 = 90;
 const STALL: u64 = 15;
 const BLINK: u64 = 5;
 const BRIEFLY: u64 = 2;
@@ -52,6 +54,10 @@ pub enum Scenario {
     SlowDisk,
     /// One disk fails its syncs, and another's log is corrupt. Later both are replaced.
     BadDisks,
+    /// A node is dead for long enough to be replaced, and returns. Then two others are killed.
+    LongDeath,
+    /// A mount is evicted, two nodes join, a live and a dead node are drained, and two are killed.
+    Resize,
     /// Other programs keep every core busy.
     Saturate,
     /// Faults of every kind and length, one after another.
@@ -97,6 +103,10 @@ impl Blow {
 }
 
 impl Scenario {
+    pub fn spares(self) -> u32 {
+        if matches!(self, Self::Resize | Self::LongDeath) { 2 } else { 0 }
+    }
+
     pub fn needs_disks(self) -> bool {
         matches!(self, Self::PowerCut | Self::SlowDisk | Self::BadDisks)
     }
@@ -104,6 +114,7 @@ impl Scenario {
     /// `targets` is every node, the most wanted victim first. Only a blackout strikes the last.
     pub fn plan(self, targets: &[u32], seconds: u64, rng: &mut fastrand::Rng) -> Vec<Blow> {
         let (one, two) = (&targets[..1], &targets[..TOLERATED]);
+        let first_spare = targets.len() as u32;
         match self {
             Self::Calm => Vec::new(),
             Self::KillOne => vec![Blow::new(Fault::Kill, one, DEATH)],
@@ -153,6 +164,17 @@ impl Scenario {
                 Blow::new(Fault::BreakDisk, one, STALL),
                 Blow::new(Fault::Corrupt, &two[1..], 0),
                 Blow::new(Fault::Wipe, two, BRIEFLY),
+            ],
+            Self::LongDeath => vec![
+                Blow::new(Fault::Kill, one, PAST_REPLACEMENT),
+                Blow::new(Fault::Kill, &targets[1..=TOLERATED], STALL),
+            ],
+            Self::Resize => vec![
+                Blow::new(Fault::Evict, one, BRIEFLY),
+                Blow::new(Fault::Grow, &[], 0),
+                Blow::new(Fault::Drain, &[first_spare], 0),
+                Blow::new(Fault::DrainDead, &[first_spare + 1], 0),
+                Blow::new(Fault::Kill, two, BRIEFLY),
             ],
             Self::Saturate => vec![Blow::new(Fault::Saturate, &[], seconds)],
             Self::Random => random(targets, Duration::from_secs(seconds), rng),

@@ -26,7 +26,7 @@ const JOB_MARGIN_SECONDS: u64 = 600;
 const HOARDERS: u32 = 2;
 
 pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
-    let mut cluster = Cluster::up(&args.dir, args.nodes)?;
+    let mut cluster = Cluster::up(&args.dir, args.nodes, args.scenario.spares())?;
     if args.scenario.needs_disks() {
         cluster.give_each_node_a_disk()?;
     }
@@ -176,7 +176,8 @@ impl Trial<'_> {
         let victims = plan
             .iter()
             .filter(|blow| blow.fault.disables() && blow.victims.len() <= TOLERATED)
-            .flat_map(|blow| &blow.victims);
+            .flat_map(|blow| &blow.victims)
+            .filter(|&&node| node < self.cluster.nodes);
         let process = self.cluster.start("render", |baton| {
             baton.args(["bench", "render", "--quick", "--keep", "--json"]).arg(self.longest_job());
             baton
