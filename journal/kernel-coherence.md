@@ -63,6 +63,11 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   That still failed in two trials of nine. A history showed why: the reservation belonged to the mount, so another thread's rename
   of the same two names, slipping in between the tries, used it up. It now belongs to one thread's call. A test with twelve
   threads fighting over two names failed within 15 s before, and passed 40 s after.
+- A rename moves the kernel's *cached* source, with its lifetime, even if another node has just replaced it. We had covered that
+  by barring the target directory and evicting the name. But a `stat` that is already waiting for the directory's lock is past the
+  bar, and gets the lock before the eviction does. The checker saw one such answer, and a test aimed at it sees one in a second.
+  Holding the reply until the lifetime ends would cost up to 2 s with both directories locked. Instead the rename names what the
+  kernel has cached, and the shard answers `ESTALE` if that is wrong, as the design's notes on FUSE had advised all along.
 - A read on the writer's own mount once returned zeros while the file was truncated and written again. We did not reproduce it.
   By reading, the hidden directory could tell the kernel the larger size before the write's purge had dropped a padded page. The
   size now rises after the purge, and a file that was just truncated here is opened past the page cache.

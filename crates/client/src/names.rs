@@ -167,8 +167,9 @@ impl Client {
         let names = [Token::Name(dir, name.clone()), Token::Name(to_dir, to_name.clone())];
         let (mut touched, target) = (self.touched_by(dir, name), self.touched_by(to_dir, to_name));
         let change = |to_seq| {
-            let (name, to_name, victim) = (name.clone(), to_name.clone(), attempt.victim);
-            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, caller }
+            let (name, to_name) = (name.clone(), to_name.clone());
+            let Attempt { victim, cached, .. } = attempt;
+            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, cached, caller }
         };
         let race = self.enter_race(attempt, &[(dir, name), (to_dir, to_name)]);
         self.0.renames.borrow_mut().push(names.clone());

@@ -21,6 +21,8 @@ pub struct Attempt {
     pub thread: u32,
     /// With one, the change gives `ESTALE` rather than remove anything else.
     pub victim: Option<Ino>,
+    /// A rename also gives `ESTALE` unless its two names mean these.
+    pub cached: [Option<Ino>; 2],
 }
 
 /// A thread, and the names that it changes. They are in order, so that two losers cannot each
@@ -55,7 +57,8 @@ impl Client {
         let began = (self.0.host.now(), reserved.last_number);
         reserved.running.insert(began);
         let inherited = reserved.waiting.remove(&call);
-        Race { client: self, call, began, is_guarded: attempt.victim.is_some(), inherited }
+        let is_guarded = attempt.victim.is_some() || attempt.cached != [None; 2];
+        Race { client: self, call, began, is_guarded, inherited }
     }
 
     /// Failing to reserve only leaves the second try to its luck, and a reservation runs out.

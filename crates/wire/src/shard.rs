@@ -116,6 +116,9 @@ pub enum Change {
         mode: RenameMode,
         /// As in [`Change::Remove`]: what must be replaced, if anything is to happen.
         victim: Option<Ino>,
+        /// What the two names must mean, if the sender's kernel will move that meaning to the other
+        /// name with a lifetime still running. Otherwise the rename gives `ESTALE`.
+        cached: [Option<Ino>; 2],
         caller: Caller,
     },
     /// Setting the size or mtime recalls another session's write token.

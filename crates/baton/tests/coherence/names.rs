@@ -162,6 +162,28 @@ fn a_rename_that_races_a_replacement_of_its_source_caches_the_right_file() {
 }
 
 #[test]
+fn a_stat_that_waits_for_a_rename_never_finds_the_file_that_its_source_used_to_be() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        fs::create_dir(there.join("sub")).unwrap();
+        fs::write(there.join("a"), "1").unwrap();
+        fs::write(there.join("next"), "22").unwrap();
+        assert_eq!(length(&here.join("a")), 1);
+        let (target, lengths_seen) = (here.join("sub/b"), AtomicU64::new(0));
+        let look = || drop(fs::metadata(&target).map(|m| lengths_seen.fetch_or(m.len(), SeqCst)));
+        while_checking(&[&look, &look], || {
+            thread::scope(|scope| {
+                scope.spawn(|| fs::rename(there.join("next"), there.join("a")).unwrap());
+                thread::sleep(Duration::from_micros(round * 97 % 1500));
+                fs::rename(here.join("a"), &target).unwrap();
+            });
+        });
+        assert_eq!(lengths_seen.into_inner(), length(&there.join("sub/b")));
+    });
+}
+
+#[test]
 fn opening_with_create_succeeds_whoever_makes_the_file() {
     let cluster = Cluster::up();
     let open = |node| {

@@ -35,6 +35,8 @@ impl Caches {
     /// Starts evicting names. They count as gone when that is done, or their lifetimes are over.
     pub(super) fn evict(self: &Rc<Self>, dir: Node, batch: Batch, manner: Manner) {
         let Some(until) = batch.iter().map(|(_, lease)| lease.until).max() else { return };
+        let meanings = batch.iter().filter_map(|(name, lease)| Some((name.clone(), lease.entry?)));
+        self.names.borrow_mut().directories.entry(dir).or_default().leaving.extend(meanings);
         let all_expire = manner == Manner::Expire && self.features.expire_names;
         let (expired, dropped): (Batch, Batch) = batch.into_iter().partition(|(_, lease)| {
             lease.entry.is_some_and(|entry| all_expire || entry.kind == Kind::Dir)
@@ -68,7 +70,9 @@ impl Caches {
             }
             if let Some(directory) = caches.names.borrow_mut().directories.get_mut(&dir) {
                 directory.evictions -= 1;
-                directory.barred &= directory.evictions > 0;
+                if directory.evictions == 0 {
+                    (directory.barred, directory.leaving) = Default::default();
+                }
             }
             caches.progress.notify();
             if unfinished {
@@ -133,6 +137,15 @@ impl Caches {
         self.progress.until(|| !self.names.borrow().is_barred(dir)).await;
     }
 
+    /// The inode that a rename of this name would move in the kernel with a lifetime running.
+    ///
+    /// If another node has put something else there, the rename must not go ahead. A thread that is
+    /// waiting for the directory's lock is past any bar, and would find that inode under a name
+    /// that it never had before an eviction could take it away.
+    pub fn cached_meaning(&self, place: (Node, &Name)) -> Option<Ino> {
+        self.names.borrow().cached_meaning(place).map(|entry| entry.ino)
+    }
+
     /// The kernel is about to move a name together with its lifetime.
     pub(super) fn move_lease(
         self: &Rc<Self>,
@@ -142,8 +155,10 @@ impl Caches {
     ) {
         let mut names = self.names.borrow_mut();
         names.hand_over(from, to);
+        names.supersede(to, moved);
         let Some(source) = names.directories.get(&from.0) else { return };
-        let mut lease = source.leases.get(from.1).copied();
+        let mut lease =
+            source.leases.get(from.1).map(|lease| Lease { entry: Some(moved), ..*lease });
         if source.evictions > 0 {
             // The old name may be among those being evicted, and must not escape under the new one.
             let evicted =

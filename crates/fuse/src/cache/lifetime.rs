@@ -72,7 +72,10 @@ impl Lifetimes<'_> {
         let worthwhile = (entry.is_some() || names.was_sought(dir, name))
             && !names.is_hot(dir, self.now)
             && !self.caches.is_spare(dir);
-        let Some(until) = trusted.filter(|_| worthwhile) else { return Duration::ZERO };
+        let Some(until) = trusted.filter(|_| worthwhile) else {
+            entry.inspect(|entry| names.supersede((dir, name), *entry));
+            return Duration::ZERO;
+        };
         let absent_until = if entry.is_none() { until } else { Time::default() };
         names.record(dir, name, Lease { until, absent_until, entry, ..Lease::default() });
         self.until(until)

@@ -52,6 +52,8 @@ pub struct Directory {
     pub renewed_until: Time,
     /// Batches of names that the kernel has been told to drop, and may still have.
     pub evictions: u32,
+    /// What the names in those batches were last said to mean.
+    pub leaving: Map<Name, Entry>,
     /// When the lifetimes in those batches end.
     pub evicted_until: Time,
     /// When the batches should be done, if nothing holds them up.
@@ -156,6 +158,20 @@ impl Names {
             names.contains(name) || (**thread == UNKNOWN_THREAD && !names.is_empty())
         });
         concerned.map(|(_, (_, answered))| *answered + WAKE_MARGIN).max()
+    }
+
+    /// What the kernel takes a name to mean, if a lifetime may be running for that.
+    pub fn cached_meaning(&self, (dir, name): (Node, &Name)) -> Option<Entry> {
+        let directory = self.directories.get(&dir)?;
+        let leased = directory.leases.get(name).and_then(|lease| lease.entry);
+        leased.or_else(|| directory.leaving.get(name).copied())
+    }
+
+    /// The kernel is given this meaning, with or without a lifetime. Any other goes from its cache.
+    pub fn supersede(&mut self, (dir, name): (Node, &Name), entry: Entry) {
+        let Some(directory) = self.directories.get_mut(&dir) else { return };
+        directory.leases.get_mut(name).into_iter().for_each(|lease| lease.entry = Some(entry));
+        directory.leaving.get_mut(name).into_iter().for_each(|leaving| *leaving = entry);
     }
 
     pub fn record(&mut self, dir: Node, name: &Name, lease: Lease) {

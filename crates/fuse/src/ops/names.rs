@@ -186,8 +186,12 @@ impl Filesystem {
             self.victim(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
         let unlinked =
             self.unlinked(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
-        let renamed =
-            self.client.rename(from, to, mode, attempt(request, victim), request.caller).await;
+        let cached = [
+            self.caches.cached_meaning((request.node, name)),
+            self.caches.cached_meaning((to_dir, to_name)).filter(|_| mode == RenameMode::Exchange),
+        ];
+        let attempt = Attempt { cached, ..attempt(request, victim) };
+        let renamed = self.client.rename(from, to, mode, attempt, request.caller).await;
         let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         let places = [(request.node, name), (to_dir, to_name)];
@@ -229,7 +233,7 @@ impl Filesystem {
 }
 
 fn attempt(request: &Request, victim: Option<Ino>) -> Attempt {
-    Attempt { thread: request.pid, victim }
+    Attempt { thread: request.pid, victim, cached: [None; 2] }
 }
 
 pub(super) fn new_inode(request: &Request, mode: u32, umask: u32) -> Result<NewInode> {

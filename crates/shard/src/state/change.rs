@@ -128,14 +128,14 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         Change::Remove { dir, name, directory, victim, caller } => {
             namespace::remove(draft, evidence, (*dir, name), *directory, *victim, *caller)
         }
-        Change::Rename { dir, name, to_dir, to_name, mode, victim, caller, to_seq: _ } => {
+        Change::Rename { dir, name, to_dir, to_name, mode, victim, cached, caller, to_seq: _ } => {
             namespace::rename(
                 draft,
                 evidence,
                 (*dir, name),
                 (*to_dir, to_name),
                 *mode,
-                *victim,
+                [cached[0], victim.or(cached[1])],
                 *caller,
             )
         }

@@ -71,27 +71,31 @@ pub fn remove(
 ) -> Result<Detail, Halt> {
     let entry = draft.entry(place.0, place.1)?.ok_or(Errno::NOENT)?;
     check_kind(entry, directory)?;
-    check_victim(Some(entry), victim)?;
+    check_expected(Some(entry), victim)?;
     let owner = required_owner(&draft.load(place.0)?.attr, caller);
     let steps = vec![Step::Unlink { ino: entry.ino, owner }, bind(place, Some(entry), None)];
     carry_out(draft, evidence, steps)?;
     Ok(Detail::Done)
 }
 
+/// `expected` is what the sender takes the two names to mean, where that matters to it.
 pub fn rename(
     draft: &mut Draft,
     evidence: &Evidence,
     from: Place,
     to: Place,
     mode: RenameMode,
-    victim: Option<Ino>,
+    expected: [Option<Ino>; 2],
     caller: Caller,
 ) -> Result<Detail, Halt> {
     to.1.check()?;
     let moved = draft.entry(from.0, from.1)?.ok_or(Errno::NOENT)?;
+    check_expected(Some(moved), expected[0])?;
     let (to_dir, other) = sight(draft, evidence, to.0, Some(to.1))?;
+    // The kernel takes a victim for dead even when the rename changes nothing.
+    let displaced = other.filter(|other| *other != moved || mode == RenameMode::Exchange);
     let ruling = rule_on_rename(evidence, (from.0, moved), (to.0, other), mode)
-        .and_then(|()| Ok(check_victim(other.filter(|other| *other != moved), victim)?));
+        .and_then(|()| Ok(check_expected(displaced, expected[1])?));
     if let Err(Halt::Stall(stall)) = ruling {
         return Err(stall.into());
     }
@@ -223,8 +227,8 @@ fn check_kind(entry: Entry, directory: bool) -> Result<(), Errno> {
     }
 }
 
-fn check_victim(removed: Option<Entry>, victim: Option<Ino>) -> Result<(), Errno> {
-    let is_wrong = victim.is_some() && victim != removed.map(|entry| entry.ino);
+fn check_expected(found: Option<Entry>, expected: Option<Ino>) -> Result<(), Errno> {
+    let is_wrong = expected.is_some() && expected != found.map(|entry| entry.ino);
     if is_wrong { Err(Errno::STALE) } else { Ok(()) }
 }
 

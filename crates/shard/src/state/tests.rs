@@ -240,8 +240,8 @@ fn a_directory_other_than_the_expected_victim_is_not_removed() {
     let (dir, caller, mode) = (Ino::ROOT, ROOT_USER, baton_wire::fs::RenameMode::Replace);
     let rmdir = |victim| Change::Remove { dir, name: name("y"), directory: true, victim, caller };
     let rename_x = |to, victim| {
-        let (name, to_name) = (name("x"), name(to));
-        Change::Rename { dir, name, to_dir: dir, to_name, to_seq: 0, mode, victim, caller }
+        let (name, to_name, cached) = (name("x"), name(to), [None; 2]);
+        Change::Rename { dir, name, to_dir: dir, to_name, to_seq: 0, mode, victim, cached, caller }
     };
     assert_eq!(shard.change(rmdir(Some(x))), Err(Errno::STALE));
     for target in ["x", "y", "absent"] {

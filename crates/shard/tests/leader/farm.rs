@@ -288,8 +288,17 @@ impl Mount {
     ) -> Result<(), Errno> {
         let to_seq = if dir.shard() == to_dir.shard() { 0 } else { self.draw(to_dir.shard()) };
         let (name, to_name, caller) = (name(from), name(to), Caller::default());
-        let rename =
-            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim: None, caller };
+        let rename = Change::Rename {
+            dir,
+            name,
+            to_dir,
+            to_name,
+            to_seq,
+            mode,
+            victim: None,
+            cached: [None; 2],
+            caller,
+        };
         let outcome = self.submit(dir, rename).await;
         self.forget(to_dir.shard(), to_seq);
         outcome.map(drop)
