@@ -10,7 +10,11 @@ use baton_wire::{
 use crate::farm::*;
 
 async fn reserve(mount: &Mount, dir: Ino, label: &str, hold: bool) {
-    mount.ask(dir, Query::Reserve { dir, name: name(label), hold }).await.outcome.unwrap();
+    mount
+        .ask(dir, Query::Reserve { dir, name: name(label), number: 1, hold })
+        .await
+        .outcome
+        .unwrap();
 }
 
 #[test]
