@@ -115,3 +115,16 @@ fn a_second_death_in_the_middle_of_a_rebuild_loses_nothing() {
     cluster.dev("kill", &["0", "1"]);
     cluster.sh("diff -r source mnt/2/tree && diff -r source mnt/2/more");
 }
+
+#[test]
+fn nodes_whose_metadata_is_damaged_rebuild_it_by_themselves() {
+    let cluster = filled();
+    cluster.dev("kill", &["0", "1"]);
+    cluster.sh("truncate -s 10000 data/0/shard/state
+        head -c 60000 /dev/urandom | dd of=data/1/council/log/log conv=notrunc status=none");
+    cluster.dev("restart", &["0", "1"]);
+    cluster.sh("diff -r source mnt/0/tree && baton fsck --wait 60 && ls data/[01]/damaged");
+    cluster.dev("kill", &["2", "3"]);
+    cluster.sh("rm data/4/shard/log && baton dev restart . 2 3 4 && baton fsck --wait 60");
+    cluster.sh("diff -r source mnt/1/tree");
+}

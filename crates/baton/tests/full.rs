@@ -6,13 +6,11 @@ mod common;
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    ops::Deref,
     path::PathBuf,
-    process::Command,
     time::Duration,
 };
 
-use common::{Cluster, within};
+use common::{small::Small, within};
 
 const NODES: usize = 5;
 const MIB: usize = 1 << 20;
@@ -21,50 +19,7 @@ const DISK_MIB: usize = 256;
 const FILES_MAX: usize = NODES * DISK_MIB / 3;
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A mounted tmpfs, which is unmounted when dropped.
-struct Disk(PathBuf);
-
-impl Drop for Disk {
-    fn drop(&mut self) {
-        // Lazily, because the node that uses it is stopped only afterwards.
-        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
-    }
-}
-
-/// The disks are dropped first, so that the cluster's directory can be deleted.
-struct Small {
-    _disks: Vec<Disk>,
-    cluster: Cluster,
-}
-
-impl Deref for Small {
-    type Target = Cluster;
-
-    fn deref(&self) -> &Cluster {
-        &self.cluster
-    }
-}
-
 impl Small {
-    /// `dev up` founds a cluster only in an empty `data/`, so the disks are swapped in afterwards.
-    fn up() -> Self {
-        let cluster = Cluster::up();
-        cluster.dev("down", &[]);
-        cluster.sh("mv data founded");
-        let disks = (0..NODES).map(|node| {
-            let disk = Disk(cluster.dir().join(format!("data/{node}")));
-            cluster.sh(&format!(
-                "mkdir -p data/{node}
-                mount -t tmpfs -o size={DISK_MIB}m tmpfs data/{node}
-                cp -a founded/{node}/. data/{node}"
-            ));
-            disk
-        });
-        let small = Self { _disks: disks.collect(), cluster };
-        small.dev("up", &[]);
-        small
-    }
-
     fn path(&self, node: usize, number: usize) -> PathBuf {
         self.mount(node % NODES).join(number.to_string())
     }
@@ -98,7 +53,7 @@ fn content(number: usize) -> Vec<u8> {
 #[test]
 fn writes_go_elsewhere_when_one_disk_is_full() {
     const FILES: usize = 60;
-    let cluster = Small::up();
+    let cluster = Small::up(&[DISK_MIB; NODES]);
     // This leaves less than the twentieth that the store keeps free.
     cluster.sh("free=$(df -m --output=avail data/0 | tail -1)
         fallocate -l $((free - 10))M data/0/ballast");
@@ -110,7 +65,7 @@ fn writes_go_elsewhere_when_one_disk_is_full() {
 
 #[test]
 fn a_full_cluster_gives_enospc_loses_nothing_and_recovers_when_files_are_deleted() {
-    let cluster = Small::up();
+    let cluster = Small::up(&[DISK_MIB; NODES]);
     let refusal = (0..FILES_MAX).find_map(|number| Some((number, cluster.write(number).err()?)));
     let (saved, error) = refusal.expect("more was acknowledged than the disks can hold");
     assert_eq!(error.kind(), ErrorKind::StorageFull, "{error}");
@@ -134,4 +89,23 @@ fn a_full_cluster_gives_enospc_loses_nothing_and_recovers_when_files_are_deleted
     }
     cluster.assert_reads(kept.chain(fresh));
     cluster.sh("baton fsck");
+}
+
+#[test]
+fn the_read_cache_gives_its_space_up_before_any_write_is_refused() {
+    let cluster = Small::up(&[DISK_MIB; NODES]);
+    let cached = || {
+        let files = fs::read_dir(cluster.dir().join("data/0/cache")).unwrap().flatten();
+        files.flat_map(|file| file.metadata()).map(|it| it.len() as usize).sum::<usize>() / MIB
+    };
+    for number in (1..200).step_by(NODES) {
+        cluster.write(number).unwrap();
+        fs::read(cluster.path(0, number)).unwrap();
+    }
+    within(PATIENCE, || (cached() > 4).then_some(()));
+    // This leaves less than a tenth, but more than the twentieth and a chunk that the store needs.
+    cluster.sh("free=$(df -m --output=avail data/0 | tail -1)
+        fallocate -l $((free - 20))M data/0/ballast");
+    within(PATIENCE, || (cached() == 0).then_some(()));
+    assert_eq!(common::load::status(&cluster)["nodes"][0]["full"], false);
 }

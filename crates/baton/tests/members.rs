@@ -4,40 +4,12 @@ mod common;
 
 use std::time::Duration;
 
-use common::{Cluster, within};
+use common::{
+    Cluster,
+    load::{status, under_load},
+    within,
+};
 use serde_json::Value;
-
-/// Writes files on one mount until told to stop, and leaves their checksums in `sums`.
-const WRITER: &str = "
-    mkdir -p mnt/$NODE/work
-    for ((i = 0; i < 100 || ! $(test -e stop && echo 1 || echo 0); i++)); do
-        head -c 200000 /dev/urandom > sample
-        mkdir -p mnt/$NODE/work/$((i % 16))
-        cp sample mnt/$NODE/work/$((i % 16))/$i
-        echo \"$(md5sum < sample | cut -c-32)  $((i % 16))/$i\" >> sums
-        ((i < 100)) || sleep 0.1
-    done";
-
-fn status(cluster: &Cluster) -> Value {
-    serde_json::from_str(&cluster.sh("baton status --json || true")).unwrap()
-}
-
-/// No write may fail during the events, and afterwards the reader must see them all.
-fn under_load(cluster: &Cluster, writer: usize, reader: usize, events: impl FnOnce()) {
-    struct Stop<'a>(&'a Cluster);
-    impl Drop for Stop<'_> {
-        fn drop(&mut self) {
-            std::fs::write(self.0.dir().join("stop"), "").unwrap();
-        }
-    }
-    std::thread::scope(|scope| {
-        scope.spawn(|| cluster.sh(&format!("NODE={writer}\n{WRITER}")));
-        let _stop = Stop(cluster);
-        cluster.sh("until test -e sums && (($(wc -l < sums) >= 100)); do sleep 0.1; done");
-        events();
-    });
-    cluster.sh(&format!("cd mnt/{reader}/work && md5sum --quiet -c $BATON_CLUSTER/sums"));
-}
 
 #[test]
 fn a_node_is_replaced_by_a_new_one_without_an_error() {

@@ -1,5 +1,8 @@
 //! Choosing the trio for a new chunk.
 
+use std::cell::RefCell;
+
+use baton_host::Map;
 use baton_wire::{
     NodeId, TrioId,
     map::{ClusterMap, Standing, TrioInfo},
@@ -7,6 +10,36 @@ use baton_wire::{
 };
 
 use crate::peers::Health;
+
+/// A writer keeps a copy of each chunk itself until its disk is fuller than the others' by this
+/// share of their fill, and by this share of its capacity. The first is less than the skew at which
+/// the council moves data. The second lets a few large files go at full speed.
+const SKEW_MAX: f64 = 0.05;
+const SKEW_FREE: f64 = 0.005;
+
+/// How many bytes each store last said that it holds.
+#[derive(Default)]
+pub struct Fills(RefCell<Map<NodeId, u64>>);
+
+impl Fills {
+    pub fn note(&self, node: NodeId, stored: u64) {
+        self.0.borrow_mut().insert(node, stored);
+    }
+
+    /// Whether the node has more than its share. One that writes more than the rest would
+    /// otherwise keep a third of all that it causes to be stored.
+    pub fn is_ahead(&self, map: &ClusterMap, node: NodeId) -> bool {
+        let fills = self.0.borrow();
+        let capacity =
+            |node| map.nodes.get(node).filter(|it| it.is_serving()).map(|it| it.capacity);
+        let known = || fills.iter().filter_map(|(node, stored)| Some((*stored, capacity(node)?)));
+        let fill = |(stored, capacity): (u64, u64)| stored as f64 / capacity.max(1) as f64;
+        let add = |a: (u64, u64), b: (u64, u64)| (a.0.saturating_add(b.0), a.1.saturating_add(b.1));
+        let mean = known().reduce(add).map_or(0.0, fill);
+        let own = fills.get(&node).copied().zip(capacity(&node)).map_or(0.0, fill);
+        own - mean > SKEW_FREE.max(mean * SKEW_MAX)
+    }
+}
 
 /// A trio to write to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,16 +53,16 @@ pub struct Target {
 
 /// Picks among the best trios, in proportion to the capacity of their smallest member.
 ///
-/// Best means healthy first, and then with the writer in it, so that one copy needs no network.
-/// `health` gives `None` for a node that must not be used.
+/// Best means healthy first, and then with `near` in it: the writer, so that one copy needs no
+/// network. `health` gives `None` for a node that must not be used.
 pub fn choose(
     map: &ClusterMap,
-    writer: NodeId,
+    near: Option<NodeId>,
     health: impl Fn(NodeId) -> Option<Health>,
     random: u64,
 ) -> Option<Target> {
     let usable = |local: bool| {
-        let has_writer = move |info: &TrioInfo| info.members.iter().any(|m| m.node == writer);
+        let has_writer = move |info: &TrioInfo| info.members.iter().any(|m| Some(m.node) == near);
         let trios = map.trios.iter().filter(move |(_, info)| has_writer(info) == local);
         trios.filter_map(|(trio, info)| target(map, *trio, info, &health))
     };

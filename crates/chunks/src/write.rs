@@ -13,7 +13,7 @@ use baton_wire::{
     block::make_image,
     fs::{CHUNK_MAX, ChunkRef},
     map::Standing,
-    store::{COPIES, DeleteChunks, PutChunk, PutRefusal},
+    store::{COPIES, DeleteChunks, PutChunk, PutRefusal, Receipt},
     timing::{HOLD, PATIENCE},
 };
 use bytes::Bytes;
@@ -23,7 +23,7 @@ use crate::{
     atlas::Atlas,
     hedge::Hedger,
     peers::{Health, Peers},
-    place::{Target, choose},
+    place::{Fills, Target, choose},
 };
 
 /// The most bytes being written at once. More would only wait in the stores' queues.
@@ -47,6 +47,7 @@ pub struct Writer {
     atlas: Atlas,
     peers: Peers,
     hedger: Hedger,
+    fills: Fills,
     in_flight: Gate,
     next_seq: Cell<u64>,
     last_success: Cell<Time>,
@@ -80,7 +81,16 @@ impl Writer {
         let (hedger, in_flight) = (Hedger::new(HEDGE_FLOOR), Gate::new(IN_FLIGHT_MAX));
         let (next_seq, last_success) =
             (Cell::new(rpc.host().random_below(FIRST_SEQ_MAX)), Cell::default());
-        Self { rpc, atlas, peers, hedger, in_flight, next_seq, last_success }
+        Self {
+            rpc,
+            atlas,
+            peers,
+            hedger,
+            fills: Fills::default(),
+            in_flight,
+            next_seq,
+            last_success,
+        }
     }
 
     pub async fn put(
@@ -180,7 +190,10 @@ impl Writer {
             let is_usable = !late.contains(&node) && !self.peers.is_full(node, now);
             is_usable.then(|| self.peers.health(node, now))
         };
-        let target = self.atlas.with(|map| choose(map, host.node(), health, host.random()));
+        let target = self.atlas.with(|map| {
+            let near = Some(host.node()).filter(|us| !self.fills.is_ahead(map, *us));
+            choose(map, near, health, host.random())
+        });
         let is_sound = target.is_some_and(|target| target.health != Health::Down);
         if !is_sound && (running.is_empty() || blames_down) {
             let is_unfit = |node: &NodeId| is_down(node) || self.peers.is_full(*node, now);
@@ -218,7 +231,10 @@ impl Writer {
         let (mut timeout, mut pause) = (RESEND_AFTER, PAUSE);
         loop {
             match self.rpc.call_with(node, request, image.clone(), timeout).await {
-                Ok((Ok(epoch), _)) => return Ok(epoch),
+                Ok((Ok(Receipt { epoch, stored }), _)) => {
+                    self.fills.note(node, stored);
+                    return Ok(epoch);
+                }
                 Ok((Err(PutRefusal::Busy), _)) => {
                     self.rpc.host().sleep(pause).await;
                     pause = PAUSE_MAX.min(pause * 2);

@@ -13,6 +13,7 @@ use std::{
 use baton_host::{Either, Host, Task, Time, race};
 use baton_rpc::Rpc;
 use baton_wire::{Address, ReplicaId, Role, council::DiskRolledBack};
+use futures::FutureExt;
 
 use crate::{
     Machine,
@@ -28,6 +29,7 @@ type Running<M> = BTreeMap<u32, Rc<Replica<M>>>;
 pub(crate) struct Engine<M: Machine> {
     pub rpc: Rpc,
     pub store: Rc<Store>,
+    _scrub: Task,
     /// Copied on write, so that a machine may start or erase groups while it is being run.
     running: RefCell<Rc<Running<M>>>,
     is_flush_due: Cell<bool>,
@@ -41,7 +43,8 @@ impl<M: Machine> Engine<M> {
     /// It runs until the last handle on it is dropped.
     pub fn start(rpc: Rpc, store: Rc<Store>) -> Rc<Self> {
         let (running, is_flush_due, alarm, distrusted) = Default::default();
-        let engine = Rc::new(Self { rpc, store, running, is_flush_due, alarm, distrusted });
+        let _scrub = rpc.host().spawn_owned(store.clone().scrub().map(drop));
+        let engine = Rc::new(Self { rpc, store, _scrub, running, is_flush_due, alarm, distrusted });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
         let watcher = weak.clone();

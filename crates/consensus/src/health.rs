@@ -12,6 +12,8 @@ pub enum Error {
     Disk(String),
     #[error("the metadata on this disk is corrupt: {0}")]
     Corrupt(String),
+    #[error("the metadata on this disk is not in format {0}")]
+    OtherFormat(u32),
     #[error(
         "group {group} has committed other entries than this disk holds, at or before index \
          {index}. That takes an old copy of a disk while two more nodes were away, and changes \
@@ -28,8 +30,9 @@ impl Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         match error.kind() {
-            io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Self::corrupt(error),
+            InvalidData | UnexpectedEof | NotFound => Self::corrupt(error),
             _ => Self::Disk(error.to_string()),
         }
     }

@@ -8,6 +8,7 @@ mod checkpoint;
 mod pages;
 mod recovery;
 mod ring;
+mod scrub;
 mod state;
 
 use std::{

@@ -104,6 +104,11 @@ impl Table {
         self.0.view.borrow().clone()
     }
 
+    /// Only what is in the state file.
+    pub(crate) fn saved_view(&self) -> View {
+        View { base: self.0.view.borrow().base.clone(), ..View::default() }
+    }
+
     pub(crate) fn recent_bytes(&self) -> u64 {
         self.0.recent_bytes.get() as u64
     }

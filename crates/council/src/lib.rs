@@ -20,7 +20,7 @@ mod state;
 
 use std::io;
 
-pub use agent::run;
+pub use agent::{run, salvage};
 use baton_rpc::Seed;
 use baton_wire::NodeId;
 pub use founding::{Founder, found};
@@ -39,6 +39,9 @@ pub struct Config {
 pub enum Error {
     #[error("the disk is out of service: {0}; replace or empty it, then start the node again")]
     Disk(String),
+    /// See [`salvage`].
+    #[error("the council's log is damaged: {0}")]
+    Damaged(String),
     #[error("this data directory belongs to node {0}")]
     ForeignDisk(NodeId),
     #[error("this node has been removed from the cluster, and cannot come back")]
@@ -47,6 +50,13 @@ pub enum Error {
     Superseded,
     #[error("the endpoint and the rack label must each be at most {LABEL_MAX} bytes long")]
     LongLabel,
+}
+
+impl Error {
+    /// Whether the files are damaged, on a disk that may well be sound.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Damaged(_))
+    }
 }
 
 /// The most bytes in an endpoint or a rack label.
@@ -60,6 +70,9 @@ impl From<io::Error> for Error {
 
 impl From<baton_consensus::Error> for Error {
     fn from(error: baton_consensus::Error) -> Self {
-        Self::Disk(format!("the council's log: {error}"))
+        match error {
+            baton_consensus::Error::Corrupt(cause) => Self::Damaged(cause),
+            _ => Self::Disk(format!("the council's log: {error}")),
+        }
     }
 }

@@ -40,3 +40,10 @@ impl Default for Config {
 #[derive(Debug, thiserror::Error)]
 #[error("the shards' storage has failed: {0}")]
 pub struct Error(#[from] baton_consensus::Error);
+
+impl Error {
+    /// Whether the files are damaged, on a disk that may well be sound.
+    pub fn is_damage(&self) -> bool {
+        matches!(self.0, baton_consensus::Error::Corrupt(_))
+    }
+}

@@ -12,6 +12,7 @@ use baton_wire::{
     map::ClusterMap,
 };
 use baton_world::World;
+use futures::{StreamExt, channel::mpsc, future::ready};
 
 use crate::{Mount, history::History};
 
@@ -112,9 +113,7 @@ impl Cluster {
         if let Some(rack) = entry.rack.clone() {
             let config =
                 baton_council::Config { seeds: seeds.clone(), endpoint: endpoint.clone(), rack };
-            self.play(node, Role::Council, |host| baton_council::run(host, config));
-            self.play(node, Role::Shard, |host| baton_shard::run(host, self.tuning.shard()));
-            self.play(node, Role::Store, |host| baton_store::run(host, self.tuning.store()));
+            self.world.host(node, Role::Admin).spawn(self.clone().store_data(node, config));
         }
         let life = entry.mount.as_ref().map_or(0, |mount| mount.actor().life + 1);
         let config = self.tuning.client(baton_client::Config::new(seeds, endpoint));
@@ -187,14 +186,10 @@ impl Cluster {
                 let status = self.status().await;
                 complaint = match status.safety == Safety::Safe && status.steady && status.ready {
                     false => format!("{status:?}"),
-                    true => {
-                        match baton_fsck::check(&self.operator, &self.council, &options, &|_| {})
-                            .await
-                        {
-                            Ok(report) if report.is_clean() => return report,
-                            outcome => format!("{outcome:?}"),
-                        }
-                    }
+                    true => match self.fsck(&options).await {
+                        Ok(report) if report.is_clean() => return report,
+                        outcome => format!("{outcome:?}"),
+                    },
                 };
                 self.world.sleep(5 * POLL).await;
             }
@@ -203,29 +198,68 @@ impl Cluster {
         report.ok_or(complaint)
     }
 
+    pub async fn fsck(
+        &self,
+        options: &baton_fsck::Options,
+    ) -> Result<baton_fsck::Report, baton_fsck::Error> {
+        baton_fsck::check(&self.operator, &self.council, options, &|_| {}).await
+    }
+
     pub async fn until(&self, condition: impl Fn(&Status) -> bool) {
         while !condition(&self.status().await) {
             self.world.sleep(POLL).await;
         }
     }
 
-    /// When one storage role gives up, `baton node` ends the other two and keeps the mount.
-    fn play<F, E: Display>(&self, node: NodeId, role: Role, run: impl FnOnce(Host) -> F)
-    where
+    /// Runs the storage roles as `baton node` does. When one gives up it ends the other two and
+    /// keeps the mount, and after damage it starts them again.
+    async fn store_data(self, node: NodeId, config: baton_council::Config) {
+        loop {
+            let (stops, mut stopped) = mpsc::unbounded();
+            let council = |host| baton_council::run(host, config.clone());
+            let shard = |host| baton_shard::run(host, self.tuning.shard());
+            let store = |host| baton_store::run(host, self.tuning.store());
+            self.play(node, Role::Council, council, baton_council::Error::is_damage, &stops);
+            self.play(node, Role::Shard, shard, baton_shard::Error::is_damage, &stops);
+            self.play(node, Role::Store, store, |_| false, &stops);
+            drop(stops);
+            let is_damage = stopped.next().await;
+            self.world.sleep(LAST_WORDS).await;
+            for role in [Role::Council, Role::Shard, Role::Store] {
+                self.world.kill_role(node, role);
+            }
+            let is_damage = is_damage == Some(true) || stopped.any(ready).await;
+            let salvage =
+                || baton_council::salvage(self.world.host(node, Role::Council), config.clone());
+            if !is_damage || salvage().await.is_err() {
+                return;
+            }
+            self.world.kill_role(node, Role::Council);
+            let stops = self.stops.borrow().len();
+            self.nodes.borrow_mut().entry(node).and_modify(|node| node.stops_before = stops);
+        }
+    }
+
+    /// Starts a role. When it gives up, `stopped` is told whether that was for damage.
+    fn play<F, E: Display + 'static>(
+        &self,
+        node: NodeId,
+        role: Role,
+        run: impl FnOnce(Host) -> F,
+        is_damage: fn(&E) -> bool,
+        stopped: &mpsc::UnboundedSender<bool>,
+    ) where
         F: Future<Output = Result<(), E>> + 'static,
     {
-        let (world, stops, host) =
-            (self.world.clone(), self.stops.clone(), self.world.host(node, role));
+        let (stops, stopped, host) =
+            (self.stops.clone(), stopped.clone(), self.world.host(node, role));
         let work = run(host.clone());
         host.spawn(async move {
-            let cause =
-                work.await.map_or_else(|error| error.to_string(), |()| "it returned".into());
+            let error = work.await.err();
+            let cause = error.as_ref().map_or("it returned".into(), E::to_string);
             tracing::warn!(cause, "the role has stopped");
             stops.borrow_mut().push((node, format!("{role:?}: {cause}")));
-            world.sleep(LAST_WORDS).await;
-            for role in [Role::Council, Role::Shard, Role::Store] {
-                world.kill_role(node, role);
-            }
+            let _ = stopped.unbounded_send(error.as_ref().is_some_and(is_damage));
         });
     }
 }

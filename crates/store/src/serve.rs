@@ -7,7 +7,8 @@ use baton_wire::{
     block::Blocks,
     store::{
         COPIES, Condition, Coverage, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks,
-        Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Served, VerifyChunks,
+        Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt, Served,
+        VerifyChunks,
     },
     timing::HOLD,
 };
@@ -63,7 +64,7 @@ impl Store {
         writer: NodeId,
         request: PutChunk,
         image: Bytes,
-    ) -> Result<u64, PutRefusal> {
+    ) -> Result<Receipt, PutRefusal> {
         let PutChunk { chunk, epoch } = request;
         self.pacer.note_use();
         if !Blocks::all(chunk).is_valid() || chunk.id.session.node != writer {
@@ -78,7 +79,7 @@ impl Store {
         }
         // The epoch is read after the chunk is in the index. So by the time this store's map shows
         // a later one, which is what seals it, the chunk is in every list that the store gives.
-        self.writable_epoch(chunk.trio)
+        Ok(Receipt { epoch: self.writable_epoch(chunk.trio)?, stored: self.shelf.stored() })
     }
 
     /// A trio with members that are leaving takes no chunks, since those are trusted to have all.

@@ -158,6 +158,11 @@ impl Shelf {
         self.0.index.borrow().bytes_by_trio().keys().copied().collect()
     }
 
+    /// The bytes in all the chunks.
+    pub fn stored(&self) -> u64 {
+        self.0.index.borrow().bytes_by_trio().values().sum()
+    }
+
     /// What is here, and whether there is room for more.
     pub async fn load(&self) -> StoreLoad {
         let disk = self.0.host.disk();

@@ -17,15 +17,23 @@ pub struct DeleteChunks {
 }
 call!(400, Store, DeleteChunks => ());
 
-/// Stores the image that rides beside this message. The reply is the trio's epoch as the store
-/// knew it once the chunk was synced. A write counts when all three members name the same one.
+/// Stores the image that rides beside this message. A write counts when all three members'
+/// receipts name the same epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PutChunk {
     pub chunk: ChunkRef,
     /// A store that knows only an earlier epoch waits a little for this one.
     pub epoch: u64,
 }
-call!(401, Store, PutChunk => Result<u64, PutRefusal>);
+call!(401, Store, PutChunk => Result<Receipt, PutRefusal>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The trio's epoch as the store knew it once the chunk was synced.
+    pub epoch: u64,
+    /// The bytes in all of the store's chunks.
+    pub stored: u64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum PutRefusal {

@@ -6,7 +6,10 @@ use anyhow::{Context, Result, anyhow};
 use baton_host::Host;
 use baton_os::{Machine, Rights, RoleThread};
 use baton_wire::Role;
-use futures::future::{pending, select_all};
+use futures::{
+    FutureExt,
+    future::{pending, select_all},
+};
 
 use super::STOPPED_STORING;
 use crate::config::Config;
@@ -15,6 +18,8 @@ const MIB: u64 = 1024 * 1024;
 
 /// The time that the agent gets to tell the council of a failed disk, before it is stopped too.
 const LAST_WORDS: Duration = Duration::from_secs(1);
+/// How often a node rebuilds damaged metadata by itself, before the disk is taken to be failing.
+const SALVAGES_MAX: usize = 3;
 
 /// Starts the council, shard and store roles. They share a disk, so if one stops they all do. A
 /// mount goes on without them; on a node that has none, the result then ends the process.
@@ -31,7 +36,39 @@ pub fn start_storage(
     if let Some(mib) = config.memory.metadata_cache_mib {
         shard.consensus.cache_bytes = u64::from(mib.get()) * MIB;
     }
-    let roles = [
+    let storage = Storage { council, shard };
+    let roles = start_storage_roles(machine, storage.clone())?;
+    let (mounts, data_dir) = (config.mount.is_some(), config.data_dir.clone());
+    let machine = machine.clone();
+    Ok(async move {
+        let mut cause = await_stop(roles).await?;
+        for _ in 0..SALVAGES_MAX {
+            if !is_damage(&cause) {
+                break;
+            }
+            tracing::warn!("{cause:#}; it will be rebuilt once the cluster can do without it");
+            cause = salvage(&machine, &storage).await.unwrap_or_else(|error| error);
+        }
+        tracing::error!(
+            "{STOPPED_STORING} in {}: {cause:#}. The cluster carries on with the \
+             other copies. If the disk has failed, replace or empty it, and restart the node",
+            data_dir.display()
+        );
+        if mounts { pending().await } else { Err(cause) }
+    })
+}
+
+#[derive(Clone)]
+struct Storage {
+    council: baton_council::Config,
+    shard: baton_shard::Config,
+}
+
+type StorageRoles = [RoleThread<Result<()>>; 3];
+
+fn start_storage_roles(machine: &Machine, storage: Storage) -> Result<StorageRoles> {
+    let Storage { council, shard } = storage;
+    Ok([
         start(machine, Role::Council, async |host| {
             baton_os::raise_council_priority();
             Ok(baton_council::run(host, council).await?)
@@ -40,20 +77,30 @@ pub fn start_storage(
         start(machine, Role::Store, async |host| {
             Ok(baton_store::run(host, baton_store::Config::default()).await?)
         })?,
-    ];
-    let (mounts, data_dir) = (config.mount.is_some(), config.data_dir.clone());
-    Ok(async move {
-        let (result, _, others) = select_all(roles.map(|role| Box::pin(role.join()))).await;
-        let cause = result?.err().unwrap_or_else(|| anyhow!("a role ended"));
-        tracing::error!(
-            "{STOPPED_STORING} in {}: {cause:#}. The cluster carries on with the \
-             other copies. If the disk has failed, replace or empty it, and restart the node",
-            data_dir.display()
-        );
-        tokio::time::sleep(LAST_WORDS).await;
-        drop(others);
-        if mounts { pending().await } else { Err(cause) }
-    })
+    ])
+}
+
+/// Waits for one role to stop, ends the others, and gives the cause.
+async fn await_stop(roles: StorageRoles) -> Result<anyhow::Error> {
+    let (result, _, others) = select_all(roles.map(|role| Box::pin(role.join()))).await;
+    let first = result?.err().unwrap_or_else(|| anyhow!("a role ended"));
+    tokio::time::sleep(LAST_WORDS).await;
+    // The agent stops when another role tells it to, and may be the quicker of the two.
+    let mut causes = others.into_iter().filter_map(|role| role.now_or_never()?.ok()?.err());
+    Ok(causes.find(is_damage).unwrap_or(first))
+}
+
+fn is_damage(cause: &anyhow::Error) -> bool {
+    cause.downcast_ref().is_some_and(baton_shard::Error::is_damage)
+        || cause.downcast_ref().is_some_and(baton_council::Error::is_damage)
+}
+
+/// Sets the metadata aside, runs the roles again, and gives the cause of their next stop.
+async fn salvage(machine: &Machine, storage: &Storage) -> Result<anyhow::Error> {
+    let config = storage.council.clone();
+    let salvage = async |host| Ok(baton_council::salvage(host, config).await?);
+    start(machine, Role::Council, salvage)?.join().await??;
+    await_stop(start_storage_roles(machine, storage.clone())?).await
 }
 
 /// Starts the mount role. The result ends the process: when the tree cannot be mounted, or when a

@@ -2,6 +2,9 @@
 
 #![allow(dead_code, reason = "each test program uses only some of this")]
 
+pub mod load;
+pub mod small;
+
 use std::{
     ffi::OsStr,
     fs,

@@ -8,7 +8,7 @@
 use std::{
     fmt, io,
     sync::{
-        Arc,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering},
     },
 };
@@ -19,13 +19,61 @@ const PAGE: u64 = 4096;
 const CRC: u64 = 4;
 const RUN: u64 = PAGE / CRC;
 
+/// Clones are the same file.
+#[derive(Clone)]
 pub(super) struct CheckedPages {
-    pub file: Arc<dyn File>,
+    file: Arc<dyn File>,
     /// Once set, nothing more is written.
-    pub abandoned: Arc<AtomicBool>,
+    abandoned: Arc<AtomicBool>,
+    /// Which pages have been written, or read and found good, since the file was opened.
+    known: Arc<Mutex<Vec<bool>>>,
 }
 
 impl CheckedPages {
+    pub fn new(file: Arc<dyn File>) -> Self {
+        Self { file, abandoned: Arc::default(), known: Arc::default() }
+    }
+
+    pub fn abandon(&self) {
+        self.abandoned.store(true, Ordering::Relaxed);
+    }
+
+    /// Reads about `bytes` of the known pages again, starting at page `from`, and gives where to go
+    /// on if there may be more. Nothing must be written meanwhile.
+    pub fn check_known(&self, from: u64, bytes: u64) -> io::Result<Option<u64>> {
+        let limit = (bytes / PAGE) as usize;
+        let pages: Vec<_> = {
+            let known = self.known();
+            (from..known.len() as u64).filter(|page| known[*page as usize]).take(limit).collect()
+        };
+        pages.iter().try_for_each(|page| self.read_page(*page, &mut [0; PAGE as usize]))?;
+        Ok(pages.last().filter(|_| pages.len() == limit).map(|last| last + 1))
+    }
+
+    fn read_page(&self, page: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let (at, crc_at) = locate(page);
+        let mut crc = [0; CRC as usize];
+        self.file.read_at(bytes, at)?;
+        self.file.read_at(&mut crc, crc_at)?;
+        if crc != checksum(page, bytes) {
+            return Err(damaged(format!("the page at byte {at} fails its checksum")));
+        }
+        self.note_known(page);
+        Ok(())
+    }
+
+    fn note_known(&self, page: u64) {
+        let (mut known, page) = (self.known(), page as usize);
+        if known.len() <= page {
+            known.resize(page + 1, false);
+        }
+        known[page] = true;
+    }
+
+    fn known(&self) -> MutexGuard<'_, Vec<bool>> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn writable(&self) -> io::Result<&dyn File> {
         match self.abandoned.load(Ordering::Relaxed) {
             true => Err(io::Error::other("the state file is closed")),
@@ -79,6 +127,7 @@ impl redb::StorageBackend for CheckedPages {
 
     fn set_len(&self, len: u64) -> io::Result<()> {
         let pages = len.div_ceil(PAGE);
+        self.known().truncate(pages as usize);
         self.writable()?.set_size(size_for(pages + pages.div_ceil(RUN)))
     }
 
@@ -87,13 +136,7 @@ impl redb::StorageBackend for CheckedPages {
             return self.file.read_at(out, PAGE + offset);
         }
         for (page, bytes) in (first_page(offset, out.len())?..).zip(out.chunks_mut(PAGE as usize)) {
-            let (at, crc_at) = locate(page);
-            let mut crc = [0; CRC as usize];
-            self.file.read_at(bytes, at)?;
-            self.file.read_at(&mut crc, crc_at)?;
-            if crc != checksum(page, bytes) {
-                return Err(damaged(format!("the page at byte {at} fails its checksum")));
-            }
+            self.read_page(page, bytes)?;
         }
         Ok(())
     }
@@ -107,6 +150,7 @@ impl redb::StorageBackend for CheckedPages {
             let (at, crc_at) = locate(page);
             file.write_at(bytes, at)?;
             file.write_at(&checksum(page, bytes), crc_at)?;
+            self.note_known(page);
         }
         Ok(())
     }

@@ -94,6 +94,13 @@ impl Directory {
         Ok(recovered)
     }
 
+    /// Files that have been deleted go on working for as long as they are open.
+    pub fn check_names(&self) -> Result<(), Error> {
+        let names = self.disk.list(&self.path)?;
+        let gone = [LOG, STATE].into_iter().find(|name| names.iter().all(|it| it != name));
+        gone.map_or(Ok(()), |name| Err(Error::corrupt(format!("the {name} file has been deleted"))))
+    }
+
     /// Replaces a state file that is nearly empty with a small one. redb gives space back only from
     /// the end of its file, and compacts only while nothing is being read.
     pub fn shrink(

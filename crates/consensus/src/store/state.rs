@@ -2,10 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
 };
 
 use baton_host::{File, contain_panic};
@@ -46,7 +43,7 @@ pub(super) struct Manifest {
 
 pub(super) struct StateFile {
     database: Database,
-    abandoned: Arc<AtomicBool>,
+    pub pages: CheckedPages,
 }
 
 /// A table as of one commit. It stays readable even after its file has been replaced.
@@ -59,14 +56,16 @@ type Result<T> = std::result::Result<T, redb::Error>;
 
 impl StateFile {
     pub fn open(file: Arc<dyn File>, cache_bytes: u64) -> std::result::Result<Self, Error> {
-        let abandoned = Arc::new(AtomicBool::new(false));
-        let pages = CheckedPages { file, abandoned: abandoned.clone() };
-        let open =
-            || Database::builder().set_cache_size(cache_bytes as usize).create_with_backend(pages);
+        let pages = CheckedPages::new(file);
+        let open = || {
+            Database::builder()
+                .set_cache_size(cache_bytes as usize)
+                .create_with_backend(pages.clone())
+        };
         // Parts of redb's header have no checksum, and it asserts what they say.
         let opened = contain_panic(open)
             .ok_or_else(|| Error::corrupt("the state file's header makes no sense"))?;
-        Ok(Self { database: opened.map_err(redb::Error::from)?, abandoned })
+        Ok(Self { database: opened.map_err(redb::Error::from)?, pages })
     }
 
     pub fn manifest(&self) -> std::result::Result<Manifest, Error> {
@@ -74,7 +73,7 @@ impl StateFile {
             let table = self.database.begin_read()?.open_table(MANIFEST)?;
             Ok(table.get(FORMAT)?.map(|bytes| decode(bytes.value())))
         };
-        let unknown = || Error::corrupt(format!("the state file is not in format {FORMAT}"));
+        let unknown = || Error::OtherFormat(FORMAT);
         read()?.ok_or_else(unknown)?.map_err(Error::corrupt)
     }
 
@@ -155,7 +154,7 @@ impl StateFile {
 /// and perhaps to a disk that has just failed.
 impl Drop for StateFile {
     fn drop(&mut self) {
-        self.abandoned.store(true, Ordering::Relaxed);
+        self.pages.abandon();
     }
 }
 

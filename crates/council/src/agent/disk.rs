@@ -25,6 +25,8 @@ const STAMP_USUAL: Duration = Duration::from_secs(2);
 const STAMP_PER_NODE: Duration = Duration::from_millis(20);
 const STAMP_LONGEST: Duration = Duration::from_secs(10);
 
+pub const SHARD_DIR: &str = "shard";
+
 /// An identity that no council has on record.
 pub fn blank_identity(host: &Host, peers: Vec<Seed>) -> Identity {
     let stamp = Stamp { disk: host.random() | 1, count: 0 };
@@ -34,11 +36,13 @@ pub fn blank_identity(host: &Host, peers: Vec<Seed>) -> Identity {
 /// Those of the other roles' directories that exist. A role that finds none takes the disk for a
 /// new one, so only the agent can tell that one has been deleted.
 pub fn role_dirs(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
-    Ok(disk
-        .list("")?
-        .into_iter()
-        .filter(|name| ["shard", "store"].contains(&name.as_str()))
-        .collect())
+    let mut dirs = BTreeSet::from_iter(disk.list("")?);
+    dirs.retain(|name| [SHARD_DIR, "store"].contains(&name.as_str()));
+    // The store notices for itself that its directory has been emptied.
+    if dirs.contains(SHARD_DIR) && disk.list(SHARD_DIR)?.is_empty() {
+        dirs.remove(SHARD_DIR);
+    }
+    Ok(dirs)
 }
 
 impl From<Unwelcome> for Error {
@@ -138,6 +142,7 @@ impl Agent {
         let survey = move || {
             let present = role_dirs(&*disk)?;
             if present != known {
+                present.get(SHARD_DIR).map_or(Ok(()), |dir| disk.sync_dir(dir))?;
                 disk.sync_dir("")?;
             }
             Ok::<_, io::Error>((present, disk.space()?))

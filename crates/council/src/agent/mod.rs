@@ -4,6 +4,7 @@ mod disk;
 pub mod identity;
 mod reports;
 mod routes;
+mod salvage;
 mod seat;
 mod vouch;
 
@@ -24,6 +25,7 @@ use baton_wire::{
 use disk::{blank_identity, role_dirs};
 use futures::{FutureExt, future::try_join_all};
 use identity::{Identity, IdentityFile};
+pub use salvage::salvage;
 use seat::Seat;
 
 use crate::{
@@ -128,11 +130,8 @@ impl Agent {
             None => blank_identity(&host, Vec::new()),
         };
         let rpc = Rpc::new(host);
-        let mut seeds: Vec<Seed> = identity.peers.clone();
-        seeds.retain(|peer| config.seeds.iter().all(|seed| seed.0 != peer.0));
-        seeds.extend(config.seeds.iter().cloned());
         Ok(Self {
-            link: CouncilLink::new(rpc.clone(), &seeds),
+            link: CouncilLink::new(rpc.clone(), &seeds(&config, &identity.peers)),
             rpc,
             config,
             founders,
@@ -180,6 +179,12 @@ impl Agent {
             self.changed.wait().await;
         }
     }
+}
+
+/// The seats that the disk remembers, and then the configured nodes.
+fn seeds(config: &Config, peers: &[Seed]) -> Vec<Seed> {
+    let is_new = |peer: &&Seed| config.seeds.iter().all(|seed| seed.0 != peer.0);
+    peers.iter().filter(is_new).chain(&config.seeds).cloned().collect()
 }
 
 fn founders_identity(node: NodeId, founders: &[Founder]) -> Identity {

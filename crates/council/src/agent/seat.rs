@@ -10,7 +10,7 @@ use futures::future::join;
 use super::{Agent, Forever, disk::blank_identity};
 use crate::{Error, founding::first_seats, leader::Leader, state::Council};
 
-const DIR: &str = "council/log";
+pub const DIR: &str = "council/log";
 const GROUP: u32 = 0;
 /// The first founder stands for election this often and this many times, so that a new cluster
 /// need not wait for an election timeout.

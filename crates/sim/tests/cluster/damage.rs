@@ -3,12 +3,14 @@
 
 use std::time::Duration;
 
+use baton_fsck::Problem;
 use baton_sim::{Cluster, Mount, Tuning, name};
 use baton_wire::{
-    Errno, Ino, NodeId,
+    Call, Errno, Ino, NodeId,
     admin::{Denied, Safety, SetStanding},
     fs::Kind,
     map::Standing,
+    store::DeleteChunks,
 };
 use baton_world::DiskFaults;
 use bytes::Bytes;
@@ -383,5 +385,25 @@ fn a_council_leader_that_has_not_heard_of_a_shard_does_not_turn_it_away() {
         let rpc = baton_rpc::Rpc::new(world.host(from.node, from.role));
         let announce = baton_wire::council::Announce { shard: baton_wire::ShardId(5), term: 2 };
         assert!(rpc.call(old, &announce, SECOND).await.unwrap().is_err());
+    });
+}
+
+#[test]
+fn fsck_reports_chunks_that_nothing_names_until_they_are_swept() {
+    tell(&[0, 1, 2, 3, 4], 1, async |Farm { cluster, mount, files }| {
+        let world = &cluster.world;
+        world.set_filter(|packet| match packet.method() == DeleteChunks::METHOD {
+            true => baton_world::Verdict::Drop,
+            false => baton_world::Verdict::Pass,
+        });
+        let handle = mount.open(files[0], true).await.unwrap();
+        mount.write(files[0], handle, 0, content(0)).await.unwrap();
+        mount.close(handle).await.unwrap();
+        world.sleep(2 * MINUTE).await;
+        let options = baton_fsck::Options { leak_after: MINUTE, quick: true };
+        let problems = async || cluster.fsck(&options).await.unwrap().problems;
+        assert!(matches!(problems().await[..], [Problem::Leak { .. }, _, _]));
+        world.sleep(6 * MINUTE).await;
+        assert!(problems().await.is_empty());
     });
 }

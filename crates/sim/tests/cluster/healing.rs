@@ -9,10 +9,11 @@ use std::{
 use baton_sim::{Cluster, Mount, Tuning, name};
 use baton_wire::{
     Errno, Ino, NodeId,
-    admin::{Safety, SetRebuildCap, SetStanding, Status, WriteOff},
+    admin::{NodeStatus, Safety, SetRebuildCap, SetStanding, Status, WriteOff},
     fs::Kind,
     map::Standing,
 };
+use baton_world::DiskFaults;
 use bytes::Bytes;
 use futures::future::join;
 
@@ -267,4 +268,24 @@ fn when_a_whole_trio_is_lost_only_its_files_fail_and_the_cluster_can_move_on() {
         assert!((1..30).contains(&lost), "{lost}");
     });
     world.shutdown();
+}
+
+#[test]
+fn disks_of_different_sizes_fill_evenly() {
+    under_load(9, 5, async |farm| {
+        for node in (0..10).map(NodeId) {
+            let capacity = if node.0 < 5 { 1 << 30 } else { 2 << 30 };
+            let node = if node.0 < 5 { node } else { farm.add(Some(rack(node.0 as usize))) };
+            farm.world.set_disk_faults(node, DiskFaults { capacity, ..DiskFaults::default() });
+            farm.restart(node);
+            farm.world.sleep(3 * SECOND).await;
+        }
+        let is_even = |status: &Status| {
+            let stores = || status.nodes.iter().filter(|row| row.info.stores);
+            let fill = |row: &NodeStatus| row.stored as f64 / row.info.capacity as f64;
+            let mean = stores().map(|row| row.stored).sum::<u64>() as f64 / (15_u64 << 30) as f64;
+            status.steady && stores().all(|row| (fill(row) - mean).abs() <= mean / 10.0)
+        };
+        farm.expect("even", 4 * MINUTE, is_even).await;
+    });
 }

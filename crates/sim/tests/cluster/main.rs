@@ -6,6 +6,7 @@ mod damage;
 mod differential;
 mod healing;
 mod leases;
+mod metadata;
 mod rollbacks;
 mod script;
 mod seeds;

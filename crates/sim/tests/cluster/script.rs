@@ -38,14 +38,24 @@ pub fn play(script: impl AsyncFn(&Stage)) {
 }
 
 pub fn play_once(seed: u64, script: impl AsyncFn(&Stage)) {
+    assert_eq!(perform(seed, script), []);
+}
+
+/// For a script that makes roles give up.
+pub fn play_damaging(script: impl AsyncFn(&Stage)) {
+    perform(0, script);
+}
+
+/// Gives the roles that gave up.
+fn perform(seed: u64, script: impl AsyncFn(&Stage)) -> Vec<(NodeId, String)> {
     println!("seed {seed}");
     let cluster = Cluster::new(seed, 5);
     let [a, b, c] = [(); 3].map(|()| cluster.mount(cluster.add(None)));
     let stage = Stage { cluster, a, b, c };
     stage.world.run_for(SECOND);
     stage.world.block_on(script(&stage));
-    assert_eq!(stage.stops(), []);
     stage.world.shutdown();
+    stage.stops()
 }
 
 pub fn text(text: &'static str) -> Bytes {

@@ -106,3 +106,12 @@ fn a_power_cut_while_places_are_vacated_or_reused_leaves_only_whole_chunks() {
         assert!(found.iter().all(|condition| *condition == Condition::Good), "seed {seed}");
     }
 }
+
+#[test]
+fn a_lone_writer_does_not_fill_its_own_disk_faster_than_the_others() {
+    let farm = Farm::new(1, 9, &all_trios(9));
+    farm.script.edit(|map| map.nodes.values_mut().for_each(|node| node.capacity = 64 << 20));
+    farm.mount(NodeId(0)).write(1500, 16 * KIB);
+    let mean = (0..9).map(|node| farm.used(node)).sum::<usize>() / 9;
+    assert!(farm.used(0) < mean + mean / 10, "{} against {mean}", farm.used(0));
+}

@@ -1,0 +1,64 @@
+//! Finding rot in the state file before a restart or a cold read does.
+//!
+//! A free page may be torn or blank, so the file cannot simply be checked from end to end. Instead
+//! every table is read once, after which each page in use has been read or written by this process,
+//! and those pages are checked again and again. That also gets past redb's cache.
+
+use std::{rc::Rc, time::Duration};
+
+use super::Store;
+use crate::Error;
+
+/// What is checked at a time, and the rest after it: 2 MiB a second.
+const STEP_BYTES: u64 = 256 << 10;
+const STEP_REST: Duration = Duration::from_millis(125);
+
+impl Store {
+    /// Ends when it finds damage, or the store has failed for another reason.
+    pub async fn scrub(self: Rc<Self>) -> Option<()> {
+        self.host.sleep(self.config.checkpoint_every).await;
+        for (group, _) in self.replicas() {
+            self.read_table(group).await?;
+        }
+        loop {
+            self.check_pages().await?;
+            self.host.sleep(self.config.checkpoint_every).await;
+        }
+    }
+
+    async fn read_table(&self, group: u32) -> Option<()> {
+        let mut after = None;
+        // A view that was kept for long would keep redb from reusing pages.
+        while let Some(view) = { self.groups.borrow().get(&group).map(|it| it.table.saved_view()) }
+        {
+            let reading = self.host.blocking(move || view.piece(after.as_deref(), STEP_BYTES));
+            let (mut pairs, is_last) = self.health.check(reading.await)?;
+            after = pairs.pop().map(|(key, _)| key);
+            self.host.sleep(STEP_REST).await;
+            if is_last {
+                break;
+            }
+        }
+        Some(())
+    }
+
+    async fn check_pages(&self) -> Option<()> {
+        let mut next = Some(0);
+        while let Some(from) = next {
+            // A page and its checksum are not written atomically.
+            let turn = self.state_writer.enter(1).await;
+            if self.health.has_failed() {
+                return None;
+            }
+            let (state, directory) = (self.state.borrow().clone(), self.directory.clone());
+            let checking = self.host.blocking(move || {
+                directory.check_names()?;
+                Ok::<_, Error>(state.pages.check_known(from, STEP_BYTES)?)
+            });
+            next = self.health.check(checking.await)?;
+            drop(turn);
+            self.host.sleep(STEP_REST).await;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Putting a node whose metadata is damaged back to work, without an operator.
+//!
+//! A replica cannot be mended in place, since it may have forgotten a vote. So the disk gives up its
+//! identity and its metadata, and comes back as an older disk would (I8): its replicas are rebuilt
+//! and its chunks are verified.
+
+use std::{io, time::Duration};
+
+use baton_host::{Disk, Host};
+use baton_rpc::{CouncilLink, Rpc};
+use baton_wire::admin::{GetStatus, Safety};
+
+use super::{
+    disk::{SHARD_DIR, blank_identity},
+    identity::IdentityFile,
+    seat, seeds,
+};
+use crate::{Config, Error};
+
+/// The damaged files are kept here, until the next ones take their place.
+const KEPT_IN: &str = "damaged";
+/// By the time that this node has been silent for this long, so have any that the same cause
+/// stopped. A bug that every replica runs into must not make all of them give up their files.
+const SILENCE_MIN: Duration = Duration::from_secs(5);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// Waits until the cluster can do without this disk, and then sets its metadata aside. The node's
+/// storage roles must have stopped, and may start again afterwards.
+pub async fn salvage(host: Host, config: Config) -> Result<(), Error> {
+    let disk = host.disk();
+    let (mut file, identity) = host.blocking(move || IdentityFile::open(&*disk)).await?;
+    let peers = identity.map(|identity| identity.peers).unwrap_or_default();
+    let link = CouncilLink::new(Rpc::new(host.clone()), &seeds(&config, &peers));
+    loop {
+        let status = link.call(&GetStatus).await;
+        let us = status.nodes.iter().find(|row| row.node == host.node());
+        let is_counted_out = us.is_some_and(|us| us.info.silent && us.silent_for >= SILENCE_MIN);
+        if is_counted_out && !matches!(status.safety, Safety::Unavailable | Safety::Lost) {
+            break;
+        }
+        host.sleep(ASK_EVERY).await;
+    }
+    let (disk, blank) = (host.disk(), blank_identity(&host, peers));
+    // The identity goes first, so that no crash can leave an old replica with an empty log.
+    host.blocking(move || file.write(&blank).and_then(|()| set_aside(&*disk))).await?;
+    tracing::warn!("the damaged metadata is now in {KEPT_IN}/, and will be rebuilt");
+    Ok(())
+}
+
+fn set_aside(disk: &dyn Disk) -> io::Result<()> {
+    for dir in [SHARD_DIR, seat::DIR] {
+        let kept_in = format!("{KEPT_IN}/{dir}");
+        disk.create_dir(dir)?;
+        disk.create_dir(&kept_in)?;
+        for name in disk.list(dir)? {
+            disk.rename(&format!("{dir}/{name}"), &format!("{kept_in}/{name}"))?;
+        }
+        disk.sync_dir(&kept_in)?;
+        disk.sync_dir(dir)?;
+    }
+    Ok(())
+}
