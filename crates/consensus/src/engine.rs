@@ -177,6 +177,9 @@ impl<M: Machine> Engine<M> {
             return;
         }
         for replica in self.running.borrow().values() {
+            if replica.node.borrow_mut().call_back(peer.node) {
+                self.flush_soon();
+            }
             let Some(turn) = replica.node.borrow_mut().lose_contact(peer.node) else { continue };
             let (engine, replica) = (self.clone(), replica.clone());
             self.host().spawn(async move {

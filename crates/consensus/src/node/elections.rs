@@ -9,6 +9,7 @@ use baton_wire::NodeId;
 use raft::StateRole;
 
 use super::{Node, pace::Pace};
+use crate::membership::replica_id;
 
 /// For this many ticks after hearing from a leader, a follower votes for no one else.
 pub const LOYAL_TICKS: usize = 5;
@@ -39,6 +40,20 @@ impl Node {
         let place = heirs().position(|voter| *voter == self.me)? + self.stored.group as usize;
         self.awaits_turn = true;
         Some(FIRST_TURN + TURN * (place % heirs().count()) as u32)
+    }
+
+    /// A leader's connection to that node has broken. If the follower is alive it is now free to
+    /// vote, so it is called back before others can join it. True if there is anything to send.
+    pub fn call_back(&mut self, node: NodeId) -> bool {
+        let heard = self.heard.len();
+        // Only one that has answered since the last break, or a dead one would be called without end.
+        self.heard.retain(|peer, _| replica_id(*peer).node != node);
+        let is_due = self.heard.len() < heard && self.is_leader();
+        if is_due {
+            self.wants_answers = true;
+            self.raw.ping();
+        }
+        is_due
     }
 
     pub fn take_turn(&mut self) {
