@@ -1,6 +1,6 @@
 //! Reading blocks from whichever holder of their trio gives a good copy first.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use baton_host::{Gate, Time};
 use baton_rpc::Rpc;
@@ -27,10 +27,17 @@ const HEDGE_FLOOR: Duration = Duration::from_millis(10);
 /// How long a store has to answer in the first round. It doubles with each round.
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(4);
+const BULK_LOAN_TIME: Duration = Duration::from_secs(2);
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(320);
 /// When every copy is damaged, the stores get this long to piece a good one together.
 const MENDING_TIME: Duration = Duration::from_secs(2);
+
+/// A lender may be waiting for a lender of its own, on links that the whole crowd is filling. If its
+/// borrowers gave up on bulk as soon as on a small piece, they would all fall on the stores.
+pub fn loan_time(blocks: Blocks) -> Duration {
+    if blocks.is_bulk() { BULK_LOAN_TIME } else { HOLD }
+}
 
 pub struct Fetcher {
     rpc: Rpc,
@@ -63,8 +70,9 @@ impl Fetcher {
         let started = self.now();
         let _permit = self.in_flight.enter(blocks.span().len() as u64).await;
         let (mut timeout, mut pause) = (TIMEOUT_MIN, PAUSE_MIN);
+        let mut purpose = Purpose::Program;
         loop {
-            let round = match self.ask_holders(blocks, timeout).await {
+            let round = match self.ask_holders(ReadBlocks { blocks, purpose }, timeout).await {
                 Ok(image) => return Ok(image),
                 Err(round) => round,
             };
@@ -82,7 +90,7 @@ impl Fetcher {
             }
             self.atlas.changed(pause).await;
             timeout = TIMEOUT_MAX.min(timeout * 2).min(left.max(TIMEOUT_MIN));
-            pause = PAUSE_MAX.min(pause * 2);
+            (pause, purpose) = (PAUSE_MAX.min(pause * 2), Purpose::Insist);
         }
     }
 
@@ -109,28 +117,33 @@ impl Fetcher {
     }
 
     /// Asks the holders in turn, moving on as soon as one refuses or is late.
-    async fn ask_holders(&self, blocks: Blocks, timeout: Duration) -> Result<Bytes, Round> {
+    async fn ask_holders(&self, request: ReadBlocks, timeout: Duration) -> Result<Bytes, Round> {
+        let (request, blocks) = (&request, request.blocks);
         let Some((epoch, holders)) = self.holders(blocks) else {
             return Err(Round { is_behind: true, ..Round::default() });
         };
         let (len, started) = (blocks.span().len(), self.now());
         let mut round = Round { unheard: holders.clone(), ..Round::default() };
         let mut holders = holders.into_iter();
+        let borrowing = &Cell::new(false);
         let mut replies = FuturesUnordered::new();
         let (mut latest, mut may_ask) = (None, true);
         loop {
             if may_ask && let Some(node) = holders.next() {
                 latest = Some(node);
-                replies.push(async move { (node, self.ask(node, blocks, timeout).await) });
+                replies
+                    .push(async move { (node, self.ask(node, request, timeout, borrowing).await) });
             }
             match self.rpc.host().timeout(self.hedger.delay(len), replies.next()).await {
                 Ok(Some((_, Ok(image)))) => return Ok(image),
                 Ok(Some((node, Err(refusal)))) => {
                     round.note(node, refusal, epoch);
-                    may_ask = true;
+                    may_ask = !borrowing.get();
                 }
                 Ok(None) => return Err(round),
                 Err(_) if self.proves_absence(&round) => return Err(round),
+                // The store is not the one that is late, and a second loan would only add load.
+                Err(_) if borrowing.get() => may_ask = false,
                 Err(_) => {
                     let late = latest.filter(|node| round.unheard.contains(node));
                     late.inspect(|node| self.peers.suspect(*node));
@@ -145,14 +158,21 @@ impl Fetcher {
     async fn ask(
         &self,
         node: NodeId,
-        blocks: Blocks,
+        request: &ReadBlocks,
         timeout: Duration,
+        borrowing: &Cell<bool>,
     ) -> Result<Bytes, ReadRefusal> {
-        let asked = self.now();
-        let image = match self
-            .ask_store(node, ReadBlocks { blocks, purpose: Purpose::Program }, timeout)
-            .await
-        {
+        let (blocks, asked) = (request.blocks, self.now());
+        let image = match self.ask_store(node, request.clone(), timeout).await {
+            // If this fails, the next holder names another peer, and in the next round one serves.
+            Err(ReadRefusal::AskPeer(peer)) if blocks.is_bulk() => {
+                if borrowing.replace(true) {
+                    return Err(ReadRefusal::Busy);
+                }
+                let image = self.borrow(peer, blocks).await;
+                borrowing.set(false);
+                return image.ok_or(ReadRefusal::Busy);
+            }
             Err(ReadRefusal::AskPeer(peer)) => match self.borrow(peer, blocks).await {
                 Some(image) => image,
                 None => {
@@ -169,7 +189,8 @@ impl Fetcher {
     async fn borrow(&self, peer: NodeId, blocks: Blocks) -> Option<Bytes> {
         (self.peers.health(peer, self.now()) != Health::Down).then_some(())?;
         let request = BorrowBlocks { blocks };
-        let (_, image) = self.rpc.call_with(peer, &request, Bytes::new(), HOLD).await.ok()?;
+        let reply = self.rpc.call_with(peer, &request, Bytes::new(), loan_time(blocks)).await;
+        let (_, image) = reply.inspect_err(|_| self.peers.suspect(peer)).ok()?;
         blocks.verify(&image).then_some(image)
     }
 

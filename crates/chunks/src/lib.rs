@@ -18,9 +18,7 @@ use std::rc::Rc;
 
 use baton_host::{Gate, Host, Permit};
 use baton_rpc::{MapWatch, Rpc};
-use baton_wire::{
-    Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks, timing::HOLD,
-};
+use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks};
 use bytes::Bytes;
 use futures::future::join;
 
@@ -165,7 +163,7 @@ impl Parts {
         let has_all =
             blocks.is_valid() && blocks.chunk == run.blocks.chunk && blocks.end <= run.blocks.end;
         has_all.then_some(())?;
-        let image = self.host.timeout(HOLD, run.image()).await.ok()?.ok()?;
+        let image = self.host.timeout(fetch::loan_time(blocks), run.image()).await.ok()?.ok()?;
         let skip = blocks.span().start - run.blocks.span().start;
         Some(image.slice(skip..skip + blocks.span().len()))
     }

@@ -1,52 +1,78 @@
 //! Sending a crowd of readers to each other.
 //!
 //! When hundreds of nodes start the same shot, they all want the same blocks from the same three
-//! stores. A store serves the first few itself, and points each later one at a random earlier one,
-//! whose mount has the blocks or is getting them. That makes a tree of logarithmic depth. The store
-//! keeps no promise by this: a reader that is let down comes back and insists.
+//! stores. A store serves the first itself, and points each later one at an earlier one, whose mount
+//! has the blocks or is getting them. No reader is named more than twice, which makes a binary tree.
+//! The store keeps no promise by this: a reader that is let down comes back and is served.
 
 use std::{cell::RefCell, collections::VecDeque, time::Duration};
 
 use baton_host::{Map, Time};
-use baton_wire::{ChunkId, NodeId, block::Blocks};
+use baton_wire::{ChunkId, NodeId, block::Blocks, store::COPIES};
 
-/// How many nodes get the same blocks from this store before any is sent elsewhere.
+/// How many nodes get the same small piece from this store before any is sent elsewhere. For such a
+/// piece, the trip to a peer costs more than the bytes do.
 const SERVED_MAX: usize = 8;
-/// Readers count as one crowd for this long after the first.
-const CROWD_LASTS: Duration = Duration::from_secs(2);
-const CROWDS_MAX: usize = 4096;
-const READERS_MAX: usize = 256;
+const BORROWERS_MAX: u8 = 2;
+/// How long a reader is taken to have what it read.
+const REMEMBERED_FOR: Duration = Duration::from_secs(2);
+/// How many reads are remembered, of all chunks.
+const READS_MAX: usize = 16_384;
+/// Reads that begin within the same stretch of this many blocks are compared.
+const STRETCH: u32 = 32;
 
-type Key = (ChunkId, u32, u32);
+type Key = (ChunkId, u32);
+
+struct Read {
+    reader: NodeId,
+    first: u32,
+    end: u32,
+    borrowers: u8,
+}
 
 #[derive(Default)]
 pub struct Crowds {
-    readers: RefCell<Map<Key, Vec<NodeId>>>,
-    /// When each began, oldest first.
-    began: RefCell<VecDeque<(Time, Key)>>,
+    /// Each oldest first.
+    reads: RefCell<Map<Key, VecDeque<Read>>>,
+    /// When each read was, oldest first.
+    times: RefCell<VecDeque<(Time, Key)>>,
 }
 
 impl Crowds {
     /// Notes a reader that could serve others, and gives the peer that it should ask, if any.
-    pub fn join(&self, blocks: Blocks, reader: NodeId, now: Time, random: u64) -> Option<NodeId> {
-        let (mut readers, mut began) = (self.readers.borrow_mut(), self.began.borrow_mut());
-        while let Some((_, key)) =
-            began.pop_front_if(|(at, _)| now - *at > CROWD_LASTS || readers.len() >= CROWDS_MAX)
-        {
-            readers.remove(&key);
-        }
-        let key = (blocks.chunk.id, blocks.first, blocks.end);
-        let crowd = readers.entry(key).or_insert_with(|| {
-            began.push_back((now, key));
-            Vec::new()
-        });
-        if crowd.contains(&reader) {
+    pub fn join(&self, blocks: Blocks, reader: NodeId, now: Time, nodes: usize) -> Option<NodeId> {
+        self.forget_old(now);
+        let (key, Blocks { first, end, .. }) = ((blocks.chunk.id, blocks.first / STRETCH), blocks);
+        let mut reads = self.reads.borrow_mut();
+        let crowd = reads.entry(key).or_default();
+        let covers = |read: &Read| read.first <= first && end <= read.end;
+        if crowd.iter().any(|read| read.reader == reader && covers(read)) {
             return None;
         }
-        let peer = (crowd.len() >= SERVED_MAX).then(|| crowd[random as usize % crowd.len()]);
-        if crowd.len() < READERS_MAX {
-            crowd.push(reader);
-        }
+        // A file's writer holds a copy of all its chunks, and has already sent each of them twice.
+        let served = if blocks.is_bulk() && nodes > SERVED_MAX * COPIES { 1 } else { SERVED_MAX };
+        let is_crowded = crowd.iter().filter(|read| covers(read)).nth(served - 1).is_some();
+        let lender = crowd.iter_mut().find(|read| covers(read) && read.borrowers < BORROWERS_MAX);
+        let peer = lender.filter(|_| is_crowded).map(|lender| {
+            lender.borrowers += 1;
+            lender.reader
+        });
+        crowd.push_back(Read { reader, first, end, borrowers: 0 });
+        self.times.borrow_mut().push_back((now, key));
         peer
+    }
+
+    fn forget_old(&self, now: Time) {
+        let (mut reads, mut times) = (self.reads.borrow_mut(), self.times.borrow_mut());
+        while let is_full = times.len() >= READS_MAX
+            && let Some((_, key)) =
+                times.pop_front_if(|(at, _)| is_full || now - *at > REMEMBERED_FOR)
+            && let Some(crowd) = reads.get_mut(&key)
+        {
+            crowd.pop_front();
+            if crowd.is_empty() {
+                reads.remove(&key);
+            }
+        }
     }
 }

@@ -139,9 +139,9 @@ impl Store {
 
     /// Workstations are left out of crowds: they may be far away, or behind a firewall.
     fn peer_for(&self, reader: NodeId, blocks: Blocks) -> Option<NodeId> {
-        let host = self.host();
-        let is_near = reader != host.node() && self.map.get().nodes.get(&reader)?.stores;
-        is_near.then(|| self.crowds.join(blocks, reader, host.now(), host.random()))?
+        let (host, map) = (self.host(), self.map.get());
+        let is_near = reader != host.node() && map.nodes.get(&reader)?.stores;
+        is_near.then(|| self.crowds.join(blocks, reader, host.now(), map.nodes.len()))?
     }
 
     /// A mount may take back only what it wrote itself.

@@ -47,6 +47,11 @@ impl Blocks {
             && self.end <= Self::all(self.chunk).end
     }
 
+    /// Whether sending them takes longer than a round trip does: half a MiB or more.
+    pub fn is_bulk(self) -> bool {
+        self.span().len() >= 512 << 10
+    }
+
     /// Where they lie in the chunk's image.
     pub fn span(&self) -> Range<usize> {
         let image_len = self.chunk.len as usize + Self::all(self.chunk).end as usize * SUM;

@@ -1,13 +1,17 @@
 //! The disk cache, and mounts that serve each other.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
 
 use baton_chunks::Config;
 use baton_wire::{
     Call, NodeId,
     store::{DeleteChunks, ReadBlocks},
 };
-use baton_world::{DiskFaults, Verdict};
+use baton_world::{DiskFaults, Verdict, Weather};
 use futures::future::join_all;
 
 use crate::farm::*;
@@ -109,4 +113,34 @@ fn a_crowd_gets_a_hot_chunk_mostly_from_itself_even_if_some_of_it_vanishes() {
     (3..53).for_each(|node| farm.world.power_cut(NodeId(node)));
     let times = mounts[199].times(1, |_| read_all(&mounts[150..]));
     assert!(times[0] < ms(400), "{times:?}");
+}
+
+#[test]
+fn on_crowded_links_the_readers_share_the_sending_of_a_large_scene() {
+    let farm = Farm::new(1, 203, &[[0, 1, 2]]);
+    let (chunk, data) = farm.mount(HEAD).write(1, MIB).remove(0);
+    let mounts: Vec<_> = (3..203).map(|n| farm.mount_with(NodeId(n), Config::default())).collect();
+    let sent = Rc::new(RefCell::new(BTreeMap::<NodeId, usize>::new()));
+    let read_all = |mounts: &[Mount]| {
+        let reads = mounts.iter().map(|mount| mount.chunks.get(chunk, 0, chunk.len));
+        for pieces in farm.world.block_on(join_all(reads)) {
+            assert!(pieces.unwrap().concat() == data);
+        }
+    };
+    let tally = sent.clone();
+    farm.world.set_filter(move |envelope| {
+        *tally.borrow_mut().entry(envelope.from.node).or_default() += envelope.packet.bulk.len();
+        Verdict::Pass
+    });
+    farm.world.set_weather(Weather { delay: ms(1)..ms(100), ..Weather::default() });
+    read_all(&mounts[..150]);
+    let (most, all) =
+        (sent.borrow().values().max().copied(), sent.borrow().values().sum::<usize>());
+    // A reader that has asked all three stores is named twice by each.
+    assert!(most < Some(7 * MIB) && all < 165 * MIB, "{most:?} of {all}");
+
+    // The stores now name only the dead.
+    (3..153).for_each(|node| farm.world.power_cut(NodeId(node)));
+    let times = mounts[199].times(1, |_| read_all(&mounts[150..]));
+    assert!(times[0] < secs(7), "{times:?}");
 }
