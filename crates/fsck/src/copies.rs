@@ -1,7 +1,7 @@
 //! Comparing the chunks that files name with those that the stores have.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -52,22 +52,19 @@ fn holders(info: &TrioInfo) -> impl Iterator<Item = (NodeId, bool)> {
 
 impl Checker<'_> {
     pub async fn take_stock(&self, map: &ClusterMap, namespace: &Namespace) -> Stock {
-        let mut stock = Stock::default();
-        for ((trio, info), done) in map.trios.iter().zip(0..) {
-            (self.progress)(Progress {
-                stage: "listing chunks",
-                done,
-                total: map.trios.len() as u64,
-            });
+        let stock = RefCell::new(Stock::default());
+        let listings = map.trios.iter().map(async |(trio, info)| {
             for (node, _) in holders(info) {
-                let is_there = !is_silent(map, node) && !stock.unreachable.contains(&node);
-                let note = |stored| stock.note(node, stored, namespace, self.options.leak_after);
+                let is_there = !is_silent(map, node) && !stock.borrow().unreachable.contains(&node);
+                let note =
+                    |it| stock.borrow_mut().note(node, it, namespace, self.options.leak_after);
                 if !is_there || self.list(node, *trio, note).await.is_none() {
-                    stock.unreachable.insert(node);
+                    stock.borrow_mut().unreachable.insert(node);
                 }
             }
-        }
-        stock
+        });
+        self.stage("listing chunks", map, listings).await;
+        stock.into_inner()
     }
 
     async fn list(&self, node: NodeId, trio: TrioId, mut note: impl FnMut(Stored)) -> Option<()> {

@@ -15,10 +15,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::{NodeId, ShardId, admin::GetMap, map::ClusterMap, timing::PATIENCE};
+use futures::{StreamExt, stream};
 
 use crate::{copies::Shortfalls, namespace::Namespace};
 pub use report::{Problem, Report};
 
+const NODES_PER_JOB: usize = 8;
+const JOBS_MAX: usize = 32;
 const SURVEYS: usize = 3;
 /// The pause between surveys, in which stores mend what was found and transactions finish.
 const BETWEEN_SURVEYS: Duration = Duration::from_secs(1);
@@ -108,6 +111,25 @@ impl Checker<'_> {
             }
         };
         Ok(Survey { namespace, flaws, shortfalls, stock })
+    }
+
+    /// Does a stage's jobs, each of which keeps a few nodes busy. A large cluster takes several at
+    /// once, or its thousands of round trips would take minutes.
+    async fn stage<T>(
+        &self,
+        stage: &'static str,
+        map: &ClusterMap,
+        jobs: impl ExactSizeIterator<Item = impl Future<Output = T>>,
+    ) -> Vec<T> {
+        let (total, mut results) = (jobs.len() as u64, Vec::new());
+        let at_once = (map.nodes.len() / NODES_PER_JOB).clamp(1, JOBS_MAX);
+        let mut jobs = stream::iter(jobs).buffer_unordered(at_once);
+        (self.progress)(Progress { stage, done: 0, total });
+        while let Some(result) = jobs.next().await {
+            results.push(result);
+            (self.progress)(Progress { stage, done: results.len() as u64, total });
+        }
+        results
     }
 
     /// Fetches the map, after which any node in it can be called.

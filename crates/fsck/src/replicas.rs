@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_wire::{NodeId, ShardId, audit::Digest};
 use futures::future::join_all;
 
-use crate::{Checker, Error, Problem, Progress, Report, is_silent};
+use crate::{Checker, Error, Problem, Report, is_silent};
 
 /// A replica hashes all that it holds.
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -20,11 +20,12 @@ impl Checker<'_> {
     pub async fn compare_replicas(&self, report: &mut Report) -> Result<(), Error> {
         let map = self.map().await?;
         report.shards = map.shards.len() as u64;
-        for ((&shard, info), done) in map.shards.iter().zip(0..) {
-            (self.progress)(Progress { stage: "comparing replicas", done, total: report.shards });
+        let comparisons = map.shards.iter().map(async |(&shard, info)| {
             let nodes = info.seats.members.iter().map(|replica| replica.node);
             let nodes: Vec<_> = nodes.filter(|node| !is_silent(&map, *node)).collect();
-            let sightings = self.digests(shard, &nodes).await;
+            (shard, self.digests(shard, &nodes).await)
+        });
+        for (shard, sightings) in self.stage("comparing replicas", &map, comparisons).await {
             report.shards_compared += u64::from(sightings.values().any(|seen| seen.len() > 1));
             let differ = |seen: &BTreeMap<_, u64>| seen.values().min() != seen.values().max();
             if let Some((index, seen)) = sightings.into_iter().find(|(_, seen)| differ(seen)) {

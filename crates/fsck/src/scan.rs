@@ -1,6 +1,9 @@
 //! Reading every shard's records from its leader.
 
-use std::time::Duration;
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use baton_wire::{
     NodeId, ShardId,
@@ -9,28 +12,30 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Checker, Error, Progress, namespace::Namespace};
+use crate::{Checker, Error, namespace::Namespace};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl Checker<'_> {
     pub async fn scan(&self) -> Result<Namespace, Error> {
-        let (map, mut namespace) = (self.map().await?, Namespace::default());
-        for ((shard, info), done) in map.shards.iter().zip(0..) {
-            (self.progress)(Progress {
-                stage: "reading shards",
-                done,
-                total: map.shards.len() as u64,
-            });
+        let (map, namespace) = (self.map().await?, RefCell::new(Namespace::default()));
+        // One shard that cannot be read spoils the survey, so the rest are not waited for.
+        let failure = Cell::new(None);
+        let scans = map.shards.iter().map(async |(shard, info)| {
             let (mut leader, mut next) = (info.leader, Some(Bytes::new()));
-            while let Some(from) = next {
-                let page = self.page(*shard, from, &mut leader).await?;
-                page.records.into_iter().for_each(|record| namespace.add(record));
-                next = page.next;
+            while let Some(from) = next.take().filter(|_| failure.get().is_none()) {
+                match self.page(*shard, from, &mut leader).await {
+                    Ok(page) => {
+                        page.records.into_iter().for_each(|it| namespace.borrow_mut().add(it));
+                        next = page.next;
+                    }
+                    Err(error) => failure.set(Some(error)),
+                }
             }
-        }
-        Ok(namespace)
+        });
+        self.stage("reading shards", &map, scans).await;
+        failure.get().map_or(Ok(namespace.into_inner()), Err)
     }
 
     async fn page(
