@@ -50,7 +50,7 @@ few names from every node at once.
 | A read stopped short of another node's closed append, while a local append was in flight | Once | Fixed |
 | Zeros from a read that raced with a truncation on the same mount | Half of the trials | Fixed |
 | A rename of a hard-linked file reported success and did nothing | Twice | Fixed |
-| `link` gave `ENOENT` for a file that another node had just linked, during a local unlink of its old name | Once | Narrowed; the rest is in `docs/semantics.md` |
+| `link` gave `ENOENT` for a file that another node had just linked, during a local unlink of its old name | Once | [Fixed](callers-that-wake-late.md), at the second attempt |
 | `rmdir` or `rename` gave `ESTALE` after losing two races in a row to other nodes' exchanges | 2 trials of one run's 14, at load 200 to 300 | See below |
 
 The last came with the fix for the second. That call has no effect, but we did not teach the checker to forgive it: that would

@@ -75,6 +75,8 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   `link` failed with `ENOENT`: once in about 45 trials. We now correct the count through the hidden directory before replying.
   That only narrows the race, since any other reply can land between ours and the kernel's subtraction.
 
+Neither of those two fixes was enough. [Callers that wake late](callers-that-wake-late.md) has the rest.
+
 ## What is left
 
 `docs/semantics.md` lists it: mappings, a frozen machine, two windows of a few instructions inside the kernel, and calls that

@@ -10,6 +10,7 @@ mod eviction;
 mod identity;
 mod inode;
 mod lifetime;
+mod links;
 mod names;
 mod nodes;
 mod pages;
@@ -45,6 +46,9 @@ use crate::{
 const WAKE_MARGIN: Duration = Duration::from_millis(100);
 /// How long after its end a lifetime is still revoked, in case its caller took even longer.
 const AFTERLIFE: Duration = Duration::from_secs(1);
+/// How long we wait for a caller to finish in the kernel. Its lock may have passed to another call,
+/// which is in turn waiting for us.
+const STEP_LIMIT: Duration = Duration::from_secs(1);
 
 pub struct Caches {
     pub host: Host,

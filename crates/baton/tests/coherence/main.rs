@@ -8,6 +8,7 @@ mod common;
 mod names;
 mod pages;
 mod retries;
+mod sleepers;
 mod stopped;
 
 use std::{

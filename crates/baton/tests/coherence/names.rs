@@ -28,7 +28,7 @@ fn as_nobody<T>(action: impl FnOnce() -> T) -> T {
 }
 
 /// A fresh directory, as seen from two mounts.
-fn directory(cluster: &Cluster, round: u64) -> [PathBuf; 2] {
+pub fn directory(cluster: &Cluster, round: u64) -> [PathBuf; 2] {
     let paths = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
     fs::create_dir(&paths[1]).unwrap();
     paths

@@ -20,11 +20,11 @@ const CHANGES: u64 = 12;
 const LARGEST: usize = 64 << 10;
 
 /// No byte is zero, so padding cannot pass for data.
-fn pattern(from: u64, to: u64) -> Vec<u8> {
+pub fn pattern(from: u64, to: u64) -> Vec<u8> {
     (from..to).map(|offset| (offset % 251) as u8 + 1).collect()
 }
 
-fn writer(path: &Path) -> File {
+pub fn writer(path: &Path) -> File {
     OpenOptions::new().write(true).open(path).unwrap()
 }
 
@@ -34,7 +34,7 @@ fn write_durably(file: &File, offset: u64, bytes: &[u8]) {
 }
 
 /// Reads the whole file in one call, checks its bytes, and gives its length.
-fn checked_length(file: &File) -> u64 {
+pub fn checked_length(file: &File) -> u64 {
     let mut bytes = vec![0; LARGEST];
     let len = file.read_at(&mut bytes, 0).unwrap();
     let wrong =

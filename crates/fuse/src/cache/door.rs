@@ -5,16 +5,17 @@
 //! believes. The directory is in no listing, has a random name, and admits only our own user.
 
 use std::{
+    os::fd::{AsRawFd, OwnedFd},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
-use baton_host::Host;
+use baton_host::{Host, Set};
 use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 
 use super::inode::blank;
 use crate::kernel::{device::Device, pool::Pool};
@@ -26,12 +27,26 @@ pub struct Door {
     name: String,
     path: PathBuf,
     threads: Pool,
+    /// The threads that are on their way through it.
+    visitors: Arc<Mutex<Set<u32>>>,
+}
+
+/// What the kernel believes of a file.
+pub struct Seen {
+    pub size: u64,
+    pub links: u32,
+    file: OwnedFd,
 }
 
 impl Door {
     pub fn new(host: &Host, mountpoint: &Path, device: Arc<Device>) -> Self {
         let name = format!(".baton-{:016x}", host.random());
-        Self { path: mountpoint.join(&name), name, threads: Pool::new("fuse-door", device) }
+        let (threads, visitors) = (Pool::new("fuse-door", device), Arc::default());
+        Self { path: mountpoint.join(&name), name, threads, visitors }
+    }
+
+    pub fn is_thread(&self, thread: u32) -> bool {
+        lock(&self.visitors).contains(&thread)
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -47,16 +62,35 @@ impl Door {
         str::from_utf8(&name.0).ok()?.split_once('.')?.0.parse().ok().map(Ino)
     }
 
-    /// Has the kernel fetch the file's attributes, and gives the size that it has afterwards. It
-    /// waits for the file's reads if the size changes.
-    pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<u64>> + 'static {
-        let door = self.path.clone();
-        let size = self.threads.run(move |_| {
+    /// Has the kernel fetch the file's attributes, and gives what it believes afterwards. It waits
+    /// for the file's reads if the size changes.
+    pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
+        let (door, visitors) = (self.path.clone(), self.visitors.clone());
+        let seen = self.threads.run(move |_| {
+            let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
             // Lookups of one name would wait for each other, so each thread has its own.
-            let path = door.join(format!("{ino}.{}", rustix::thread::gettid().as_raw_nonzero()));
-            let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-            rustix::fs::statx(CWD, &path, flags, StatxFlags::SIZE).map(|status| status.stx_size)
+            let path = door.join(format!("{ino}.{thread}"));
+            lock(&visitors).insert(thread);
+            let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let file = rustix::fs::open(path, flags, Mode::empty());
+            lock(&visitors).remove(&thread);
+            let (file, flags) = (file.ok()?, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH);
+            let status = rustix::fs::statx(&file, "", flags, StatxFlags::BASIC_STATS).ok()?;
+            Some(Seen { size: status.stx_size, links: status.stx_nlink, file })
         });
-        async move { size.await?.ok() }
+        async move { seen.await? }
     }
+
+    /// Ends once the call that has the file locked now has let go of it.
+    pub fn pass_lock(&self, Seen { file, .. }: Seen) -> impl Future<Output = Option<()>> + 'static {
+        // The kernel takes the lock, checks nothing in this namespace, and asks us. We refuse.
+        self.threads.run(move |_| {
+            let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+            let _ = rustix::fs::removexattr(path, "system.baton");
+        })
+    }
+}
+
+fn lock(visitors: &Mutex<Set<u32>>) -> MutexGuard<'_, Set<u32>> {
+    visitors.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -7,10 +7,14 @@ use baton_wire::{
     Ino,
     fs::{Entry, Kind, Name},
 };
+use bytes::Bytes;
 use futures::future::join;
 
 use super::{Caches, names::Lease};
-use crate::kernel::{device::Device, request::Node};
+use crate::kernel::{
+    device::Device,
+    request::{Node, Request},
+};
 
 /// How long an eviction may be held up before its directory is barred instead.
 const PATIENCE: Duration = Duration::from_millis(50);
@@ -89,8 +93,11 @@ impl Caches {
         start: Time,
         how: fn(&Device, Node, &Name),
     ) -> impl Future<Output = ()> {
-        files_in(&batch)
-            .for_each(|(name, ino)| self.nodes.borrow_mut().begin_leaving(ino, (dir, name)));
+        for (name, ino) in files_in(&batch) {
+            self.nodes.borrow_mut().begin_leaving(ino, (dir, name));
+            // The inode may go with its name, some time before we hear of it.
+            self.with_inode(ino, |inode| inode.is_built = false);
+        }
         async move {
             if batch.is_empty() {
                 return;
@@ -132,9 +139,17 @@ impl Caches {
         self.device.drop_attr(dir);
     }
 
-    /// Wait for this before telling the kernel a directory's attributes.
-    pub async fn unbarred(&self, dir: Node) {
-        self.progress.until(|| !self.names.borrow().is_barred(dir)).await;
+    /// Wait for this before telling the kernel a directory's attributes. The way to the door uses
+    /// no name that can change, and whoever has barred it may be waiting for the door.
+    pub async fn unbarred(&self, request: &Request) {
+        let may_pass =
+            || !self.names.borrow().is_barred(request.node) || self.door.is_thread(request.pid);
+        self.progress.until(may_pass).await;
+    }
+
+    /// Ends once every call that has the directory locked now has let go of it.
+    pub(super) fn pass_lock(&self, dir: Node) -> impl Future<Output = Option<()>> + 'static {
+        self.name_threads.run(move |device| device.drop_name(dir, &Name(Bytes::from_static(b"."))))
     }
 
     /// The inode that a rename of this name would move in the kernel with a lifetime running.

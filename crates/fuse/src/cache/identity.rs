@@ -1,6 +1,6 @@
 //! Counting the kernel's references, and choosing the id under which it gets each inode.
 
-use std::{rc::Rc, time::Duration};
+use std::rc::Rc;
 
 use baton_host::Time;
 use baton_wire::{
@@ -10,9 +10,6 @@ use baton_wire::{
 
 use super::{Caches, Inode, eviction::Manner};
 use crate::kernel::request::{Node, Request};
-
-/// The way to the door may lead through the very directory that the caller has locked.
-const KNOCK_LIMIT: Duration = Duration::from_millis(100);
 
 impl Caches {
     pub fn ino_of(&self, node: Node) -> Ino {
@@ -42,6 +39,9 @@ impl Caches {
             self.retire(attr.ino, before);
         }
         self.looked_up(node, attr);
+        if !self.is_spare(node) {
+            self.with_inode(attr.ino, |inode| inode.named_in = Some((place.0, self.host.now())));
+        }
         node
     }
 
@@ -62,6 +62,7 @@ impl Caches {
         let left = self.with_inode(ino, |inode| {
             inode.lookups = inode.lookups.saturating_sub(count);
             inode.own_lookups = inode.own_lookups.saturating_sub(if is_own { count } else { 0 });
+            inode.is_built &= !is_own;
             if inode.own_lookups == 0 {
                 inode.attr_until = Time::default();
             }
@@ -76,7 +77,9 @@ impl Caches {
 
     /// Recalls will no longer reach what is cached under this id, so it goes now.
     fn retire(self: &Rc<Self>, ino: Ino, node: Node) {
-        self.with_inode(ino, |inode| (inode.own_lookups, inode.attr_until) = Default::default());
+        self.with_inode(ino, |inode| {
+            (inode.own_lookups, inode.attr_until, inode.is_built) = Default::default();
+        });
         let batch =
             self.names.borrow_mut().directories.get_mut(&node).map(|d| d.leases.drain().collect());
         self.evict(node, batch.unwrap_or_default(), Manner::Drop);
@@ -103,27 +106,6 @@ impl Caches {
             Manner::Drop,
         );
         self.bar(own);
-    }
-
-    /// The file whose link count the kernel will lower if the caller's change removes this name.
-    pub fn file_at(&self, request: &Request, place: (Node, &Name)) -> Option<Ino> {
-        self.nodes.borrow().found_by(request.pid, place)
-    }
-
-    /// Whether the kernel may go on serving this name's old meaning until a change is answered.
-    pub fn may_serve(&self, (dir, name): (Node, &Name)) -> bool {
-        let (names, now) = (self.names.borrow(), self.host.now());
-        names.directories.get(&dir).is_some_and(|directory| {
-            directory.evictions > 0 || directory.leases.get(name).is_some_and(|l| l.until > now)
-        })
-    }
-
-    /// The kernel is about to lower its count for a file that still has `links` names. At zero it
-    /// would refuse a `link` that is waiting for the file, so it is told one more than that.
-    pub async fn keep_linked(&self, ino: Ino, links: u32) {
-        self.with_inode(ino, |inode| inode.set_links(links.saturating_add(1)));
-        self.device.drop_attr(ino.into());
-        let _ = self.host.timeout(KNOCK_LIMIT, self.door.knock(ino)).await;
     }
 
     pub fn removed(self: &Rc<Self>, (dir, name): (Node, &Name)) {

@@ -4,13 +4,15 @@
 //! was out, and then goes on with the size that it had. So we do not know its size: we know a
 //! range. A read that used a size outside the truth would end early, or run on into zeros.
 
+use std::ops::Range;
+
 use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::{Attr, Kind, Timestamp},
 };
 
-use crate::kernel::request::UNKNOWN_THREAD;
+use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// A place in the order of this mount's own changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,11 +43,29 @@ impl Content {
     }
 }
 
+/// A reply that gives the file a size when its caller wakes, and that nothing can make void. The
+/// caller holds the file's lock until then, so there is one at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Late {
+    thread: u32,
+    answered: Tick,
+    /// The kernel's size will be no lower than it is or the first, and no higher than the second.
+    sizes: (u64, u64),
+    /// Where a write began. From there on the writer drops pages before it raises the size.
+    drops_from: u64,
+}
+
 #[derive(Debug)]
 pub struct Inode {
     /// References that the kernel has not given back: under any id, and under the inode's own.
     pub lookups: u64,
     pub own_lookups: u64,
+    /// Where and when a reply last gave the kernel its own id.
+    pub named_in: Option<(Node, Time)>,
+    /// The kernel has used that id, and as far as we know still has the inode.
+    pub is_built: bool,
+    /// Removals of a name for whose sake the kernel is being told too high a link count.
+    pub overcounts: u32,
     /// The end of the last lifetime given to its attributes.
     pub attr_until: Time,
     pub recalled_at: Option<Time>,
@@ -71,6 +91,14 @@ pub struct Inode {
     resizes: u64,
     /// The thread whose write was answered last, and the size that it gives the file on waking.
     landing: Option<(u32, u64)>,
+    late: Option<Late>,
+    /// Knocks that have not returned, and the lowest size told since there were none.
+    knocks: u32,
+    knocked_down_to: Option<u64>,
+    /// Its readers use the page cache.
+    pub is_paged: bool,
+    /// The lowest offset from which a cached page may have been padded with zeros.
+    padded_from: Option<u64>,
     /// A size that is to be told once a purge has finished.
     incoming: u64,
     /// The newest content known. Whatever is read from now on is at least this new.
@@ -85,7 +113,8 @@ pub struct Inode {
 #[derive(Clone, Copy)]
 pub struct SizeCheck {
     pub resizes: u64,
-    size: u64,
+    cap: Option<u64>,
+    late: Option<Late>,
 }
 
 impl Inode {
@@ -93,6 +122,9 @@ impl Inode {
         Self {
             lookups: 0,
             own_lookups: 0,
+            named_in: None,
+            is_built: false,
+            overcounts: 0,
             attr_until: Time::default(),
             recalled_at: None,
             has_acl: false,
@@ -107,6 +139,11 @@ impl Inode {
             ceiling: attr.size,
             resizes: 0,
             landing: None,
+            late: None,
+            knocks: 0,
+            knocked_down_to: None,
+            is_paged: false,
+            padded_from: None,
             incoming: 0,
             newest: Content::of(&attr),
             pages: None,
@@ -143,6 +180,7 @@ impl Inode {
     /// Call it when the read arrives, not when it is answered: its pages are locked already.
     pub fn read_pages(&mut self) {
         self.pages.get_or_insert(self.newest);
+        self.is_paged = true;
     }
 
     /// A purge of the whole file begins. False if there is nothing for it to do.
@@ -165,7 +203,38 @@ impl Inode {
             && self.purging == 0
             && !self.supersedes(attr, since)
             && !self.has_pages_older_than(attr)
-            && (need == Need::Reply || size_is_known)
+            && (size_is_known || !self.needs_size(need))
+    }
+
+    /// A reply that changes the size clears the rest of the last page at some later moment. So
+    /// where there are pages only knocks change it, for we see them return.
+    pub fn needs_size(&self, need: Need) -> bool {
+        need == Need::Size || self.is_paged
+    }
+
+    pub fn begin_knock(&mut self) {
+        self.knocks += 1;
+    }
+
+    /// The size with which to answer a knock. The bytes that an earlier one may still clear must
+    /// stay beyond the end.
+    pub fn size_for_knock(&mut self) -> u64 {
+        let size = self.knocked_down_to.map_or(self.told.size, |cap| cap.min(self.told.size));
+        self.floor = self.floor.min(size);
+        if self.knocks > 0 && self.is_paged {
+            self.knocked_down_to = Some(size);
+        }
+        size
+    }
+
+    pub fn end_knock(&mut self) {
+        self.knocks = self.knocks.saturating_sub(1);
+        self.knocked_down_to.take_if(|_| self.knocks == 0);
+    }
+
+    /// Whether no knock is about to clear bytes below `end`.
+    pub fn may_grow_to(&self, end: u64) -> bool {
+        self.knocked_down_to.is_none_or(|cap| cap >= end)
     }
 
     /// These attributes will be told after a purge.
@@ -194,15 +263,59 @@ impl Inode {
     }
 
     /// The kernel grows the file by itself when a write is answered, but only once the writer wakes.
-    pub fn wrote_up_to(&mut self, end: u64, thread: u32, now: Tick) {
+    pub fn wrote(&mut self, Range { start, end }: Range<u64>, thread: u32, now: Tick) {
         self.written_at = now;
         self.told.size = self.told.size.max(end);
         self.ceiling = self.ceiling.max(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
+        self.late = Some(Late { thread, answered: now, sizes: (u64::MAX, end), drops_from: start });
+    }
+
+    /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
+    pub fn answered_with(&mut self, size: u64, thread: u32, now: Tick) {
+        self.late = Some(Late { thread, answered: now, sizes: (size, size), drops_from: u64::MAX });
+    }
+
+    /// The reply that must land before the kernel's size can be known, if there is one.
+    pub fn awaited(&self, size: u64) -> Option<Late> {
+        let (least, most) = (size.min(self.told.size), self.told.size);
+        self.late.filter(|late| late.sizes.0 < least || late.sizes.1 > most)
+    }
+
+    /// The thread of a writer that has been answered, and may be waiting for these pages.
+    pub fn writer_of(&self, pages: &Range<u64>) -> Option<u32> {
+        let late = self.late?;
+        (late.drops_from < pages.end && pages.start < late.sizes.1).then_some(late.thread)
+    }
+
+    /// Whether no size beyond `end` is on its way to the kernel, but for a writer's.
+    pub fn is_to_end_by(&self, end: u64) -> bool {
+        self.told.size.max(self.incoming) <= end
+    }
+
+    pub fn landed(&mut self, late: Late) {
+        self.late.take_if(|known| *known == late);
+    }
+
+    /// Another call has the file's lock. If it is only the next piece of one large write, the kernel
+    /// leaves the size alone until that piece has been answered too.
+    pub fn locked_again(&mut self) {
+        self.late = None;
+    }
+
+    /// A read into the page cache is being answered with nothing from here on.
+    pub fn padded(&mut self, from: u64) {
+        self.padded_from = Some(self.padded_from.map_or(from, |known| known.min(from)));
+    }
+
+    /// The caller will drop the pages from this offset on, if any of them are padded below `end`.
+    pub fn take_padding_below(&mut self, end: u64) -> Option<u64> {
+        self.padded_from.take_if(|from| *from < end)
     }
 
     /// A thread that makes any other request has finished its write, and so have those before it.
     pub fn heard_from(&mut self, thread: u32) {
+        self.late.take_if(|late| late.thread == thread && thread != UNKNOWN_THREAD);
         if let Some((_, end)) =
             self.landing.take_if(|(writer, _)| *writer == thread && thread != UNKNOWN_THREAD)
         {
@@ -231,15 +344,19 @@ impl Inode {
     }
 
     pub fn size_check(&self) -> SizeCheck {
-        SizeCheck { resizes: self.resizes, size: self.told.size }
+        SizeCheck { resizes: self.resizes, cap: self.knocked_down_to, late: self.late }
     }
 
     /// The kernel has shown its size, after all replies from before `check` were made void. Only
-    /// our own writes can raise it further.
-    pub fn confirm_size(&mut self, check: SizeCheck, seen: u64) {
-        if check.resizes == self.resizes && (check.size..=self.told.size).contains(&seen) {
-            (self.floor, self.ceiling) = (seen, self.told.size);
+    /// our own changes can move it further.
+    pub fn confirm_size(&mut self, check: SizeCheck, seen: u64) -> bool {
+        let stands = check.resizes == self.resizes && seen <= self.told.size;
+        if stands {
+            let (least, most) = check.late.map_or((seen, seen), |late| late.sizes);
+            self.floor = seen.min(least).min(check.cap.unwrap_or(seen));
+            self.ceiling = self.told.size.max(most);
         }
+        stands
     }
 
     pub fn settled(&mut self) {
@@ -335,7 +452,7 @@ mod tests {
     #[test]
     fn attributes_fetched_during_our_own_write_do_not_shrink_the_file() {
         let mut inode = Inode::new(version(1, 10));
-        inode.wrote_up_to(40, 1, START.next());
+        inode.wrote(10..40, 1, START.next());
         inode.tell(&version(1, 10), START);
         assert_eq!(inode.told().size, 40);
     }
@@ -344,12 +461,36 @@ mod tests {
     fn a_write_counts_towards_the_kernels_size_only_once_its_thread_is_heard_from() {
         let mut inode = Inode { readers: 1, ..Inode::new(version(1, 10)) };
         let now = START.next();
-        inode.wrote_up_to(20, 1, now);
+        inode.wrote(10..20, 1, now);
         inode.heard_from(2);
         // Another node's append of the same length may be what a reader has to see.
         assert!(!inode.admits(&version(2, 20), now, Need::Size));
         inode.heard_from(1);
         assert!(inode.admits(&version(2, 20), now, Need::Size));
+    }
+
+    #[test]
+    fn a_smaller_size_is_not_sure_while_a_writer_has_yet_to_wake() {
+        let mut inode = Inode::new(version(1, 10));
+        inode.wrote(10..40, 1, START.next());
+        inode.cut(&version(3, 0), START.next().next());
+        let early = inode.size_check();
+        inode.landed(inode.awaited(0).unwrap());
+        inode.confirm_size(early, 0);
+        assert!(inode.may_reach_past(0));
+        inode.confirm_size(inode.size_check(), 0);
+        assert!(!inode.may_reach_past(0));
+    }
+
+    #[test]
+    fn the_size_does_not_rise_over_bytes_that_a_knock_has_yet_to_clear() {
+        let mut inode = open_with_pages(version(1, 10));
+        inode.begin_knock();
+        assert_eq!(inode.size_for_knock(), 10);
+        inode.tell(&version(2, 20), START);
+        assert!(inode.size_for_knock() == 10 && !inode.may_grow_to(20));
+        inode.end_knock();
+        assert_eq!(inode.size_for_knock(), 20);
     }
 
     #[test]

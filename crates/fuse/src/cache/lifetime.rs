@@ -24,7 +24,11 @@ impl Caches {
     /// The thread has finished with all earlier replies.
     pub fn heard_from(&self, request: &Request) {
         self.names.borrow_mut().heard_from(request.pid);
-        self.with_inode(request.ino, |inode| inode.heard_from(request.pid));
+        let is_own = !self.is_spare(request.node);
+        self.with_inode(request.ino, |inode| {
+            inode.is_built |= is_own;
+            inode.heard_from(request.pid);
+        });
     }
 
     /// The kernel is about to cache an access control list, or that there is none.
@@ -56,7 +60,7 @@ impl Lifetimes<'_> {
             return Duration::ZERO;
         }
         let recorded = self.caches.with_inode(attr.ino, |inode| {
-            inode.uncovered_acl.is_none().then(|| inode.attr_until = end)
+            (inode.uncovered_acl.is_none() && inode.overcounts == 0).then(|| inode.attr_until = end)
         });
         recorded.flatten().map_or(Duration::ZERO, |()| self.until(end))
     }

@@ -60,6 +60,8 @@ pub struct Directory {
     pub evictions_due: Time,
     /// No walk may pass through the directory until the evictions are over.
     pub barred: bool,
+    /// Nor until these changes of our own have been answered.
+    closures: u32,
 }
 
 impl Directory {
@@ -93,7 +95,17 @@ impl Names {
     }
 
     pub fn is_barred(&self, dir: Node) -> bool {
-        self.directories.get(&dir).is_some_and(|directory| directory.barred)
+        self.directories
+            .get(&dir)
+            .is_some_and(|directory| directory.barred || directory.closures > 0)
+    }
+
+    pub fn close(&mut self, dir: Node) {
+        self.directories.entry(dir).or_default().closures += 1;
+    }
+
+    pub fn reopen(&mut self, dir: Node) {
+        self.directories.entry(dir).and_modify(|directory| directory.closures -= 1);
     }
 
     pub fn recalled(&mut self, dir: Node, now: Time) -> &mut Directory {
@@ -190,6 +202,7 @@ impl Names {
             directory.visits.take_if(|(_, last)| now - *last > VISIT_MEMORY);
             !directory.leases.is_empty()
                 || directory.evictions > 0
+                || directory.closures > 0
                 || directory.hot_until > now
                 || directory.visits.is_some()
         });

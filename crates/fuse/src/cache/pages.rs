@@ -5,18 +5,28 @@
 //! read that ends early is answered only once the kernel's size is no larger, because the kernel
 //! pads the page with zeros and would take them for data.
 
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
-use super::{Caches, Inode, Need, Tick};
+use super::{Caches, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late};
 
 /// A closed file up to this size is purged on the spot, in under a millisecond.
 const INLINE_PURGE_MAX: u64 = 4 << 20;
 /// How long a knock may take before another is tried beside it. This doubles each time.
 const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
+
+/// How often padding is dropped before a write is answered. Only a mapping keeps bringing it back.
+const PADDING_TRIES: usize = 64;
+
+/// What to do about a writer that has been answered, and has yet to raise the kernel's size.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writer {
+    Awaited,
+    HeldUp,
+}
 
 /// The right to bring one inode up to date.
 pub struct Turn<'a>(&'a Caches, Ino);
@@ -67,22 +77,62 @@ impl Caches {
         if superseded() {
             return false;
         }
-        self.with_inode(ino, |inode| inode.tell(attr, since));
+        let needs_size = self.with_inode(ino, |inode| {
+            inode.tell(attr, since);
+            inode.needs_size(need)
+        });
         // The door is out of reach only if the mount has been moved, covered or detached.
-        if need == Need::Size && !self.push_size(ino, attr.size).await {
+        if needs_size == Some(true) && !self.push_size(ino, attr.size, Writer::Awaited).await {
             tracing::debug!(%ino, "the kernel's size for an open file could not be confirmed");
         }
         !superseded()
     }
 
-    /// A read has ended early, and the file has these attributes.
-    pub async fn shrink(&self, attr: &Attr) -> Result<(), Errno> {
-        let now = self.tick();
-        self.with_inode(attr.ino, |inode| inode.cut(attr, now));
-        if self.push_size(attr.ino, attr.size).await {
-            return Ok(());
+    /// The kernel clears the rest of the last page in place as the size falls, perhaps under the
+    /// eyes of a reader. So that page goes first, unless the caller's read from `below` on has it.
+    pub async fn purge_last_page(&self, attr: &Attr, below: u64) {
+        if attr.size < below {
+            self.purge_written(attr.ino, attr.size, 1).await;
         }
-        tracing::error!(ino = %attr.ino, "EIO: the kernel would not take a file's smaller size");
+    }
+
+    /// A read of these pages has ended early, at `end`, and the file has these attributes. True if
+    /// it may be answered now.
+    pub async fn shrink(
+        self: &Rc<Self>,
+        attr: &Attr,
+        pages: Range<u64>,
+        end: u64,
+    ) -> Result<bool, Errno> {
+        let (ino, now) = (attr.ino, self.tick());
+        self.with_inode(ino, |inode| inode.cut(attr, now));
+        let is = |test: &dyn Fn(&Inode) -> bool| self.with_inode(ino, |i| test(i)) == Some(true);
+        // Any size will do that is no larger: a larger one may be waiting for this very read.
+        let mut pushing = pin!(self.push_size(ino, 0, Writer::Awaited));
+        let began = self.host.now();
+        let is_pushed = loop {
+            if let Ok(is_pushed) = self.host.timeout(KNOCK_PATIENCE, &mut pushing).await {
+                break is_pushed;
+            }
+            // A writer that is waiting for this read will drop its pages before it raises the size.
+            let writer = || self.with_inode(ino, |inode| inode.writer_of(&pages)).flatten();
+            let has_had_time = || self.host.now() - began > WAKE_MARGIN;
+            if let Some(thread) = writer()
+                && is_held_up(thread).unwrap_or_else(has_had_time)
+            {
+                if pages.end - pages.start > rustix::param::page_size() as u64 {
+                    // It may drop only some. This is read-ahead, so each page is asked for again.
+                    return Err(Errno::AGAIN);
+                }
+                if self.push_size(ino, 0, Writer::HeldUp).await {
+                    return Ok(writer() == Some(thread) && is(&|inode| inode.is_to_end_by(end)));
+                }
+            }
+        };
+        if is_pushed {
+            return Ok(!is(&|inode| inode.may_reach_past(end)));
+        }
+        tracing::error!(%ino, "EIO: the kernel would not take a file's smaller size");
         Err(Errno::IO)
     }
 
@@ -90,28 +140,62 @@ impl Caches {
     ///
     /// A knock that changes the size then waits for the file's reads, one of which may be waiting
     /// for us. A second knock changes nothing, and so returns.
-    async fn push_size(&self, ino: Ino, size: u64) -> bool {
+    async fn push_size(self: &Rc<Self>, ino: Ino, size: u64, writer: Writer) -> bool {
         let give_up = self.host.now() + PATIENCE;
         let (mut knocks, mut patience, mut voided) =
             (FuturesUnordered::new(), KNOCK_PATIENCE, None);
         while self.host.now() < give_up {
+            self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
             let Some(check) = unsure.flatten() else { return true };
             if voided.replace(check.resizes) != Some(check.resizes) {
                 // No reply with an earlier size can land after this.
                 self.device.drop_attr(ino.into());
             }
-            let knock = self.door.knock(ino);
-            knocks.push(async move { (check, knock.await) });
-            match race(knocks.next(), self.host.sleep(patience)).await {
-                Either::Left(Some((check, Some(seen)))) => {
-                    self.with_inode(ino, |inode| inode.confirm_size(check, seen));
+            let awaited = self.with_inode(ino, |inode| inode.awaited(size)).flatten();
+            knocks.push(async move {
+                let seen = self.knock(ino).await?;
+                match awaited.filter(|_| writer == Writer::Awaited) {
+                    Some(late) => self.outwait(ino, seen, late).await.map(|()| false),
+                    None => self.with_inode(ino, |inode| inode.confirm_size(check, seen.size)),
                 }
+            });
+            match race(knocks.next(), self.host.sleep(patience)).await {
+                Either::Left(Some(Some(true))) if writer == Writer::HeldUp => return true,
+                Either::Left(Some(Some(_))) => {}
                 Either::Left(_) => break,
                 Either::Right(()) => patience *= 2,
             }
         }
         false
+    }
+
+    /// Waits until the caller of a change has woken.
+    async fn outwait(&self, ino: Ino, seen: Seen, late: Late) -> Option<()> {
+        let _ = self.host.timeout(STEP_LIMIT, self.door.pass_lock(seen)).await;
+        self.with_inode(ino, |inode| inode.landed(late))
+    }
+
+    /// The knock is counted until it returns, whether or not anyone still waits for it.
+    pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+        let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
+        self.with_inode(ino, Inode::begin_knock);
+        let knock = self.door.knock(ino);
+        self.host.spawn(async move {
+            let _ = sender.send(knock.await);
+            caches.with_inode(ino, Inode::end_knock);
+            caches.progress.notify();
+        });
+        seen.await.ok()?
+    }
+
+    /// A knock that has set a size then clears the page from there on, once that page's read has
+    /// been answered. If the size had risen by then, the zeros would pass for data.
+    async fn may_grow(&self, ino: Ino, end: u64) {
+        let may_grow = || self.with_inode(ino, |inode| inode.may_grow_to(end)) != Some(false);
+        if !may_grow() {
+            let _ = self.host.timeout(STEP_LIMIT, self.progress.until(may_grow)).await;
+        }
     }
 
     /// Starts dropping all of a file's pages, if it has any.
@@ -139,10 +223,31 @@ impl Caches {
     }
 
     /// Drops the pages that a write past the page cache has made wrong. `len` 0 means all the rest.
-    pub async fn purge_written(&self, ino: Ino, offset: u64, len: u64) {
+    async fn purge_written(&self, ino: Ino, offset: u64, len: u64) {
         self.purge_if_closed(ino, |_| true);
         if self.with_inode(ino, |inode| inode.has_pages()) == Some(true) {
             self.page_threads.run(move |device| device.drop_pages(ino, offset, len)).await;
+        }
+    }
+
+    /// As [`Self::purge_written`], for a call that takes the kernel's size to `end` as it wakes.
+    ///
+    /// That need not be the file's size. It may have been truncated since, and the kernel's offset
+    /// for an append may be too high. So no padded page may be left below `end`. Record the new
+    /// size with no await after this, which holds back further reads that end early.
+    pub async fn purge_for_growth(&self, ino: Ino, (offset, len): (u64, u64), end: u64) {
+        let padding = || self.with_inode(ino, |inode| inode.take_padding_below(end)).flatten();
+        let (offset, len) = padding().map_or((offset, len), |from| (from.min(offset), 0));
+        self.purge_written(ino, offset, len).await;
+        let mut turn = None;
+        for _ in 0..PADDING_TRIES {
+            self.may_grow(ino, end).await;
+            let Some(from) = padding() else { return };
+            // New reads now stop at their attributes.
+            if turn.is_none() {
+                turn = Some(self.turn(ino).await);
+            }
+            self.purge_written(ino, from, 0).await;
         }
     }
 
@@ -168,9 +273,18 @@ impl Caches {
     pub fn remove_reader(&self, ino: Ino) {
         self.with_inode(ino, |inode| {
             inode.readers = inode.readers.saturating_sub(1);
+            inode.is_paged &= inode.readers > 0;
             if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0) {
                 self.watch.borrow_mut().remove(slot);
             }
         });
     }
+}
+
+/// Whether a thread is waiting for a lock in the kernel. `None` if we cannot see it.
+fn is_held_up(thread: u32) -> Option<bool> {
+    let status = std::fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
+    // Its state follows its name, which is in brackets.
+    let name_end = status.iter().rposition(|byte| *byte == b')')?;
+    Some(*status.get(name_end + 2)? == b'D')
 }

@@ -15,7 +15,7 @@ use baton_wire::{Ino, ShardId, fs::Kind, token::Token};
 use futures::{FutureExt, future::LocalBoxFuture};
 
 use super::{
-    AFTERLIFE, Caches,
+    AFTERLIFE, Caches, WAKE_MARGIN,
     eviction::{Batch, Manner},
 };
 use crate::kernel::request::Node;
@@ -56,6 +56,7 @@ impl Kernel for Link {
         }
     }
 
+    /// The caller of the change has the inode in hand, so it is not being built.
     fn changed(&self, ino: Ino) {
         if let Some(caches) = self.caches().filter(|caches| !caches.try_drop_attr(ino)) {
             caches.host.clone().spawn(async move { caches.drop_attr(ino).await });
@@ -129,7 +130,9 @@ impl Caches {
         manner: Manner,
     ) -> impl Future<Output = ()> {
         for &ino in &inos {
-            self.try_drop_attr(ino);
+            if self.being_built_in(ino).is_none() {
+                self.try_drop_attr(ino);
+            }
             // A closed file's pages can wait for its next open, and are kept if it is unchanged.
             if self.with_inode(ino, |inode| inode.readers > 0) == Some(true) {
                 self.start_purge(ino);
@@ -166,8 +169,31 @@ impl Caches {
 
     /// Ends when the kernel builds the inode, says that it has forgotten it, or the lifetime ends.
     pub(super) async fn drop_attr(&self, ino: Ino) {
-        while !self.try_drop_attr(ino) {
+        loop {
+            if let Some(dir) = self.being_built_in(ino) {
+                let _ = self.host.timeout(WAKE_MARGIN, self.pass_lock(dir)).await;
+            }
+            if self.try_drop_attr(ino) {
+                return;
+            }
+            // The builder has yet to wake, however long ago it was answered.
+            self.with_inode(ino, |inode| {
+                inode.is_built = false;
+                inode.named_in = inode.named_in.map(|(dir, _)| (dir, self.host.now()));
+            });
             self.host.sleep(RETRY_EVERY).await;
         }
+    }
+
+    /// The directory whose lock a caller holds while it builds the inode, if one may be at it.
+    ///
+    /// The kernel publishes a new inode before it stores the attributes. An invalidation in between
+    /// makes it discard them, and leaves an inode with number 0, no permissions and root as owner.
+    fn being_built_in(&self, ino: Ino) -> Option<Node> {
+        let now = self.host.now();
+        self.with_inode(ino, |inode| {
+            let (dir, at) = inode.named_in.filter(|_| !inode.is_built)?;
+            (at + WAKE_MARGIN > now && inode.attr_until + AFTERLIFE > now).then_some(dir)
+        })?
     }
 }

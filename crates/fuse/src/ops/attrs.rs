@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Need, Tick},
+    cache::{Inode, Need, Tick},
     kernel::{abi, convert, request::Request},
 };
 
@@ -64,9 +64,13 @@ impl Filesystem {
             None => Box::pin(self.client.stat(request.ino)).await?,
         };
         if attr.kind == Kind::Dir {
-            self.caches.unbarred(request.node).await;
+            self.caches.unbarred(request).await;
         }
-        let attr = self.tellable(attr, since, Need::Size).await?;
+        let mut attr = self.tellable(attr, since, Need::Size).await?;
+        while self.caches.is_overcounted(attr.ino) {
+            self.caches.counted_truly(attr.ino).await;
+            attr = self.tellable(attr, since, Need::Size).await?;
+        }
         let lifetimes = self.caches.lifetimes();
         let ttl = lifetimes.of_attr(request.node, &attr, self.client.trust_attr(&attr));
         let with = |ttl| convert::attr_out(convert::attr(&attr), ttl);
@@ -77,6 +81,7 @@ impl Filesystem {
 
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
         let (set, since) = (convert::set_attr(args), self.caches.now());
+        self.caches.with_inode(request.ino, Inode::locked_again);
         let attr = match set.size {
             Some(_) => self.truncate(self.own_file(request)?, set).await?,
             None => {
@@ -84,8 +89,15 @@ impl Filesystem {
                 self.tellable(attr, since, Need::Reply).await?
             }
         };
+        self.answering_with(request, &attr);
         // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
+    }
+
+    /// Call it when a change that has the file's lock is answered with its attributes.
+    pub(super) fn answering_with(&self, request: &Request, attr: &Attr) {
+        let now = self.caches.tick();
+        self.caches.with_inode(attr.ino, |inode| inode.answered_with(attr.size, request.pid, now));
     }
 
     /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.

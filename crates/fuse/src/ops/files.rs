@@ -149,8 +149,11 @@ impl Filesystem {
             let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
             if len == u64::from(args.size)
-                || Box::pin(self.may_end_at(ino, args.offset + len)).await?
+                || Box::pin(self.may_end_at(ino, args, args.offset + len)).await?
             {
+                if len < u64::from(args.size) {
+                    self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
+                }
                 self.poll_unless_covered(ino);
                 return Ok(parts);
             }
@@ -160,18 +163,20 @@ impl Filesystem {
     }
 
     /// Makes sure that the kernel will not read on past `end`. False if the file has grown again.
-    async fn may_end_at(&self, ino: Ino, end: u64) -> Result<bool> {
+    async fn may_end_at(&self, ino: Ino, args: &abi::IoIn, end: u64) -> Result<bool> {
         let overruns = || self.caches.with_inode(ino, |i| i.may_reach_past(end)) == Some(true);
         if !overruns() {
             return Ok(true);
         }
         let since = self.caches.now();
         let attr = self.client.stat(ino).await?;
+        let pages = args.offset..args.offset + u64::from(args.size);
+        self.caches.purge_last_page(&attr, pages.start).await;
         let is_that_short = |inode: &mut Inode| {
             !inode.supersedes(&attr, since) && inode.size_for(&attr, since) <= end
         };
         if self.caches.with_inode(ino, is_that_short) == Some(true) {
-            self.caches.shrink(&attr).await?;
+            return self.caches.shrink(&attr, pages, end).await;
         }
         Ok(!overruns())
     }
@@ -213,6 +218,7 @@ impl Filesystem {
             self.client.write(handle, args.offset, data).await?;
             return self.answer(request, &written);
         }
+        self.caches.with_inode(ino, Inode::locked_again);
         let file = self.drop_privileges(ino, args).await?;
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
@@ -227,11 +233,12 @@ impl Filesystem {
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
-            self.caches.purge_written(ino, wrong_from, wrong_len).await;
+            self.caches.purge_for_growth(ino, (wrong_from, wrong_len), args.offset + len).await;
         }
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
         let now = self.caches.tick();
-        self.caches.with_inode(ino, |inode| inode.wrote_up_to(args.offset + len, request.pid, now));
+        self.caches
+            .with_inode(ino, |inode| inode.wrote(args.offset..args.offset + len, request.pid, now));
         // `pwritev2` can ask this of a single write.
         if args.flags as i32 & libc::O_DSYNC != 0 && !file.flags.has(libc::O_DSYNC) {
             self.client.sync(handle).await?;
@@ -267,6 +274,7 @@ impl Filesystem {
     /// Space is not reserved: chunks are never written in place.
     pub(super) async fn fallocate(&self, request: &Request, args: &abi::FallocateIn) -> Result {
         let (handle, end) = (Handle(args.handle), args.offset.saturating_add(args.len));
+        self.caches.with_inode(request.ino, Inode::locked_again);
         match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
             0 => {}
             libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => {
@@ -276,8 +284,9 @@ impl Filesystem {
         }
         if args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.client.grow(handle, end).await?;
+            self.caches.purge_for_growth(request.ino, (end, 0), end).await;
             let now = self.caches.tick();
-            self.caches.with_inode(request.ino, |inode| inode.wrote_up_to(end, request.pid, now));
+            self.caches.with_inode(request.ino, |inode| inode.wrote(end..end, request.pid, now));
         }
         self.done(request)
     }

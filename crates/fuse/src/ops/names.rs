@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use baton_client::Attempt;
-use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
@@ -13,7 +12,7 @@ use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Door, Lifetimes, Need},
+    cache::{Door, Inode, Lifetimes, Need},
     kernel::{
         abi, convert,
         request::{Node, Op, Request},
@@ -25,13 +24,6 @@ const DOOR_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// How long a change that has been made may be held up to recount a file's names.
 const RECOUNT_LIMIT: Duration = Duration::from_millis(100);
-
-/// The file that the kernel expects a change to take a name from.
-struct Unlinked {
-    ino: Ino,
-    had_token: bool,
-    began: Time,
-}
 
 /// Why a name is being told to the kernel.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,11 +56,13 @@ impl Filesystem {
                 self.answer(request, &convert::attr_out(convert::attr(&Door::attr()), DOOR_TTL))
             }
             Op::Lookup(name) => {
-                let told = |ino| self.caches.with_inode(ino, |inode| *inode.told());
-                let attr = Door::file_named(&name).and_then(told);
-                let attr = attr.filter(|attr| attr.kind == Kind::File).ok_or(Errno::NOENT)?;
+                let told =
+                    |inode: &mut Inode| Attr { size: inode.size_for_knock(), ..*inode.told() };
+                let attr =
+                    Door::file_named(&name).and_then(|ino| self.caches.with_inode(ino, told));
+                let attr = attr.filter(|attr| attr.kind != Kind::Dir).ok_or(Errno::NOENT)?;
                 self.caches.looked_up(attr.ino.into(), &attr);
-                let attr = convert::attr(&attr);
+                let attr = convert::attr(&self.caches.as_counted(&attr));
                 self.answer(
                     request,
                     &convert::entry_out(attr.ino, attr, Duration::ZERO, Duration::ZERO),
@@ -106,7 +100,7 @@ impl Filesystem {
         let can_revoke = occasion != Occasion::Made && self.caches.features.safe_lookup_attrs;
         let attr_ttl =
             lifetimes.of_attr(node, attr, self.client.trust_attr(attr).filter(|_| can_revoke));
-        convert::entry_out(node.0, convert::attr(attr), name_ttl, attr_ttl)
+        convert::entry_out(node.0, convert::attr(&self.caches.as_counted(attr)), name_ttl, attr_ttl)
     }
 
     pub(super) fn answer_entry(
@@ -148,21 +142,23 @@ impl Filesystem {
     }
 
     pub(super) async fn link(&self, request: &Request, node: Node, name: &Name) -> Result {
-        let since = self.caches.now();
-        let attr = self.client.link(self.caches.ino_of(node), request.ino, name).await?;
+        let (ino, since) = (self.caches.ino_of(node), self.caches.now());
+        self.caches.with_inode(ino, Inode::locked_again);
+        let attr = self.client.link(ino, request.ino, name).await?;
         let attr = self.tellable(attr, since, Need::Reply).await?;
+        self.answering_with(request, &attr);
         self.answer_entry(request, name, Some(&attr), Occasion::Made, &[])
     }
 
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
         let victim = self.victim(request, (request.node, name)).filter(|_| directory);
-        let unlinked = self.unlinked(request, (request.node, name)).filter(|_| !directory);
+        let files = self.caches.files_at(request, (request.node, name));
         let removed = self
             .client
             .remove(request.ino, name, directory, attempt(request, victim), request.caller)
             .await;
         removed?;
-        self.correct_links(unlinked, &[(request.node, name)]).await;
+        self.keep_linked(files, &[request.node]).await;
         self.caches.removed((request.node, name));
         self.done(request)
     }
@@ -184,8 +180,7 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let victim =
             self.victim(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
-        let unlinked =
-            self.unlinked(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
+        let files = self.caches.files_at(request, (to_dir, to_name));
         let cached = [
             self.caches.cached_meaning((request.node, name)),
             self.caches.cached_meaning((to_dir, to_name)).filter(|_| mode == RenameMode::Exchange),
@@ -195,32 +190,27 @@ impl Filesystem {
         let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         let places = [(request.node, name), (to_dir, to_name)];
-        self.correct_links(unlinked, &places).await;
+        if mode == RenameMode::Replace {
+            self.keep_linked(files, &[request.node, to_dir]).await;
+        }
         self.caches.renamed(request, places, moved, swapped);
         self.done(request)
     }
 
-    fn unlinked(&self, request: &Request, place: (Node, &Name)) -> Option<Unlinked> {
-        let ino = self.caches.file_at(request, place)?;
-        let had_token = self.client.cached_attr(ino).is_some();
-        Some(Unlinked { ino, had_token, began: self.host().now() })
-    }
-
-    /// Another node may have linked or moved the file since the kernel counted its names.
-    ///
-    /// The change is made, and other nodes will soon see it. So its reply is held up only if the
-    /// kernel has none of its names cached, which is so wherever names are contended.
-    async fn correct_links(&self, unlinked: Option<Unlinked>, places: &[(Node, &Name)]) {
-        let Some(Unlinked { ino, had_token, began }) = unlinked else { return };
-        let in_doubt = self.caches.with_inode(ino, |inode| {
-            inode.told().kind == Kind::File && (!had_token || inode.recalled_at >= Some(began))
-        });
-        if in_doubt == Some(true)
-            && !places.iter().any(|place| self.caches.may_serve(*place))
-            && let Ok(Ok(attr)) = self.host().timeout(RECOUNT_LIMIT, self.client.stat(ino)).await
-            && attr.nlink > 0
-        {
-            self.caches.keep_linked(ino, attr.nlink).await;
+    /// The kernel is about to lower its link count for one of these files. The change was made in
+    /// these directories, and the file's name was in the last.
+    async fn keep_linked(&self, files: Vec<Ino>, dirs: &[Node]) {
+        let (mut closure, dir) = (None, dirs[dirs.len() - 1]);
+        for ino in files {
+            if self.client.cached_attr(ino).is_some_and(|attr| attr.nlink == 0) {
+                continue;
+            }
+            closure.get_or_insert_with(|| self.caches.close(dirs));
+            match self.host().timeout(RECOUNT_LIMIT, self.client.stat(ino)).await {
+                Ok(Err(Errno::STALE) | Ok(Attr { nlink: 0, .. })) => {}
+                Ok(Ok(attr)) => self.caches.overcount(ino, Some(attr.nlink), dir).await,
+                _ => self.caches.overcount(ino, None, dir).await,
+            }
         }
     }
 

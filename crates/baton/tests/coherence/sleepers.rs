@@ -1,0 +1,157 @@
+//! The kernel acts on a reply only when its caller wakes. These races lie in between, so their
+//! callers are made slow to wake.
+
+use std::{
+    fs::{self, File, OpenOptions},
+    io::Write,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::{
+    fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, linkat, statx},
+    thread::{CpuSet, sched_getcpu, sched_setaffinity},
+};
+
+use crate::{
+    common::Cluster,
+    names::directory,
+    pages::{checked_length, pattern, writer},
+    rounds, while_checking,
+};
+
+/// How long the rival of a sleeper keeps their CPU at a time.
+const RIVALS_TURN: Duration = Duration::from_millis(3);
+
+/// Runs the action on a thread that gets its CPU only when a busy rival pauses.
+fn sleepily<T: Send>(action: impl FnOnce() -> T + Send) -> T {
+    let (mut cpu, done) = (CpuSet::new(), AtomicBool::new(false));
+    cpu.set(sched_getcpu());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            sched_setaffinity(None, &cpu).unwrap();
+            while !done.load(SeqCst) {
+                let began = Instant::now();
+                while began.elapsed() < RIVALS_TURN {}
+                thread::sleep(Duration::from_micros(20));
+            }
+        });
+        let sleeper = scope.spawn(|| {
+            sched_setaffinity(None, &cpu).unwrap();
+            // SAFETY: it changes only this thread's scheduling. Waking no longer takes the CPU.
+            unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+            action()
+        });
+        let outcome = sleeper.join();
+        done.store(true, SeqCst);
+        outcome.unwrap()
+    })
+}
+
+fn handle(path: &Path) -> File {
+    rustix::fs::open(path, OFlags::PATH, Mode::empty()).unwrap().into()
+}
+
+#[test]
+fn an_inode_that_is_recalled_while_the_kernel_builds_it_is_not_left_blank() {
+    const FILES: u64 = 100;
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let made: Vec<_> =
+            (0..FILES).map(|n| File::create(there.join(n.to_string())).unwrap()).collect();
+        let inos: Vec<_> = made.into_iter().map(|file| file.metadata().unwrap().ino()).collect();
+        for (n, ino) in inos.into_iter().enumerate() {
+            let [here, there] = [&here, &there].map(|dir| dir.join(n.to_string()));
+            let changed = File::open(there).unwrap();
+            thread::scope(|scope| {
+                scope.spawn(|| rustix::fs::fchmod(&changed, Mode::RWXU).unwrap());
+                let flags = AtFlags::STATX_DONT_SYNC;
+                assert_eq!(statx(CWD, &here, flags, StatxFlags::INO).unwrap().stx_ino, ino);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_file_can_be_linked_while_it_loses_another_name() {
+    let cluster = Cluster::up();
+    let apart = directory(&cluster, u64::MAX);
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        fs::write(there.join("a"), "plate").unwrap();
+        fs::write(there.join("other"), "").unwrap();
+        let file = handle(&here.join("a"));
+        let second_name = || fs::hard_link(there.join("a"), there.join("b")).is_ok();
+        let lose_a = || match round % 2 {
+            0 => fs::remove_file(here.join("a")).unwrap(),
+            _ => fs::rename(here.join("other"), here.join("a")).unwrap(),
+        };
+        let link =
+            |n| linkat(&file, "", CWD, apart[0].join(format!("{round}.{n}")), AtFlags::EMPTY_PATH);
+        let count = || assert!(file.metadata().unwrap().nlink() <= 3);
+        // The second name comes beforehand, or so late that the kernel has not counted it.
+        let is_early = round % 4 < 2 && second_name();
+        let outcome = thread::scope(|scope| {
+            scope.spawn(|| while_checking(&[&count], || sleepily(lose_a)));
+            thread::sleep(Duration::from_micros(round * 397 % 8000));
+            (is_early || second_name()).then(|| {
+                thread::sleep(Duration::from_micros(round * 101 % 3000));
+                link(0)
+            })
+        });
+        // A late second name may have gone to the file that replaced this one.
+        if fs::metadata(there.join("b")).is_ok_and(|b| b.len() > 0) {
+            assert_eq!(outcome, Some(Ok(())), "round {round}");
+            assert_eq!(file.metadata().unwrap().nlink(), 2);
+        }
+    });
+}
+
+#[test]
+fn a_file_that_is_emptied_and_written_again_is_never_padded() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        // The writes come from the readers' mount, and the truncations from there or elsewhere.
+        let nodes = [0, round as usize % 2];
+        let [here, there] = nodes.map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&here, pattern(0, 3976)).unwrap();
+        let (reader, cutter) = (File::open(&here).unwrap(), writer(&there));
+        let mut appender = OpenOptions::new().append(true).open(&here).unwrap();
+        let read = || assert!(checked_length(&reader) < 64 << 10);
+        while_checking(&[&read], || {
+            for change in 0..6 {
+                cutter.set_len(0).unwrap();
+                let ends = [0, 100 + change, 2000 + round % 3000, 9000];
+                sleepily(|| {
+                    for piece in ends.windows(2) {
+                        appender.write_all(&pattern(piece[0], piece[1])).unwrap();
+                    }
+                });
+            }
+        });
+    });
+}
+
+#[test]
+fn a_write_that_wakes_after_a_truncation_does_not_pad_the_file() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&here, [1; 100]).unwrap();
+        let (reader, cutter) = (File::open(&here).unwrap(), writer(&there));
+        let mut appender = OpenOptions::new().append(true).open(&here).unwrap();
+        let read = || {
+            let mut bytes = [0; 32 << 10];
+            let len = std::os::unix::fs::FileExt::read_at(&reader, &mut bytes, 0).unwrap();
+            assert!(!bytes[..len].contains(&0), "a zero among {len} bytes");
+        };
+        let cut = || cutter.set_len(100).unwrap();
+        while_checking(&[&read, &cut], || {
+            sleepily(|| (0..20).for_each(|_| appender.write_all(&[1; 1500]).unwrap()));
+        });
+    });
+}
