@@ -51,6 +51,12 @@ struct Round {
 }
 
 impl Round {
+    fn learn(&mut self, membership: &Membership) {
+        if membership.index > self.membership.index {
+            self.membership = membership.clone();
+        }
+    }
+
     /// Whether all who may know more have answered, or have been waited for long enough.
     fn is_over(&mut self, me: ReplicaId, now: u64) -> bool {
         let (answers, membership) = (&self.answers, &self.membership);
@@ -109,9 +115,7 @@ impl Node {
         let Some(round) = self.round().filter(|round| round.nonce == position.nonce) else {
             return;
         };
-        if position.membership.index > round.membership.index {
-            round.membership = position.membership.clone();
-        }
+        round.learn(&position.membership);
         round.answers.insert(from, (term, position));
         self.carry_on_round();
     }
@@ -140,7 +144,7 @@ impl Node {
             None => {
                 probation.round = Some(Round {
                     nonce: self.host.random(),
-                    membership: self.stored.log.borrow().applied.membership.clone(),
+                    membership: Membership::default(),
                     asked: Replicas::new(),
                     answers: BTreeMap::new(),
                     majority_since: None,
@@ -151,8 +155,10 @@ impl Node {
     }
 
     fn carry_on_round(&mut self) {
-        let (me, now) = (self.me, self.ticks);
+        let (me, now, stored) = (self.me, self.ticks, self.stored.clone());
         let Some(round) = self.round() else { return };
+        // It may have moved on since the round began, as the log was replayed.
+        round.learn(&stored.log.borrow().applied.membership);
         if round.is_over(me, now) {
             return self.end_round();
         }

@@ -4,6 +4,9 @@
 //! flipped bytes or panic on them. So each run of 1,024 pages is preceded by a page of their
 //! CRCs, which keeps the pages aligned. redb never overwrites a page that a commit can reach, and
 //! syncs before it commits, so a page and its CRC need not be written atomically.
+//!
+//! redb's header needs no CRC. In its place is the number of pages that the file has at least,
+//! because redb would take a truncation for a resize that a crash had interrupted.
 
 use std::{
     fmt, io,
@@ -74,6 +77,12 @@ impl CheckedPages {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn least_pages(&self) -> io::Result<u64> {
+        let mut bytes = [0; CRC as usize];
+        self.file.read_at(&mut bytes, 0)?;
+        Ok(u32::from_le_bytes(bytes).into())
+    }
+
     fn writable(&self) -> io::Result<&dyn File> {
         match self.abandoned.load(Ordering::Relaxed) {
             true => Err(io::Error::other("the state file is closed")),
@@ -86,12 +95,6 @@ impl CheckedPages {
 fn locate(page: u64) -> (u64, u64) {
     let run_start = page / RUN * (RUN + 1) * PAGE;
     (run_start + (1 + page % RUN) * PAGE, run_start + page % RUN * CRC)
-}
-
-/// The size of a file of so many pages. A few bytes after them depend on their number, which shows
-/// a truncation: redb would take any whole number of pages for a resize that a crash interrupted.
-fn size_for(pages: u64) -> u64 {
-    if pages == 0 { 0 } else { pages * PAGE + 1 + pages % (PAGE - 1) }
 }
 
 /// The page number is mixed in, so that a write to the wrong place shows too.
@@ -117,18 +120,24 @@ fn damaged(what: String) -> io::Error {
 
 impl redb::StorageBackend for CheckedPages {
     fn len(&self) -> io::Result<u64> {
-        let size = self.file.size()?;
-        let pages = size / PAGE;
-        if size != size_for(pages) {
-            return Err(damaged(format!("the size is wrong: {size} bytes")));
+        let pages = self.file.size()? / PAGE;
+        if pages > 0 && pages < self.least_pages()? {
+            return Err(damaged("the end is missing".into()));
         }
         Ok((pages - pages.div_ceil(RUN + 1)) * PAGE)
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {
-        let pages = len.div_ceil(PAGE);
+        let (file, pages) = (self.writable()?, len.div_ceil(PAGE));
         self.known().truncate(pages as usize);
-        self.writable()?.set_size(size_for(pages + pages.div_ceil(RUN)))
+        let pages = pages + pages.div_ceil(RUN);
+        let note = || file.write_at(&(pages as u32).to_le_bytes(), 0);
+        // Whenever the power goes, the file is no shorter than it says.
+        if pages * PAGE < file.size()? {
+            note().and_then(|()| file.sync()).and_then(|()| file.set_size(pages * PAGE))
+        } else {
+            file.set_size(pages * PAGE).and_then(|()| file.sync()).and_then(|()| note())
+        }
     }
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use baton_consensus::Groups;
+use baton_consensus::{Config, Groups};
 use baton_rpc::Rpc;
 use baton_wire::{NodeId, ReplicaId, Role};
 use baton_world::World;
@@ -135,4 +135,23 @@ fn a_leader_with_an_old_wish_does_not_bring_back_a_voter_that_has_left() {
     cluster.steer_as_of(0, &FOUNDERS);
     cluster.world.run_for(3 * SECOND);
     assert_eq!(voters(&cluster), moved);
+}
+
+/// The newcomer's table is from before the swap, and only its log says that the swap is over.
+#[test]
+fn a_newcomer_and_two_voters_that_never_heard_of_it_recover_from_a_blackout() {
+    let cluster = Cluster::new(6, 1, Config::default());
+    let (_, leader) = cluster.await_leader(0);
+    let [leaving, lost, c, d] = others(leader)[..] else { panic!() };
+    let moved = [leader, lost, c, d, 5];
+    cluster.world.isolate(&[NodeId(c), NodeId(d)]);
+    cluster.start(5);
+    cluster.steer(&moved);
+    cluster.world.run_for(3 * SECOND);
+    cluster.write(0, 3);
+    (0..6).for_each(|node| cluster.world.power_cut(NodeId(node)));
+    cluster.world.heal();
+    [leaving, leader, lost].into_iter().for_each(|node| cluster.replace_disk(node));
+    moved.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle(&moved);
 }
