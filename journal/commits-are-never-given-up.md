@@ -20,3 +20,11 @@ them for garbage, after five minutes.
 
 **What stays unknowable.** A `close` that is itself waiting when the 15 s end gives `EIO`, whatever has become of the data. And
 after a fence, every descriptor that was open for writing fails, on purpose.
+
+## A queue is not a failure
+
+Reading on, we found that only a file's *own* uploads and commits counted as its progress. In the simulator, with 5,000 dirty
+files and disks that take 200 ms, a leader seized the last file's write token after 12 s, and so lost its data. A `close` would
+have failed likewise after 15. Nothing was wrong but the length of the queue. Counting *any* progress on the mount would let a file
+whose shard is gone wait for ever. So a file makes progress when a step that began *before* its own succeeds
+(`client/src/line.rs`): there are only so many of those.

@@ -12,6 +12,7 @@ use baton_wire::{
     token::{Token, WriteToken},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 
 use crate::{
     Client, Result, buffer::Batch, files::File, patience::Patience, request::Abandoned, runs::Runs,
@@ -93,7 +94,7 @@ impl Client {
 
     async fn upload(self, file: Rc<File>, session: SessionId, batch: Rc<Batch>) {
         let stored = loop {
-            match self.store(session, file.ino, &batch.runs).await {
+            match self.in_line(&file, self.store(session, file.ino, &batch.runs)).await {
                 Err(Errno::IO) if self.session_is(session) => self.0.host.sleep(RETRY_PAUSE).await,
                 stored => break stored,
             }
@@ -169,10 +170,12 @@ impl Client {
     ) -> Result<()> {
         let ino = file.ino;
         if batches == 0 {
-            self.release_token(session, token).await;
+            let released = self.release_token(session, token).map(Ok::<_, Errno>);
+            self.in_line(file, released).await?;
         } else {
             let write = Change::Write { ino, extents, mtime, token: Some(token.number), release };
-            let answer = self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write).await?;
+            let submitted = self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write);
+            let answer = self.in_line(file, submitted).await?;
             if answer.outcome == Err(Errno::AGAIN) {
                 self.upload_again(file, token, batches);
                 return Ok(());

@@ -58,7 +58,7 @@ pub(crate) struct File {
     pub(crate) writers: Cell<usize>,
     /// How often buffered data has been lost, and why it last was.
     losses: Cell<(u64, Errno)>,
-    /// Rises whenever some of the buffer has been stored or committed.
+    /// Rises whenever some of the buffer has been stored or committed, or has moved up in line.
     pub(crate) progress: Cell<u64>,
     /// Notified when the buffer changes, and when a closed handle has dropped its locks.
     pub(crate) changed: Signal,

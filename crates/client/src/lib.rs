@@ -18,6 +18,7 @@ mod commit;
 mod detour;
 mod files;
 mod kernel;
+mod line;
 mod locks;
 mod names;
 mod patience;
@@ -95,6 +96,7 @@ struct Mount {
     dirty: Gate,
     /// How many buffered commits have finished.
     commits: Cell<u64>,
+    line: line::Line,
     traffic: RefCell<ShardTraffic>,
 }
 
@@ -120,6 +122,7 @@ impl Client {
             reserved: RefCell::default(),
             files: RefCell::default(),
             commits: Cell::default(),
+            line: Default::default(),
             traffic: RefCell::default(),
         }));
         client.serve_recalls();

@@ -1,12 +1,14 @@
-//! One link is cut, or one kind of message is lost, and nobody gets an error for it.
+//! One link is cut, one kind of message is lost or the disks crawl, and nobody gets an error for it.
 
 use baton_sim::name;
 use baton_wire::{
     Errno, Ino, NodeId,
     fs::{Kind, RenameMode},
     shard::{Answer, Detour, Refusal, Submit},
+    timing::PATIENCE,
 };
-use baton_world::{Envelope, Verdict};
+use baton_world::{DiskFaults, Envelope, Verdict};
+use futures::{StreamExt, future::join, stream};
 
 use crate::script::*;
 
@@ -109,5 +111,28 @@ fn a_writer_that_its_leader_cannot_reach_is_recalled_and_loses_nothing() {
         s.a.write(ino, handle, 3, text(" two")).await.unwrap();
         assert_eq!(s.a.close(handle).await, Ok(()));
         assert_eq!(s.b.get(ino).await.unwrap(), b"one two");
+    });
+}
+
+#[test]
+fn waiting_behind_other_files_on_slow_disks_loses_nothing() {
+    const FILES: usize = 5000;
+    play_once(0, async |s| {
+        let create = async |n: usize| s.a.create(ROOT, &name(&n.to_string()), 0).await.unwrap();
+        let files: Vec<_> = stream::iter(0..FILES).map(create).buffered(64).collect().await;
+        for node in (0..5).map(NodeId) {
+            let latency = 200 * MILLI..200 * MILLI;
+            s.world.set_disk_faults(node, DiskFaults { latency, ..DiskFaults::default() });
+        }
+        for (ino, handle) in &files {
+            s.a.write(*ino, *handle, 0, text("kept")).await.unwrap();
+        }
+        s.world.sleep(SECOND).await;
+        let (&[(closed, handle), (recalled, _)], start) =
+            (files.last_chunk().unwrap(), s.world.now());
+        let outcomes = join(s.a.close(handle), s.b.get(recalled)).await;
+        assert_eq!(outcomes, (Ok(()), Ok(b"kept".into())));
+        assert!(s.world.now() - start > PATIENCE, "the disks were not slow enough");
+        assert_eq!(s.b.get(closed).await.unwrap(), b"kept");
     });
 }
