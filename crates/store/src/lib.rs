@@ -106,6 +106,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         host.spawn_owned(store.clone().scrub()),
         host.spawn_owned(store.clone().compare_with_fellows()),
         host.spawn_owned(store.clone().sweep_orphans()),
+        host.spawn_owned(store.clone().sweep_everything()),
         host.spawn_owned(store.clone().drop_former_trios()),
     ];
 

@@ -16,38 +16,59 @@ const CONDEMN_ATTEMPTS: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The rest after asking about a chunk. It bounds the load that each store puts on the shards.
 const REST_PER_CHUNK: Duration = Duration::from_micros(500);
-/// Passes start this many times per grace period, unless they take longer.
+/// Passes over the young chunks start this many times per grace period.
 const PASSES_PER_GRACE: u32 = 4;
-/// The rest after a pass is at least this many times as long as the pass.
+/// Ages are counted in whole seconds.
+const AGE_ERROR: Duration = Duration::from_secs(2);
+/// The rest after a pass over everything is at least this many times as long as the pass.
 const REST_FACTOR: u32 = 4;
 const DROP_EVERY: Duration = Duration::from_secs(5);
 
 impl Store {
-    /// Finds what fenced, crashed and hedging writers left, and deletions that this store missed.
+    /// Finds what fenced, crashed and hedging writers left, by asking about each chunk as its grace
+    /// period ends. A pass over all of a full disk would take hours to get to them.
     ///
     /// Only a shard can say that a chunk is garbage (I7). The grace period is not for safety: it
     /// keeps the shard from having to refuse a write that was about to be committed.
     pub async fn sweep_orphans(self: Rc<Self>) {
-        let mut took = Duration::ZERO;
+        let (grace, mut last_began) = (self.config.orphan_grace, self.host().now());
         loop {
-            let rest = (self.config.orphan_grace / PASSES_PER_GRACE).max(took * REST_FACTOR);
-            self.host().sleep(rest).await;
-            let started = self.host().now();
-            for trio in self.shelf.trios() {
-                for page in self.pages(trio) {
-                    self.sweep(trio, page).await;
-                }
-            }
-            took = self.host().now() - started;
+            self.host().sleep(grace / PASSES_PER_GRACE).await;
+            let began = self.host().now();
+            self.sweep(grace + (began - last_began) + AGE_ERROR).await;
+            last_began = began;
         }
     }
 
-    async fn sweep(&self, trio: TrioId, page: Vec<Stored>) {
-        let mut by_shard: BTreeMap<ShardId, Vec<ChunkId>> = BTreeMap::new();
-        for Stored { chunk, age } in page {
-            if u64::from(age) > self.config.orphan_grace.as_secs() {
-                by_shard.entry(chunk.id.ino.shard()).or_default().push(chunk.id);
+    /// Finds the deletions that this store missed, and the orphans that no shard could be asked about.
+    pub async fn sweep_everything(self: Rc<Self>) {
+        let mut took = Duration::ZERO;
+        loop {
+            self.host().sleep(self.config.orphan_grace.max(took * REST_FACTOR)).await;
+            let began = self.host().now();
+            self.sweep(Duration::MAX).await;
+            took = self.host().now() - began;
+        }
+    }
+
+    /// Asks about the chunks that are past their grace, and were no older than this at the call.
+    async fn sweep(&self, age_max: Duration) {
+        let began = self.host().now();
+        for trio in self.shelf.trios() {
+            for mut page in self.pages(trio) {
+                let age_max = age_max.saturating_add(self.host().now() - began).as_secs();
+                let ages = self.config.orphan_grace.as_secs() + 1..=age_max;
+                page.retain(|stored| ages.contains(&stored.age.into()));
+                self.sweep_page(trio, page).await;
+                self.host().sleep(Duration::ZERO).await;
             }
+        }
+    }
+
+    async fn sweep_page(&self, trio: TrioId, page: Vec<Stored>) {
+        let mut by_shard: BTreeMap<ShardId, Vec<ChunkId>> = BTreeMap::new();
+        for Stored { chunk, .. } in page {
+            by_shard.entry(chunk.id.ino.shard()).or_default().push(chunk.id);
         }
         for (shard, old) in by_shard {
             for chunks in old.chunks(CONDEMN_MAX) {

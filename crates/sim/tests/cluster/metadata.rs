@@ -1,7 +1,9 @@
 //! Damage to the shards' and the council's files is found and repaired with no operator.
 
+use baton_fsck::Problem;
+use baton_rpc::Rpc;
 use baton_sim::name;
-use baton_wire::{Ino, NodeId, admin::Safety};
+use baton_wire::{Ino, NodeId, Role, admin::Safety, audit::Digest};
 
 use crate::script::{MINUTE, ROOT, SECOND, Stage, big, play_damaging};
 
@@ -79,7 +81,7 @@ fn a_disk_whose_shard_directory_was_emptied_gets_new_replicas() {
         ["shard/log", "shard/state"].into_iter().for_each(|path| delete(stage, node, path));
         // No leader can tell it that its logs are short.
         stage.intercept(baton_world::Verdict::Drop, move |packet| {
-            packet.to.node == node && packet.from.role == baton_wire::Role::Shard
+            packet.to.node == node && packet.from.role == Role::Shard
         });
         stage.start(node);
         stage.world.sleep(5 * SECOND).await;
@@ -103,5 +105,25 @@ fn nodes_keep_their_damaged_files_while_the_cluster_cannot_do_without_them() {
         stage.within(MINUTE, stage.until(|status| status.safety == Safety::Safe)).await;
         stage.heal_and_check(MINUTE).await.unwrap();
         assert!(is_set_aside());
+    });
+}
+
+#[test]
+fn fsck_reports_a_replica_that_differs() {
+    play_damaging(async |stage| {
+        let (liar, operator) = (NodeId(4), stage.operator().clone());
+        stage.world.kill_role(liar, Role::Shard);
+        stage.world.sleep(5 * SECOND).await;
+        Rpc::new(stage.world.host(liar, Role::Shard)).serve(move |_, request: Digest| {
+            let operator = operator.clone();
+            async move {
+                let (index, digest) = operator.call(NodeId(0), &request, SECOND).await.ok()??;
+                Some((index, digest ^ u64::from(request.shard == ROOT.shard())))
+            }
+        });
+        let problems = stage.fsck(&Default::default()).await.unwrap().problems;
+        assert!(
+            matches!(problems[..], [Problem::ReplicasDiffer { shard, .. }] if shard == ROOT.shard())
+        );
     });
 }

@@ -45,6 +45,8 @@ pub struct Script {
     pub failed_disks: RefCell<BTreeSet<NodeId>>,
     /// The chunks that the shard condemns if it is asked.
     pub garbage: RefCell<BTreeSet<ChunkId>>,
+    /// How many chunks the shard has been asked about.
+    pub asked_about: Cell<usize>,
     pub makes_trios: Cell<bool>,
 }
 
@@ -77,6 +79,7 @@ impl Farm {
         farm.start_agent(HEAD);
         let script = farm.script.clone();
         Rpc::new(farm.world.host(HEAD, Role::Shard)).serve(move |_, mut request: Condemn| {
+            script.asked_about.update(|count| count + request.chunks.len());
             request.chunks.retain(|id| script.garbage.borrow().contains(id));
             async { Ok(request.chunks) }
         });

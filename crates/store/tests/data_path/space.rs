@@ -115,3 +115,19 @@ fn a_lone_writer_does_not_fill_its_own_disk_faster_than_the_others() {
     let mean = (0..9).map(|node| farm.used(node)).sum::<usize>() / 9;
     assert!(farm.used(0) < mean + mean / 10, "{} against {mean}", farm.used(0));
 }
+
+/// On a full disk, a pass over everything takes hours.
+#[test]
+fn an_orphan_does_not_wait_for_a_pass_over_the_old_chunks() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let mount = farm.mount(HEAD);
+    mount.write(100, KIB);
+    farm.world.run_for(secs(350));
+    let (orphan, _) = mount.write(1, KIB).remove(0);
+    farm.script.garbage.borrow_mut().insert(orphan.id);
+    farm.world.run_for(secs(300));
+    farm.script.asked_about.set(0);
+    farm.world.run_for(secs(80));
+    assert!(!farm.listed(0, orphan.trio).contains(&orphan));
+    assert!(farm.script.asked_about.get() <= 3);
+}
