@@ -201,3 +201,24 @@ fn an_emptied_state_file_is_replaced_by_a_small_one() {
         }
     }
 }
+
+#[test]
+fn a_state_file_whose_growth_was_interrupted_is_not_taken_for_a_truncated_one() {
+    let (node, config) = (NodeId(0), Config { checkpoint_bytes: 64 * 1024, ..Config::default() });
+    for seed in 0..100 {
+        let world = World::new(seed);
+        let open = || {
+            let host = world.host(node, Role::Shard);
+            world.block_on(Store::open(host, "groups", config.clone())).unwrap()
+        };
+        let store = open();
+        let table = store.resume_or_begin(0, replica(0), &[]).table.clone();
+        world.block_on(store.start_sync().unwrap());
+        (0..500u32).for_each(|number| table.put(&number.to_be_bytes(), vec![1; 500]));
+        world.power_cut_after(node, seed % 10);
+        store.checkpoint_if_due();
+        world.run_for(Duration::from_millis(10));
+        assert!(!world.is_running(node));
+        open();
+    }
+}
