@@ -58,7 +58,7 @@ impl Agent {
         routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
         routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
         routes.add(&[Role::Council], Leader::report);
-        routes.add(&[Role::Admin], Leader::get_status);
+        routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add(&[Role::Admin], Leader::set_standing);
         routes.add(&[Role::Admin], Leader::evict);
