@@ -46,7 +46,7 @@ pub fn start_storage(
             if !is_damage(&cause) {
                 break;
             }
-            tracing::warn!("{cause:#}; it will be rebuilt once the cluster can do without it");
+            tracing::warn!("{cause}; it will be rebuilt once the cluster can do without it");
             cause = salvage(&machine, &storage).await.unwrap_or_else(|error| error);
         }
         tracing::error!(
