@@ -27,6 +27,10 @@ So now each store's receipt for a chunk says how much it holds, and a writer sto
 others and half a percent of its disk. That needs nothing from the council. The price is a third copy over the network. In the
 simulator, a lone writer among nine stores ends within a tenth of the mean; it would have had three times the mean.
 
+**Too few pieces.** When growth from 5 to 40 became a test on real mounts, it stopped with nodes at 0.93 to 1.12 of the mean. All the
+old data was in the first 60 trios, each a fifth of a node's share, and no single move could help. The planner's own test had missed it
+by writing as much again after the growth. When no move is left, a node that is over 8% off now exchanges a trio for a smaller one.
+
 **Leaders.** A new shard leader waits for every mount's window, so moving one just after a death stalls its shard for two
 seconds. Leaders move only after five calm seconds, about one a second for each 32 nodes.
 

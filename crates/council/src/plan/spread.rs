@@ -49,6 +49,9 @@ impl Evening {
                 |site| site.fill(),
                 |layout, from, to| layout.shift_bytes(from, to, mean),
             );
+            if layout.closed_trios == 0 {
+                layout.even_out(|site| site.fill(), |layout, from, to| layout.swap(from, to, mean));
+            }
             self.is_under_way = layout.closed_trios > 0;
         } else {
             layout.even_out(
@@ -91,6 +94,32 @@ impl Layout<'_> {
         let gap = donor.fill() - receiver.fill() - mean * CLOSE_ENOUGH / 4.0;
         let helpful = 1..(gap * receiver.weight.min(donor.weight)).max(0.0) as u64;
         self.shift_best(from, to, |bytes| helpful.contains(&bytes).then(|| bytes.abs_diff(ideal)))
+    }
+
+    /// Exchanges a trio for a smaller one. That is twice the copying, but a cluster that has grown
+    /// has its data in few trios, each too large for a plain move to help.
+    fn swap(&mut self, from: At, to: At, mean: f64) -> bool {
+        let (donor, receiver) = (&self.sites[from], &self.sites[to]);
+        let is_off = (donor.fill() - mean).max(mean - receiver.fill()) > mean * TOO_FAR;
+        if !is_off || !self.may_receive(to) || !self.may_receive(from) {
+            return false;
+        }
+        let gap = (donor.fill() - receiver.fill()) * receiver.weight.min(donor.weight);
+        let sized =
+            |site: &Site| Vec::from_iter(site.trios.iter().map(|&it| (self.bytes_of(it), it)));
+        let (given, taken) = (sized(donor), sized(receiver));
+        let pairs = given.iter().flat_map(|a| taken.iter().map(move |b| (a, b)));
+        // The middle half of the gap, so that every exchange is worth its copying.
+        let helpful = pairs.filter_map(|(&(more, out), &(less, back))| {
+            let miss = (more.checked_sub(less)? as f64 - gap / 2.0).abs();
+            (miss < gap / 4.0).then_some((miss as u64, out, back))
+        });
+        let is_allowed =
+            |(_, out, back): &_| self.can_move(*out, from, to) && self.can_move(*back, to, from);
+        let Some((_, out, back)) = helpful.filter(is_allowed).min() else { return false };
+        self.move_copy(out, from, to);
+        self.move_copy(back, to, from);
+        true
     }
 
     /// Moves the smallest trio, if that evens out the counts and leaves the bytes even.

@@ -375,3 +375,17 @@ fn in_a_large_cluster_trios_are_distinct_and_partners_seldom_repeat() {
         assert!(partners.len() > 44, "{node}: {}", partners.len());
     }
 }
+
+#[test]
+fn data_that_is_all_in_the_first_trios_is_evened_out_too() {
+    for spread in [200, 400, 600, 800] {
+        let mut model = Model::found(5, 5);
+        let size = |trio: &TrioId| (700 + u64::from(trio.0).pow(2) * 37 % spread) << 20;
+        model.sizes = model.map().trios.keys().map(|trio| (*trio, size(trio))).collect();
+        (5..40).for_each(|node| model.register(node, rack(node, 5), TERABYTE));
+        model.run(150);
+        model.settle();
+        model.assert_survives_any_rack();
+        assert!(model.skew() < 0.1, "{spread}: {}", model.skew());
+    }
+}
