@@ -28,3 +28,6 @@ files and disks that take 200 ms, a leader seized the last file's write token af
 have failed likewise after 15. Nothing was wrong but the length of the queue. Counting *any* progress on the mount would let a file
 whose shard is gone wait for ever. So a file makes progress when a step that began *before* its own succeeds
 (`client/src/line.rs`): there are only so many of those.
+
+The same seizure also ran while the whole council was away. Mounts send nothing then and no lease ends, so a holder lost its data
+for keeping to the rules. That time no longer counts.

@@ -234,6 +234,10 @@ impl Leader {
             {
                 (progress, progress_at) = (Some(now), self.host().now());
             }
+            // Without the council the holder may send nothing, and its lease does not run either.
+            if self.map.is_cut_off() {
+                progress_at = self.host().now();
+            }
             self.host().sleep_until(pause).await;
         }
         let (shard, ino) = (self.shard, token.ino);

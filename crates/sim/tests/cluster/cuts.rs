@@ -2,10 +2,10 @@
 
 use baton_sim::name;
 use baton_wire::{
-    Errno, Ino, NodeId,
+    Errno, Ino, NodeId, Role,
     fs::{Kind, RenameMode},
     shard::{Answer, Detour, Refusal, Submit},
-    timing::PATIENCE,
+    timing::{CUT_OFF, PATIENCE},
 };
 use baton_world::{DiskFaults, Envelope, Verdict};
 use futures::{StreamExt, future::join, stream};
@@ -134,5 +134,23 @@ fn waiting_behind_other_files_on_slow_disks_loses_nothing() {
         assert_eq!(outcomes, (Ok(()), Ok(b"kept".into())));
         assert!(s.world.now() - start > PATIENCE, "the disks were not slow enough");
         assert_eq!(s.b.get(closed).await.unwrap(), b"kept");
+    });
+}
+
+/// Mounts send nothing after `CUT_OFF` without the council, so a holder cannot be blamed.
+#[test]
+fn no_write_token_is_seized_while_the_council_is_away() {
+    play(async |s| {
+        let (ino, handle) = s.a.create(ROOT, &name("f"), 0).await.unwrap();
+        s.intercept(Verdict::Drop, |packet| packet.from.node == A);
+        s.a.write(ino, handle, 0, text("kept")).await.unwrap();
+        (0..5).for_each(|node| s.world.pause_role(NodeId(node), Role::Council));
+        s.world.timeout(CUT_OFF, s.b.get(ino)).await;
+        s.release();
+        s.world.sleep(30 * SECOND).await;
+        (0..5).for_each(|node| s.world.resume_role(NodeId(node), Role::Council));
+        s.world.sleep(5 * SECOND).await;
+        assert_eq!((s.a.close(handle).await, s.expiries().await), (Ok(()), 0));
+        assert_eq!(s.b.get(ino).await.unwrap(), b"kept");
     });
 }
