@@ -28,7 +28,7 @@ pub fn writer(path: &Path) -> File {
     OpenOptions::new().write(true).open(path).unwrap()
 }
 
-fn write_durably(file: &File, offset: u64, bytes: &[u8]) {
+pub fn write_durably(file: &File, offset: u64, bytes: &[u8]) {
     file.write_all_at(bytes, offset).unwrap();
     file.sync_data().unwrap();
 }

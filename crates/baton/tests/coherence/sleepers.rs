@@ -17,9 +17,10 @@ use rustix::{
 };
 
 use crate::{
+    Progress,
     common::Cluster,
     names::directory,
-    pages::{checked_length, pattern, writer},
+    pages::{checked_length, pattern, write_durably, writer},
     rounds, while_checking,
 };
 
@@ -152,6 +153,32 @@ fn a_write_that_wakes_after_a_truncation_does_not_pad_the_file() {
         let cut = || cutter.set_len(100).unwrap();
         while_checking(&[&read, &cut], || {
             sleepily(|| (0..20).for_each(|_| appender.write_all(&[1; 1500]).unwrap()));
+        });
+    });
+}
+
+#[test]
+fn a_chmod_that_wakes_late_does_not_bring_an_old_size_back() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, pattern(0, 6000)).unwrap();
+        let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+        let (changes, size_after) = (Progress::at(0), |n: u64| [6000, 4096][n as usize % 2]);
+        let read = || {
+            let before = changes.done.load(SeqCst);
+            let len = checked_length(&reader);
+            assert!(changes.begun.load(SeqCst) > before || len == size_after(before), "{len} bytes");
+        };
+        let chmod = || sleepily(|| rustix::fs::fchmod(&reader, Mode::RWXU).unwrap());
+        while_checking(&[&read, &chmod], || {
+            for change in 1..=12 {
+                changes.step(change, || match size_after(change) {
+                    4096 => writer.set_len(4096).unwrap(),
+                    size => write_durably(&writer, 4096, &pattern(4096, size)),
+                });
+                thread::sleep(RIVALS_TURN);
+            }
         });
     });
 }
