@@ -265,6 +265,7 @@ impl Inode {
     /// The kernel grows the file by itself when a write is answered, but only once the writer wakes.
     pub fn wrote(&mut self, Range { start, end }: Range<u64>, thread: u32, now: Tick) {
         self.written_at = now;
+        self.outgrow_knocks(end);
         self.told.size = self.told.size.max(end);
         self.ceiling = self.ceiling.max(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
@@ -274,6 +275,12 @@ impl Inode {
     /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
     pub fn answered_with(&mut self, size: u64, thread: u32, now: Tick) {
         self.late = Some(Late { thread, answered: now, sizes: (size, size), drops_from: u64::MAX });
+        self.outgrow_knocks(size);
+    }
+
+    /// If our own change could not wait for a knock, the next must not take its bytes away again.
+    fn outgrow_knocks(&mut self, size: u64) {
+        self.knocked_down_to = self.knocked_down_to.map(|cap| cap.max(size));
     }
 
     /// The reply that must land before the kernel's size can be known, if there is one.

@@ -191,7 +191,7 @@ impl Caches {
 
     /// A knock that has set a size then clears the page from there on, once that page's read has
     /// been answered. If the size had risen by then, the zeros would pass for data.
-    async fn may_grow(&self, ino: Ino, end: u64) {
+    pub async fn may_grow(&self, ino: Ino, end: u64) {
         let may_grow = || self.with_inode(ino, |inode| inode.may_grow_to(end)) != Some(false);
         if !may_grow() {
             let _ = self.host.timeout(STEP_LIMIT, self.progress.until(may_grow)).await;

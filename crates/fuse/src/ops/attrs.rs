@@ -111,6 +111,7 @@ impl Filesystem {
             }
         });
         let attr = self.client.set_attr(ino, set).await?;
+        self.caches.may_grow(ino, attr.size).await;
         let now = self.caches.tick();
         self.caches.with_inode(ino, |inode| inode.cut(&attr, now));
         Ok(attr)
