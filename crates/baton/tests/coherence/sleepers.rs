@@ -168,7 +168,10 @@ fn a_chmod_that_wakes_late_does_not_bring_an_old_size_back() {
         let read = || {
             let before = changes.done.load(SeqCst);
             let len = checked_length(&reader);
-            assert!(changes.begun.load(SeqCst) > before || len == size_after(before), "{len} bytes");
+            assert!(
+                changes.begun.load(SeqCst) > before || len == size_after(before),
+                "{len} bytes"
+            );
         };
         let chmod = || sleepily(|| rustix::fs::fchmod(&reader, Mode::RWXU).unwrap());
         while_checking(&[&read, &chmod], || {
