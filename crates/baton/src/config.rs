@@ -117,9 +117,18 @@ impl Config {
     }
 
     pub fn load(path: &Path) -> Result<Self> {
+        Self::from_text(&Self::read(path)?, path)
+    }
+
+    pub fn read(path: &Path) -> Result<String> {
+        fs::read_to_string(path).with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// `path` is where the text came from.
+    pub fn from_text(text: &str, path: &Path) -> Result<Self> {
         let load = || -> Result<Self> {
-            let mut config = Self::parse(&fs::read_to_string(path)?)?;
-            let path = fs::canonicalize(path)?;
+            let mut config = Self::parse(text)?;
+            let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
             let dir = path.parent().unwrap_or(&path);
             let paths = [&mut config.data_dir, &mut config.credentials];
             for path in paths.into_iter().chain(&mut config.mount) {

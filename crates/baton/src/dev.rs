@@ -67,6 +67,14 @@ pub enum Verb {
     Resume(Nodes),
     /// Start nodes afresh, killing them first if they are running
     Restart(Nodes),
+    /// Restart running nodes in place, one after another, keeping their open files
+    Reload {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// Run this from now on [default: the file that each was started from]
+        #[arg(long, value_name = "FILE")]
+        binary: Option<PathBuf>,
+    },
     /// Empty the disks of stopped nodes
     Wipe(Nodes),
     /// Cut nodes off from the rest, as one group, by dropping packets (needs root and nftables)
@@ -100,7 +108,7 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    fn apply(&self, verb: fn(&Cluster, &[usize]) -> Result<()>) -> Result<()> {
+    fn apply(&self, verb: impl FnOnce(&Cluster, &[usize]) -> Result<()>) -> Result<()> {
         let cluster = Cluster::open(&self.dir)?;
         verb(&cluster, &cluster.select(&self.nodes)?)
     }
@@ -115,6 +123,9 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
         Verb::Pause(nodes) => nodes.apply(faults::pause),
         Verb::Resume(nodes) => nodes.apply(faults::resume),
         Verb::Restart(nodes) => nodes.apply(faults::restart),
+        Verb::Reload { nodes, binary } => {
+            nodes.apply(|cluster, nodes| lifecycle::reload(cluster, nodes, binary.as_deref()))
+        }
         Verb::Wipe(nodes) => nodes.apply(faults::wipe),
         Verb::Isolate(nodes) => nodes.apply(firewall::isolate),
         Verb::Cut { dir, from, to, one_way } => {

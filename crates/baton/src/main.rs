@@ -46,6 +46,8 @@ enum Command {
     Join(enrol::JoinArgs),
     /// Run this machine's node, until SIGTERM
     Node(node::Args),
+    /// Restart this machine's node in place, for a new release or new settings
+    Reload(node::control::Args),
     /// Say whether the data is safe, what is wrong and what to do
     Status(status::Args),
     /// Show the busiest files, directories, shards and nodes, live
@@ -81,6 +83,7 @@ fn main() -> ExitCode {
         Command::Invite(args) => enrol::invite(&args),
         Command::Join(args) => enrol::join(&args),
         Command::Node(args) => node::run(&args),
+        Command::Reload(args) => node::control::run(&args),
         Command::Status(args) => status::run(&args),
         Command::Top(args) => top::run(&args),
         Command::Explain(args) => explain::run(&args),

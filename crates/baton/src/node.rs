@@ -1,17 +1,27 @@
 //! `baton node`: the one process that each machine runs.
 
+pub mod control;
+mod ending;
 mod roles;
+pub mod successor;
 mod web;
 
-use std::{io, path::PathBuf, process::ExitCode, sync::Arc};
+use std::{
+    io,
+    path::PathBuf,
+    process::ExitCode,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
-use baton_os::{DataDir, Listener, Machine, Rights};
+use baton_os::{Credentials, DataDir, Listener, Machine, Rights};
 use baton_rpc::Rpc;
 use baton_wire::Role;
-use futures::{FutureExt, future::select_all};
-use tokio::signal::unix::{SignalKind, signal};
+use futures::{FutureExt, channel::mpsc, future::select_all};
 
+use self::ending::Node;
 use crate::{
     admin::Admin,
     config::{self, Config},
@@ -20,9 +30,21 @@ use crate::{
 
 /// What the log says when the storage roles have had to stop. The runbook quotes it.
 pub const STOPPED_STORING: &str = "this node has stopped storing data";
+/// How long a stand-in that has handed over may take to exit.
+const EXIT_PATIENCE: Duration = Duration::from_secs(5);
+const EXIT_POLL: Duration = Duration::from_millis(10);
+
+const SIGNALS: &str = "\
+Signals:
+  TERM, INT  save buffered writes, unmount, free this node's locks, and exit
+  HUP        restart in place, as `baton reload` does; open files keep working
+  USR2       exit, and leave the mount for the next `baton node`, as `systemctl restart` does
+  QUIT       unmount and exit at once
+
+Set BATON_LOG=debug for a fuller log.";
 
 #[derive(clap::Args)]
-#[command(after_help = "Set BATON_LOG=debug for a fuller log.")]
+#[command(after_help = SIGNALS)]
 pub struct Args {
     /// The node's configuration file
     #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
@@ -33,81 +55,120 @@ pub struct Args {
     /// Where to write the pid of the process that watches over the mount
     #[arg(long, value_name = "FILE")]
     supervisor_pid_file: Option<PathBuf>,
+    /// Only say whether this could take over from a node that gives this account of itself
+    #[arg(long, hide = true)]
+    could_succeed: Option<String>,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    let (text, is_stand_in) = successor::settings(&args.config)?;
+    let mut config = Config::from_text(&text, &args.config)?;
+    config.mount = args.mount.clone().or(config.mount);
+    let credentials = config.load_credentials()?;
+    if let Some(account) = &args.could_succeed {
+        return successor::vet_self(&config, &credentials, account);
+    }
     logging::start("info");
     logging::end_process_on_panic();
-    let mut config = Config::load(&args.config)?;
-    config.mount = args.mount.clone().or(config.mount);
+    successor::name_process();
     baton_os::raise_priority();
     baton_os::raise_file_limit();
 
-    let disk = DataDir::lock(&config.data_dir)
-        .with_context(|| format!("cannot use the data directory {}", config.data_dir.display()))?;
-    let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
-    let machine = Machine::new(&config.load_credentials()?, source, Arc::new(disk))?;
-    let listener = machine
-        .listen(config.listen)
-        .with_context(|| format!("cannot listen on {}", config.listen))?;
-
+    let (machine, listener) = occupy(&config, &credentials, is_stand_in)?;
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
+        let rpc = Rpc::new(host.clone());
         if let Some(address) = config.http {
-            let admin = Admin::new(Rpc::new(host.clone()), &config.seeds_for(machine.identity()));
+            let admin = Admin::new(rpc.clone(), &config.seeds_for(machine.identity()));
             let site =
                 web::Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
             host.spawn(site.serve(address));
         }
-        serve(args, &config, &machine, listener).await
+        let (orders, obeyed) = mpsc::channel(0);
+        let node = Node {
+            rpc,
+            orders,
+            stores: machine.identity().rights == Rights::Storage,
+            mountpoint: config.mount.clone(),
+            owner: control::owner(&credentials),
+            account: successor::account(&config, &credentials),
+            binary: std::env::current_exe()?,
+            is_stand_in,
+        };
+        let mount = config.mount.clone().map(|mountpoint| {
+            let supervisor = successor::supervisor(args, &text, node.owner)?;
+            io::Result::Ok(baton_fuse::Options {
+                mountpoint,
+                supervisor,
+                only_inherit: is_stand_in,
+            })
+        });
+        serve(node, &config, &machine, listener, mount.transpose()?.map(|it| (it, obeyed))).await
     })??;
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn supervise() -> Result<ExitCode> {
-    baton_fuse::supervise()?;
+    logging::start("info");
+    successor::name_process();
+    baton_fuse::supervise(successor::stand_in()?)?;
     Ok(ExitCode::SUCCESS)
 }
 
-async fn serve(args: &Args, config: &Config, machine: &Machine, listener: Listener) -> Result<()> {
-    let identity = machine.identity();
-    let stores = identity.rights == Rights::Storage;
-    anyhow::ensure!(stores || config.mount.is_some(), "a workstation needs `mount` in its file");
-    let stop = stop_signal()?;
-    tracing::info!(node = %identity.node, version = env!("CARGO_PKG_VERSION"), stores, "starting");
+/// Takes the data directory and the port, from a stand-in if need be.
+fn occupy(
+    config: &Config,
+    credentials: &Credentials,
+    is_stand_in: bool,
+) -> Result<(Machine, Listener)> {
+    let attempt = || {
+        let disk = DataDir::lock(&config.data_dir).with_context(|| {
+            format!("cannot use the data directory {}", config.data_dir.display())
+        })?;
+        let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
+        let machine = Machine::new(credentials, source, Arc::new(disk))?;
+        let listener = machine.listen(config.listen);
+        Ok((machine, listener.with_context(|| format!("cannot listen on {}", config.listen))?))
+    };
+    let mut outcome = attempt();
+    if outcome.is_err() && !is_stand_in && control::displace_stand_in(credentials) {
+        let deadline = Instant::now() + EXIT_PATIENCE;
+        while outcome.is_err() && Instant::now() < deadline {
+            thread::sleep(EXIT_POLL);
+            outcome = attempt();
+        }
+    }
+    outcome
+}
+
+async fn serve(
+    node: Node,
+    config: &Config,
+    machine: &Machine,
+    listener: Listener,
+    mount: Option<(baton_fuse::Options, mpsc::Receiver<baton_fuse::Order>)>,
+) -> Result<()> {
+    let stores = node.stores;
+    anyhow::ensure!(stores || mount.is_some(), "a workstation needs `mount` in its file");
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(node = %machine.identity().node, version, stores, "starting");
+    if node.is_stand_in {
+        tracing::error!(pid = std::process::id(), "{}", successor::STANDING_IN);
+    }
 
     // The first of these to finish ends the process.
-    let mut duties = vec![stop.map(Ok).boxed_local()];
+    let mut duties = vec![node.await_ending()?.boxed_local()];
     if stores {
         duties.push(roles::start_storage(config, machine)?.boxed_local());
     }
-    if let Some(path) = &config.mount {
-        let mut options = baton_fuse::Options::new(path.clone());
-        options.supervisor = Some(baton_fuse::Supervisor {
-            program: std::env::current_exe()?,
-            args: vec!["supervise".into()],
-            pid_file: args.supervisor_pid_file.clone(),
-        });
-        duties.push(roles::start_mount(config, machine, options)?.boxed_local());
+    if let Some((options, orders)) = mount {
+        duties.push(roles::start_mount(config, machine, options, orders)?.boxed_local());
     }
     duties.push(listener.serve().map(|result| Ok(result.map(drop)?)).boxed_local());
 
     let (result, _, still_running) = select_all(duties).await;
-    if let (Ok(()), Some(path)) = (&result, &config.mount)
-        && let Err(error) = baton_fuse::unmount(path)
-    {
-        tracing::warn!(%error, "cannot unmount {}", path.display());
-    }
     tracing::info!("stopping");
-    // Everything acknowledged is already on disk, so the roles need no time to wind up.
+    // Everything acknowledged is already on disk, so the storage roles need no time to wind up.
     std::mem::forget(still_running);
     result
-}
-
-fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        baton_host::race(terminate.recv(), interrupt.recv()).await;
-    })
 }

@@ -105,6 +105,15 @@ impl Chunks {
         self.0.writer.put(session, ino, &parts).await
     }
 
+    /// The number in the next chunk's name. A session's numbers must only rise.
+    pub fn next_number(&self) -> u64 {
+        self.0.writer.next_seq.get()
+    }
+
+    pub fn number_from(&self, next: u64) {
+        self.0.writer.next_seq.set(next);
+    }
+
     /// Gives exactly these bytes of the chunk, verified. It is ready at once if they are cached.
     pub async fn get(
         &self,

@@ -49,7 +49,7 @@ pub struct Writer {
     hedger: Hedger,
     fills: Fills,
     in_flight: Gate,
-    next_seq: Cell<u64>,
+    pub next_seq: Cell<u64>,
     last_success: Cell<Time>,
 }
 

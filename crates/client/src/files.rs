@@ -15,16 +15,18 @@ use baton_wire::{
     token::{Census, Token, WriteToken},
 };
 
-use crate::{Client, Result, buffer::Buffer, locks::HeldLocks, read_ahead::ReadAhead};
+use serde::{Deserialize, Serialize};
+
+use crate::{Client, OpenHandle, Result, buffer::Buffer, locks::HeldLocks, read_ahead::ReadAhead};
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
 const FIRST_READ: u64 = 16 << 20;
 const KEEP_ALIVE_BATCH: usize = 4096;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handle(pub u64);
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
     pub write: bool,
     /// Every write is durable when it returns.
@@ -36,7 +38,7 @@ pub(crate) struct Files {
     /// A file lives as long as a handle, a call or a commit refers to it.
     by_ino: Map<Ino, Weak<File>>,
     handles: Map<Handle, Rc<Open>>,
-    last_handle: u64,
+    pub(crate) last_handle: u64,
     /// The size of `by_ino` at which its dead entries are next cleared out.
     tidy_at: usize,
 }
@@ -115,12 +117,35 @@ impl File {
 impl Files {
     pub(crate) fn open(&mut self, file: Rc<File>, access: Access) -> Handle {
         self.last_handle += 1;
+        self.insert(Handle(self.last_handle), file, access);
+        Handle(self.last_handle)
+    }
+
+    pub(crate) fn reopen(&mut self, file: Rc<File>, open: OpenHandle) {
+        self.insert(open.handle, file, open.access);
+        self.handles[&open.handle].fenced.set(open.has_failed);
+    }
+
+    fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
         file.writers.update(|writers| writers + usize::from(access.write));
         let (fenced, appends, read_ahead) = Default::default();
         let losses_before = file.losses.get().0;
         let open = Open { file, access, losses_before, fenced, appends, read_ahead };
-        self.handles.insert(Handle(self.last_handle), Rc::new(open));
-        Handle(self.last_handle)
+        self.handles.insert(handle, Rc::new(open));
+    }
+
+    pub(crate) fn open_handles(&self) -> Vec<OpenHandle> {
+        let describe = |(&handle, open): (_, &Rc<Open>)| OpenHandle {
+            handle,
+            ino: open.file.ino,
+            access: open.access,
+            has_failed: open.check().is_err(),
+        };
+        self.handles.iter().map(describe).collect()
+    }
+
+    pub(crate) fn file_of(&self, handle: Handle) -> Option<Rc<File>> {
+        self.handles.get(&handle).map(|open| open.file.clone())
     }
 
     pub(crate) fn all(&self) -> Vec<Rc<File>> {
@@ -128,16 +153,19 @@ impl Files {
     }
 
     /// The session has expired. A lock belongs to a process rather than to a handle, so every
-    /// handle on a locked file may have relied on it.
-    pub(crate) fn fence(&mut self) {
+    /// handle on a locked file may have relied on it. Writers carry on if all that they wrote
+    /// `was_saved` at a handover.
+    pub(crate) fn fence(&mut self, was_saved: bool) {
         for open in self.handles.values() {
-            if open.access.write || !open.file.locks.borrow().is_empty() {
+            if (open.access.write && !was_saved) || !open.file.locks.borrow().is_empty() {
                 open.fenced.set(true);
             }
         }
         for file in self.all() {
             file.locks.take();
-            file.lose_buffer(Errno::IO);
+            if !was_saved {
+                file.lose_buffer(Errno::IO);
+            }
         }
     }
 }
@@ -245,17 +273,21 @@ impl Client {
     pub(crate) async fn keep_orphans_alive(self) {
         loop {
             self.0.host.sleep(KEEP_ALIVE_EVERY).await;
-            let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-            for file in self.0.files.borrow().all() {
-                by_shard.entry(file.ino.shard()).or_default().push(file.ino);
-            }
-            for (shard, inos) in by_shard {
-                self.spawn(|client| async move {
-                    for batch in inos.chunks(KEEP_ALIVE_BATCH) {
-                        let _ = client.ask(shard, Query::KeepAlive { inos: batch.to_vec() }).await;
-                    }
-                });
-            }
+            self.send_keep_alives();
+        }
+    }
+
+    pub(crate) fn send_keep_alives(&self) {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for file in self.0.files.borrow().all() {
+            by_shard.entry(file.ino.shard()).or_default().push(file.ino);
+        }
+        for (shard, inos) in by_shard {
+            self.spawn(|client| async move {
+                for batch in inos.chunks(KEEP_ALIVE_BATCH) {
+                    let _ = client.ask(shard, Query::KeepAlive { inos: batch.to_vec() }).await;
+                }
+            });
         }
     }
 }

@@ -10,6 +10,7 @@
 //! | a request to a shard, and its retries | `request`, `detour`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
+//! | a restart of the daemon under open files | `handover` |
 
 mod attrs;
 mod buffer;
@@ -17,6 +18,7 @@ mod cache;
 mod commit;
 mod detour;
 mod files;
+mod handover;
 mod kernel;
 mod line;
 mod locks;
@@ -42,6 +44,7 @@ use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{Errno, ShardId, activity::ShardTraffic, council::Usage, token::Token};
 
 pub use files::{Access, Handle};
+pub use handover::{Handover, OpenHandle};
 pub use kernel::{Kernel, NoKernel};
 pub use names::Listing;
 pub use second_try::Attempt;
@@ -92,6 +95,7 @@ struct Mount {
     reserved: RefCell<second_try::Reserved>,
 
     files: RefCell<files::Files>,
+    waiters: RefCell<handover::Waiters>,
     /// One unit for each buffered byte.
     dirty: Gate,
     /// How many buffered commits have finished.
@@ -121,6 +125,7 @@ impl Client {
             renames: RefCell::default(),
             reserved: RefCell::default(),
             files: RefCell::default(),
+            waiters: RefCell::default(),
             commits: Cell::default(),
             line: Default::default(),
             traffic: RefCell::default(),

@@ -11,13 +11,16 @@ use baton_wire::{
     timing::HOLD,
     token::AwaitReleases,
 };
+use serde::{Deserialize, Serialize};
 
-use crate::{Client, Handle, Result, files::File, patience::Patience, request::unexpected};
+use crate::{
+    Client, Handle, Result, files::File, handover::Waiter, patience::Patience, request::unexpected,
+};
 
 type Owner = (LockFamily, u64);
 
 /// The locks that this mount holds on one file, or may hold.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct HeldLocks {
     by_owner: BTreeMap<Owner, Held>,
     /// The tickets of waiters whose callers have given up. They may be in the queue still.
@@ -26,6 +29,7 @@ pub(crate) struct HeldLocks {
     grants: u64,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Held {
     /// The handle through which the owner last locked.
     handle: Handle,
@@ -102,6 +106,10 @@ impl Client {
         wait: bool,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
+        if let Some((file, waiter)) = self.inherited_waiter(handle, &lock).await {
+            let outcome = self.await_lock(file.ino, waiter, interrupted).await;
+            return self.note_outcome(&file, waiter, true, 0, outcome);
+        }
         let open = self.handle(handle)?;
         let file = &open.file;
         self.await_releases(file).await?;
@@ -112,20 +120,49 @@ impl Client {
         self.cancel_strays(session, file).await?;
         let (ino, pending) = (file.ino, self.begin(session, file.ino.shard(), Vec::new()));
         let (ticket, grants) = (ticket(session, pending.seq), file.locks.borrow().grants);
+        let waiter = Waiter { handle, lock, session, ticket };
         let outcome = match self.finish(pending, Change::Lock { ino, lock, wait }).await {
             Ok(Answer { outcome: Ok(Detail::Queued { .. }), .. }) => {
-                self.await_lock(session, ino, ticket, interrupted).await
+                self.await_lock(ino, waiter, interrupted).await
             }
             Ok(answer) => answer.outcome.map(drop),
             Err(abandoned) => Err(abandoned.into()),
         };
+        self.note_outcome(file, waiter, wait, grants, outcome)
+    }
+
+    /// This call's place in the queue, if it had one before a restart and the session has lasted.
+    async fn inherited_waiter(&self, handle: Handle, lock: &Lock) -> Option<(Rc<File>, Waiter)> {
+        let waiter = self.0.waiters.borrow_mut().claim(handle, lock)?;
+        let file = self.0.files.borrow().file_of(handle)?;
+        let _may_not_know_yet = self.session().await;
+        self.session_is(waiter.session).then_some((file, waiter))
+    }
+
+    pub(crate) fn inherit_locks(&self, session: SessionId, ino: Ino, locks: HeldLocks) {
+        locks.strays.iter().for_each(|ticket| self.cancel_later(session, ino, *ticket));
+        self.file(ino).locks.replace(locks);
+    }
+
+    fn cancel_later(&self, session: SessionId, ino: Ino, ticket: u64) {
+        let cancel = Change::CancelLock { ino, ticket };
+        self.spawn(|client| async move { client.insist(session, ino, cancel).await });
+    }
+
+    fn note_outcome(
+        &self,
+        file: &File,
+        Waiter { handle, lock, session, ticket }: Waiter,
+        wait: bool,
+        grants: u64,
+        outcome: Result<()>,
+    ) -> Result<()> {
         if !self.session_is(session) {
             return Err(Errno::IO);
         }
         if wait && outcome == Err(Errno::IO) {
             file.locks.borrow_mut().strays.push(ticket);
-            let cancel = Change::CancelLock { ino, ticket };
-            self.spawn(|client| async move { client.insist(session, ino, cancel).await });
+            self.cancel_later(session, file.ino, ticket);
         }
         // After `EIO` the lock may be ours all the same, so a close must try to release it.
         if outcome.is_ok() || (outcome == Err(Errno::IO) && lock.mode != LockMode::Unlock) {
@@ -192,13 +229,16 @@ impl Client {
 
     async fn await_lock(
         &self,
-        session: SessionId,
         ino: Ino,
-        ticket: u64,
+        waiter: Waiter,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
+        let Waiter { session, ticket, .. } = waiter;
+        self.0.waiters.borrow_mut().queued.insert(ticket, waiter);
         let granted = self.ask(ino.shard(), Query::AwaitLock { ino, ticket });
-        if let Either::Left(answer) = race(granted, interrupted).await {
+        let ending = race(granted, interrupted).await;
+        self.0.waiters.borrow_mut().queued.remove(&ticket);
+        if let Either::Left(answer) = ending {
             return answer.map(drop).map_err(|_| Errno::IO);
         }
         let pending = self.begin(session, ino.shard(), Vec::new());

@@ -179,6 +179,14 @@ impl Client {
         Pending { client: self, channel, touched, seq }
     }
 
+    /// Goes on with a predecessor's numbering. All of its changes had been answered.
+    pub(crate) fn inherit_channel(&self, session: SessionId, shard: ShardId, next_seq: u64) {
+        let channel = self.channel(session, shard);
+        channel.next_seq.set(next_seq);
+        channel.reporting.set(true);
+        self.spawn(|client| client.report_seen(channel));
+    }
+
     /// Repeats the change under one number until it has an outcome (I6). A buffered one is repeated
     /// for as long as the session lasts, since only its receipt can say whether the data was saved.
     pub(crate) async fn finish(

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use baton_host::{Time, race};
 use baton_wire::{
     Cast, Role, SessionId, ShardId,
-    council::{Join, Joined, Nudge, Renew, Renewal, Usage},
+    council::{Join, Joined, Leave, Nudge, Renew, Renewal, Usage},
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
 };
@@ -16,6 +16,9 @@ use crate::{Client, Result, patience::Patience};
 #[derive(Default)]
 pub(crate) struct Session {
     id: Option<SessionId>,
+    stage: Stage,
+    /// It came from the node's last process, and may have expired in between.
+    is_inherited: bool,
     window_end: Time,
     /// The revocations that have been acted on.
     revocations: u64,
@@ -35,11 +38,56 @@ pub(crate) struct Session {
     pub(crate) usage: Usage,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Caching,
+    /// Renewals keep the lease, but open no window.
+    WindingDown,
+    Left,
+}
+
 impl Client {
     /// The end of the window, while it is open. Only then may anything cached be used (I5).
     pub(crate) fn window(&self) -> Option<Time> {
         let end = self.0.session.borrow().window_end;
         (self.0.host.now() < end).then_some(end)
+    }
+
+    pub(crate) fn session_id(&self) -> Option<SessionId> {
+        self.0.session.borrow().id
+    }
+
+    pub(crate) fn inherit_session(&self, id: SessionId) {
+        let mut session = self.0.session.borrow_mut();
+        (session.id, session.is_inherited) = (Some(id), true);
+    }
+
+    /// Closes the window until [`Self::resume_caching`], and finishes once the kernel has nothing
+    /// left that a recall would have to take from it.
+    pub async fn stop_caching(&self) {
+        let window_end = {
+            let mut session = self.0.session.borrow_mut();
+            session.stage = Stage::WindingDown;
+            session.window_end = session.window_end.min(self.0.host.now());
+            session.window_end
+        };
+        self.0.kernel.window_moved(window_end);
+        self.void_tokens(None);
+        self.purged().await;
+    }
+
+    pub fn resume_caching(&self) {
+        self.0.session.borrow_mut().stage = Stage::Caching;
+    }
+
+    /// Ends the session for good, so that nobody waits out its lease; nor its window, if
+    /// [`Self::stop_caching`] has finished and the kernel therefore `is_purged`.
+    pub async fn leave(&self, is_purged: bool) {
+        let Some(session) = self.session_id() else { return };
+        self.0.session.borrow_mut().stage = Stage::Left;
+        self.forsake_session();
+        self.0.map.council().call(&Leave { session, is_purged }).await;
     }
 
     pub(crate) fn session_is(&self, id: SessionId) -> bool {
@@ -73,8 +121,11 @@ impl Client {
         });
         self.0.rpc.restrict(Nudge::METHOD, &[Role::Council]);
         let mut incarnation = 0;
-        loop {
-            let id = self.join(incarnation).await;
+        while self.0.session.borrow().stage != Stage::Left {
+            let id = match self.session_id() {
+                Some(inherited) => inherited,
+                None => self.join(incarnation).await,
+            };
             incarnation = id.incarnation;
             self.0.session.borrow_mut().id = Some(id);
             while self.session_is(id) {
@@ -143,7 +194,9 @@ impl Client {
         // Notices come first: the new window must not cover a token that they void.
         self.act_on_notices(id);
         let mut session = self.0.session.borrow_mut();
-        let window_end = if renewal.opens_window { sent + WINDOW } else { sent };
+        let opens_window = renewal.opens_window && session.stage == Stage::Caching;
+        let window_end = if opens_window { sent + WINDOW } else { sent };
+        session.is_inherited = false;
         session.window_end = window_end;
         session.usage = renewal.usage;
         drop(session);
@@ -220,8 +273,18 @@ impl Client {
         if !self.session_is(id) {
             return;
         }
-        tracing::warn!(session = %id, "the lease ran out: files open for writing or locked now give EIO");
+        let lost = match self.0.session.borrow().is_inherited {
+            true => "that were locked before the restart",
+            false => "open for writing or locked",
+        };
+        tracing::warn!(session = %id, "the lease ran out: files {lost} now give EIO");
+        self.forsake_session();
+    }
+
+    fn forsake_session(&self) {
         let mut session = self.0.session.borrow_mut();
+        // No write is taken before the first renewal.
+        let was_saved = std::mem::take(&mut session.is_inherited);
         session.id = None;
         session.window_end = Time(0);
         session.noticed = 0;
@@ -229,7 +292,7 @@ impl Client {
         for (_, channel) in self.0.channels.take() {
             channel.changed.notify();
         }
-        self.0.files.borrow_mut().fence();
+        self.0.files.borrow_mut().fence(was_saved);
         self.void_tokens(None);
         self.0.session_changed.notify();
         self.0.renew_now.notify();

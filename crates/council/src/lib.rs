@@ -20,7 +20,7 @@ mod state;
 
 use std::io;
 
-pub use agent::{run, salvage};
+pub use agent::{identity::FORMAT as DISK_FORMAT, run, salvage};
 use baton_rpc::Seed;
 use baton_wire::NodeId;
 pub use founding::{Founder, found};

@@ -7,6 +7,7 @@
 
 mod door;
 mod eviction;
+mod handover;
 mod identity;
 mod inode;
 mod lifetime;
@@ -31,6 +32,7 @@ use baton_host::{Host, Map, Signal, Time};
 use baton_wire::Ino;
 
 pub use door::{DOOR, Door};
+pub use handover::Handover;
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
 pub use recall::Link;
@@ -63,7 +65,7 @@ pub struct Caches {
     names: RefCell<names::Names>,
     nodes: RefCell<nodes::Nodes>,
     pub victims: RefCell<victims::Victims>,
-    watch: RefCell<Watch>,
+    pub watch: RefCell<Watch>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
     /// Notified when a purge, an eviction or a settlement ends.

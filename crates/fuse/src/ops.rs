@@ -13,6 +13,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use baton_client::Client;
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, Ino, activity::Activity};
+use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
@@ -35,6 +36,13 @@ pub struct Filesystem {
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
 }
 
+/// An open directory needs nothing more: its offsets are cookies.
+#[derive(Serialize, Deserialize)]
+pub struct Handover {
+    files: Map<u64, files::OpenFile>,
+    last_directory_handle: u64,
+}
+
 impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
         let (files, listings, lock_waiters) = Default::default();
@@ -44,6 +52,29 @@ impl Filesystem {
 
     pub fn host(&self) -> &Host {
         &self.caches.host
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn caches(&self) -> &Caches {
+        &self.caches
+    }
+
+    /// How many requests for locks are under way and have not been interrupted.
+    pub fn lock_requests(&self) -> usize {
+        self.lock_waiters.borrow().len()
+    }
+
+    pub fn hand_over(&self) -> Handover {
+        let last_directory_handle = self.listings.borrow().last_handle;
+        Handover { files: self.files.borrow().clone(), last_directory_handle }
+    }
+
+    pub fn take_over(&self, from: Handover) {
+        self.files.replace(from.files);
+        self.listings.borrow_mut().last_handle = from.last_directory_handle;
     }
 
     /// Whether the request comes from our own renewal of lifetimes, rather than from a program.

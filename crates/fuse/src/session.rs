@@ -1,71 +1,75 @@
-//! Reading requests, on the thread that also runs the client.
+//! Serving requests, on the thread that also runs the client.
 //!
 //! A request that the client's caches can answer is served where it is read, with no hand-off.
 
+mod wind_down;
+
 use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
     io,
     rc::Rc,
-    sync::Arc,
     task::{Context, Waker},
     time::{Duration, Instant},
 };
 
-use rustix::io::Errno as OsError;
-use tokio::io::{Interest, unix::AsyncFd};
-use zerocopy::IntoBytes;
+use bytes::Bytes;
 
 use crate::{
     follow::Follower,
     kernel::{
-        device::Device,
-        init::{self, Features},
+        connection::Connection,
         request::{self, Op, Request},
     },
     ops::Filesystem,
 };
 
-/// The largest write, and room for its headers.
-const BUFFER_LEN: usize = init::MAX_WRITE + 4096;
 /// How long requests may keep the thread from its other tasks, such as renewals and recalls.
 const TURN: Duration = Duration::from_micros(200);
 
 pub struct Session {
-    device: AsyncFd<Arc<Device>>,
-    buffer: Box<[u8]>,
+    connection: Connection,
+    server: Rc<Server>,
+    /// Requests that have been read during a wind-down, and not begun. Each blocks a thread or
+    /// takes one of the kernel's background slots, which bounds them.
+    parked: Vec<Bytes>,
+}
+
+struct Server {
+    filesystem: Rc<Filesystem>,
+    follower: Rc<Follower>,
+    /// How many requests have been begun and not finished.
+    unfinished: Cell<usize>,
+    /// Those among them that may wait for a lock, by their unique numbers.
+    waiting: RefCell<BTreeMap<u64, Bytes>>,
 }
 
 impl Session {
-    /// Answers the kernel's first request.
-    pub async fn begin(device: Device) -> io::Result<(Self, Features)> {
-        // SAFETY: the device owns its descriptor, and never replaces it.
-        let device =
-            unsafe { AsyncFd::register_with_interest(Arc::new(device), Interest::READABLE)? };
-        let mut session = Self { device, buffer: vec![0; BUFFER_LEN].into() };
-        let Some((request, Op::Init { offer, more_flags })) = session.next().await? else {
-            return Err(io::Error::other("the kernel did not begin with INIT"));
-        };
-        let (answer, features) = init::negotiate(&offer, more_flags)?;
-        session.device.get_ref().reply(request.unique, answer.as_bytes());
-        Ok((session, features))
+    pub fn new(connection: Connection, filesystem: Rc<Filesystem>) -> Self {
+        let (follower, unfinished, waiting, parked) = Default::default();
+        let server = Rc::new(Server { filesystem, follower, unfinished, waiting });
+        Self { connection, server, parked }
     }
 
-    pub fn device(&self) -> Arc<Device> {
-        self.device.get_ref().clone()
+    /// Returns once the file system has been unmounted. It may be dropped and called again.
+    pub async fn run(&mut self) -> io::Result<()> {
+        self.read(false).await
     }
 
-    /// Returns once the file system has been unmounted.
-    pub async fn run(mut self, filesystem: Rc<Filesystem>) -> io::Result<()> {
-        let _upkeep = filesystem.start_upkeep();
+    /// Serves requests that a predecessor had read.
+    pub fn replay(&self, messages: Vec<Bytes>) {
+        self.server.replay(messages);
+    }
+
+    async fn read(&mut self, is_parking: bool) -> io::Result<()> {
         let mut turn_began = Instant::now();
-        let follower = Rc::<Follower>::default();
-        while let Some((request, op)) = self.next().await? {
-            if !filesystem.is_ours(&request) {
-                follower.arrived(&request, &op, Instant::now());
-            }
-            let mut serving = Box::pin(filesystem.clone().serve(request, op));
-            // A task is polled again when it starts, and so learns its real waker.
-            if serving.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-                filesystem.host().spawn(follower.clone().see_through(serving));
+        while let Some(message) = self.connection.next().await? {
+            let cut_short = || io::Error::other("a FUSE request had no header");
+            let (request, op) = request::decode(message).ok_or_else(cut_short)?;
+            if is_parking && !self.server.cannot_wait(&request, &op) {
+                self.parked.push(Bytes::copy_from_slice(message));
+            } else {
+                self.server.begin(request, op, message);
             }
             if turn_began.elapsed() > TURN {
                 tokio::task::yield_now().await;
@@ -74,23 +78,36 @@ impl Session {
         }
         Ok(())
     }
+}
 
-    async fn next(&mut self) -> io::Result<Option<(Request, Op)>> {
-        loop {
-            // An unmount shows as an error rather than as input.
-            let mut ready = self.device.ready(Interest::READABLE | Interest::ERROR).await?;
-            match rustix::io::read(self.device.get_ref(), &mut self.buffer[..]) {
-                Ok(len) => {
-                    let decoded = request::decode(&self.buffer[..len]);
-                    let cut_short = || io::Error::other("a FUSE request had no header");
-                    return decoded.map(Some).ok_or_else(cut_short);
-                }
-                Err(OsError::AGAIN) => ready.clear_ready(),
-                // The caller gave up before we had read its request.
-                Err(OsError::NOENT | OsError::INTR) => {}
-                Err(OsError::NODEV | OsError::CONNABORTED) => return Ok(None),
-                Err(error) => return Err(error.into()),
+impl Server {
+    fn replay(self: &Rc<Self>, messages: Vec<Bytes>) {
+        for message in messages {
+            if let Some((request, op)) = request::decode(&message) {
+                self.begin(request, op, &message);
             }
         }
+    }
+
+    fn begin(self: &Rc<Self>, request: Request, op: Op, message: &[u8]) {
+        if !self.filesystem.is_ours(&request) {
+            self.follower.arrived(&request, &op, Instant::now());
+        }
+        let may_wait = matches!(op, Op::Lock { wait: true, .. });
+        let mut serving = Box::pin(self.filesystem.clone().serve(request, op));
+        // A task is polled again when it starts, and so learns its real waker.
+        if serving.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return;
+        }
+        self.unfinished.update(|unfinished| unfinished + 1);
+        if may_wait {
+            self.waiting.borrow_mut().insert(request.unique, Bytes::copy_from_slice(message));
+        }
+        let server = self.clone();
+        self.filesystem.host().spawn(async move {
+            server.follower.clone().see_through(serving).await;
+            server.unfinished.update(|unfinished| unfinished - 1);
+            server.waiting.borrow_mut().remove(&request.unique);
+        });
     }
 }

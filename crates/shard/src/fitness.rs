@@ -15,6 +15,8 @@ const DETOUR_COUNTS: Duration = Duration::from_secs(2);
 /// A node is unfit when one mount in this many, and at least two, are out of reach.
 const UNFIT_SHARE: usize = 4;
 const UNFIT_FOR: Duration = Duration::from_secs(60);
+/// A node that has not stopped by then may have thought better of it.
+const RESIGNED_FOR: Duration = Duration::from_secs(20);
 
 /// The free space that is kept for deleting things: a share of the disk, up to a limit. It is half
 /// of what the store leaves free.
@@ -27,12 +29,18 @@ pub struct Fitness {
     /// When each mount was first and last seen to take a detour, in its current run of them.
     detours: RefCell<Map<NodeId, (Time, Time)>>,
     unreachable_until: Cell<Time>,
+    resigned_until: Cell<Time>,
     is_cramped: Cell<bool>,
 }
 
 impl Fitness {
     pub fn is_fit(&self, now: Time) -> bool {
-        now >= self.unreachable_until.get() && !self.is_cramped()
+        now >= self.unreachable_until.get().max(self.resigned_until.get()) && !self.is_cramped()
+    }
+
+    /// The node is about to stop.
+    pub fn resign(&self, now: Time) {
+        self.resigned_until.set(now + RESIGNED_FOR);
     }
 
     /// A log that cannot be written takes its node out of service, so nothing may grow any more.

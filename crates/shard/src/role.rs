@@ -10,10 +10,11 @@ use baton_wire::{
     audit::{Digest, Explain, GetBusy, Locate, Scan},
     council::DiskFailed,
     map::{ClusterMap, ShardInfo},
-    shard::{Ask, Condemn, Detour, Header, Refusal, Submit},
+    shard::{Ask, Condemn, Detour, Header, Refusal, ResignShards, Submit},
     timing::HOLD,
     token::RecallWrite,
 };
+use futures::future::join_all;
 
 use crate::{
     Config, Error,
@@ -130,6 +131,19 @@ impl ShardRole {
             let group = replicas.get(&shard).map(|replica| replica.group.clone());
             async move { Some(group.filter(|_| from.role == Role::Admin)?.digest().await) }
         });
+
+        let role = self.clone();
+        self.around.rpc.serve(move |from, ResignShards| role.clone().resign(from));
+    }
+
+    async fn resign(self: Rc<Self>, from: Address) {
+        let host = self.around.rpc.host();
+        if from == (Address { node: host.node(), role: Role::Admin }) {
+            self.around.fitness.resign(host.now());
+            let leaders: Vec<_> =
+                self.replicas.borrow().values().flat_map(Replica::leader).collect();
+            join_all(leaders.into_iter().map(Leader::resign)).await;
+        }
     }
 
     /// Like [`Self::route_at_once`], but a new leader first waits for its notice to settle.

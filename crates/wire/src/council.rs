@@ -181,3 +181,18 @@ pub struct DiskRolledBack {
     pub replica: ReplicaId,
 }
 cast!(112, DiskRolledBack);
+
+/// Expires the sender's own session, which it will never use again. The reply comes once that is
+/// logged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Leave {
+    pub session: SessionId,
+    /// Its kernel caches nothing, so no notice need wait for its window to end.
+    pub is_purged: bool,
+}
+call!(118, Council, Leave => Led<()>);
+
+/// A node that is about to stop tells its own agent to hand the council over, if it leads that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResignCouncil;
+call!(119, Council, ResignCouncil => ());

@@ -309,3 +309,8 @@ impl From<Submit> for Request {
         Self::Submit(submit)
     }
 }
+
+/// A node that is about to stop tells its own shard role to hand over the shards that it leads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResignShards;
+call!(209, Shard, ResignShards => ());

@@ -1,4 +1,4 @@
-//! `up`, `add` and `down`.
+//! `up`, `add`, `reload` and `down`.
 
 use std::{
     num::NonZeroUsize,
@@ -104,6 +104,14 @@ pub fn add(dir: &Path, count: usize, stores: bool) -> Result<()> {
     Ok(())
 }
 
+pub fn reload(cluster: &Cluster, nodes: &[usize], binary: Option<&Path>) -> Result<()> {
+    for node in nodes {
+        crate::node::control::reload(&cluster.config_file(*node), binary)
+            .with_context(|| format!("cannot reload node {node}"))?;
+    }
+    Ok(())
+}
+
 pub fn down(cluster: &Cluster) -> Result<()> {
     baton_os::raise_file_limit();
     stop(cluster, &cluster.nodes().collect::<Vec<_>>())?;
@@ -113,7 +121,7 @@ pub fn down(cluster: &Cluster) -> Result<()> {
 fn stop(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
     let processes = Process::find_all(cluster, nodes.iter().copied());
     for process in &processes {
-        process.signal(Signal::TERM)?;
+        process.signal(Signal::QUIT)?;
         process.signal(Signal::CONT)?;
     }
     let deadline = Instant::now() + GRACE;

@@ -8,6 +8,7 @@ use baton_os::{Machine, Rights, RoleThread};
 use baton_wire::Role;
 use futures::{
     FutureExt,
+    channel::mpsc::Receiver,
     future::{pending, select_all},
 };
 
@@ -104,11 +105,12 @@ async fn salvage(machine: &Machine, storage: &Storage) -> Result<anyhow::Error> 
 }
 
 /// Starts the mount role. The result ends the process: when the tree cannot be mounted, or when a
-/// workstation's has been unmounted.
+/// workstation's or a stand-in's has been unmounted.
 pub fn start_mount(
     config: &Config,
     machine: &Machine,
     options: baton_fuse::Options,
+    orders: Receiver<baton_fuse::Order>,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let mut client = baton_client::Config::new(
         config.seeds_for(machine.identity()),
@@ -123,14 +125,14 @@ pub fn start_mount(
     if let Some(gib) = config.disk_cache_gib {
         client.chunks.disk_bytes = u64::from(gib) * 1024 * MIB;
     }
+    let goes_on = machine.identity().rights == Rights::Storage && !options.only_inherit;
     let context = format!("cannot serve the mount at {}", options.mountpoint.display());
     let role = start(machine, Role::Mount, async |host| {
-        baton_fuse::serve(host, client, options).await.context(context)
+        baton_fuse::serve(host, client, options, orders).await.context(context)
     })?;
-    let stores = machine.identity().rights == Rights::Storage;
     Ok(async move {
         role.join().await??;
-        if stores {
+        if goes_on {
             tracing::info!("the tree was unmounted; this node goes on storing");
             pending::<()>().await;
         }

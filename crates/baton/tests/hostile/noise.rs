@@ -10,7 +10,7 @@ use baton_host::Packet;
 use baton_rpc::{CouncilLink, MapWatch, Rpc};
 use baton_wire::{
     Address, Ino, NodeId, Role, SessionId, ShardId,
-    council::{Join, Joined, Renew},
+    council::{Join, Joined, Leave, Renew},
     decode,
     shard::{Ask, Header, Submit},
     store::{PutChunk, ReadBlocks},
@@ -78,8 +78,9 @@ impl Attacker {
     fn spray(&mut self) {
         let node = NodeId(self.rng.u32(..STORAGE_NODES));
         for role in [Role::Council, Role::Shard, Role::Store, Role::Mount] {
-            // Rejoining would end the session.
-            for method in METHODS.filter(|method| *method != <Join as baton_wire::Call>::METHOD) {
+            // These would end the session, and the rest would then be refused unread.
+            let endings = [<Join as baton_wire::Call>::METHOD, <Leave as baton_wire::Call>::METHOD];
+            for method in METHODS.filter(|method| !endings.contains(method)) {
                 let head =
                     [&[0], &method.to_le_bytes()[..], &[0; 8], &self.short_noise(method)].concat();
                 self.rpc

@@ -6,7 +6,7 @@ use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
     Address, Call, NodeId, Role,
-    council::{Join, Led, Redirect, Relay, Renew},
+    council::{Join, Led, Redirect, Relay, Renew, ResignCouncil},
     decode, encode,
     map::{ClusterMap, Standing},
     timing::HOLD,
@@ -50,6 +50,7 @@ impl Agent {
         let mut routes = Routes { agent: self.clone(), by_method: Map::default() };
         routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
         routes.add(&[Role::Mount], Leader::renew);
+        routes.add(&[Role::Mount], Leader::leave);
         routes.add(ANYONE, Leader::need_trio);
         routes.add(&[Role::Shard], Leader::announce);
         routes.add(&[Role::Shard], Leader::revoke);
@@ -69,6 +70,8 @@ impl Agent {
         let relayer = routes.clone();
         self.rpc.serve(move |from, relay: Relay| relayer.clone().relay(from, relay));
         self.rpc.serve(move |seat, forward: Forward| routes.clone().take_forward(seat, forward));
+        let agent = self.clone();
+        self.rpc.serve(move |from, ResignCouncil| agent.clone().resign(from));
 
         let agent = self.clone();
         self.rpc.screen(move |from, method| {
@@ -80,6 +83,17 @@ impl Agent {
     fn has_removed(&self, node: NodeId) -> bool {
         let history = self.history.borrow();
         history.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed)
+    }
+
+    async fn resign(self: Rc<Self>, from: Address) {
+        let group = self.seat.borrow().as_ref().map(|seat| seat.group.clone());
+        if from == (Address { node: self.host().node(), role: Role::Admin })
+            && let Some(group) = group.filter(|group| group.leading().is_some())
+        {
+            group.transfer(None);
+            let is_over = || group.leading().is_none() && group.leader().is_some();
+            let _ = self.host().timeout(HOLD, group.changed().until(is_over)).await;
+        }
     }
 
     async fn answer<T, F>(&self, work: impl FnOnce(Rc<Leader>) -> F) -> Led<T>

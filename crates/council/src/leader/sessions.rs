@@ -6,7 +6,7 @@ use baton_consensus::NotLeader;
 use baton_host::{Map, Set, Time};
 use baton_wire::{
     NodeId, SessionId,
-    council::{Announce, Join, Joined, Renew, Renewal, Revoke},
+    council::{Announce, Join, Joined, Leave, Renew, Renewal, Revoke},
     timing::LEASE,
 };
 
@@ -74,6 +74,23 @@ impl Leader {
             update: self.council.state().history.since(renew.have),
             usage: self.usage.get(),
         })
+    }
+
+    pub async fn leave(self: Rc<Self>, node: NodeId, leave: Leave) -> Answer<()> {
+        let Leave { session, is_purged } = leave;
+        if session.node != node {
+            tracing::warn!(%node, %session, "refused to end another node's session");
+            return Err(NotLeader);
+        }
+        self.confirm().await?;
+        if !self.council.state().is_live(session) {
+            return Ok(());
+        }
+        self.leases.borrow_mut().condemn(session);
+        if is_purged {
+            self.leases.borrow_mut().hear(session, u64::MAX);
+        }
+        self.commit(Command::Expire(vec![session])).await
     }
 
     pub async fn announce(self: Rc<Self>, node: NodeId, announce: Announce) -> Answer<Option<u64>> {

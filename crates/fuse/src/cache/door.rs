@@ -24,6 +24,7 @@ use crate::kernel::{device::Device, pool::Pool};
 pub const DOOR: Ino = Ino(u64::MAX - 1);
 
 pub struct Door {
+    number: u64,
     name: String,
     path: PathBuf,
     threads: Pool,
@@ -40,13 +41,28 @@ pub struct Seen {
 
 impl Door {
     pub fn new(host: &Host, mountpoint: &Path, device: Arc<Device>) -> Self {
-        let name = format!(".baton-{:016x}", host.random());
+        let number = host.random();
+        let name = name_of(number);
         let (threads, visitors) = (Pool::new("fuse-door", device), Arc::default());
-        Self { path: mountpoint.join(&name), name, threads, visitors }
+        Self { path: mountpoint.join(&name), name, number, threads, visitors }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
         lock(&self.visitors).contains(&thread)
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    /// The kernel keeps the door for good, under the name that the first daemon gave it.
+    pub fn rename(&mut self, number: u64) {
+        (self.number, self.name) = (number, name_of(number));
+        self.path.set_file_name(&self.name);
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.threads.is_busy()
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -93,4 +109,8 @@ impl Door {
 
 fn lock(visitors: &Mutex<Set<u32>>) -> MutexGuard<'_, Set<u32>> {
     visitors.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn name_of(number: u64) -> String {
+    format!(".baton-{number:016x}")
 }

@@ -11,6 +11,7 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Timestamp},
 };
+use serde::{Deserialize, Serialize};
 
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
@@ -34,7 +35,7 @@ pub enum Need {
 }
 
 /// Names a file's content. Buffered writes change the time and size before the version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Content(u64, Timestamp, u64);
 
 impl Content {
@@ -45,9 +46,10 @@ impl Content {
 
 /// A reply that gives the file a size when its caller wakes, and that nothing can make void. The
 /// caller holds the file's lock until then, so there is one at most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Late {
     thread: u32,
+    #[serde(skip)]
     answered: Tick,
     /// The kernel's size will be no lower than it is or the first, and no higher than the second.
     sizes: (u64, u64),
@@ -55,32 +57,42 @@ pub struct Late {
     drops_from: u64,
 }
 
-#[derive(Debug)]
+/// A handover passes on what describes the kernel, and skips what describes this process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inode {
     /// References that the kernel has not given back: under any id, and under the inode's own.
     pub lookups: u64,
     pub own_lookups: u64,
     /// Where and when a reply last gave the kernel its own id.
+    #[serde(skip)]
     pub named_in: Option<(Node, Time)>,
     /// The kernel has used that id, and as far as we know still has the inode.
     pub is_built: bool,
     /// Removals of a name for whose sake the kernel is being told too high a link count.
+    #[serde(skip)]
     pub overcounts: u32,
     /// The end of the last lifetime given to its attributes.
+    #[serde(skip)]
     pub attr_until: Time,
+    #[serde(skip)]
     pub recalled_at: Option<Time>,
     /// The kernel may have an access control list, which it keeps until it next asks for attributes.
     pub has_acl: bool,
     /// When it was last given one without a token. Attributes get no lifetime until it has gone.
+    #[serde(skip)]
     pub uncovered_acl: Option<Time>,
     /// Open handles that can read or map the file. With none, no page can be reached.
     pub readers: u32,
+    #[serde(skip)]
     pub watch_slot: Option<u32>,
     /// Purges of the whole file that have not finished.
+    #[serde(skip)]
     pub purging: u32,
     /// One task at a time brings the kernel up to date.
+    #[serde(skip)]
     pub settling: bool,
     /// A task is watching for changes, because pages were read without a token.
+    #[serde(skip)]
     pub polled: bool,
     /// The newest attributes told to the kernel, with the size that it should now have.
     told: Attr,
@@ -93,19 +105,24 @@ pub struct Inode {
     landing: Option<(u32, u64)>,
     late: Option<Late>,
     /// Knocks that have not returned, and the lowest size told since there were none.
+    #[serde(skip)]
     knocks: u32,
+    #[serde(skip)]
     knocked_down_to: Option<u64>,
     /// Its readers use the page cache.
     pub is_paged: bool,
     /// The lowest offset from which a cached page may have been padded with zeros.
     padded_from: Option<u64>,
     /// A size that is to be told once a purge has finished.
+    #[serde(skip)]
     incoming: u64,
     /// The newest content known. Whatever is read from now on is at least this new.
     newest: Content,
     /// The oldest content that a cached page may belong to.
     pages: Option<Content>,
+    #[serde(skip)]
     written_at: Tick,
+    #[serde(skip)]
     cut_at: Tick,
 }
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use baton_host::{Map, Time};
 use baton_wire::{Ino, fs::Name};
+use serde::{Deserialize, Serialize};
 
 use crate::kernel::request::Node;
 
@@ -26,22 +27,24 @@ const SEEKER_MEMORY: Duration = Duration::from_secs(60);
 pub type Place = (Node, Name);
 
 /// A directory's own id, and the name under which the kernel has it, unless that is in doubt.
+#[derive(Clone, Serialize, Deserialize)]
 struct Home {
     node: Node,
     place: Option<Place>,
 }
 
 /// What one thread has been doing.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Seeker {
     /// The files that it found last, with hashes of their names. A name may take two lookups.
     found: [Option<(Ino, u64)>; 2],
     /// It has been sent back to find this file again, which may take this many lookups.
     sent_back: Option<(Ino, u8)>,
+    #[serde(skip)]
     at: Time,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Nodes {
     issued: u64,
     /// What each fresh id stands for, and the kernel's references to it.
@@ -51,6 +54,7 @@ pub struct Nodes {
     residents: Map<Place, Vec<Ino>>,
     seekers: Map<u32, Seeker>,
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
+    #[serde(skip)]
     leaving: Map<Ino, Vec<u64>>,
 }
 
@@ -173,6 +177,11 @@ impl Nodes {
     pub fn remove(&mut self, ino: Ino) {
         self.unplace(ino);
         self.homes.remove(&ino);
+    }
+
+    /// The threads that a predecessor knew of count as just heard from.
+    pub fn take_over(&mut self, now: Time) {
+        self.seekers.values_mut().for_each(|seeker| seeker.at = now);
     }
 
     pub fn sweep(&mut self, now: Time) {

@@ -39,7 +39,7 @@ impl Caches {
         let mut wanted: Vec<_> = names
             .directories
             .iter_mut()
-            .filter(|(_, directory)| directory.is_renewed(now))
+            .filter(|(_, directory)| until > now && directory.is_renewed(now))
             .collect();
         if wanted.len() > DIRECTORIES_MAX {
             wanted.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.renew_until));

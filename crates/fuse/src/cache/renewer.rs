@@ -9,7 +9,10 @@ use std::{
     mem::MaybeUninit,
     os::fd::OwnedFd,
     path::PathBuf,
-    sync::mpsc::{self, Receiver, SyncSender},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, SyncSender},
+    },
     thread,
 };
 
@@ -33,7 +36,9 @@ pub struct Round {
 }
 
 pub struct Renewer {
-    rounds: SyncSender<Round>,
+    rounds: SyncSender<(Round, Arc<()>)>,
+    /// Each round holds a copy until it is over.
+    busy: Arc<()>,
     thread: u32,
     /// How many directories the thread was last told to keep open.
     kept: Cell<usize>,
@@ -47,7 +52,12 @@ impl Renewer {
             let _ = started.send(rustix::thread::gettid().as_raw_nonzero().get() as u32);
             renew(&work);
         })?;
-        Ok(Self { rounds, thread: id.recv().map_err(io::Error::other)?, kept: Cell::new(0) })
+        let thread = id.recv().map_err(io::Error::other)?;
+        Ok(Self { rounds, busy: Arc::default(), thread, kept: Cell::new(0) })
+    }
+
+    pub fn is_busy(&self) -> bool {
+        Arc::strong_count(&self.busy) > 1
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
@@ -58,7 +68,7 @@ impl Renewer {
     pub fn send(&self, round: Round) {
         let kept = round.kept.len();
         let is_news = !round.due.is_empty() || kept != self.kept.get();
-        if is_news && self.rounds.try_send(round).is_ok() {
+        if is_news && self.rounds.try_send((round, self.busy.clone())).is_ok() {
             self.kept.set(kept);
         }
     }
@@ -72,10 +82,10 @@ fn drop_descriptors() {
 }
 
 /// Failures are not reported: a directory that is not renewed is merely looked up again.
-fn renew(rounds: &Receiver<Round>) {
+fn renew(rounds: &Receiver<(Round, Arc<()>)>) {
     let mut open = Map::<Node, OwnedFd>::default();
     let mut buffer = vec![MaybeUninit::uninit(); BUFFER_LEN];
-    for Round { due, kept } in rounds {
+    for (Round { due, kept }, _busy) in rounds {
         open.retain(|node, _| kept.contains(node));
         for (node, path) in due {
             let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;

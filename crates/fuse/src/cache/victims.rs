@@ -12,13 +12,14 @@ use baton_wire::{
     Ino,
     fs::{Kind, Name},
 };
+use serde::{Deserialize, Serialize};
 
 use super::nodes::{Nodes, hash};
 use crate::kernel::request::Node;
 
 const SEEKERS_MAX: usize = 4096;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Victims {
     /// By the hash of a name, the directory that the kernel last heard it to mean.
     believed: Map<u64, Ino>,

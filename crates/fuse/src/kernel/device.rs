@@ -6,7 +6,10 @@ use std::{
 };
 
 use baton_wire::{Errno, Ino, fs::Name};
-use rustix::io::Errno as OsError;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec},
+    io::Errno as OsError,
+};
 use zerocopy::IntoBytes;
 
 use super::{
@@ -21,6 +24,13 @@ pub struct Device(OwnedFd);
 impl Device {
     pub fn new(fd: OwnedFd) -> Self {
         Self(fd)
+    }
+
+    /// False once it has been unmounted or aborted.
+    pub fn is_connected(&self) -> bool {
+        let mut watched = [PollFd::new(self, PollFlags::empty())];
+        rustix::event::poll(&mut watched, Some(&Timespec::default())).is_ok()
+            && !watched[0].revents().contains(PollFlags::ERR)
     }
 
     pub fn reply(&self, unique: u64, body: &[u8]) {

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 use super::abi::{self, feature::*};
 
 const MAJOR: u32 = 7;
@@ -33,7 +35,7 @@ const WANTED: u64 = REQUIRED
     | DIRECT_IO_ALLOW_MMAP;
 
 /// What this kernel can do, and older ones cannot.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Features {
     /// A file that bypasses the page cache can still be mapped.
     pub map_direct_files: bool,

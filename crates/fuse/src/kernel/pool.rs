@@ -58,6 +58,11 @@ impl Pool {
         self.0.arrived.notify_one();
         async move { receiver.await.ok() }
     }
+
+    pub fn is_busy(&self) -> bool {
+        let state = self.0.lock();
+        !state.jobs.is_empty() || state.idle < state.threads
+    }
 }
 
 impl Shared {

@@ -5,6 +5,7 @@ use baton_wire::{
     fs::{Caller, Name},
 };
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use super::abi::{self, opcode};
@@ -13,7 +14,7 @@ use super::abi::{self, opcode};
 pub const UNKNOWN_THREAD: u32 = 0;
 
 /// The kernel's name for an inode.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Node(pub u64);
 
 impl From<Ino> for Node {

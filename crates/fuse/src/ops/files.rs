@@ -11,6 +11,7 @@ use baton_wire::{
     fs::{Attr, SetAttr, XattrMode},
 };
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::{Filesystem, Result};
 use crate::{
@@ -32,7 +33,7 @@ const READ_TRIES: usize = 64;
 const FOR_EXEC: i32 = 0x20;
 const CAPABILITIES: &[u8] = b"security.capability";
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct OpenFlags {
     flags: i32,
     /// Truncating must clear the set-id bits.
@@ -61,7 +62,7 @@ impl OpenFlags {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct OpenFile {
     flags: OpenFlags,
     direct: bool,

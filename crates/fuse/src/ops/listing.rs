@@ -27,7 +27,7 @@ const DOT_DOT: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Listings {
-    last_handle: u64,
+    pub last_handle: u64,
     pages: Map<u64, Rc<Page>>,
 }
 

@@ -42,13 +42,26 @@ impl Leader {
             for _ in 0..HAND_OVER_TICKS {
                 self.tick().await;
             }
-            for node in self.successors() {
-                if self.rpc.call(node, &Offer, HOLD).await == Ok(true) {
-                    self.group.transfer(Some(node));
-                    break;
-                }
+            self.offer_lead().await;
+        }
+    }
+
+    /// Hands over now, if anyone will take the shard, and waits a little for that.
+    pub async fn resign(self: Rc<Self>) {
+        if self.offer_lead().await {
+            let is_over = || self.group.leading().is_none() && self.group.leader().is_some();
+            let _ = self.host().timeout(HOLD, self.group.changed().until(is_over)).await;
+        }
+    }
+
+    async fn offer_lead(&self) -> bool {
+        for node in self.successors() {
+            if self.rpc.call(node, &Offer, HOLD).await == Ok(true) {
+                self.group.transfer(Some(node));
+                return true;
             }
         }
+        false
     }
 
     /// The nodes that should rather lead than this one, best first.

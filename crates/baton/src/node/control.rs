@@ -1,0 +1,158 @@
+//! `baton reload`, and the local socket by which it reaches the node.
+//!
+//! A request and its answer are a line of JSON each. One release asks another, so these stay as
+//! they are.
+
+use std::{
+    io::{self, BufRead, BufReader, Write},
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixListener, UnixStream},
+    },
+    path::{Path, PathBuf},
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_os::Credentials;
+use futures::{Stream, channel::mpsc};
+use rustix::{net::sockopt::socket_peercred, process::geteuid};
+use serde::{Deserialize, Serialize};
+
+use crate::config::{self, Config};
+
+/// Longer than a handover, or a wait for the node to rejoin, may take.
+const ANSWER_LIMIT: Duration = Duration::from_secs(90);
+const REQUEST_LIMIT: Duration = Duration::from_secs(1);
+const RETURN_LIMIT: Duration = Duration::from_secs(15);
+const RETURN_POLL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Programs only wait meanwhile: their open files, mappings and locks keep working. If the new binary
+or the configuration would not do, the node carries on as it is, and this command fails.
+
+Examples:
+  baton reload                          after installing a release, or editing node.toml
+  baton reload --binary ./baton-fixed")]
+pub struct Args {
+    /// The node's configuration file
+    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
+    config: PathBuf,
+    /// Run this from now on [default: the file that the node was started from]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// It is answered only if it fails.
+    Reload { binary: Option<PathBuf> },
+    /// It is answered once the node is in service.
+    Report,
+    /// A stand-in is to hand over and exit.
+    GiveWay,
+}
+
+type Answer = Result<String, String>;
+
+pub fn run(args: &Args) -> Result<ExitCode> {
+    println!("{}", reload(&args.config, args.binary.as_deref())?);
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
+    let owner = owner(&Config::load(config)?.load_credentials()?);
+    let binary = binary.map(std::path::absolute).transpose()?;
+    let answer = ask(owner, &Request::Reload { binary }).context("cannot reach the node")?;
+    if let Some(Err(why)) = answer {
+        bail!("the node carries on as it was: {why}");
+    }
+    let deadline = Instant::now() + RETURN_LIMIT;
+    loop {
+        if let Ok(Some(answer)) = ask(owner, &Request::Report) {
+            return answer.map_err(|why| anyhow!(why));
+        }
+        ensure!(Instant::now() < deadline, "the node has not come back; see its log");
+        thread::sleep(RETURN_POLL);
+    }
+}
+
+/// True if a stand-in was running, and is now about to exit.
+pub fn displace_stand_in(credentials: &Credentials) -> bool {
+    matches!(ask(owner(credentials), &Request::GiveWay), Ok(Some(Ok(_))))
+}
+
+/// A number that no other node has, of any cluster.
+pub fn owner(credentials: &Credentials) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(credentials.certificate.as_bytes())
+}
+
+/// `None` if the node hung up instead.
+fn ask(owner: u64, request: &Request) -> io::Result<Option<Answer>> {
+    let node = UnixStream::connect_addr(&address(owner)?).map_err(|error| match error.kind() {
+        io::ErrorKind::ConnectionRefused => io::Error::other("it is not running on this machine"),
+        _ => error,
+    })?;
+    send(&node, request)?;
+    receive(&node, ANSWER_LIMIT)
+}
+
+pub struct Answerer(UnixStream);
+
+impl Answerer {
+    pub fn answer(self, outcome: Result<String>) {
+        let _ = send::<Answer>(&self.0, &outcome.map_err(|error| format!("{error:#}")));
+    }
+}
+
+/// The requests of root and of the node's own user. The node runs on if it cannot listen.
+pub fn listen(owner: u64) -> impl Stream<Item = (Request, Answerer)> {
+    let (requests, received) = mpsc::channel(0);
+    let listener = address(owner).and_then(|address| UnixListener::bind_addr(&address));
+    let listener = listener.and_then(|listener| {
+        listener.set_nonblocking(true)?;
+        tokio::net::UnixListener::from_std(listener)
+    });
+    match listener {
+        Ok(listener) => drop(tokio::task::spawn_local(accept(listener, requests))),
+        Err(error) => tracing::warn!(%error, "`baton reload` cannot reach this node; SIGHUP can"),
+    }
+    received
+}
+
+async fn accept(listener: tokio::net::UnixListener, requests: mpsc::Sender<(Request, Answerer)>) {
+    loop {
+        let Ok(peer) = listener.accept().await.and_then(|(peer, _)| peer.into_std()) else {
+            tokio::time::sleep(REQUEST_LIMIT).await;
+            continue;
+        };
+        if socket_peercred(&peer).is_ok_and(|peer| peer.uid.is_root() || peer.uid == geteuid()) {
+            let mut requests = requests.clone();
+            tokio::task::spawn_blocking(move || {
+                peer.set_nonblocking(false).ok()?;
+                let request = receive(&peer, REQUEST_LIMIT).ok()??;
+                requests.try_send((request, Answerer(peer))).ok()
+            });
+        }
+    }
+}
+
+fn send<T: Serialize>(mut peer: &UnixStream, message: &T) -> io::Result<()> {
+    peer.write_all((serde_json::to_string(message)? + "\n").as_bytes())
+}
+
+fn receive<T: for<'a> Deserialize<'a>>(
+    peer: &UnixStream,
+    limit: Duration,
+) -> io::Result<Option<T>> {
+    peer.set_read_timeout(Some(limit))?;
+    let line = BufReader::new(peer).lines().next().transpose()?;
+    Ok(line.map(|line| serde_json::from_str(&line)).transpose()?)
+}
+
+fn address(owner: u64) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("baton/{owner:016x}/node"))
+}

@@ -1,0 +1,182 @@
+//! The ways in which a node's process ends on purpose: stopping, leaving its mount to the next
+//! process, and becoming that process.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use baton_fuse::Order;
+use baton_rpc::Rpc;
+use baton_wire::{
+    council::{ResignCouncil, WatchMap},
+    shard::ResignShards,
+    timing::HOLD,
+};
+use futures::{
+    FutureExt, SinkExt, StreamExt,
+    channel::{mpsc, oneshot},
+    future::join,
+    stream::{self, LocalBoxStream},
+};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{
+    control::{self, Answerer, Request},
+    successor,
+};
+
+/// Without a handover the others elect new leaders anyway, so it is not worth a long wait.
+const RESIGN_LIMIT: Duration = Duration::from_secs(1);
+const REJOIN_LIMIT: Duration = Duration::from_secs(30);
+const REJOIN_POLL: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+pub struct Node {
+    pub rpc: Rpc,
+    /// Closed if there is no mount.
+    pub orders: mpsc::Sender<Order>,
+    pub stores: bool,
+    pub mountpoint: Option<PathBuf>,
+    pub owner: u64,
+    /// What a successor must agree with.
+    pub account: String,
+    /// The file that this process was started from. By now it may be a later release.
+    pub binary: PathBuf,
+    pub is_stand_in: bool,
+}
+
+enum Event {
+    Stop,
+    Quit,
+    Leave,
+    Reload,
+    Asked(Request, Answerer),
+}
+
+impl Node {
+    /// Finishes when the process should exit.
+    pub fn await_ending(self) -> io::Result<impl Future<Output = Result<()>>> {
+        let mut events = stream::select_all([
+            on(SignalKind::terminate(), || Event::Stop)?,
+            on(SignalKind::interrupt(), || Event::Stop)?,
+            on(SignalKind::quit(), || Event::Quit)?,
+            on(SignalKind::user_defined2(), || Event::Leave)?,
+            on(SignalKind::hangup(), || Event::Reload)?,
+            control::listen(self.owner).map(|(it, to)| Event::Asked(it, to)).boxed_local(),
+        ]);
+        Ok(async move {
+            while let Some(event) = events.next().await {
+                match event {
+                    Event::Stop => return self.stop().await,
+                    Event::Quit => return self.unmount(),
+                    Event::Leave => return self.leave().await,
+                    Event::Reload => drop(self.reload(None).await),
+                    Event::Asked(request, to) => {
+                        if self.answer(request, to).await {
+                            break;
+                        }
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// True if the process should exit.
+    async fn answer(&self, request: Request, to: Answerer) -> bool {
+        match request {
+            Request::Reload { binary } => to.answer(Err(self.reload(binary).await)),
+            Request::Report => {
+                let node = self.clone();
+                self.rpc.host().spawn(async move { to.answer(node.report().await) });
+            }
+            Request::GiveWay if self.is_stand_in => {
+                let outcome = self.hand_over().await;
+                let is_done = outcome.is_ok();
+                to.answer(outcome.map(|()| String::new()));
+                return is_done;
+            }
+            Request::GiveWay => to.answer(Err(anyhow!("this node is no stand-in"))),
+        }
+        false
+    }
+
+    async fn stop(&self) -> Result<()> {
+        self.resign().await;
+        Ok(self.order(Order::Stop).await?)
+    }
+
+    fn unmount(&self) -> Result<()> {
+        Ok(self.mountpoint.as_deref().map_or(Ok(()), baton_fuse::unmount)?)
+    }
+
+    async fn leave(&self) -> Result<()> {
+        self.hand_over().await.context("files that are open on this machine will fail")
+    }
+
+    /// Returns only if the node goes on as it was.
+    async fn reload(&self, binary: Option<PathBuf>) -> anyhow::Error {
+        let binary = binary.unwrap_or_else(|| self.binary.clone());
+        if let Err(error) = self.make_way_for(&binary).await {
+            tracing::error!("not reloading, and carrying on as before: {error:#}");
+            return error;
+        }
+        tracing::info!(binary = %binary.display(), "reloading");
+        successor::become_it(&binary)
+    }
+
+    async fn make_way_for(&self, binary: &Path) -> Result<()> {
+        ensure!(!self.is_stand_in, successor::STANDING_IN);
+        let (binary, account, mountpoint) =
+            (binary.to_owned(), self.account.clone(), self.mountpoint.clone());
+        let vet = move || successor::vet(&binary, &account, mountpoint.as_deref());
+        self.rpc.host().blocking(vet).await?;
+        self.hand_over().await
+    }
+
+    async fn hand_over(&self) -> Result<()> {
+        self.resign().await;
+        self.order(Order::HandOver).await.context("the mount could not be handed over")
+    }
+
+    /// The mount is still there to acknowledge the new leaders' notices, so they settle at once.
+    async fn resign(&self) {
+        if self.stores {
+            let node = self.rpc.host().node();
+            let shards = self.rpc.call(node, &ResignShards, RESIGN_LIMIT).map(drop);
+            join(shards, self.rpc.call(node, &ResignCouncil, RESIGN_LIMIT).map(drop)).await;
+        }
+    }
+
+    /// With no mount, there is nothing to do.
+    async fn order(&self, order: fn(oneshot::Sender<io::Result<()>>) -> Order) -> io::Result<()> {
+        let (done, outcome) = oneshot::channel();
+        let _ = self.orders.clone().send(order(done)).await;
+        outcome.await.unwrap_or(Ok(()))
+    }
+
+    /// Waits until the node is in service. An agent has a map once the council has checked its disk.
+    async fn report(&self) -> Result<String> {
+        self.order(Order::Ping).await?;
+        ensure!(!self.is_stand_in, successor::STANDING_IN);
+        let (host, watch) = (self.rpc.host(), WatchMap { have: 0 });
+        let rejoined = async {
+            while !matches!(self.rpc.call(host.node(), &watch, HOLD * 2).await, Ok(Some(_))) {
+                host.sleep(REJOIN_POLL).await;
+            }
+        };
+        if self.stores && host.timeout(REJOIN_LIMIT, rejoined).await.is_err() {
+            return Err(anyhow!("the node has restarted, but does not store; see its log"));
+        }
+        Ok(format!("Node {} now runs version {}.", host.node(), env!("CARGO_PKG_VERSION")))
+    }
+}
+
+fn on(kind: SignalKind, event: fn() -> Event) -> io::Result<LocalBoxStream<'static, Event>> {
+    let mut signal = signal(kind)?;
+    let arrivals = stream::poll_fn(move |context| signal.poll_recv(context));
+    Ok(arrivals.map(move |()| event()).boxed_local())
+}

@@ -1,0 +1,138 @@
+//! Making sure that some daemon takes a mount over.
+//!
+//! A reload first runs the new binary just far enough to say whether it could. If it fails all the
+//! same, or was never asked, the old mount's supervisor starts a *stand-in*: the old binary with the
+//! old settings. That serves until a node is started properly, and then hands over to it.
+
+use std::{
+    collections::BTreeMap,
+    env, fs, io,
+    os::unix::process::CommandExt,
+    path::{Path, absolute},
+    process::{Command, ExitCode, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_os::{Credentials, Machine};
+
+use super::{Args, control};
+use crate::config::Config;
+
+/// The runbook quotes this.
+pub const STANDING_IN: &str = "the new daemon did not start, so the previous one is standing in \
+    for it; see the log, put that right, and start the node as usual";
+
+/// It works even when an upgrade has replaced the file that this process was started from.
+const THIS_BINARY: &str = "/proc/self/exe";
+const CONSENT: &str = "could succeed";
+const VET_LIMIT: Duration = Duration::from_secs(20);
+const VET_POLL: Duration = Duration::from_millis(2);
+/// Tells a supervisor the stand-in's arguments and settings.
+const PLAN_VARIABLE: &str = "BATON_STAND_IN_PLAN";
+/// Gives a stand-in the text of its settings, since the file may be what is wrong.
+const SETTINGS_VARIABLE: &str = "BATON_STAND_IN_SETTINGS";
+
+type Plan = (Vec<String>, String);
+
+/// What must stay the same through a reload.
+pub fn account(config: &Config, credentials: &Credentials) -> String {
+    let mountpoint = config.mount.as_deref().unwrap_or(Path::new("none"));
+    let facts = [
+        ("wire version", baton_wire::WIRE_VERSION.to_string()),
+        ("disk format", baton_council::DISK_FORMAT.to_string()),
+        ("handover format", baton_fuse::HANDOVER_FORMAT.to_string()),
+        ("certificate", format!("{:016x}", control::owner(credentials))),
+        ("mountpoint", mountpoint.display().to_string()),
+    ];
+    serde_json::Value::from_iter(facts).to_string()
+}
+
+/// The new binary's side of [`vet`]. It judges, since a later release may read earlier formats.
+pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Result<ExitCode> {
+    Machine::without_disk(credentials)?;
+    let ours: BTreeMap<String, String> = serde_json::from_str(&account(config, credentials))?;
+    for (fact, old) in serde_json::from_str::<BTreeMap<String, String>>(theirs)? {
+        let new = ours.get(&fact).map_or("none", String::as_str);
+        ensure!(new == old, "the {fact} would change from {old} to {new}, which takes a stop");
+    }
+    println!("{CONSENT}");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Fails unless the binary starts, with our arguments, and says that it could take over. It blocks.
+pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<()> {
+    let name = binary.display();
+    let real = fs::canonicalize(binary).with_context(|| format!("cannot find {name}"))?;
+    ensure!(mountpoint.is_none_or(|it| !real.starts_with(it)), "{name} is on the mount itself");
+    let mut trial = Command::new(binary);
+    trial.args(env::args_os().skip(1)).arg("--could-succeed").arg(account);
+    trial.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut trial = trial.spawn().with_context(|| format!("cannot run {name}"))?;
+    let deadline = Instant::now() + VET_LIMIT;
+    while trial.try_wait()?.is_none() {
+        if Instant::now() > deadline {
+            trial.kill().and_then(|()| trial.wait())?;
+            bail!("{name} did not answer within {VET_LIMIT:?}");
+        }
+        thread::sleep(VET_POLL);
+    }
+    let output = trial.wait_with_output()?;
+    let (status, complaint) = (output.status, String::from_utf8_lossy(&output.stderr));
+    let consents = status.success() && output.stdout.trim_ascii() == CONSENT.as_bytes();
+    ensure!(consents, "{name} cannot take over ({status}): {}", complaint.trim());
+    Ok(())
+}
+
+/// Keeps the pid, and so whatever watches over it.
+pub fn become_it(binary: &Path) -> ! {
+    let error = Command::new(binary).args(env::args_os().skip(1)).exec();
+    tracing::error!(%error, "cannot run {}", binary.display());
+    std::process::exit(1)
+}
+
+/// The text of the node's settings, and whether it is a stand-in.
+pub fn settings(file: &Path) -> Result<(String, bool)> {
+    match env::var(SETTINGS_VARIABLE) {
+        Ok(text) => Ok((text, true)),
+        Err(_) => Ok((Config::read(file)?, false)),
+    }
+}
+
+pub fn supervisor(args: &Args, settings: &str, owner: u64) -> io::Result<baton_fuse::Supervisor> {
+    let mut words = vec!["node".to_owned()];
+    let options = [
+        ("config", Some(&args.config)),
+        ("mount", args.mount.as_ref()),
+        ("supervisor-pid-file", args.supervisor_pid_file.as_ref()),
+    ];
+    for (option, path) in options {
+        let path = path.map(absolute).transpose()?;
+        words.extend(path.map(|path| format!("--{option}={}", path.display())));
+    }
+    let plan = serde_json::to_string::<Plan>(&(words, settings.into()))?;
+    Ok(baton_fuse::Supervisor {
+        args: vec!["supervise".into()],
+        env: vec![(PLAN_VARIABLE, plan.into())],
+        pid_file: args.supervisor_pid_file.clone(),
+        owner,
+    })
+}
+
+/// For a supervisor: how to start the stand-in.
+pub fn stand_in() -> Result<Command> {
+    let plan = env::var(PLAN_VARIABLE).context("only a BatonFS node can start its supervisor")?;
+    let (words, settings): Plan = serde_json::from_str(&plan)?;
+    let mut command = Command::new(THIS_BINARY);
+    command.arg0(env::args_os().next().unwrap_or_default()).args(words);
+    command.env(SETTINGS_VARIABLE, settings).stdin(Stdio::null()).stdout(Stdio::null());
+    Ok(command)
+}
+
+/// One that was started as [`THIS_BINARY`] would show as `exe`.
+pub fn name_process() {
+    if rustix::thread::name().is_ok_and(|name| name.as_bytes() == b"exe") {
+        let _ = rustix::thread::set_name(c"baton");
+    }
+}

@@ -1,0 +1,83 @@
+//! Restarts that go wrong.
+
+use std::{fs, io::Write, thread};
+
+use crate::{
+    LEASE, SOON,
+    common::within,
+    farm::Farm,
+    frame::{Frame, lock, open},
+};
+
+/// Makes a program that is `baton` but for what the line does first.
+fn fake_release(farm: &Farm, name: &str, line: &str) -> String {
+    let script = format!("#!/bin/bash\n{line}\nexec {} \"$@\"\n", crate::common::BATON);
+    fs::write(farm.dir().join("script"), script).unwrap();
+    // A child writes it, since a file that any process has open for writing cannot be run.
+    farm.run(&format!("install script {name}"));
+    farm.dir().join(name).display().to_string()
+}
+
+fn failed_reload(farm: &Farm, binary: &str) -> String {
+    farm.run(&format!("! baton dev reload . 0 --binary {binary} 2>&1"))
+}
+
+#[test]
+fn a_release_or_settings_that_would_not_do_are_refused_beforehand() {
+    let farm = Farm::up();
+    let mut frame = Frame::begin(&farm, 0);
+    let refusal = |binary: &str| failed_reload(&farm, binary);
+    assert!(refusal("/no/such/baton").contains("cannot find"));
+    assert!(refusal("/bin/true").contains("cannot take over"));
+    for fact in ["wire version", "disk format", "handover format"] {
+        let line = format!(r#"set -- "${{@/'{fact}":"'/'{fact}":"9'}}""#);
+        let complaint = refusal(&fake_release(&farm, "other", &line));
+        assert!(complaint.contains(&format!("the {fact} would change from 9")), "{complaint}");
+    }
+    farm.run(
+        "sed -i 's/^listen/lisen/' conf/0/node.toml; kill -HUP $(cat pid/node-0.pid)
+        until grep -q 'unknown field `lisen`' log/0.log; do sleep 0.05; done",
+    );
+    frame.go_on();
+    frame.finish();
+}
+
+#[test]
+fn the_old_binary_stands_in_for_one_that_dies_after_all() {
+    let farm = Farm::up();
+    let mut frame = Frame::begin(&farm, 0);
+    // It passes its trial, then spoils the settings and crashes.
+    let line = r#"[[ $* = *could-succeed* ]] || { sed -i.good 1iTYPO "$3"; kill -KILL $$; }"#;
+    let broken = fake_release(&farm, "broken", line);
+    let complaint = failed_reload(&farm, &broken);
+    assert!(complaint.contains("standing in"), "{complaint}");
+    frame.go_on();
+
+    farm.run(
+        "mv conf/0/node.toml.good conf/0/node.toml; baton dev restart . 0
+        until [ $(grep -c 'took over' log/0.log) = 2 ]; do sleep 0.05; done",
+    );
+    frame.go_on();
+    frame.finish();
+}
+
+#[test]
+fn a_lease_that_runs_out_during_a_restart_costs_only_the_locks() {
+    let farm = Farm::up();
+    let path = |node, name| farm.mount(node).join(name);
+    let (mut locked, mut plain) = (open(&path(0, "locked")), open(&path(0, "plain")));
+    lock(&locked, libc::F_OFD_SETLK).unwrap();
+    plain.write_all(b"before").unwrap();
+
+    // With its supervisor stopped too, nothing stands in.
+    farm.run("kill -STOP $(cat pid/supervisor-0.pid); cp pid/supervisor-0.pid keeper");
+    farm.end(0, "USR2");
+    let rival = open(&path(1, "locked"));
+    within(LEASE + SOON, || lock(&rival, libc::F_OFD_SETLK).ok());
+    thread::scope(|scope| {
+        scope.spawn(|| plain.write_all(b" and after").and_then(|()| plain.sync_all()).unwrap());
+        farm.run("kill -CONT $(cat keeper); baton dev restart . 0");
+    });
+    assert_eq!(fs::read(path(1, "plain")).unwrap(), b"before and after");
+    assert_eq!(locked.write_all(b"late").unwrap_err().raw_os_error(), Some(libc::EIO));
+}

@@ -1,0 +1,113 @@
+//! Restarting, replacing and stopping the daemon under programs that have files open.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod failures;
+mod farm;
+mod frame;
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::thread::JoinHandleExt,
+    thread,
+    time::{Duration, Instant},
+};
+
+use common::within;
+use farm::Farm;
+use frame::{Frame, lock, open};
+
+const SOON: Duration = Duration::from_secs(20);
+/// A node that stopped without a word would keep its locks for this long.
+const LEASE: Duration = baton_wire::timing::LEASE;
+
+#[test]
+fn everything_that_is_open_survives_each_kind_of_restart() {
+    let farm = Farm::up();
+    let mut frame = Frame::begin(&farm, 0);
+    farm.run("baton dev reload . 0");
+    frame.go_on();
+
+    // As `systemctl restart` does.
+    farm.end(0, "USR2");
+    farm.run("baton dev restart . 0; ! grep 'standing in' log/0.log");
+    frame.go_on();
+
+    // As a package upgrade does, on all machines at once.
+    farm.run(
+        "cp $(which baton) upgraded
+        for n in 0 1 2 3 4; do baton dev reload . $n --binary upgraded & jobs+=($!); done
+        for job in ${jobs[@]}; do wait $job; done
+        [ /proc/$(cat pid/node-0.pid)/exe -ef upgraded ]",
+    );
+    frame.go_on();
+    frame.finish();
+}
+
+#[test]
+fn lock_waiters_keep_their_places_and_can_still_be_interrupted() {
+    extern "C" fn ignore(_: libc::c_int) {}
+    let farm = Farm::up();
+    let path = |node| farm.mount(node).join("queue");
+    let holder = open(&path(1));
+    lock(&holder, libc::F_OFD_SETLK).unwrap();
+    let mut queued = 0;
+    let [first, impatient, last] = [0, 0, 2].map(|node| {
+        let mut file = File::options().append(true).open(path(node)).unwrap();
+        let waiter = thread::spawn(move || {
+            lock(&file, libc::F_OFD_SETLKW).and_then(|()| write!(file, "{node}"))
+        });
+        queued += 1;
+        within(SOON, || {
+            let report = farm.run("baton explain mnt/3/queue --json");
+            (report.matches("\"seconds\"").count() == queued).then_some(())
+        });
+        waiter
+    });
+
+    farm.run("baton dev reload . 0 1");
+    // SAFETY: the handler does nothing, and without `SA_RESTART` it ends the thread's call.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = ignore as extern "C" fn(libc::c_int) as usize;
+        libc::sigaction(libc::SIGUSR1, &action, std::ptr::null_mut());
+        libc::pthread_kill(impatient.as_pthread_t(), libc::SIGUSR1);
+    }
+    assert_eq!(impatient.join().unwrap().unwrap_err().raw_os_error(), Some(libc::EINTR));
+    assert!(!first.is_finished() && !last.is_finished());
+    drop(holder);
+    [first, last].into_iter().for_each(|waiter| waiter.join().unwrap().unwrap());
+    assert_eq!(fs::read_to_string(path(3)).unwrap(), "02");
+}
+
+#[test]
+fn a_render_notices_nothing_of_a_rolling_restart() {
+    let farm = Farm::up();
+    let mut frames: Vec<_> = (0..5).map(|node| Frame::begin(&farm, node)).collect();
+    // The bench fails if any call does.
+    farm.run(
+        "baton bench render mnt/* --quick --threads 2 --seconds 600 --while-exists going &
+        until [ -e going ]; do kill -0 $!; sleep 0.1; done
+        baton dev reload . 0 1 2 3 4
+        rm going; wait $!",
+    );
+    frames.iter_mut().for_each(Frame::go_on);
+    frames.into_iter().for_each(Frame::finish);
+}
+
+#[test]
+fn a_stop_saves_buffered_writes_and_frees_locks_at_once() {
+    let farm = Farm::up();
+    let path = |node, name| farm.mount(node).join(name);
+    let (locked, mut unsynced) = (open(&path(0, "locked")), open(&path(0, "unsynced")));
+    lock(&locked, libc::F_OFD_SETLK).unwrap();
+    unsynced.write_all(b"pixels").unwrap();
+
+    farm.end(0, "TERM");
+    let stopped = Instant::now();
+    assert_eq!(fs::read(path(1, "unsynced")).unwrap(), b"pixels");
+    lock(&open(&path(1, "locked")), libc::F_OFD_SETLKW).unwrap();
+    assert!(stopped.elapsed() < LEASE * 8 / 10, "{:?}", stopped.elapsed());
+    assert!(unsynced.write_all(b"more").is_err());
+}

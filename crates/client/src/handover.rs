@@ -1,0 +1,112 @@
+//! Passing the session, with its open files and locks, to the node's next process; or ending it.
+//!
+//! Little has to be passed, because the mount first gives up what it can get again: it stops
+//! caching, commits its buffers and waits for its changes' answers. To the cluster, the gap is a
+//! pause. The successor goes on with the same session and the next unused numbers, so no request
+//! or chunk name is used twice (I6), and locks keep their owners and their places in the queues.
+
+use baton_host::Map;
+use baton_wire::{Ino, SessionId, ShardId, fs::Lock};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Client, Handle, locks::HeldLocks};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Handover {
+    session: Option<SessionId>,
+    next_changes: Vec<(ShardId, u64)>,
+    next_chunk: u64,
+    last_handle: u64,
+    handles: Vec<OpenHandle>,
+    locks: Vec<(Ino, HeldLocks)>,
+    waiters: Vec<Waiter>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct OpenHandle {
+    pub handle: Handle,
+    pub ino: Ino,
+    pub access: Access,
+    /// It has lost writes or locks, and gives `EIO` until it is closed.
+    pub has_failed: bool,
+}
+
+/// A lock that is in its shard's queue.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Waiter {
+    pub(crate) handle: Handle,
+    pub(crate) lock: Lock,
+    pub(crate) session: SessionId,
+    pub(crate) ticket: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Waiters {
+    /// Those that a call is waiting for, by ticket.
+    pub(crate) queued: Map<u64, Waiter>,
+    /// Those whose calls are about to be made again.
+    inherited: Vec<Waiter>,
+}
+
+impl Waiters {
+    pub(crate) fn claim(&mut self, handle: Handle, lock: &Lock) -> Option<Waiter> {
+        let at = self.inherited.iter().position(|it| it.handle == handle && it.lock == *lock)?;
+        Some(self.inherited.swap_remove(at))
+    }
+}
+
+impl Client {
+    /// Starts committing every buffer, and returning its write token. True if nothing is left to
+    /// do: no write is unsaved, and no change is unanswered.
+    pub fn save_all(&self) -> bool {
+        let files = self.0.files.borrow().all();
+        files.iter().for_each(|file| self.give_back(file));
+        files.iter().all(|file| file.buffer.borrow().is_none())
+            && self.0.channels.borrow().values().all(|it| it.done_below() == it.next_seq())
+    }
+
+    /// How many calls of [`Self::lock`] are doing nothing but wait for their turn.
+    pub fn lock_waiters(&self) -> usize {
+        self.0.waiters.borrow().queued.len()
+    }
+
+    /// Call it once [`Self::stop_caching`] has finished, [`Self::save_all`] is true, and no call is
+    /// under way but the [`Self::lock_waiters`], which the successor's caller must make again. No
+    /// task of this client may run afterwards.
+    pub fn hand_over(&self) -> Handover {
+        let (files, channels) = (self.0.files.borrow(), self.0.channels.borrow());
+        let locks = files.all().into_iter().map(|file| (file.ino, file.locks.borrow().clone()));
+        Handover {
+            session: self.session_id(),
+            next_changes: channels.iter().map(|(shard, it)| (*shard, it.next_seq())).collect(),
+            next_chunk: self.0.chunks.next_number(),
+            last_handle: files.last_handle,
+            handles: files.open_handles(),
+            locks: locks.collect(),
+            waiters: self.0.waiters.borrow().queued.values().copied().collect(),
+        }
+    }
+
+    /// Call it straight after [`Self::start`], before any task has run: a census must not find
+    /// the files closed.
+    pub fn take_over(&self, from: Handover) {
+        for open in from.handles {
+            let file = self.file(open.ino);
+            self.0.files.borrow_mut().reopen(file, open);
+        }
+        self.0.files.borrow_mut().last_handle = from.last_handle;
+        // The predecessor's last keep-alives may be old.
+        self.send_keep_alives();
+
+        let Some(session) = from.session else { return };
+        self.inherit_session(session);
+        self.0.chunks.number_from(from.next_chunk);
+        for (shard, next) in from.next_changes {
+            self.inherit_channel(session, shard, next);
+        }
+        for (ino, locks) in from.locks {
+            self.inherit_locks(session, ino, locks);
+        }
+        self.0.waiters.borrow_mut().inherited = from.waiters;
+    }
+}

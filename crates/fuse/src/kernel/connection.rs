@@ -1,0 +1,61 @@
+//! Reading the kernel's requests without blocking the thread.
+
+use std::{io, sync::Arc};
+
+use rustix::io::Errno as OsError;
+use tokio::io::{Interest, unix::AsyncFd};
+use zerocopy::IntoBytes;
+
+use super::{
+    device::Device,
+    init::{self, Features},
+    request::{self, Op},
+};
+
+/// The largest write, and room for its headers.
+const BUFFER_LEN: usize = init::MAX_WRITE + 4096;
+
+pub struct Connection {
+    device: AsyncFd<Arc<Device>>,
+    buffer: Box<[u8]>,
+}
+
+impl Connection {
+    pub fn new(device: Device) -> io::Result<Self> {
+        // SAFETY: the device owns its descriptor, and never replaces it.
+        let device =
+            unsafe { AsyncFd::register_with_interest(Arc::new(device), Interest::READABLE)? };
+        Ok(Self { device, buffer: vec![0; BUFFER_LEN].into() })
+    }
+
+    /// Answers the kernel's first request.
+    pub async fn negotiate(&mut self) -> io::Result<Features> {
+        let first = self.next().await?.and_then(request::decode);
+        let Some((request, Op::Init { offer, more_flags })) = first else {
+            return Err(io::Error::other("the kernel did not begin with INIT"));
+        };
+        let (answer, features) = init::negotiate(&offer, more_flags)?;
+        self.device.get_ref().reply(request.unique, answer.as_bytes());
+        Ok(features)
+    }
+
+    pub fn device(&self) -> Arc<Device> {
+        self.device.get_ref().clone()
+    }
+
+    /// `None` once the file system has been unmounted. Dropping the future loses no request.
+    pub async fn next(&mut self) -> io::Result<Option<&[u8]>> {
+        loop {
+            // An unmount shows as an error rather than as input.
+            let mut ready = self.device.ready(Interest::READABLE | Interest::ERROR).await?;
+            match rustix::io::read(self.device.get_ref(), &mut self.buffer[..]) {
+                Ok(len) => return Ok(Some(&self.buffer[..len])),
+                Err(OsError::AGAIN) => ready.clear_ready(),
+                // The caller gave up before we had read its request.
+                Err(OsError::NOENT | OsError::INTR) => {}
+                Err(OsError::NODEV | OsError::CONNABORTED) => return Ok(None),
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}

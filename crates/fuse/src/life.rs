@@ -1,0 +1,234 @@
+//! How a daemon's mount begins, afresh or from its predecessor, and how it ends.
+
+use std::{io, path::PathBuf, rc::Rc, thread, time::Duration};
+
+use baton_client::Client;
+use baton_host::{Either, Host, race};
+use baton_wire::{Errno, Ino, fs::SetAttr, timing::PATIENCE};
+use futures::{
+    StreamExt,
+    channel::{mpsc::Receiver, oneshot::Sender},
+};
+use rustix::process::{getegid, geteuid};
+
+use crate::{
+    cache::{Caches, Link},
+    handover::Handover,
+    kernel::{connection::Connection, device::Device, init::Features, mount},
+    ops::Filesystem,
+    session::Session,
+    supervisor::{self, Supervisor, Watch},
+};
+
+/// The version of an inode that has never changed.
+const FIRST_VERSION: u64 = 1;
+/// How long a successor lets calls wait for the first renewal. Beyond that, each has its own limit.
+const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
+/// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(45);
+/// When all nodes stop together, there may be no council left to tell.
+const LEAVE_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub mountpoint: PathBuf,
+    pub supervisor: Supervisor,
+    /// Fail, rather than mount afresh, if no predecessor has left a mount.
+    pub only_inherit: bool,
+}
+
+/// What the node may ask of its mount. An order is carried out when its sender hears back.
+pub enum Order {
+    /// Nothing, but calls are being served.
+    Ping(Sender<io::Result<()>>),
+    /// Leave the mount with the supervisor. After `Ok` the process must end, or `exec`; after an
+    /// error the mount goes on as before.
+    HandOver(Sender<io::Result<()>>),
+    /// Save what is buffered, unmount, and end the session. The process must end.
+    Stop(Sender<io::Result<()>>),
+}
+
+/// Takes over the mount that the node's last daemon left, or else joins the cluster and mounts it
+/// in place of any dead mount. Serves until it is unmounted.
+///
+/// It must run inside a current-thread tokio runtime, on the thread that `host` belongs to.
+pub async fn serve(
+    host: Host,
+    config: baton_client::Config,
+    options: Options,
+    mut orders: Receiver<Order>,
+) -> io::Result<()> {
+    let mountpoint = mount::resolve(&options.mountpoint)?;
+    let inherited = supervisor::inherit(&options.supervisor, &mountpoint)?;
+    let link = Rc::new(Link::default());
+    let client = Client::start(host.clone(), config, link.clone());
+    let makings = Makings { host, client, link, mountpoint, supervisor: options.supervisor };
+    let mount = match inherited {
+        Some((device, handover)) => makings.take_over(device, handover).await?,
+        None if options.only_inherit => return Err(io::Error::other("the mount has gone")),
+        None => match race(makings.await_cluster(), await_ending(&mut orders)).await {
+            Either::Left(()) => makings.mount_afresh().await?,
+            Either::Right(done) => halt(done),
+        },
+    };
+    mount.obey(orders).await
+}
+
+/// Until there is a mount, there is nothing to hand over or to save.
+async fn await_ending(orders: &mut Receiver<Order>) -> Sender<io::Result<()>> {
+    loop {
+        match next(orders).await {
+            Order::Ping(done) => drop(done.send(Ok(()))),
+            Order::HandOver(done) | Order::Stop(done) => return done,
+        }
+    }
+}
+
+async fn next(orders: &mut Receiver<Order>) -> Order {
+    match orders.next().await {
+        Some(order) => order,
+        None => std::future::pending().await,
+    }
+}
+
+/// Blocks the role's thread for good, so that none of its tasks can act on what it has given up.
+fn halt(done: Sender<io::Result<()>>) -> ! {
+    let _ = done.send(Ok(()));
+    loop {
+        thread::park();
+    }
+}
+
+struct Makings {
+    host: Host,
+    client: Client,
+    link: Rc<Link>,
+    mountpoint: PathBuf,
+    supervisor: Supervisor,
+}
+
+impl Makings {
+    async fn await_cluster(&self) {
+        self.client.ready().await;
+        if let Err(error) = adopt_new_tree(&self.client).await {
+            tracing::warn!(%error, "cannot tell whether the tree is new; its root may belong to root");
+        }
+    }
+
+    async fn mount_afresh(self) -> io::Result<Mount> {
+        let mut connection = Connection::new(mount::mount(&self.mountpoint)?)?;
+        let features = connection.negotiate().await?;
+        let caches = Rc::new(self.new_caches(&connection, features)?);
+        self.link.attach(&caches);
+        tracing::info!(mountpoint = %self.mountpoint.display(), ?features, "mounted");
+        Ok(self.into_mount(connection, caches))
+    }
+
+    /// All is in place before the first await, and so before any task of the client has run.
+    async fn take_over(self, device: Device, handover: Handover) -> io::Result<Mount> {
+        let connection = Connection::new(device)?;
+        self.client.take_over(handover.client);
+        let mut caches = self.new_caches(&connection, handover.features)?;
+        caches.take_over(handover.caches);
+        let caches = Rc::new(caches);
+        self.link.attach(&caches);
+        caches.purge_open_files();
+
+        let _ = self.host.timeout(RENEWAL_LIMIT, self.client.ready()).await;
+        tracing::info!(mountpoint = %self.mountpoint.display(), "took over the mount");
+        let mount = self.into_mount(connection, caches);
+        mount.filesystem.take_over(handover.handles);
+        mount.session.replay(handover.requests);
+        Ok(mount)
+    }
+
+    fn new_caches(&self, connection: &Connection, features: Features) -> io::Result<Caches> {
+        let device = connection.device();
+        let watch = Watch::start(self.supervisor.clone(), device.clone(), &self.mountpoint)?;
+        Caches::new(self.host.clone(), device, features, &self.mountpoint, watch)
+    }
+
+    fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> Mount {
+        let Self { client, mountpoint, .. } = self;
+        let filesystem = Filesystem::new(client.clone(), caches.clone());
+        let session = Session::new(connection, filesystem.clone());
+        Mount { session, filesystem, caches, client, mountpoint }
+    }
+}
+
+struct Mount {
+    session: Session,
+    filesystem: Rc<Filesystem>,
+    caches: Rc<Caches>,
+    client: Client,
+    mountpoint: PathBuf,
+}
+
+impl Mount {
+    async fn obey(mut self, mut orders: Receiver<Order>) -> io::Result<()> {
+        let _upkeep = self.filesystem.start_upkeep();
+        loop {
+            match race(self.session.run(), next(&mut orders)).await {
+                Either::Left(unmounted) => {
+                    self.leave(false).await;
+                    return unmounted;
+                }
+                Either::Right(Order::Ping(done)) => drop(done.send(Ok(()))),
+                Either::Right(Order::HandOver(done)) => match self.hand_over().await {
+                    Ok(()) => halt(done),
+                    Err(error) => {
+                        self.session.carry_on();
+                        let _ = done.send(Err(error));
+                    }
+                },
+                Either::Right(Order::Stop(done)) => {
+                    self.stop().await;
+                    halt(done);
+                }
+            }
+        }
+    }
+
+    async fn hand_over(&mut self) -> io::Result<()> {
+        self.caches.watch.borrow_mut().ensure_supervisor()?;
+        self.session.wind_down(HANDOVER_LIMIT).await?;
+        // Nothing is awaited from here on.
+        let handover = Handover {
+            features: self.caches.features,
+            caches: self.caches.hand_over(),
+            handles: self.filesystem.hand_over(),
+            client: self.client.hand_over(),
+            requests: self.session.unanswered(),
+        };
+        self.caches.watch.borrow_mut().leave_behind(&handover.encode())
+    }
+
+    /// The locks go last: until the unmount, programs may believe that they hold them.
+    async fn stop(&mut self) {
+        let wound_down = self.session.wind_down(PATIENCE).await;
+        if let Err(error) = &wound_down {
+            tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost");
+        }
+        self.caches.purge_last_pages().await;
+        match mount::unmount(&self.mountpoint) {
+            Ok(()) => self.leave(wound_down.is_ok()).await,
+            Err(error) => tracing::warn!(%error, "leaving the session to run out"),
+        }
+    }
+
+    async fn leave(&self, is_purged: bool) {
+        let _ = self.caches.host.timeout(LEAVE_LIMIT, self.client.leave(is_purged)).await;
+    }
+}
+
+/// A new tree belongs to root, so any other user who starts a cluster could put nothing in it.
+async fn adopt_new_tree(client: &Client) -> Result<(), Errno> {
+    if geteuid().is_root() {
+        return Ok(());
+    }
+    if client.stat(Ino::ROOT).await?.version == FIRST_VERSION {
+        let (uid, gid) = (Some(geteuid().as_raw()), Some(getegid().as_raw()));
+        client.set_attr(Ino::ROOT, SetAttr { uid, gid, ..Default::default() }).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! Bringing a busy mount to a moment at which nothing is half done.
+//!
+//! New requests are parked, while those under way finish and buffers are committed. But work under
+//! way can need a parked request: dropping a name waits for whoever has its directory locked. So
+//! when that is possible and the moment does not come, the parked requests are let through, and
+//! the next ones are parked in their turn.
+
+use std::{io, time::Duration};
+
+use baton_host::{Either, race};
+use bytes::Bytes;
+use rustix::process::getpid;
+
+use super::{Server, Session};
+use crate::kernel::{
+    abi::flag,
+    request::{Op, Request},
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// How long requests stay parked while one of our threads may be waiting for them.
+const PARKED_BRIEFLY: Duration = Duration::from_millis(20);
+/// The same while we only wait for the cluster. One slow file must not stop all the others.
+const PARKED_AT_MOST: Duration = Duration::from_secs(3);
+
+impl Session {
+    /// After `Ok`, and until the next await, the kernel has no lifetimes, every write is saved, and
+    /// only the [`Self::unanswered`] requests are open.
+    pub async fn wind_down(&mut self, limit: Duration) -> io::Result<()> {
+        let filesystem = self.server.filesystem.clone();
+        let (host, client) = (filesystem.host(), filesystem.client());
+        let give_up = host.now() + limit;
+        let unmounted = |ended: io::Result<()>| ended.and(Err(io::Error::other("it is unmounted")));
+        let too_long = |what| Err(io::Error::other(format!("after {limit:?}, {what}")));
+
+        match race(self.run(), host.timeout(limit, client.stop_caching())).await {
+            Either::Left(ended) => return unmounted(ended),
+            Either::Right(Err(_)) => return too_long("the kernel has not dropped its caches"),
+            Either::Right(Ok(())) => {}
+        }
+        let mut parked_at = host.now();
+        loop {
+            if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
+                return unmounted(ended);
+            }
+            let Some(obstacle) = self.obstacle() else { return Ok(()) };
+            if host.now() > give_up {
+                return too_long(obstacle);
+            }
+            let is_needed = filesystem.caches().has_helpers_at_work();
+            if host.now() - parked_at > if is_needed { PARKED_BRIEFLY } else { PARKED_AT_MOST } {
+                self.server.replay(std::mem::take(&mut self.parked));
+                parked_at = host.now();
+            }
+        }
+    }
+
+    fn obstacle(&self) -> Option<&'static str> {
+        let Server { filesystem, unfinished, .. } = &*self.server;
+        if !filesystem.client().save_all() {
+            Some("the cluster has not confirmed every write")
+        } else if unfinished.get() != filesystem.client().lock_waiters()
+            || unfinished.get() != filesystem.lock_requests()
+        {
+            Some("some calls have not finished")
+        } else {
+            filesystem.caches().has_helpers_at_work().then_some("the kernel is still busy")
+        }
+    }
+
+    /// The lock waiters, and then the parked requests, among which may be their interrupts.
+    pub fn unanswered(&self) -> Vec<Bytes> {
+        self.server.waiting.borrow().values().chain(&self.parked).cloned().collect()
+    }
+
+    /// Calls off a wind-down.
+    pub fn carry_on(&mut self) {
+        self.server.filesystem.client().resume_caching();
+        self.server.replay(std::mem::take(&mut self.parked));
+    }
+}
+
+impl Server {
+    /// Whether our own threads may be waiting for this request. A purge that had to wait for each
+    /// of a stream's reads to be let through would never catch up with it.
+    pub(super) fn cannot_wait(&self, request: &Request, op: &Op) -> bool {
+        let is_purging = || self.filesystem.caches().is_purging();
+        match op {
+            // A release must not be overtaken by the request with which we mark the queue's end.
+            Op::Forget(_) | Op::Release { .. } => true,
+            Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0 && is_purging(),
+            Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
+            _ => is_own_thread(request.pid),
+        }
+    }
+}
+
+fn is_own_thread(thread: u32) -> bool {
+    // SAFETY: signal 0 only asks whether the thread exists.
+    unsafe { libc::syscall(libc::SYS_tgkill, getpid().as_raw_pid(), thread, 0) == 0 }
+}

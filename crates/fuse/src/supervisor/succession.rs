@@ -1,0 +1,154 @@
+//! Passing the connection and the handover from a supervisor to the next daemon.
+//!
+//! 1. The daemon connects to a socket whose name it can work out from the mount table.
+//! 2. The supervisor sends its pid and the handover's length, with the descriptor; then the handover.
+//! 3. If the daemon can read that, it sends one byte. The supervisor stops listening and hangs up.
+//!
+//! A daemon does nothing in the session before step 3. So if it fails earlier, the handover is
+//! still true, and goes to whoever comes next. Every release must speak this same protocol.
+
+use std::{
+    io::{self, IoSlice, IoSliceMut, Read, Write},
+    mem::MaybeUninit,
+    os::{
+        fd::{AsFd, OwnedFd},
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixListener, UnixStream},
+    },
+    path::Path,
+    process::{Child, Command},
+    thread,
+    time::Duration,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    net::{
+        RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+        SendAncillaryMessage, SendFlags, sockopt::socket_peercred,
+    },
+    process::{Pid, WaitOptions, geteuid, waitpid},
+};
+use zerocopy::IntoBytes;
+
+use super::{Supervisor, now};
+use crate::{
+    handover::Handover,
+    kernel::{device::Device, mount},
+};
+
+/// How long the intended successor has. A stand-in must still get there well within the lease.
+const STAND_IN_AFTER: Duration = Duration::from_secs(3);
+/// How soon a stand-in is tried again. A failing successor may have had the data directory.
+const STAND_IN_EVERY: Duration = Duration::from_millis(700);
+/// How long calls wait for any daemon before they fail.
+const KEEP_LIMIT: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
+/// How long either side waits for the other's next step.
+const STEP_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Keeper(UnixListener);
+
+impl Keeper {
+    pub fn listen(owner: u64, connection: u32) -> io::Result<Self> {
+        UnixListener::bind_addr(&address(owner, connection)?).map(Self)
+    }
+
+    /// False if no daemon has taken the mount, or it has been unmounted.
+    pub fn pass_on(self, device: &Device, handover: &[u8], mut stand_in: Command) -> bool {
+        let (give_up, mut stand_in_at) = (now() + KEEP_LIMIT, now() + STAND_IN_AFTER);
+        let mut standing_in = None::<Child>;
+        while device.is_connected() {
+            if poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1) {
+                match self.0.accept().and_then(|(daemon, _)| offer(daemon, device, handover)) {
+                    Ok(_hung_up_last) => {
+                        // The daemon's own supervisor will want the name.
+                        drop(self);
+                        return true;
+                    }
+                    Err(error) => tracing::warn!(%error, "a daemon did not take the mount over"),
+                }
+            }
+            if now() > give_up {
+                tracing::error!("no daemon has taken the mount over; its files now give ENOTCONN");
+                break;
+            }
+            standing_in.take_if(|child| !matches!(child.try_wait(), Ok(None)));
+            if standing_in.is_none() && now() > stand_in_at {
+                stand_in_at = now() + STAND_IN_EVERY;
+                let failed = |error: &_| tracing::warn!(%error, "cannot start a stand-in");
+                standing_in = stand_in.spawn().inspect_err(failed).ok();
+            }
+        }
+        false
+    }
+}
+
+fn offer(mut daemon: UnixStream, device: &Device, handover: &[u8]) -> io::Result<UnixStream> {
+    admit(&daemon)?;
+    let header = [u64::from(std::process::id()), handover.len() as u64];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let (mut control, fds) = (SendAncillaryBuffer::new(&mut space), [device.as_fd()]);
+    control.push(SendAncillaryMessage::ScmRights(&fds));
+    let header = [IoSlice::new(header.as_bytes())];
+    rustix::net::sendmsg(&daemon, &header, &mut control, SendFlags::NOSIGNAL)?;
+    daemon.write_all(handover)?;
+    daemon.read_exact(&mut [0])?;
+    Ok(daemon)
+}
+
+/// Takes what the node's last daemon left at this mountpoint, if anything. After an error it is
+/// still there for another.
+pub fn inherit(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<(Device, Handover)>> {
+    let Some(connection) = mount::connection_at(mountpoint)? else { return Ok(None) };
+    let Ok(mut keeper) = UnixStream::connect_addr(&address(how.owner, connection)?) else {
+        return Ok(None);
+    };
+    // A supervisor that has nothing to pass on hangs up.
+    let Ok((fd, [pid, len])) = admit(&keeper).and_then(|()| receive_header(&keeper)) else {
+        return Ok(None);
+    };
+    let mut bytes = Vec::new();
+    (&keeper).take(len).read_to_end(&mut bytes)?;
+    let handover = Handover::decode(&bytes)?;
+    // This fails if the supervisor has given up on us, and may be offering the same to another.
+    keeper.write_all(&[1])?;
+    keeper.set_read_timeout(None)?;
+    keeper.read_to_end(&mut Vec::new())?;
+    reap(pid);
+    Ok(Some((Device::new(fd), handover)))
+}
+
+fn receive_header(keeper: &UnixStream) -> io::Result<(OwnedFd, [u64; 2])> {
+    let mut header = [0_u64; 2];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::WAITALL;
+    let mut parts = [IoSliceMut::new(header.as_mut_bytes())];
+    rustix::net::recvmsg(keeper, &mut parts, &mut control, flags)?;
+    let fd = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut fds) => fds.next(),
+        _ => None,
+    });
+    Ok((fd.ok_or(io::ErrorKind::UnexpectedEof)?, header))
+}
+
+/// After an `exec`, the old supervisor is our child. It ends when its last purge has.
+fn reap(pid: u64) {
+    if let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw) {
+        drop(thread::Builder::new().spawn(move || waitpid(Some(pid), WaitOptions::empty())));
+    }
+}
+
+/// Anyone can reach a socket that has no file, so both sides check who is there.
+fn admit(peer: &UnixStream) -> io::Result<()> {
+    if socket_peercred(peer)?.uid != geteuid() {
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it runs as another user"));
+    }
+    peer.set_read_timeout(Some(STEP_LIMIT))?;
+    peer.set_write_timeout(Some(STEP_LIMIT))
+}
+
+fn address(owner: u64, connection: u32) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("baton/{owner:016x}/mount/{connection}"))
+}
