@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use baton_wire::{
     ChunkId, Ino, TrioId,
-    fs::{Data, Extent, Layout},
+    fs::{CHUNK_MAX, Data, Extent, Layout},
 };
 
 use super::{
@@ -85,9 +85,10 @@ impl Records<'_> {
         records.into_iter().map(to_extent).collect()
     }
 
-    /// The last extent that starts before `offset`.
+    /// The last extent that starts before `offset`, if that is near enough to reach it.
     fn extent_before(self, ino: Ino, offset: u64) -> Option<Extent> {
-        (offset > 0).then(|| self.last(extent_key(ino, 0), extent_key(ino, offset)))?.map(to_extent)
+        let nearest = extent_key(ino, offset.saturating_sub(CHUNK_MAX as u64));
+        (offset > 0).then(|| self.last(nearest, extent_key(ino, offset)))?.map(to_extent)
     }
 }
 
@@ -143,11 +144,14 @@ impl<'a> Editor<'a> {
         if let Some(extent) = self.records.extent_before(ino, from).filter(|e| e.end() > from) {
             self.trim(&extent, from, to);
         }
+        // A scan steps over each key that was recently deleted, so it must not start again.
+        let mut next = from;
         loop {
-            let batch = self.records.extents(ino, from, to, BATCH);
+            let batch = self.records.extents(ino, next, to, BATCH);
             batch.iter().for_each(|extent| self.trim(extent, from, to));
-            if batch.len() < BATCH {
-                return;
+            match batch.last() {
+                Some(last) if batch.len() == BATCH => next = last.end(),
+                _ => return,
             }
         }
     }

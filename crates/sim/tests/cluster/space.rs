@@ -66,3 +66,23 @@ fn after_an_hour_of_churn_and_deleting_everything_disk_use_is_near_its_start() {
         stage.heal_and_check(MINUTE).await.unwrap();
     });
 }
+
+/// This is about real time, which the world does not count: a shard's thread was once busy for so
+/// long that every program on that shard got `EIO`.
+#[test]
+fn truncating_a_file_in_many_pieces_costs_about_as_much_as_writing_it() {
+    play_once(0, async |stage| {
+        let began = std::time::Instant::now();
+        let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
+        for piece in 0..30_000 {
+            stage.a.write(ino, handle, 2 * piece, "x".into()).await.unwrap();
+        }
+        stage.a.close(handle).await.unwrap();
+        // Only keys that are in a checkpoint leave a mark when they are deleted.
+        stage.world.sleep(2 * MINUTE).await;
+        let writing = began.elapsed();
+        stage.a.truncate(ino, 0).await.unwrap();
+        let truncating = began.elapsed() - writing;
+        assert!(truncating < 5 * writing, "{truncating:?} against {writing:?}");
+    });
+}
