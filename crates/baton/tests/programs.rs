@@ -184,3 +184,19 @@ fn access_control_lists_are_inherited_and_bind_every_node_at_once() {
         refused 1001 cat mnt/4/show/shot/a
     "#);
 }
+
+#[test]
+fn changing_a_file_in_any_way_takes_its_set_id_bits_unless_root_does_it() {
+    Cluster::up().sh(r#"
+        leaves() {
+            head -c 9000 /dev/urandom >mnt/0/tool; chmod $2 mnt/0/tool
+            setpriv --reuid $1 --regid $1 --clear-groups sh -c "$4 mnt/1/tool"
+            test "$(stat -c %a mnt/1/tool mnt/2/tool | xargs)" = "$3 $3"
+        }
+        for change in 'echo >>' 'fallocate -l 10000' 'fallocate -p -l 10' 'fallocate -z -l 10'; do
+            leaves 1001 6777 777 "$change"
+            leaves 1001 6666 666 "$change"
+            leaves 0 6777 6777 "$change"
+        done
+    "#);
+}

@@ -207,6 +207,8 @@ pub struct SetAttr {
     pub mtime: Option<SetTime>,
     /// Clear set-user-id, and set-group-id if the group may execute.
     pub drop_privileges: bool,
+    /// Clear set-group-id in any case, because the caller is not in the group.
+    pub drop_set_group: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -97,6 +97,7 @@ pub fn set_attr(args: &abi::SetAttrIn) -> SetAttr {
         atime: time(set::ATIME, set::ATIME_NOW, args.atime, args.atime_nanos),
         mtime: time(set::MTIME, set::MTIME_NOW, args.mtime, args.mtime_nanos),
         drop_privileges: has(set::KILL_SUIDGID),
+        drop_set_group: false,
     }
 }
 

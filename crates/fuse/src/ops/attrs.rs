@@ -136,22 +136,14 @@ impl Filesystem {
             _ => return Err(Errno::INVAL),
         };
         if args.acl_flags & abi::flag::ACL_KILL_SGID != 0 {
-            self.drop_set_gid(request.ino).await?;
+            // Setting an access control list is a `chmod`, after which only members keep this bit.
+            if u32::from(self.client.stat(request.ino).await?.mode) & libc::S_ISGID != 0 {
+                let set = SetAttr { drop_set_group: true, ..Default::default() };
+                self.client.set_attr(request.ino, set).await?;
+            }
         }
         self.client.set_xattr(request.ino, name, value, mode).await?;
         self.done(request)
-    }
-
-    /// Setting an access control list is a `chmod`, after which only members may keep this bit.
-    async fn drop_set_gid(&self, ino: Ino) -> Result {
-        let mode = self.client.stat(ino).await?.mode;
-        let without = mode & !(libc::S_ISGID as u16);
-        if without != mode {
-            self.client
-                .set_attr(ino, SetAttr { mode: Some(without), ..Default::default() })
-                .await?;
-        }
-        Ok(())
     }
 
     pub(super) async fn get_xattr(&self, request: &Request, name: &Bytes, room: u32) -> Result {

@@ -90,7 +90,7 @@ fn plainly_allowed(attr: &Attr, request: &Request, flags: OpenFlags) -> bool {
 }
 
 /// A request carries only its caller's primary group.
-fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
+pub(super) fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
     Some(groups.split_whitespace().any(|group| group.parse() == Ok(gid)))

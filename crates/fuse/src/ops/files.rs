@@ -13,7 +13,7 @@ use baton_wire::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, create::is_in_group};
 use crate::{
     cache::{Inode, Need},
     kernel::{
@@ -220,7 +220,8 @@ impl Filesystem {
             return self.answer(request, &written);
         }
         self.caches.with_inode(ino, Inode::locked_again);
-        let file = self.drop_privileges(ino, args).await?;
+        let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
+        let file = self.drop_privileges(request, args.handle, unprivileged).await?;
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
         }
@@ -248,14 +249,22 @@ impl Filesystem {
     }
 
     /// Writing takes away a file's capabilities and, unless the writer is privileged, its set-id bits.
-    async fn drop_privileges(&self, ino: Ino, args: &abi::IoIn) -> Result<OpenFile> {
-        let file = *self.files.borrow().get(&args.handle).ok_or(Errno::BADF)?;
+    async fn drop_privileges(
+        &self,
+        request: &Request,
+        handle: u64,
+        unprivileged: bool,
+    ) -> Result<OpenFile> {
+        let (ino, file) = (request.ino, *self.files.borrow().get(&handle).ok_or(Errno::BADF)?);
         let told = || self.caches.with_inode(ino, |inode| *inode.told());
         let attr = self.client.cached_attr(ino).or_else(told).ok_or(Errno::BADF)?;
         let has = |bits: u32| u32::from(attr.mode) & bits == bits;
-        let is_set_id = has(libc::S_ISUID) || has(libc::S_ISGID | libc::S_IXGRP);
-        if is_set_id && args.io_flags & flag::WRITE_KILL_SUIDGID != 0 {
-            let set = SetAttr { drop_privileges: true, ..Default::default() };
+        let is_member =
+            || request.caller.gid == attr.gid || is_in_group(request.pid, attr.gid) == Some(true);
+        let drop_set_group =
+            unprivileged && has(libc::S_ISGID) && (has(libc::S_IXGRP) || !is_member());
+        if drop_set_group || unprivileged && has(libc::S_ISUID) {
+            let set = SetAttr { drop_privileges: true, drop_set_group, ..Default::default() };
             let mode = self.client.set_attr(ino, set).await?.mode;
             self.caches.with_inode(ino, |inode| inode.set_mode(mode));
         }
@@ -267,7 +276,7 @@ impl Filesystem {
                     Err(error) => return Err(error),
                 }
             }
-            self.files.borrow_mut().insert(args.handle, OpenFile { has_written: true, ..file });
+            self.files.borrow_mut().insert(handle, OpenFile { has_written: true, ..file });
         }
         Ok(file)
     }
@@ -276,12 +285,15 @@ impl Filesystem {
     pub(super) async fn fallocate(&self, request: &Request, args: &abi::FallocateIn) -> Result {
         let (handle, end) = (Handle(args.handle), args.offset.saturating_add(args.len));
         self.caches.with_inode(request.ino, Inode::locked_again);
-        match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
-            0 => {}
-            libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => {
-                self.client.punch(handle, args.offset, end).await?;
-            }
+        let erases = match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
+            0 => false,
+            libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => true,
             _ => return Err(Errno::NOTSUP),
+        };
+        // The kernel leaves this to us, but does not say whether the caller is privileged.
+        self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
+        if erases {
+            self.client.punch(handle, args.offset, end).await?;
         }
         if args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.client.grow(handle, end).await?;

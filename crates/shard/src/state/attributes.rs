@@ -47,6 +47,9 @@ pub fn set_attr(
     if set.drop_privileges && attr.kind != Kind::Dir {
         attr.mode &= if attr.mode & GROUP_EXECUTE == 0 { !SET_UID } else { !(SET_UID | SET_GID) };
     }
+    if set.drop_set_group {
+        attr.mode &= !SET_GID;
+    }
     if set.mode.is_some() && attr.has_xattrs {
         let mut xattrs = records.xattrs(inode);
         acl::follow_mode(&mut xattrs, inode.attr.mode);
