@@ -227,6 +227,16 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_configuration() {
+        baton_fuzz::fuzz(&[example().to_text().into_bytes()], 2_000, |bytes| {
+            if let Ok(config) = Config::parse(&String::from_utf8_lossy(bytes)) {
+                let again = Config::parse(&config.to_text()).unwrap();
+                assert_eq!((again.rack(), again.seeds()), (config.rack(), config.seeds()));
+            }
+        });
+    }
+
+    #[test]
     fn a_typo_is_an_error_that_names_the_line() {
         for (right, wrong) in [("rack =", "rak ="), ("12 = \"127.0.0.9:7447", "12 = \"nowhere")] {
             let text = example().to_text().replace(right, wrong);

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, membership::Membership};
 
+/// No honest index or term gets here, and below it no sum overflows.
+pub(crate) const NUMBER_MAX: u64 = 1 << 62;
+
 /// A place in a log. Of two logs, the one that ends at the greater is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Point {
@@ -109,6 +112,15 @@ impl Log {
             log.restore(Applied { last, checksum: 0, membership: Membership::founding(founders) });
         }
         log
+    }
+
+    /// The other methods rely on this, so it is checked on whatever comes from a disk.
+    pub fn check(&self) -> Result<(), Error> {
+        let is_sound = self.trimmed.index < NUMBER_MAX
+            && (self.trimmed.index..=self.last_index()).contains(&self.applied.last.index)
+            && self.hard.commit <= self.last_index()
+            && self.bytes == self.entries.iter().map(Entry::size).sum::<u64>();
+        is_sound.then_some(()).ok_or_else(|| Error::corrupt("a replica's log contradicts itself"))
     }
 
     pub fn last_index(&self) -> u64 {

@@ -15,15 +15,13 @@ use raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    log::{Applied, Entry, Point},
+    log::{Applied, Entry, NUMBER_MAX, Point},
     membership::Membership,
     view::Pair,
 };
 
 /// A packet is closed when it passes this size.
 const PACKET_BYTES: u64 = 2 * 1024 * 1024;
-/// No honest index or term gets here, and below it no sum overflows.
-const NUMBER_MAX: u64 = 1 << 62;
 
 /// Everything that one flush has for one node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,6 +5,8 @@
 //! its number with [`Store::synced`].
 
 mod checkpoint;
+#[cfg(test)]
+mod fuzz;
 mod pages;
 mod recovery;
 mod ring;

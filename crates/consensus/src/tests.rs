@@ -1,5 +1,7 @@
 //! Tests that need the crate's insides. Whole groups are tested in `tests/groups`.
 
+mod fuzz;
+
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_rpc::Rpc;

@@ -10,6 +10,8 @@
 
 mod agent;
 mod founding;
+#[cfg(test)]
+mod fuzz;
 mod history;
 mod leader;
 mod leases;

@@ -88,3 +88,23 @@ pub struct Installed {
     pub endpoint: Endpoint,
 }
 call!(791, Council, Installed => ());
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_tokens_and_enrolment() {
+        let examples = [
+            Token([0xa5; 32]).to_string().into_bytes(),
+            b"\x03a:1\x01r".to_vec(),
+            baton_fuzz::zeros(),
+        ];
+        baton_fuzz::fuzz(&examples, 5_000, |bytes| {
+            baton_fuzz::calls!(bytes => Apply, Installed);
+            if let Ok(token) = String::from_utf8_lossy(bytes).parse::<Token>() {
+                assert_eq!(token.to_string().parse::<Token>().unwrap().0, token.0);
+            }
+        });
+    }
+}

@@ -77,3 +77,25 @@ fn lay_out(list: Vec<Blocks>, mut offset: u64) -> (Vec<Placed>, u64) {
     }
     (placed, offset)
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_wire::{NodeId, TrioId, block::make_image, fs::ChunkRef};
+
+    use super::*;
+
+    #[test]
+    fn fuzz_cache_files() {
+        let new_file = || baton_world::World::new(0).disk(NodeId(0)).open("file", true).unwrap();
+        let (file, chunk) =
+            (new_file(), ChunkRef { id: Default::default(), trio: TrioId(0), len: 5 });
+        let batch = [(Blocks::all(chunk), make_image(chunk, &["hello".into()]))];
+        let mut example = vec![0; append(&*file, 0, &batch).unwrap().1 as usize];
+        file.read_at(&mut example, 0).unwrap();
+        baton_fuzz::fuzz(&[example.repeat(3)], 2_000, |bytes| {
+            let file = new_file();
+            file.write_at(bytes, 0).unwrap();
+            assert!(contents(&*file).iter().all(|(blocks, _)| blocks.is_valid()));
+        });
+    }
+}

@@ -86,6 +86,7 @@ impl Directory {
         let (records, groups) = (saved + replay.len() as u64, BTreeMap::new());
         let mut recovered = Recovered { state, ring, log_id, saved, records, groups, erased };
         for (group, (table, log)) in saved_groups {
+            log.check()?;
             recovered.groups.insert(group, (table, Some(recovered.state.base(table)?), log));
         }
         for (group, record) in replay {
@@ -148,7 +149,10 @@ impl Directory {
 impl Recovered {
     fn replay(&mut self, group: u32, record: Record) -> Result<(), Error> {
         match (record, self.groups.get_mut(&group)) {
-            (Record::Begin(table, log), _) => drop(self.groups.insert(group, (table, None, *log))),
+            (Record::Begin(table, log), _) => {
+                log.check()?;
+                self.groups.insert(group, (table, None, *log));
+            }
             (Record::Erase { serial }, _) => {
                 self.groups.remove(&group);
                 self.erased.insert(group, serial);
@@ -159,6 +163,7 @@ impl Recovered {
             (Record::Restore(new, applied), Some((table, base, log))) => {
                 (*table, *base) = (new, Some(self.state.base(new)?));
                 log.restore(*applied);
+                log.check()?;
             }
             (_, None) => return Err(Error::corrupt(format!("group {group} is only in the log"))),
         }

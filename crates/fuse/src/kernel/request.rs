@@ -234,6 +234,13 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_kernel_requests() {
+        let body = [[0; 40].as_slice(), b"name\0other\0"].concat();
+        let examples: Vec<_> = (0..64).map(|opcode| message(opcode, &body)).collect();
+        baton_fuzz::fuzz(&examples, 50_000, |bytes| drop(decode(bytes)));
+    }
+
+    #[test]
     fn a_long_name_is_refused() {
         let body = [[b'x'; 256].as_slice(), b"\0"].concat();
         let decoded = decode(&message(opcode::LOOKUP, &body));

@@ -153,12 +153,17 @@ mod tests {
             }
             prop_assert_eq!(received, sent);
         }
+    }
 
-        #[test]
-        fn garbage_is_refused_or_bounded(garbage in vec(prop_oneof![Just(0), any::<u8>()], 0..200)) {
-            let (mut decoder, mut input) = (Decoder::default(), &garbage[..]);
-            while let Ok(Some(_)) = decoder.next(&mut input) {}
-            prop_assert!(decoder.head.capacity() + decoder.bulk.capacity() <= PACKET_MAX);
-        }
+    #[test]
+    fn fuzz_frames() {
+        let example = b"\x04\0\0\0\x03\0\0\0headbig".to_vec();
+        baton_fuzz::fuzz(&[baton_fuzz::join([example.repeat(2), example])], 20_000, |garbage| {
+            let mut decoder = Decoder::default();
+            for mut input in baton_fuzz::parts(garbage) {
+                while let Ok(Some(_)) = decoder.next(&mut input) {}
+                assert!(decoder.head.capacity() + decoder.bulk.capacity() <= PACKET_MAX);
+            }
+        });
     }
 }

@@ -78,3 +78,46 @@ pub(super) fn explain(error: &std::io::Error) -> Option<String> {
         other => other.to_string(),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_fuzz::{fuzz, join, parts};
+    use baton_wire::NodeId;
+    use rustls::{ClientConnection, ServerConnection};
+
+    use super::*;
+    use crate::{Authority, Identity, Rights};
+
+    fn credentials() -> Credentials {
+        let identity = Identity { node: NodeId(1), rights: Rights::Storage };
+        Authority::generate().unwrap().issue(identity).unwrap()
+    }
+
+    #[test]
+    fn fuzz_credentials() {
+        let Credentials { authority, certificate, key } = credentials();
+        let der = CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap().to_vec();
+        let files = join([authority, certificate, key].map(String::into_bytes));
+        fuzz(&[files, der], 500, |input| {
+            Identity::of(&input.into());
+            let mut texts = parts(input).map(|part| String::from_utf8_lossy(part).into_owned());
+            let [authority, certificate, key] = [(); 3].map(|()| texts.next().unwrap_or_default());
+            let credentials = Credentials { authority, certificate, key };
+            drop((credentials.identity(), Tls::new(&credentials)));
+        });
+    }
+
+    #[test]
+    fn fuzz_handshakes() {
+        let (tls, mut hello) = (Tls::new(&credentials()).unwrap(), Vec::new());
+        let name = "1.node.baton".try_into().unwrap();
+        ClientConnection::new(tls.client, name).unwrap().write_tls(&mut hello).unwrap();
+        fuzz(&[hello], 500, |mut bytes| {
+            let mut server = ServerConnection::new(tls.server.clone()).unwrap();
+            while server.read_tls(&mut bytes).is_ok_and(|len| len > 0)
+                && server.process_new_packets().is_ok()
+            {}
+            assert!(server.is_handshaking());
+        });
+    }
+}

@@ -11,6 +11,9 @@
 //! Deleting marks the slot vacant. Its place is then either given to a new chunk or punched out, so
 //! nothing is ever compacted.
 
+#[cfg(test)]
+mod fuzz;
+
 use std::io::{self, ErrorKind};
 
 use baton_host::{Disk, File};

@@ -4,7 +4,7 @@ use std::{borrow::Cow, convert::Infallible, io, net::SocketAddr, rc::Rc, time::D
 
 use baton_host::{Gate, Host};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
 };
 
@@ -82,7 +82,7 @@ async fn converse(
 }
 
 /// `None` for anything but a `GET` of reasonable size.
-async fn read_path(socket: &mut TcpStream) -> io::Result<Option<String>> {
+async fn read_path(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<String>> {
     let mut bytes = Vec::with_capacity(REQUEST_MAX);
     while bytes.len() < REQUEST_MAX && socket.read_buf(&mut bytes).await? > 0 {
         let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
@@ -96,4 +96,20 @@ async fn read_path(socket: &mut TcpStream) -> io::Result<Option<String>> {
         }
     }
     Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_web_requests() {
+        let example = b"GET /metrics?a=b HTTP/1.1\r\nHost: node\r\n\r\n".to_vec();
+        baton_fuzz::fuzz(&[example], 20_000, |mut bytes| {
+            let path = read_path(&mut bytes).now_or_never().unwrap().unwrap();
+            assert!(path.is_none_or(|path| path.len() < REQUEST_MAX));
+        });
+    }
 }

@@ -1,0 +1,56 @@
+//! Every public message and reply, and what is done with a map update or an image on arrival.
+
+use baton_fuzz::{calls, fuzz, value, values, zeros};
+use baton_wire::{
+    NodeId, TrioId, activity, admin, audit,
+    block::{Blocks, make_image},
+    council, encode,
+    fs::ChunkRef,
+    map::{ClusterMap, MapChange, MapUpdate},
+    shard, store, token,
+};
+
+#[test]
+fn fuzz_messages() {
+    fuzz(&[zeros()], 5_000, |bytes| {
+        calls!(bytes => activity::GetActivity, admin::GetStatus, admin::GetMap, admin::SetStanding,
+            admin::Evict, admin::SetRebuildCap, admin::WriteOff);
+        calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
+        calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
+            council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
+            council::Relay);
+        values!(bytes => council::Nudge, council::DiskFailed, council::StoreLoad,
+            council::DiskRolledBack);
+        calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour);
+        calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
+            store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
+        calls!(bytes => token::Recall, token::RecallWrite, token::Census);
+    });
+}
+
+#[test]
+fn fuzz_map_updates() {
+    let change = MapChange::Node(NodeId(1), Default::default());
+    let mut map = ClusterMap::default();
+    map.apply(change.clone());
+    let example = MapUpdate { changes: vec![encode(&change).into()], ..MapUpdate::whole(&map) };
+    fuzz(&[encode(&example)], 20_000, |bytes| {
+        value(bytes).into_iter().for_each(|update| ClusterMap::default().update(update));
+    });
+}
+
+#[test]
+fn fuzz_images() {
+    let chunk = ChunkRef { id: Default::default(), trio: TrioId(0), len: 5 };
+    let example = (Blocks::all(chunk), make_image(chunk, &["hello".into()]), 1, 4);
+    fuzz(&[encode(&example)], 20_000, |bytes| {
+        let Some((blocks, image, from, to)) = value::<(Blocks, bytes::Bytes, u32, u32)>(bytes)
+        else {
+            return;
+        };
+        if blocks.is_valid() && blocks.verify(&image) && from < to.min(blocks.chunk.len) {
+            let found: Vec<_> = blocks.bytes(&image, from..to).collect();
+            assert_eq!(found.concat(), b"hello"[from as usize..(to as usize).min(5)]);
+        }
+    });
+}
