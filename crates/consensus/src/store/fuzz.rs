@@ -59,11 +59,11 @@ fn fuzz_log_frames() {
     });
 }
 
-/// redb's header is the one part of the state file that our checksums do not cover. A part is a
+/// redb's header is the one part of the state file that our checksums do not cover in full. A part is a
 /// place in it, and what is written there.
 #[test]
 fn fuzz_state_header() {
-    let examples: Vec<_> = (0..16).map(|word| vec![word * 4, 0, 0, 0, 0, 0]).collect();
+    let examples: Vec<_> = (0..16).map(|word| vec![word * 4, 0, 3]).collect();
     fuzz(&examples, 300, |input| {
         let directory = directory();
         drop(directory.recover(LOG_ID).unwrap());

@@ -10,6 +10,7 @@
 
 use std::{
     fmt, io,
+    ops::Range,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering},
@@ -21,6 +22,11 @@ use baton_host::File;
 const PAGE: u64 = 4096;
 const CRC: u64 = 4;
 const RUN: u64 = PAGE / CRC;
+/// The part of redb's header that says where pages are. It never changes, and redb does not check
+/// it, so a flipped bit there would pass good pages off as other ones.
+const GEOMETRY: Range<usize> = 12..24;
+/// Its CRC is at the end of the header's page, of which redb uses only the start.
+const GEOMETRY_CRC_AT: u64 = 2 * PAGE - CRC;
 
 /// Clones are the same file.
 #[derive(Clone)]
@@ -51,6 +57,16 @@ impl CheckedPages {
         };
         pages.iter().try_for_each(|page| self.read_page(*page, &mut [0; PAGE as usize]))?;
         Ok(pages.last().filter(|_| pages.len() == limit).map(|last| last + 1))
+    }
+
+    fn read_header(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let mut crc = [0; CRC as usize];
+        self.file.read_at(bytes, PAGE + offset)?;
+        self.file.read_at(&mut crc, GEOMETRY_CRC_AT)?;
+        if geometry_checksum(offset, bytes).is_some_and(|found| found != crc) {
+            return Err(damaged("the header fails its checksum".into()));
+        }
+        Ok(())
     }
 
     fn read_page(&self, page: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -102,7 +118,11 @@ fn checksum(page: u64, bytes: &[u8]) -> [u8; CRC as usize] {
     crc32c::crc32c_append(page as u32, bytes).to_le_bytes()
 }
 
-/// redb's header is rewritten in place, and has checksums of its own.
+fn geometry_checksum(offset: u64, header: &[u8]) -> Option<[u8; CRC as usize]> {
+    Some(checksum(0, header.get(GEOMETRY).filter(|_| offset == 0)?))
+}
+
+/// redb's header is rewritten in place, and what changes in it has checksums of its own.
 fn is_header(offset: u64, len: usize) -> bool {
     offset.saturating_add(len as u64) <= PAGE
 }
@@ -142,7 +162,7 @@ impl redb::StorageBackend for CheckedPages {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         if is_header(offset, out.len()) {
-            return self.file.read_at(out, PAGE + offset);
+            return self.read_header(offset, out);
         }
         for (page, bytes) in (first_page(offset, out.len())?..).zip(out.chunks_mut(PAGE as usize)) {
             self.read_page(page, bytes)?;
@@ -153,6 +173,9 @@ impl redb::StorageBackend for CheckedPages {
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let file = self.writable()?;
         if is_header(offset, data.len()) {
+            if let Some(crc) = geometry_checksum(offset, data) {
+                file.write_at(&crc, GEOMETRY_CRC_AT)?;
+            }
             return file.write_at(data, PAGE + offset);
         }
         for (page, bytes) in (first_page(offset, data.len())?..).zip(data.chunks(PAGE as usize)) {

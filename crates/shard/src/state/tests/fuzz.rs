@@ -34,6 +34,7 @@ fn fuzz_changes() {
             to_seq: 0,
             mode,
             victim: None,
+            cached: [None; 2],
             caller: ROOT_USER,
         },
         unlink("f", ROOT_USER),
