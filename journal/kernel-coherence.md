@@ -62,7 +62,11 @@ Our own race tests found the first of these, pjdfstest the second, and the black
   what that very thread looked up, and the shard reserves the name for a moment so that the second try has no rival.
   That still failed in two trials of nine. A history showed why: the reservation belonged to the mount, so another thread's rename
   of the same two names, slipping in between the tries, used it up. It now belongs to one thread's call. A test with twelve
-  threads fighting over two names failed within 15 s before, and passed 40 s after.
+  threads fighting over two names failed within 15 s before, and passed 40 s after. Then it failed once more, under faults: a
+  reservation lives in a leader's memory and has a time limit, so it is only a likelihood. We removed reservations and went back to
+  the spare id, correcting what had been wrong with it. The guard is not dropped because a call *seems* to be a retry, but because
+  that thread was in fact given a spare id, and the name has had no lifetime since (`cache/retries.rs`). It needs no message and
+  holds up no rival. The reservations are in the commit "Tie a name's reservation to the call that lost the race, not to its mount".
 - A rename moves the kernel's *cached* source, with its lifetime, even if another node has just replaced it. We had covered that
   by barring the target directory and evicting the name. But a `stat` that is already waiting for the directory's lock is past the
   bar, and gets the lock before the eviction does. The checker saw one such answer, and a test aimed at it sees one in a second.

@@ -29,7 +29,6 @@ mod read_ahead;
 mod recall;
 mod request;
 mod runs;
-mod second_try;
 mod session;
 mod write;
 
@@ -46,8 +45,7 @@ use baton_wire::{Errno, ShardId, activity::ShardTraffic, council::Usage, token::
 pub use files::{Access, Handle};
 pub use handover::{Handover, OpenHandle};
 pub use kernel::{Kernel, NoKernel};
-pub use names::Listing;
-pub use second_try::Attempt;
+pub use names::{Expected, Listing};
 
 type Result<T> = std::result::Result<T, Errno>;
 
@@ -92,7 +90,6 @@ struct Mount {
 
     /// The two names of each rename in flight.
     renames: RefCell<Vec<[Token; 2]>>,
-    reserved: RefCell<second_try::Reserved>,
 
     files: RefCell<files::Files>,
     waiters: RefCell<handover::Waiters>,
@@ -123,7 +120,6 @@ impl Client {
             bypasses: RefCell::default(),
             cache: RefCell::default(),
             renames: RefCell::default(),
-            reserved: RefCell::default(),
             files: RefCell::default(),
             waiters: RefCell::default(),
             commits: Cell::default(),

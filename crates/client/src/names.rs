@@ -10,7 +10,7 @@ use baton_wire::{
 use bytes::Bytes;
 
 use crate::{
-    Access, Attempt, Client, Handle, Result,
+    Access, Client, Handle, Result,
     request::{Abandoned, Pending, attr_of, unexpected},
 };
 
@@ -24,6 +24,15 @@ pub struct Listing {
     /// No entry follows these.
     pub last: bool,
     pub parent: Ino,
+}
+
+/// What the caller takes a rename's names to mean. If that is wrong, the rename gives `ESTALE`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Expected {
+    /// What is to be replaced.
+    pub victim: Option<Ino>,
+    /// What is to be moved away from each name.
+    pub cached: [Option<Ino>; 2],
 }
 
 impl Client {
@@ -137,21 +146,17 @@ impl Client {
     }
 
     /// Unlinks a name, or with `directory` removes an empty directory.
+    /// With a `victim`, it gives `ESTALE` rather than remove anything else.
     pub async fn remove(
         &self,
         dir: Ino,
         name: &Name,
         directory: bool,
-        attempt: Attempt,
+        victim: Option<Ino>,
         caller: Caller,
     ) -> Result<()> {
-        let victim = attempt.victim;
         let change = Change::Remove { dir, name: name.clone(), directory, victim, caller };
-        let session = self.session().await?;
-        let race = self.enter_race(attempt, &[(dir, name)]);
-        let outcome = self.change_name(session, dir, name, change).await.map(drop);
-        race.end(outcome == Err(Errno::STALE)).await;
-        outcome
+        self.change_name(self.session().await?, dir, name, change).await.map(drop)
     }
 
     /// Gives what was moved, and what had the new name before.
@@ -160,7 +165,7 @@ impl Client {
         (dir, name): (Ino, &Name),
         (to_dir, to_name): (Ino, &Name),
         mode: RenameMode,
-        attempt: Attempt,
+        Expected { victim, cached }: Expected,
         caller: Caller,
     ) -> Result<(Entry, Option<Entry>)> {
         let session = self.session().await?;
@@ -168,10 +173,8 @@ impl Client {
         let (mut touched, target) = (self.touched_by(dir, name), self.touched_by(to_dir, to_name));
         let change = |to_seq| {
             let (name, to_name) = (name.clone(), to_name.clone());
-            let Attempt { victim, cached, .. } = attempt;
             Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, cached, caller }
         };
-        let race = self.enter_race(attempt, &[(dir, name), (to_dir, to_name)]);
         self.0.renames.borrow_mut().push(names.clone());
         let answer = if to_dir.shard() == dir.shard() {
             touched.extend(target);
@@ -184,7 +187,6 @@ impl Client {
         let place = self.0.renames.borrow().iter().position(|pair| *pair == names);
         place.map(|place| self.0.renames.borrow_mut().swap_remove(place));
         let answer = answer?;
-        race.end(answer.outcome == Err(Errno::STALE)).await;
         match answer.outcome.clone()? {
             Detail::Renamed { moved, other } => Ok((moved, other)),
             _ => Err(unexpected(&answer)),

@@ -18,6 +18,7 @@ mod pages;
 mod recall;
 mod renewal;
 mod renewer;
+mod retries;
 mod victims;
 
 use std::{
@@ -37,6 +38,7 @@ pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
 pub use recall::Link;
 pub use renewer::{FINISHED, UNFINISHED};
+pub use retries::Retry;
 
 use crate::{
     kernel::{device::Device, guard::Guard, init::Features, pool::Pool},
@@ -65,6 +67,7 @@ pub struct Caches {
     names: RefCell<names::Names>,
     nodes: RefCell<nodes::Nodes>,
     pub victims: RefCell<victims::Victims>,
+    pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
@@ -92,6 +95,7 @@ impl Caches {
             names: RefCell::default(),
             nodes: RefCell::default(),
             victims: RefCell::default(),
+            retries: RefCell::default(),
             watch: RefCell::new(watch),
             clock: Cell::default(),
             progress: Signal::default(),
@@ -120,6 +124,7 @@ impl Caches {
     pub fn tidy(&self) {
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());
+        self.retries.borrow_mut().sweep(self.host.now());
         self.victims.borrow_mut().sweep(&self.nodes.borrow());
         self.watch.borrow_mut().check();
     }

@@ -44,8 +44,6 @@ pub enum Ballot {
     Stale,
     /// Another transaction is in the way. Waiting for it could deadlock, so abort and try again.
     Busy,
-    /// Another session has reserved one of the names.
-    Reserved,
 }
 
 /// Commits the intent with the index `commit`, and aborts any other. The reply comes once that is

@@ -169,10 +169,7 @@ impl Mount {
             "remove",
             ((dir, name.clone()), directory),
             async |daemon, (key, directory)| {
-                daemon
-                    .client
-                    .remove(key.0, &key.1, directory, Default::default(), Caller::default())
-                    .await?;
+                daemon.client.remove(key.0, &key.1, directory, None, Caller::default()).await?;
                 daemon.kernel.drop_attr(key.0);
                 daemon.kernel.unlink(&key);
                 Ok(())

@@ -75,10 +75,6 @@ pub enum Query {
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
     /// delivers the header.
     Return { tokens: Vec<(Token, Stamp)> },
-    /// Makes other sessions' changes to this name wait a moment, or with `hold` false lets them go
-    /// on. It only spares the sender a second `ESTALE`; no answer depends on it. A session may have
-    /// several reservations of one name, and tells them apart by `number`.
-    Reserve { dir: Ino, name: Name, number: u64, hold: bool },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

@@ -28,7 +28,10 @@ impl Caches {
     /// thread, if it is looking up this one name.
     pub fn name(self: &Rc<Self>, place: (Node, &Name), attr: &Attr, seeker: Option<u32>) -> Node {
         let before = self.own_node(attr.ino);
+        let is_dir = attr.kind == Kind::Dir;
+        let is_doomed = |thread| self.retries.borrow_mut().looked_up(thread, place, is_dir);
         let node = match (attr.kind, seeker) {
+            (_, Some(thread)) if is_doomed(thread) => self.nodes.borrow_mut().issue(attr.ino),
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
             (_, Some(thread)) => {
                 self.nodes.borrow_mut().for_file(attr.ino, place, thread, self.host.now())
@@ -132,6 +135,7 @@ impl Caches {
             nodes.end_call(request.pid);
         }
         self.victims.borrow_mut().renamed(from, to, swapped.is_some());
+        [from, to].into_iter().for_each(|place| self.retries.borrow_mut().disturb(place));
         self.move_lease(from, to, moved);
         swapped.inspect(|swapped| self.move_lease(to, from, *swapped));
         [from, to].into_iter().for_each(|place| self.changed_name(place));

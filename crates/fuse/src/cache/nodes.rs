@@ -188,7 +188,8 @@ impl Nodes {
         self.seekers.retain(|_, seeker| now - seeker.at < SEEKER_MEMORY);
     }
 
-    fn issue(&mut self, ino: Ino) -> Node {
+    /// A fresh id, which is a spare unless it is made a directory's home.
+    pub fn issue(&mut self, ino: Ino) -> Node {
         self.issued += 1;
         let node = Node(FRESH_IDS + self.issued);
         self.fresh.insert(node, (ino, 0));

@@ -2,10 +2,8 @@
 //!
 //! It kills the one that it looked up, even if another node has since put another in its place. A
 //! fresh id helps later walks, but whoever is already inside would find it empty for good. So the
-//! shard is told whom the kernel expects, and refuses with `ESTALE` to remove another.
-//!
-//! The kernel then looks again, but only once: a second `ESTALE` would reach the program. So the
-//! client reserves the name for that try, which is guarded like the first.
+//! shard is told whom the kernel expects, and refuses with `ESTALE` to remove another. See
+//! `retries` for what happens then.
 
 use baton_host::Map;
 use baton_wire::{

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_client::Attempt;
+use baton_client::Expected;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
@@ -12,7 +12,7 @@ use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Door, Inode, Lifetimes, Need},
+    cache::{Door, Inode, Lifetimes, Need, Retry},
     kernel::{
         abi, convert,
         request::{Node, Op, Request},
@@ -151,12 +151,15 @@ impl Filesystem {
     }
 
     pub(super) async fn remove(&self, request: &Request, name: &Name, directory: bool) -> Result {
-        let victim = self.victim(request, (request.node, name)).filter(|_| directory);
-        let files = self.caches.files_at(request, (request.node, name));
-        let removed = self
-            .client
-            .remove(request.ino, name, directory, attempt(request, victim), request.caller)
-            .await;
+        let (place, retry) =
+            ((request.node, name), self.caches.retries.borrow_mut().take(request.pid));
+        let victim = self.victim(request, place, &retry).filter(|_| directory);
+        let files = self.caches.files_at(request, place);
+        let removed =
+            self.client.remove(request.ino, name, directory, victim, request.caller).await;
+        if removed == Err(Errno::STALE) && directory {
+            self.caches.expect_retry(request, &[place], true).await;
+        }
         removed?;
         self.keep_linked(files, &[request.node]).await;
         self.caches.removed((request.node, name));
@@ -178,18 +181,15 @@ impl Filesystem {
         };
         let to_dir = Node(args.to_dir);
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
-        let victim =
-            self.victim(request, (to_dir, to_name)).filter(|_| mode == RenameMode::Replace);
-        let files = self.caches.files_at(request, (to_dir, to_name));
-        let cached = [
-            self.caches.cached_meaning((request.node, name)),
-            self.caches.cached_meaning((to_dir, to_name)).filter(|_| mode == RenameMode::Exchange),
-        ];
-        let attempt = Attempt { cached, ..attempt(request, victim) };
-        let renamed = self.client.rename(from, to, mode, attempt, request.caller).await;
+        let places = [(request.node, name), (to_dir, to_name)];
+        let expected = self.expected(request, places, mode);
+        let files = self.caches.files_at(request, places[1]);
+        let renamed = self.client.rename(from, to, mode, expected, request.caller).await;
+        if renamed == Err(Errno::STALE) {
+            self.caches.expect_retry(request, &places, mode == RenameMode::Replace).await;
+        }
         let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
-        let places = [(request.node, name), (to_dir, to_name)];
         if mode == RenameMode::Replace {
             self.keep_linked(files, &[request.node, to_dir]).await;
         }
@@ -214,16 +214,28 @@ impl Filesystem {
         }
     }
 
+    /// What the kernel would get wrong if a rename's names had come to mean something else.
+    fn expected(
+        &self,
+        request: &Request,
+        [from, to]: [(Node, &Name); 2],
+        mode: RenameMode,
+    ) -> Expected {
+        let retry = self.caches.retries.borrow_mut().take(request.pid);
+        let cached =
+            |place| self.caches.cached_meaning(place).filter(|_| !retry.has_no_lifetime(place));
+        Expected {
+            victim: self.victim(request, to, &retry).filter(|_| mode == RenameMode::Replace),
+            cached: [cached(from), cached(to).filter(|_| mode == RenameMode::Exchange)],
+        }
+    }
+
     /// The directory that the kernel will take for dead if a change to this name succeeds.
-    fn victim(&self, request: &Request, place: (Node, &Name)) -> Option<Ino> {
+    fn victim(&self, request: &Request, place: (Node, &Name), retry: &Retry) -> Option<Ino> {
         let victim = self.caches.victims.borrow_mut().take_victim(request.pid, place);
         // Under a spare id, each lookup gives a directory an id of its own, which nobody will miss.
-        victim.filter(|_| !self.caches.is_spare(place.0))
+        victim.filter(|_| !self.caches.is_spare(place.0) && !retry.has_stand_in(place))
     }
-}
-
-fn attempt(request: &Request, victim: Option<Ino>) -> Attempt {
-    Attempt { thread: request.pid, victim, cached: [None; 2] }
 }
 
 pub(super) fn new_inode(request: &Request, mode: u32, umask: u32) -> Result<NewInode> {

@@ -129,14 +129,6 @@ impl<'a> Coordinator<'a> {
         Ok(())
     }
 
-    /// Gives up all claims and pauses. Whoever has reserved a name may need the lock on moves too.
-    pub async fn stand_back(&mut self, order: &mut Order) {
-        (self.prepared, self.move_lock) = (None, None);
-        let evidence = &mut order.evidence;
-        (evidence.prepared, evidence.ancestry, evidence.sighting) = (None, None, None);
-        self.back_off().await;
-    }
-
     /// The order is about to be proposed.
     pub fn before_commit(&mut self, order: &Order) {
         let (Some(transaction), Some(prepared)) = (&mut self.prepared, &order.evidence.prepared)
@@ -209,11 +201,6 @@ impl<'a> Coordinator<'a> {
                     let known = leader.host().timeout(PEER_PATIENCE, leader.know_expiry(expiry));
                     known.await.map_err(|_| Refusal::Unavailable)?;
                     votes.push((proposal.shard, vote));
-                }
-                Ballot::Reserved => {
-                    drop(transaction);
-                    self.stand_back(order).await;
-                    return Ok(None);
                 }
                 Ballot::Stale | Ballot::Busy => {
                     drop(transaction);

@@ -11,7 +11,6 @@ mod orphans;
 mod participant;
 mod query;
 mod recall;
-mod reservations;
 mod steering;
 mod submit;
 mod tokens;
@@ -78,7 +77,6 @@ pub struct Leader {
     tokens: RefCell<TokenTable>,
     heat: RefCell<HeatMap>,
     recalls: Recalls,
-    reservations: reservations::Reservations,
     transactions: Transactions,
     suspects: Suspects,
     activity: Activity,
@@ -129,7 +127,6 @@ impl Leader {
             tokens: RefCell::new(TokenTable::new(around.tokens_max)),
             heat: RefCell::default(),
             recalls: Recalls::default(),
-            reservations: Default::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),
             activity: Activity::default(),

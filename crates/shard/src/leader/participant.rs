@@ -74,9 +74,6 @@ impl Leader {
                     let _either_way =
                         self.host().timeout(BUSY_AFTER, self.inode_waits.wait(ino)).await;
                 }
-                Ok(_) if self.meets_reservation(session, &draft.footprint) => {
-                    return Ok(Ballot::Reserved);
-                }
                 Ok(_) if must_yield && self.host().now() < busy_at => {
                     self.host().sleep(YIELD).await
                 }

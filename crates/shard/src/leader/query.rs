@@ -26,10 +26,8 @@ impl Leader {
         if ask.confirm {
             self.confirm().await?;
         }
-        if let Query::TestLock { .. }
-        | Query::AwaitLock { .. }
-        | Query::KeepAlive { .. }
-        | Query::Reserve { .. } = ask.query
+        if let Query::TestLock { .. } | Query::AwaitLock { .. } | Query::KeepAlive { .. } =
+            ask.query
         {
             self.ready().await?;
         }
@@ -37,10 +35,6 @@ impl Leader {
             Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
             Query::AwaitLock { ino, ticket } => self.await_lock(session, ino, ticket).await?,
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
-            Query::Reserve { dir, name, number, hold } => Ok(match hold {
-                true => self.reserve(session, Token::Name(dir, name), number).await?,
-                false => self.end_reservation(session, &Token::Name(dir, name), number),
-            }),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             query => return self.describe(session, !ask.confirm, &query).await,
         };

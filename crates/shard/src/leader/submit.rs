@@ -57,10 +57,6 @@ impl Leader {
             let mut draft = self.rehearsal();
             let stall = change::run(&mut draft, &order).err();
             let footprint = draft.footprint;
-            if self.meets_reservation(order.session, &footprint) {
-                coordinator.stand_back(&mut order).await;
-                continue;
-            }
             if matches!(stall, None | Some(Stall::Prepare(_))) {
                 let waited_for = self.clear(sender, &footprint, &mut pins).await;
                 if !waited_for.is_empty() {

@@ -3,7 +3,6 @@
 mod farm;
 mod locks;
 mod model;
-mod reservations;
 mod sessions;
 mod tokens;
 mod transactions;
