@@ -207,7 +207,7 @@ impl Client {
     async fn give_up(&self, file: &File, session: SessionId, token: WriteToken, cause: Errno) {
         if file.holds(token) {
             tracing::warn!(ino = %file.ino, %cause, "the cluster refused buffered writes");
-            file.lose_buffer(cause);
+            self.0.files.borrow_mut().lose_buffer(file, cause);
             self.0.host.spawn(self.0.kernel.forget(vec![Token::Inode(file.ino)]));
             self.release_token(session, token).await;
         }

@@ -41,6 +41,8 @@ pub(crate) struct Files {
     pub(crate) last_handle: u64,
     /// The size of `by_ino` at which its dead entries are next cleared out.
     tidy_at: usize,
+    /// The files that have lost buffered writes without any `fsync` or `close` having said so.
+    untold: Map<Ino, Errno>,
 }
 
 /// What all of this mount's handles on one inode share.
@@ -70,7 +72,8 @@ pub(crate) struct File {
 pub(crate) struct Open {
     pub(crate) file: Rc<File>,
     pub(crate) access: Access,
-    losses_before: u64,
+    /// Those that came before the open, or that `fsync` has reported on a read-only handle.
+    losses_before: Cell<u64>,
     fenced: Cell<bool>,
     pub(crate) appends: Cell<u32>,
     pub(crate) read_ahead: Cell<ReadAhead>,
@@ -84,7 +87,7 @@ impl Open {
             _ if self.fenced.get() => {
                 (Errno::IO, "this node lost its lease while the file was open")
             }
-            (losses, cause) if self.access.write && losses > self.losses_before => {
+            (losses, cause) if self.access.write && losses > self.losses_before.get() => {
                 (cause, "writes to the file have been lost since it was opened")
             }
             _ => return Ok(()),
@@ -105,13 +108,6 @@ impl File {
         self.buffer.replace(Some(Buffer::new(session, token, attr.size)));
         self.changed.notify();
     }
-
-    /// Drops the buffer, and fails the handles that are open for writing.
-    pub(crate) fn lose_buffer(&self, cause: Errno) {
-        self.buffer.take();
-        self.losses.set((self.losses.get().0 + 1, cause));
-        self.changed.notify();
-    }
 }
 
 impl Files {
@@ -129,7 +125,7 @@ impl Files {
     fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
         file.writers.update(|writers| writers + usize::from(access.write));
         let (fenced, appends, read_ahead) = Default::default();
-        let losses_before = file.losses.get().0;
+        let losses_before = Cell::new(file.losses.get().0);
         let open = Open { file, access, losses_before, fenced, appends, read_ahead };
         self.handles.insert(handle, Rc::new(open));
     }
@@ -164,9 +160,44 @@ impl Files {
         for file in self.all() {
             file.locks.take();
             if !was_saved {
-                file.lose_buffer(Errno::IO);
+                self.lose_buffer(&file, Errno::IO);
             }
         }
+    }
+
+    /// Drops the buffer. If there were writes in it, the handles that are open for writing fail.
+    pub(crate) fn lose_buffer(&mut self, file: &File, cause: Errno) {
+        if file.buffer.take().is_some_and(|buffer| buffer.unsaved().is_some()) {
+            file.losses.set((file.losses.get().0 + 1, cause));
+            self.untold.insert(file.ino, cause);
+        }
+        file.changed.notify();
+    }
+
+    /// As on Linux, a loss is reported once by `fsync` on each handle that was open at the time.
+    /// If nobody has been told, it is reported on one that was opened later.
+    fn report_loss(&mut self, open: &Open) -> Result<()> {
+        let (losses, cause) = open.file.losses.get();
+        let is_news = !open.access.write && open.losses_before.replace(losses) < losses;
+        let untold = self.untold.remove(&open.file.ino);
+        open.check()?;
+        let Some(cause) = untold.or(is_news.then_some(cause)) else { return Ok(()) };
+        tracing::warn!(ino = %open.file.ino, %cause, "fsync fails: earlier writes were lost");
+        Err(cause)
+    }
+
+    /// The losses that some `fsync` has yet to report.
+    pub(crate) fn untold_losses(&self) -> Vec<(Ino, Errno)> {
+        let unseen = self.handles.values().filter_map(|open| {
+            let (losses, cause) = open.file.losses.get();
+            let is_news = !open.access.write && open.losses_before.get() < losses;
+            is_news.then_some((open.file.ino, cause))
+        });
+        self.untold.iter().map(|(ino, cause)| (*ino, *cause)).chain(unseen).collect()
+    }
+
+    pub(crate) fn inherit_losses(&mut self, losses: Vec<(Ino, Errno)>) {
+        self.untold.extend(losses);
     }
 }
 
@@ -220,13 +251,11 @@ impl Client {
 
     /// `fsync`: everything written to the file on this mount so far is on three disks.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
-        let open = self.handle(handle)?;
-        let losses = open.file.losses.get().0;
-        self.drain(&open.file).await?;
-        match open.file.losses.get() {
-            (now, cause) if now > losses => Err(cause),
-            _ => open.check(),
+        let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
+        if open.check().is_ok() {
+            self.drain(&open.file).await?;
         }
+        self.0.files.borrow_mut().report_loss(&open)
     }
 
     /// `close`, of any descriptor: makes the writes durable, then drops the owner's range locks.
@@ -241,7 +270,11 @@ impl Client {
             self.drain(file).await?;
         }
         self.unlock_at_close(file, lock_owner).await?;
-        open.check()
+        open.check().inspect_err(|_| {
+            if open.access.write {
+                self.0.files.borrow_mut().untold.remove(&file.ino);
+            }
+        })
     }
 
     /// The last close of a handle. Nobody waits for what is left to do, so it never gives up.

@@ -6,7 +6,7 @@
 //! or chunk name is used twice (I6), and locks keep their owners and their places in the queues.
 
 use baton_host::Map;
-use baton_wire::{Ino, SessionId, ShardId, fs::Lock};
+use baton_wire::{Errno, Ino, SessionId, ShardId, fs::Lock};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Client, Handle, locks::HeldLocks};
@@ -20,6 +20,7 @@ pub struct Handover {
     handles: Vec<OpenHandle>,
     locks: Vec<(Ino, HeldLocks)>,
     waiters: Vec<Waiter>,
+    losses: Vec<(Ino, Errno)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -83,6 +84,7 @@ impl Client {
             last_handle: files.last_handle,
             handles: files.open_handles(),
             locks: locks.collect(),
+            losses: files.untold_losses(),
             waiters: self.0.waiters.borrow().queued.values().copied().collect(),
         }
     }
@@ -95,6 +97,7 @@ impl Client {
             self.0.files.borrow_mut().reopen(file, open);
         }
         self.0.files.borrow_mut().last_handle = from.last_handle;
+        self.0.files.borrow_mut().inherit_losses(from.losses);
         // The predecessor's last keep-alives may be old.
         self.send_keep_alives();
 

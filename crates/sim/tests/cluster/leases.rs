@@ -363,3 +363,26 @@ fn a_new_council_leader_waits_for_the_kernel_of_a_mount_that_has_been_replaced_t
         assert_eq!(s.a.lookup(ROOT, &file).await, Err(baton_sim::DISCONNECTED));
     });
 }
+
+#[test]
+fn lost_writes_fail_an_fsync_on_any_descriptor_until_somebody_has_been_told() {
+    play(async |s| {
+        let (ino, clean) =
+            (s.quiet_file("f", text("old")).await, s.quiet_file("c", text("")).await);
+        let [earlier, writer, bystander] =
+            [s.a.open(ino, false).await, s.a.open(ino, true).await, s.a.open(clean, false).await]
+                .map(Result::unwrap);
+        s.a.write(ino, writer, 0, text("new")).await.unwrap();
+        s.world.pause(A);
+        s.world.sleep(15 * SECOND).await;
+        s.world.resume(A);
+        s.world.sleep(SECOND).await;
+
+        assert_eq!(s.a.get(ino).await.unwrap(), b"old", "a reader's close uses nothing up");
+        let later = s.a.open(ino, false).await.unwrap();
+        for handle in [later, earlier] {
+            assert_eq!([s.a.sync(handle).await, s.a.sync(handle).await], [Err(Errno::IO), Ok(())]);
+        }
+        assert_eq!([s.a.sync(writer).await, s.a.sync(bystander).await], [Err(Errno::IO), Ok(())]);
+    });
+}
