@@ -51,6 +51,13 @@ The earlier fix, made by reading, was right as far as it went. The tests found f
 5. But read-ahead brings several pages, of which the writer drops only its own. Such a read is failed instead, and the kernel asks for
    each page again.
 
+## Two more ways to an old size
+
+The checker then lost a record on seven machines: lock, seek to the end, write. One node could not reach the root's shard, so
+the walk to the hidden directory failed, and we had only logged that and let the seek use the old size. That is now `EIO`, and the
+directory is held open while any file is, so it needs no other shard. Reading that code again, we saw that we confirmed sizes only
+for files that were open for reading, though any handle can seek.
+
 ## What is left
 
 `docs/semantics.md` has it. Each remaining case needs a thread to stop within a few instructions inside the kernel, or to stay off

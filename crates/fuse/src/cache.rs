@@ -127,6 +127,7 @@ impl Caches {
         self.retries.borrow_mut().sweep(self.host.now());
         self.victims.borrow_mut().sweep(&self.nodes.borrow());
         self.watch.borrow_mut().check();
+        self.door.let_go_if_idle();
     }
 
     fn window_moved(&self, until: Time) {

@@ -12,7 +12,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_client::Client;
 use baton_host::{Host, Map, Task};
-use baton_wire::{Errno, Ino, activity::Activity};
+use baton_wire::{Errno, activity::Activity};
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -82,13 +82,16 @@ impl Filesystem {
         self.caches.renewer.is_thread(request.pid)
     }
 
-    pub fn start_upkeep(&self) -> Task {
-        let caches = self.caches.clone();
+    pub fn start_upkeep(self: &Rc<Self>) -> Task {
+        let (filesystem, caches) = (self.clone(), self.caches.clone());
         // The first walk to the door needs the root's lock, so take it while nobody else wants it.
-        drop(caches.door.knock(Ino::default()));
+        caches.door.hold();
         self.host().spawn_owned(async move {
             loop {
                 caches.host.sleep(TIDY_EVERY).await;
+                if !filesystem.files.borrow().is_empty() {
+                    caches.door.hold();
+                }
                 caches.tidy();
             }
         })

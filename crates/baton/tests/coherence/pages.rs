@@ -199,3 +199,36 @@ fn a_file_opened_while_its_own_mount_empties_it_is_never_padded() {
         });
     });
 }
+
+#[test]
+fn a_seek_on_a_handle_that_cannot_read_finds_the_end() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, pattern(0, 100)).unwrap();
+        let (size, seeker, writer) = (Progress::at(100), writer(&here), writer(&there));
+        let seek = || size.check("lseek", || (&seeker).seek(SeekFrom::End(0)).unwrap());
+        let stat = || size.check("stat", || fs::metadata(&here).unwrap().len());
+        while_checking(&[&seek, &stat], || {
+            for to in (2..CHANGES).map(|change| change * 100) {
+                size.step(to, || write_durably(&writer, to - 100, &pattern(to - 100, to)));
+            }
+        });
+    });
+}
+
+#[test]
+fn an_open_file_keeps_its_size_up_to_date_when_the_root_is_out_of_reach() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("log"));
+    fs::write(&there, pattern(0, 100)).unwrap();
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+    write_durably(&writer, 100, &pattern(100, 200));
+    assert_eq!(checked_length(&reader), 200);
+    cluster.sh("mount -t tmpfs cover mnt/0");
+    thread::sleep(Duration::from_secs(3));
+    write_durably(&writer, 200, &pattern(200, 300));
+    let end = (&reader).seek(SeekFrom::End(0));
+    cluster.sh("umount mnt/0");
+    assert_eq!(end.unwrap(), 300);
+}

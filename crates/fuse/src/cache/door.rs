@@ -3,8 +3,12 @@
 //! No notification sets a size, and a reply that carries one may be discarded without our knowing.
 //! But a thread of ours can look the file up under a second name and ask what the kernel then
 //! believes. The directory is in no listing, has a random name, and admits only our own user.
+//!
+//! The way to it leads through the mount point, which may be moved or covered, and through the root,
+//! whose shard may be out of reach. So it is held open for as long as any file is.
 
 use std::{
+    cell::Cell,
     os::fd::{AsRawFd, OwnedFd},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -22,14 +26,24 @@ use crate::kernel::{device::Device, pool::Pool};
 
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
+const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub struct Door {
     number: u64,
     name: String,
     path: PathBuf,
     threads: Pool,
-    /// The threads that are on their way through it.
-    visitors: Arc<Mutex<Set<u32>>>,
+    way: Arc<Mutex<Way>>,
+    /// It has been asked for since it was last let go of, and again since the last look at that.
+    is_wanted: Cell<bool>,
+    is_in_use: Cell<bool>,
+}
+
+#[derive(Default)]
+struct Way {
+    /// The threads that are walking to the door.
+    visitors: Set<u32>,
+    held: Option<Arc<OwnedFd>>,
 }
 
 /// What the kernel believes of a file.
@@ -43,12 +57,30 @@ impl Door {
     pub fn new(host: &Host, mountpoint: &Path, device: Arc<Device>) -> Self {
         let number = host.random();
         let name = name_of(number);
-        let (threads, visitors) = (Pool::new("fuse-door", device), Arc::default());
-        Self { path: mountpoint.join(&name), name, number, threads, visitors }
+        let (threads, path) = (Pool::new("fuse-door", device), mountpoint.join(&name));
+        let (way, is_wanted, is_in_use) = Default::default();
+        Self { path, name, number, threads, way, is_wanted, is_in_use }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
-        lock(&self.visitors).contains(&thread)
+        lock(&self.way).visitors.contains(&thread)
+    }
+
+    /// Starts opening the door, unless it is held open already.
+    pub fn hold(&self) {
+        self.is_in_use.set(true);
+        if !self.is_wanted.replace(true) {
+            drop(self.knock(Ino::default()));
+        }
+    }
+
+    /// Call it regularly. While the door is held, the mount is busy.
+    pub fn let_go_if_idle(&self) {
+        let mut way = lock(&self.way);
+        if !self.is_in_use.take() {
+            way.held = None;
+        }
+        self.is_wanted.set(way.held.is_some() || !way.visitors.is_empty());
     }
 
     pub fn number(&self) -> u64 {
@@ -81,15 +113,12 @@ impl Door {
     /// Has the kernel fetch the file's attributes, and gives what it believes afterwards. It waits
     /// for the file's reads if the size changes.
     pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        let (door, visitors) = (self.path.clone(), self.visitors.clone());
+        let (path, way) = (self.path.clone(), self.way.clone());
         let seen = self.threads.run(move |_| {
             let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
+            let door = reach(&way, &path, thread)?;
             // Lookups of one name would wait for each other, so each thread has its own.
-            let path = door.join(format!("{ino}.{thread}"));
-            lock(&visitors).insert(thread);
-            let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let file = rustix::fs::open(path, flags, Mode::empty());
-            lock(&visitors).remove(&thread);
+            let file = rustix::fs::openat(door, format!("{ino}.{thread}"), HANDLE, Mode::empty());
             let (file, flags) = (file.ok()?, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH);
             let status = rustix::fs::statx(&file, "", flags, StatxFlags::BASIC_STATS).ok()?;
             Some(Seen { size: status.stx_size, links: status.stx_nlink, file })
@@ -107,8 +136,19 @@ impl Door {
     }
 }
 
-fn lock(visitors: &Mutex<Set<u32>>) -> MutexGuard<'_, Set<u32>> {
-    visitors.lock().unwrap_or_else(PoisonError::into_inner)
+fn reach(way: &Mutex<Way>, path: &Path, thread: u32) -> Option<Arc<OwnedFd>> {
+    if let Some(door) = &lock(way).held {
+        return Some(door.clone());
+    }
+    lock(way).visitors.insert(thread);
+    let door = rustix::fs::open(path, HANDLE, Mode::empty());
+    let mut way = lock(way);
+    way.visitors.remove(&thread);
+    Some(way.held.insert(Arc::new(door.ok()?)).clone())
+}
+
+fn lock(way: &Mutex<Way>) -> MutexGuard<'_, Way> {
+    way.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn name_of(number: u64) -> String {

@@ -32,6 +32,8 @@ pub enum Need {
     Reply,
     /// The kernel's own copy of the size, even if the reply is discarded.
     Size,
+    /// The same, for a caller with a handle, though it may be one that cannot read: a seek to the end.
+    End,
 }
 
 /// Names a file's content. Buffered writes change the time and size before the version.
@@ -212,7 +214,7 @@ impl Inode {
 
     /// Whether these attributes can be told with nothing done first.
     pub fn admits(&self, attr: &Attr, since: Tick, need: Need) -> bool {
-        if self.readers == 0 {
+        if self.readers == 0 && need != Need::End {
             return true;
         }
         let size_is_known = self.size_for(attr, since) == self.told.size && self.reaches(attr.size);
@@ -226,7 +228,7 @@ impl Inode {
     /// A reply that changes the size clears the rest of the last page at some later moment. So
     /// where there are pages only knocks change it, for we see them return.
     pub fn needs_size(&self, need: Need) -> bool {
-        need == Need::Size || self.is_paged
+        need != Need::Reply || self.is_paged
     }
 
     pub fn begin_knock(&mut self) {

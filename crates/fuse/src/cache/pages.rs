@@ -60,11 +60,11 @@ impl Caches {
         attr: &Attr,
         since: Tick,
         need: Need,
-    ) -> bool {
+    ) -> Result<bool, Errno> {
         let ino = attr.ino;
         let superseded = || self.with_inode(ino, |i| i.supersedes(attr, since)) == Some(true);
         if superseded() {
-            return false;
+            return Ok(false);
         }
         let has_old_pages = self.with_inode(ino, |inode| {
             inode.expect(attr);
@@ -75,17 +75,16 @@ impl Caches {
         }
         self.purged(ino).await;
         if superseded() {
-            return false;
+            return Ok(false);
         }
         let needs_size = self.with_inode(ino, |inode| {
             inode.tell(attr, since);
             inode.needs_size(need)
         });
-        // The door is out of reach only if the mount has been moved, covered or detached.
         if needs_size == Some(true) && !self.push_size(ino, attr.size, Writer::Awaited).await {
-            tracing::debug!(%ino, "the kernel's size for an open file could not be confirmed");
+            return Err(size_refused(ino));
         }
-        !superseded()
+        Ok(!superseded())
     }
 
     /// The kernel clears the rest of the last page in place as the size falls, perhaps under the
@@ -132,8 +131,7 @@ impl Caches {
         if is_pushed {
             return Ok(!is(&|inode| inode.may_reach_past(end)));
         }
-        tracing::error!(%ino, "EIO: the kernel would not take a file's smaller size");
-        Err(Errno::IO)
+        Err(size_refused(ino))
     }
 
     /// Knocks until the kernel shows the size that it should have.
@@ -279,6 +277,11 @@ impl Caches {
             }
         });
     }
+}
+
+fn size_refused(ino: Ino) -> Errno {
+    tracing::error!(%ino, "EIO: cannot set the kernel's size for a file; has the mount been moved?");
+    Errno::IO
 }
 
 /// Whether a thread is waiting for a lock in the kernel. `None` if we cannot see it.

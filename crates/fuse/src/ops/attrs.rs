@@ -35,7 +35,7 @@ impl Filesystem {
     async fn settle(&self, mut attr: Attr, mut since: Tick, need: Need) -> Result<Attr> {
         let turn = self.caches.turn(attr.ino).await;
         for _ in 0..SETTLE_TRIES {
-            if self.caches.settle(&turn, &attr, since, need).await {
+            if self.caches.settle(&turn, &attr, since, need).await? {
                 return Ok(attr);
             }
             since = self.caches.now();
@@ -56,20 +56,19 @@ impl Filesystem {
         self.caches.dropped_acl(request.ino);
         let since = self.caches.now();
         // A handle comes with it when the kernel is about to read, or to seek to the end.
+        let need = if args.flags & abi::flag::GETATTR_HANDLE != 0 { Need::End } else { Need::Size };
         let attr = match self.client.cached_attr(request.ino) {
             Some(attr) => attr,
-            None if args.flags & abi::flag::GETATTR_HANDLE != 0 => {
-                Box::pin(self.client.stat_for_read(request.ino)).await?
-            }
+            None if need == Need::End => Box::pin(self.client.stat_for_read(request.ino)).await?,
             None => Box::pin(self.client.stat(request.ino)).await?,
         };
         if attr.kind == Kind::Dir {
             self.caches.unbarred(request).await;
         }
-        let mut attr = self.tellable(attr, since, Need::Size).await?;
+        let mut attr = self.tellable(attr, since, need).await?;
         while self.caches.is_overcounted(attr.ino) {
             self.caches.counted_truly(attr.ino).await;
-            attr = self.tellable(attr, since, Need::Size).await?;
+            attr = self.tellable(attr, since, need).await?;
         }
         let lifetimes = self.caches.lifetimes();
         let ttl = lifetimes.of_attr(request.node, &attr, self.client.trust_attr(&attr));

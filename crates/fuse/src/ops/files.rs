@@ -112,6 +112,7 @@ impl Filesystem {
     /// Takes charge of a handle that the client has opened.
     pub(super) fn adopt(&self, attr: &Attr, handle: Handle, flags: OpenFlags) -> abi::OpenOut {
         let direct = self.goes_direct(attr, flags);
+        self.caches.door.hold();
         self.files.borrow_mut().insert(handle.0, OpenFile { flags, direct, has_written: false });
         if flags.reads() {
             self.caches.add_reader(attr);
