@@ -138,11 +138,16 @@ fn a_stalling_disk_costs_no_error() {
 }
 
 #[test]
-fn a_failed_sync_and_a_corrupt_log_take_their_disks_out_of_service() {
+fn a_failed_sync_and_a_corrupt_log_are_reported_and_cost_no_answer() {
     trial("bad-disks", &[]);
 }
 
 #[test]
 fn nodes_join_and_leave_under_load() {
     trial("resize", &[]);
+}
+
+#[test]
+fn a_rolling_restart_costs_no_error() {
+    trial("upgrade", &["--leader", "--seconds=25"]);
 }

@@ -10,7 +10,7 @@ mod common;
 use std::{
     collections::VecDeque,
     env,
-    fs::{self, File, Metadata, OpenOptions, Permissions},
+    fs::{self, File, Metadata, Permissions},
     hash::{DefaultHasher, Hash, Hasher},
     io::{self, Write},
     os::unix::fs::{DirEntryExt, FileExt, MetadataExt, PermissionsExt, lchown, symlink},
@@ -20,7 +20,7 @@ use std::{
 
 use common::Cluster;
 use fastrand::Rng;
-use rustix::fs::{CWD, FallocateFlags, RenameFlags, XattrFlags};
+use rustix::fs::{CWD, FallocateFlags, Mode, OFlags, RenameFlags, SeekFrom, XattrFlags};
 
 const MOUNTS: usize = 3;
 const SLOTS: usize = 8;
@@ -33,7 +33,7 @@ const CALLS_SHOWN: usize = 60;
 #[derive(Debug)]
 enum Call {
     Path(String, PathCall),
-    Open { slot: usize, path: String, truncate: bool, append: bool },
+    Open { slot: usize, path: String, flags: OFlags },
     Descriptor(usize, DescriptorCall),
 }
 
@@ -41,6 +41,8 @@ enum Call {
 enum PathCall {
     Look,
     Read,
+    /// Reads with `sendfile`, which always goes through the page cache.
+    Send,
     List,
     Mkdir,
     Rmdir,
@@ -57,6 +59,7 @@ enum PathCall {
 #[derive(Debug)]
 enum DescriptorCall {
     Stat,
+    SeekEnd,
     Read { offset: u64, len: usize },
     Write { offset: u64, len: usize, seed: u64 },
     Resize(u64),
@@ -84,7 +87,8 @@ fn some_call(rng: &mut Rng) -> Call {
     let either = if rng.u8(..4) == 0 { dir.clone() } else { file.clone() };
     match rng.u8(..100) {
         0..20 => Call::Path(either, Look),
-        20..30 => Call::Path(file, Read),
+        20..27 => Call::Path(file, Read),
+        27..30 => Call::Path(file, Send),
         30..36 => Call::Path(DIRS[rng.usize(..DIRS.len())].into(), List),
         36..39 => Call::Path(dir, Mkdir),
         39 => Call::Path(dir, Rmdir),
@@ -98,11 +102,15 @@ fn some_call(rng: &mut Rng) -> Call {
         54 => Call::Path(either, Chown(rng.u32(..3))),
         55 => Call::Path(either, SetXattr(rng.u8(..))),
         56 => Call::Path(either, RemoveXattr),
-        57..63 => {
-            Call::Open { slot, path: file, truncate: rng.u8(..4) == 0, append: rng.u8(..4) == 0 }
-        }
+        57..63 => Call::Open { slot, path: file, flags: some_flags(rng) },
         _ => Call::Descriptor(slot, some_descriptor_call(rng)),
     }
+}
+
+fn some_flags(rng: &mut Rng) -> OFlags {
+    let access = [OFlags::RDONLY, OFlags::WRONLY, OFlags::RDWR, OFlags::RDWR][rng.usize(..4)];
+    let extras = [OFlags::TRUNC, OFlags::APPEND, OFlags::EXCL, OFlags::DSYNC];
+    extras.into_iter().filter(|_| rng.u8(..5) == 0).fold(access | OFlags::CREATE, OFlags::union)
 }
 
 fn some_descriptor_call(rng: &mut Rng) -> DescriptorCall {
@@ -110,8 +118,9 @@ fn some_descriptor_call(rng: &mut Rng) -> DescriptorCall {
     let kinds = [FallocateFlags::empty(), FallocateFlags::PUNCH_HOLE | keep, keep];
     let (offset, len) = (some_size(rng) - 1, some_size(rng));
     match rng.u8(..20) {
-        0..3 => DescriptorCall::Stat,
-        3..11 => DescriptorCall::Read { offset, len: len as usize },
+        0..2 => DescriptorCall::Stat,
+        2..4 => DescriptorCall::SeekEnd,
+        4..11 => DescriptorCall::Read { offset, len: len as usize },
         11..16 => DescriptorCall::Write { offset, len: len as usize, seed: rng.u64(..) },
         16..19 => DescriptorCall::Resize(offset),
         _ => DescriptorCall::Fallocate { flags: kinds[rng.usize(..kinds.len())], offset, len },
@@ -136,6 +145,14 @@ fn look(path: &Path) -> io::Result<String> {
     Ok(format!("{} {:?} {xattr:?} {value:?}", describe(&meta), fs::read_link(path).ok()))
 }
 
+fn send(path: &Path) -> io::Result<String> {
+    let (source, copy) = (File::open(path)?, tempfile::NamedTempFile::new_in("/dev/shm")?);
+    if !source.metadata()?.is_dir() {
+        while rustix::fs::sendfile(&copy, &source, None, 1 << 20)? > 0 {}
+    }
+    Ok(digest(&fs::read(&copy)?))
+}
+
 fn list(path: &Path) -> io::Result<String> {
     let mut lines = Vec::new();
     for entry in fs::read_dir(path)? {
@@ -158,13 +175,12 @@ impl Side {
     fn make(&mut self, root: &Path, call: &Call) -> Result<String, Option<i32>> {
         let answer = match call {
             Call::Path(path, call) => on_path(root, &root.join(path), call),
-            &Call::Open { slot, ref path, truncate, append } => {
-                let flags = (if append { libc::O_APPEND } else { 0 })
-                    | (if truncate { libc::O_TRUNC } else { 0 });
-                let mut options = OpenOptions::new();
-                std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, flags);
-                let opened = options.read(true).write(true).create(true).open(root.join(path));
-                opened.map(|file| self.open[slot] = Some(file)).map(|()| String::new())
+            Call::Open { slot, path, flags } => {
+                let opened = rustix::fs::open(root.join(path), *flags, Mode::from_raw_mode(0o644));
+                opened
+                    .map(|file| self.open[*slot] = Some(file.into()))
+                    .map(|()| String::new())
+                    .map_err(io::Error::from)
             }
             Call::Descriptor(slot, call) => self.open[*slot]
                 .as_ref()
@@ -178,6 +194,7 @@ fn on_path(root: &Path, path: &Path, call: &PathCall) -> io::Result<String> {
     match call {
         PathCall::Look => return look(path),
         PathCall::Read => return Ok(digest(&fs::read(path)?)),
+        PathCall::Send => return send(path),
         PathCall::List => return list(path),
         PathCall::Mkdir => fs::create_dir(path)?,
         PathCall::Rmdir => fs::remove_dir(path)?,
@@ -200,6 +217,7 @@ fn on_path(root: &Path, path: &Path, call: &PathCall) -> io::Result<String> {
 fn on_descriptor(mut file: &File, call: &DescriptorCall) -> io::Result<String> {
     match *call {
         DescriptorCall::Stat => return Ok(describe(&file.metadata()?)),
+        DescriptorCall::SeekEnd => return Ok(rustix::fs::seek(file, SeekFrom::End(0))?.to_string()),
         DescriptorCall::Read { offset, len } => {
             let mut bytes = vec![0; len];
             let count = file.read_at(&mut bytes, offset)?;
@@ -208,7 +226,7 @@ fn on_descriptor(mut file: &File, call: &DescriptorCall) -> io::Result<String> {
         DescriptorCall::Write { offset, len, seed } => {
             let mut bytes = vec![0; len];
             Rng::with_seed(seed).fill(&mut bytes);
-            match rustix::fs::fcntl_getfl(file)?.contains(rustix::fs::OFlags::APPEND) {
+            match rustix::fs::fcntl_getfl(file)?.contains(OFlags::APPEND) {
                 true => file.write_all(&bytes)?,
                 false => file.write_all_at(&bytes, offset)?,
             }

@@ -46,6 +46,12 @@ pub enum Fault {
     BreakDisk,
     /// Killed, and restarted with a damaged log.
     Corrupt,
+    /// Asked to stop, and later started.
+    Stop,
+    /// Its daemon ends and another starts, as with `systemctl restart`. Open files must survive.
+    Restart,
+    /// The same within one process, as in an upgrade.
+    Reload,
     /// Its mount is fenced by an operator.
     Evict,
     /// Everything is moved off it, and it leaves for good. It runs no test programs.
@@ -66,9 +72,9 @@ impl Fault {
         use Fault::*;
         match self {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
-            Evict | DrainDead => true,
+            Stop | Evict | DrainDead => true,
             Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
-            SlowDisk | BreakDisk | ClockJump | Saturate => false,
+            SlowDisk | BreakDisk | ClockJump | Saturate | Restart | Reload => false,
         }
     }
 }

@@ -9,13 +9,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use super::disk::Disk;
 use super::process::Process;
 
 const PATIENCE: Duration = Duration::from_secs(120);
-/// What the runbook says that a node logs when it takes its disk out of service, and how soon.
-const OUT_OF_SERVICE: &str = "this node has stopped storing data";
+/// How soon a node must report a bad disk.
 const NOTICE_WITHIN: Duration = Duration::from_secs(10);
 /// One byte in each this many of a corrupt log is wrong.
 const DAMAGE_EVERY: usize = 4096;
@@ -99,6 +100,17 @@ impl Cluster {
         })
     }
 
+    /// Signals a node's daemon as its service manager would, and waits for it to end.
+    pub fn end(&self, node: u32, signal: Signal) -> anyhow::Result<()> {
+        let pid = fs::read_to_string(self.path(&format!("cluster/pid/node-{node}.pid")))?;
+        let pid = pid.trim().parse().ok().and_then(Pid::from_raw).context("a bad pid file")?;
+        let process = pidfd_open(pid, PidfdFlags::empty())?;
+        pidfd_send_signal(&process, signal)?;
+        let ended = poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&PATIENCE.try_into()?))?;
+        ensure!(ended == 1, "node {node} did not end on {signal:?}");
+        Ok(())
+    }
+
     pub fn grow(&self) -> anyhow::Result<()> {
         self.dev("add", ["--nodes=2"]).map(drop)
     }
@@ -146,12 +158,12 @@ impl Cluster {
         Ok(fs::write(path, log)?)
     }
 
-    pub fn expect_out_of_service(&self, nodes: &[u32]) -> anyhow::Result<()> {
+    pub fn expect_in_logs(&self, nodes: &[u32], words: &str) -> anyhow::Result<()> {
         let deadline = Instant::now() + NOTICE_WITHIN;
         for node in nodes {
             let log = self.path(&format!("cluster/log/{node}.log"));
-            while !fs::read_to_string(&log)?.contains(OUT_OF_SERVICE) {
-                ensure!(Instant::now() < deadline, "node {node} did not say that its disk is bad");
+            while !fs::read_to_string(&log)?.contains(words) {
+                ensure!(Instant::now() < deadline, "node {node} did not log {words:?}");
                 thread::sleep(NOTICE_WITHIN / 100);
             }
         }

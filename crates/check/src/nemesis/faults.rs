@@ -3,6 +3,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
+
 use super::cluster::Cluster;
 use super::disk::Disk;
 use super::scenario::Blow;
@@ -14,6 +16,9 @@ const FLAP: Rhythm = Rhythm { bad: 500..3_000, good: 1_000..2_000 };
 const STUTTER: Rhythm = Rhythm { bad: 200..2_500, good: 20..50 };
 /// A slow disk's last stall outlasts a lease.
 pub const LONG_STALL: Duration = Duration::from_secs(13);
+/// What a node logs when it gives up on its disk, and when it sets damaged metadata aside.
+const OUT_OF_SERVICE: &str = "this node has stopped storing data";
+const DAMAGED: &str = "it will be rebuilt once the cluster can do without it";
 
 struct Rhythm {
     bad: std::ops::Range<u64>,
@@ -42,6 +47,9 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::SeverOneWay => cluster.cut(left, right, true),
         Fault::Pause | Fault::Blink => cluster.act("pause", victims),
         Fault::BreakDisk => cluster.on_disks(victims, Disk::fail),
+        Fault::Stop => victims.iter().try_for_each(|&node| cluster.end(node, Signal::TERM)),
+        Fault::Restart => victims.iter().try_for_each(|&node| cluster.end(node, Signal::USR2)),
+        Fault::Reload => cluster.act("reload", victims),
         Fault::Evict => cluster.operate("evict", victims),
         Fault::Drain => cluster.operate("drain", victims),
         Fault::DrainDead => {
@@ -89,16 +97,17 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Kill | Fault::PowerCut | Fault::Wipe | Fault::RollBack => {
             cluster.act("restart", victims)
         }
+        Fault::Stop | Fault::Restart => cluster.act("restart", victims),
         Fault::Corrupt => {
-            cluster.act("restart", victims).and_then(|()| cluster.expect_out_of_service(victims))
+            cluster.act("restart", victims).and_then(|()| cluster.expect_in_logs(victims, DAMAGED))
         }
         // The disk stays broken until a later blow replaces it.
-        Fault::BreakDisk => cluster.expect_out_of_service(victims),
+        Fault::BreakDisk => cluster.expect_in_logs(victims, OUT_OF_SERVICE),
         Fault::Isolate | Fault::Deafen | Fault::Mute => cluster.act("heal", victims),
         Fault::Sever | Fault::SeverOneWay | Fault::Split => cluster.act("heal", victims),
         Fault::Pause | Fault::Blink => cluster.act("resume", victims),
         Fault::Flap | Fault::SlowDisk | Fault::Saturate | Fault::ClockJump => Ok(()),
-        Fault::Evict | Fault::Drain | Fault::DrainDead | Fault::Grow => Ok(()),
+        Fault::Evict | Fault::Drain | Fault::DrainDead | Fault::Grow | Fault::Reload => Ok(()),
     }
 }
 

@@ -52,8 +52,10 @@ pub enum Scenario {
     PowerCut,
     /// A disk stalls again and again. No call may fail.
     SlowDisk,
-    /// One disk fails its syncs, and another's log is corrupt. Later both are replaced.
+    /// One disk fails its syncs, and another's log is corrupt. The first is replaced; the second must heal.
     BadDisks,
+    /// Each daemon in turn is reloaded or restarted, which may cost no error. Some meet another's death.
+    Upgrade,
     /// A node is dead for long enough to be replaced, and returns. Then two others are killed.
     LongDeath,
     /// A mount is evicted, two nodes join, a live and a dead node are drained, and two are killed.
@@ -163,8 +165,9 @@ impl Scenario {
             Self::BadDisks => vec![
                 Blow::new(Fault::BreakDisk, one, STALL),
                 Blow::new(Fault::Corrupt, &two[1..], 0),
-                Blow::new(Fault::Wipe, two, BRIEFLY),
+                Blow::new(Fault::Wipe, one, BRIEFLY),
             ],
+            Self::Upgrade => upgrade(targets, Duration::from_secs(seconds), rng),
             Self::LongDeath => vec![
                 Blow::new(Fault::Kill, one, PAST_REPLACEMENT),
                 Blow::new(Fault::Kill, &targets[1..=TOLERATED], STALL),
@@ -198,6 +201,29 @@ fn overlap(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Bl
         });
         plan.extend([first, Blow { timing: Timing::Into(delay), ..second }]);
         rng.shuffle(&mut pool);
+    }
+    plan
+}
+
+/// Only the first two targets ever die, so that the rest must keep their leases from start to end.
+fn upgrade(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Blow> {
+    let mut plan = Vec::new();
+    let turns = (length.div_duration_f64(CALM) as usize).max(targets.len());
+    for (turn, &node) in targets.iter().cycle().take(turns).enumerate() {
+        let renewal =
+            Blow::new(if rng.bool() { Fault::Reload } else { Fault::Restart }, &[node], 0);
+        if turn % targets.len() == TOLERATED {
+            let death = [Fault::Kill, Fault::Isolate, Fault::Stop][rng.usize(..3)];
+            let delay = Duration::from_millis(rng.u64(..3_000));
+            plan.push(Blow::new(
+                death,
+                &[targets[rng.usize(..TOLERATED)]],
+                rng.u64(BRIEFLY..=STALL),
+            ));
+            plan.push(Blow { timing: Timing::Into(delay), ..renewal });
+        } else {
+            plan.push(renewal);
+        }
     }
     plan
 }
