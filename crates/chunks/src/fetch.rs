@@ -149,7 +149,8 @@ impl Fetcher {
                     late.inspect(|node| self.peers.suspect(*node));
                     let now = self.now();
                     let is_down = late.is_some_and(|n| self.peers.health(n, now) == Health::Down);
-                    may_ask = holders.len() > 0 && (is_down || self.hedger.allows(now - started));
+                    may_ask =
+                        holders.len() > 0 && (is_down || self.hedger.allows(len, now - started));
                 }
             }
         }
@@ -222,8 +223,10 @@ impl Fetcher {
             let members = trio.members.iter().map(|member| (member.node, member.complete));
             let mut holders: Vec<_> =
                 members.chain(trio.leaving.iter().map(|n| (*n, true))).collect();
+            let keeper = trio.keeper_of(blocks.chunk);
             holders.sort_by_cached_key(|(node, complete)| {
-                (self.peers.health(*node, now), !complete, *node != host.node(), host.random())
+                let nearness = (Some(*node) != keeper, *node != host.node());
+                (self.peers.health(*node, now), !complete, nearness, host.random())
             });
             Some((trio.epoch, holders.into_iter().map(|(node, _)| node).collect()))
         })

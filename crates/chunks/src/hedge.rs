@@ -6,11 +6,11 @@
 
 use std::{cell::Cell, time::Duration};
 
-/// Latencies are compared per this many bytes, with one more for the round trip itself.
+/// Latencies and hedges are counted per this many bytes, with one more for the round trip itself.
 const UNIT: usize = 1 << 20;
-/// In the long run, at most one request in this many is hedged.
+/// In the long run, at most one unit in this many is hedged.
 const PRICE: u32 = 10;
-/// Enough for every request that is in flight to a store when it dies.
+/// Enough for every write that is in flight to a store when it dies.
 const BUDGET_MAX: u32 = 64 * PRICE;
 /// A request this late is hedged whatever the budget.
 pub const OVERDUE: Duration = Duration::from_secs(1);
@@ -39,12 +39,12 @@ impl Hedger {
         let (took, mean) = (took / units(bytes), self.mean.get());
         self.deviation.set((self.deviation.get() * 7 + took.abs_diff(mean)) / 8);
         self.mean.set((mean * 7 + took) / 8);
-        self.budget.set(BUDGET_MAX.min(self.budget.get() + 1));
+        self.budget.set(BUDGET_MAX.min(self.budget.get() + units(bytes)));
     }
 
     /// Whether a request that is this old, and past its delay, may be hedged.
-    pub fn allows(&self, age: Duration) -> bool {
-        let left = self.budget.get().checked_sub(PRICE);
+    pub fn allows(&self, bytes: usize, age: Duration) -> bool {
+        let left = self.budget.get().checked_sub(PRICE * units(bytes));
         left.inspect(|left| self.budget.set(*left)).is_some() || age >= OVERDUE
     }
 }

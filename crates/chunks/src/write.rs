@@ -139,7 +139,7 @@ impl Writer {
         let mut outcomes = FuturesUnordered::new();
         let (mut failure, mut pause) = (Failure::NoTrio, Duration::ZERO);
         while self.now() < deadline {
-            if let Some(target) = self.next_target(running) {
+            if let Some(target) = self.next_target(running, len) {
                 let attempt = begin(target);
                 running.push(attempt.clone());
                 outcomes.push(async move { (self.run(&attempt, parts).await, attempt) });
@@ -172,7 +172,7 @@ impl Writer {
     }
 
     /// A trio for a first attempt, or for a hedge if the running attempts deserve one.
-    fn next_target(&self, running: &[Rc<Attempt>]) -> Option<Target> {
+    fn next_target(&self, running: &[Rc<Attempt>], len: usize) -> Option<Target> {
         let (host, now) = (self.rpc.host(), self.now());
         let mut late: Vec<_> = running.iter().flat_map(|a| a.awaited.borrow().clone()).collect();
         // When no member at all has answered, the delay is more likely on this side than on theirs.
@@ -204,7 +204,8 @@ impl Writer {
         let is_alive = |attempt: &&Rc<Attempt>| !attempt.awaited.borrow().iter().any(is_down);
         let alive = running.iter().filter(is_alive).count();
         let has_room = alive < ATTEMPTS_MAX && running.len() < 2 * ATTEMPTS_MAX;
-        let is_due = || alive == 0 || self.hedger.allows(now - latest.started);
+        let is_due =
+            || alive == 0 || is_telling(&latest) && self.hedger.allows(len, now - latest.started);
         target.filter(|_| is_sound && has_room && is_due())
     }
 

@@ -27,6 +27,8 @@ pub trait File: Send + Sync {
     /// role's own thread, which saves two thread hand-offs when the bytes are in memory.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Lets the kernel use the memory in which it has these synced bytes for something else.
+    fn drop_cached(&self, _offset: u64, _len: u64) {}
     fn size(&self) -> io::Result<u64>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Gives a range's space back. It reads as zeros afterwards.

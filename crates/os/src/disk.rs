@@ -3,6 +3,7 @@
 use std::{
     fs::{self, DirBuilder, OpenOptions},
     io::{self, IoSliceMut},
+    num::NonZeroU64,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,7 +11,7 @@ use std::{
 
 use baton_host::{Disk, File, Space};
 use rustix::{
-    fs::{FallocateFlags, fallocate, statvfs},
+    fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs},
     io::{Errno, ReadWriteFlags, preadv2},
 };
 
@@ -123,6 +124,10 @@ impl File for DataFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
+    }
+
+    fn drop_cached(&self, offset: u64, len: u64) {
+        let _only_advice = fadvise(&self.0, offset, NonZeroU64::new(len), Advice::DontNeed);
     }
 
     fn size(&self) -> io::Result<u64> {

@@ -27,7 +27,8 @@ use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{Address, Cast, NodeId, Role, TrioId, council::DiskFailed, map::TrioInfo};
 
 use crate::{
-    crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::MadeGood, seal::Seal, shelf::Shelf,
+    crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::MadeGood, seal::Seal, serve::Arrivals,
+    shelf::Shelf,
 };
 
 /// How often the agent is told what the store holds, or that its disk has failed.
@@ -66,6 +67,7 @@ struct Store {
     pacer: Pacer,
     suspects: Suspects,
     made_good: MadeGood,
+    arrivals: Arrivals,
     crowds: Crowds,
     /// The bytes of writes that have been let in and are not yet synced.
     writes: Gate,
@@ -89,6 +91,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         pacer: Pacer::new(host.clone(), map.clone()),
         suspects: Suspects::default(),
         made_good: MadeGood::default(),
+        arrivals: Arrivals::default(),
         crowds: Crowds::default(),
         writes: Gate::new(serve::WRITES_MAX),
         reads: Gate::new(serve::READS_MAX),

@@ -11,7 +11,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Store, holders, pace::Urgency};
+use crate::{Store, holders, pace::Urgency, shelf::Caching};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks that wait to be mended. The scrub finds again any that do not fit.
@@ -78,9 +78,11 @@ impl Store {
             fetched => fetched,
         };
         match image {
-            Ok(image) => {
-                self.shelf.put(chunk, image).await.map_or(Mended::NotYet, |()| Mended::Done)
-            }
+            Ok(image) => self
+                .shelf
+                .put(chunk, image, Caching::Drop)
+                .await
+                .map_or(Mended::NotYet, |()| Mended::Done),
             Err(_) if self.shelf.is_buried(chunk) => Mended::Done,
             Err(Refusals { unheard: true, .. }) => Mended::NotYet,
             Err(Refusals { damaged: true, .. }) => {

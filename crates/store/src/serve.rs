@@ -1,10 +1,12 @@
 //! Answering requests.
 
-use std::{future::ready, rc::Rc};
+use std::{cell::RefCell, future::ready, rc::Rc};
 
+use baton_host::{Set, Signal};
 use baton_wire::{
-    Address, Call, NodeId, Role, TrioId,
+    Address, Call, ChunkId, NodeId, Role, TrioId,
     block::Blocks,
+    fs::ChunkRef,
     store::{
         COPIES, Condition, Coverage, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks,
         Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt, Served,
@@ -14,13 +16,20 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::Store;
+use crate::{Store, shelf::Caching};
 
 /// Beyond this many bytes in hand, a store says that it is busy and the sender keeps its bytes.
 pub const WRITES_MAX: u64 = 256 << 20;
 pub const READS_MAX: u64 = 128 << 20;
 /// What a request counts for at least, which also bounds their number.
 const REQUEST_COST: usize = 32 << 10;
+
+/// The chunks that are being written for mounts.
+#[derive(Default)]
+pub struct Arrivals {
+    chunks: RefCell<Set<ChunkId>>,
+    finished: Signal,
+}
 
 impl Store {
     pub fn serve(self: &Rc<Self>) {
@@ -74,12 +83,30 @@ impl Store {
         let _permit = self.writes.try_enter(cost).ok_or(PutRefusal::Busy)?;
         self.await_epoch(chunk.trio, epoch).await;
         self.writable_epoch(chunk.trio)?;
-        if !self.shelf.has_verified(chunk) {
-            self.shelf.put(chunk, image).await?;
-        }
+        self.put_once(chunk, image).await?;
         // The epoch is read after the chunk is in the index. So by the time this store's map shows
         // a later one, which is what seals it, the chunk is in every list that the store gives.
         Ok(Receipt { epoch: self.writable_epoch(chunk.trio)?, stored: self.shelf.stored() })
+    }
+
+    /// A writer sends an image again when its answer is late, which is just when the disk could
+    /// least afford to write it twice.
+    async fn put_once(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
+        let Arrivals { chunks, finished } = &self.arrivals;
+        finished.until(|| !chunks.borrow().contains(&chunk.id)).await;
+        if self.shelf.has_verified(chunk) || self.shelf.is_buried(chunk) {
+            return Ok(());
+        }
+        let is_elsewhere = |keeper| keeper != self.host().node();
+        let caching = match self.trio(chunk.trio, |info| info.keeper_of(chunk)) {
+            Some(keeper) if is_elsewhere(keeper) => Caching::Drop,
+            _ => Caching::Keep,
+        };
+        chunks.borrow_mut().insert(chunk.id);
+        let outcome = self.shelf.put(chunk, image, caching).await;
+        chunks.borrow_mut().remove(&chunk.id);
+        finished.notify();
+        outcome
     }
 
     /// A trio with members that are leaving takes no chunks, since those are trusted to have all.

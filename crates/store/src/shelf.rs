@@ -28,6 +28,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
+pub use self::append::Caching;
 use self::{
     append::Lanes,
     index::{Check, Index},

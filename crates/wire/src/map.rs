@@ -9,10 +9,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, decode, encode};
+use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, decode, encode, fs::ChunkRef};
 
 /// The voters in each Raft group, and so the fewest storage nodes that can keep the promises.
 pub const VOTERS: usize = 5;
+/// See [`TrioInfo::keeper_of`].
+const KEPT_ONCE_MIN: u32 = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -145,6 +147,15 @@ impl NodeInfo {
     /// A storage node that is in touch, and that no operator has set aside.
     pub fn is_serving(&self) -> bool {
         self.stores && self.standing == Standing::Active && !self.silent
+    }
+}
+
+impl TrioInfo {
+    /// The one member that keeps a large chunk in memory after writing it, and that readers ask
+    /// first. A small chunk has none: every member keeps it.
+    pub fn keeper_of(&self, chunk: ChunkRef) -> Option<NodeId> {
+        let place = chunk.id.seq.checked_rem(self.members.len() as u64)?;
+        (chunk.len >= KEPT_ONCE_MIN).then(|| self.members[place as usize].node)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_host::{Disk, File, Space};
+use baton_host::{Disk, File, Space, Time};
 use baton_wire::{
     block::Blocks,
     fs::{CHUNK_MAX, ChunkRef},
@@ -31,9 +31,17 @@ const BATCH_GOAL: usize = 4 << 20;
 const RESERVE_MAX: u64 = 2 << 30;
 const RESERVE_SHARE: u64 = 20;
 
+/// Whether a chunk stays in the kernel's page cache once it is synced.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Caching {
+    Keep,
+    Drop,
+}
+
 struct Waiting {
     chunk: ChunkRef,
     image: Bytes,
+    caching: Caching,
     done: oneshot::Sender<Result<(), PutRefusal>>,
 }
 
@@ -44,11 +52,22 @@ pub struct Lanes {
     /// Where each segment that is open but idle goes on.
     idle: Vec<Tail>,
     unused: SegmentId,
+    last_finished: Time,
 }
 
 impl Lanes {
     pub fn new(unused: SegmentId) -> Self {
-        Self { queue: VecDeque::new(), running: 0, idle: Vec::new(), unused }
+        Self {
+            queue: VecDeque::new(),
+            running: 0,
+            idle: Vec::new(),
+            unused,
+            last_finished: Time::default(),
+        }
+    }
+
+    pub fn is_idle_since(&self, time: Time) -> bool {
+        self.running == 0 && self.last_finished <= time
     }
 
     fn take_batch(&mut self, room: usize) -> Vec<Waiting> {
@@ -100,9 +119,14 @@ impl Site {
 
 impl Shelf {
     /// Verifies the image and stores it durably, in place of any copy that is here already.
-    pub async fn put(&self, chunk: ChunkRef, image: Bytes) -> Result<(), PutRefusal> {
+    pub async fn put(
+        &self,
+        chunk: ChunkRef,
+        image: Bytes,
+        caching: Caching,
+    ) -> Result<(), PutRefusal> {
         let (done, outcome) = oneshot::channel();
-        self.0.lanes.borrow_mut().queue.push_back(Waiting { chunk, image, done });
+        self.0.lanes.borrow_mut().queue.push_back(Waiting { chunk, image, caching, done });
         self.start_lanes();
         outcome.await.unwrap_or(Err(PutRefusal::DiskFailed))
     }
@@ -171,6 +195,7 @@ impl Shelf {
         };
         let (mut lanes, mut index) = (self.0.lanes.borrow_mut(), self.0.index.borrow_mut());
         lanes.running -= 1;
+        lanes.last_finished = self.0.host.now();
         if let (Site::Vacancy(place), false) = (site, is_used) {
             index.free(place);
         }
@@ -239,5 +264,10 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
         roll::enter(disk, site.segment()).map_err(classify)?;
     }
     segment::confirm(&*file, &chunks);
+    for (waiting, (_, place)) in batch.iter().zip(&chunks) {
+        if waiting.caching == Caching::Drop {
+            place.drop_cached(&*file);
+        }
+    }
     Ok(Written { file, chunks, tail })
 }

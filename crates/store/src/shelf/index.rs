@@ -148,6 +148,15 @@ impl Index {
         self.holds.contains_key(&segment)
     }
 
+    pub fn holds(&self, segment: SegmentId) -> usize {
+        self.holds.get(&segment).map_or(0, |holds| *holds as usize)
+    }
+
+    /// The segment is being removed, and its freed places with it.
+    pub fn forget(&mut self, segment: SegmentId) {
+        self.freed.remove(&segment);
+    }
+
     pub fn has_freed(&self) -> bool {
         !self.freed.is_empty()
     }

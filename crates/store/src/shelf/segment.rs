@@ -106,6 +106,10 @@ impl Place {
         u64::from(self.offset) + Blocks::all(chunk).span().len() as u64 <= file_size
     }
 
+    pub fn drop_cached(self, file: &dyn File) {
+        file.drop_cached(self.offset.into(), self.size.into());
+    }
+
     fn end(self) -> u64 {
         u64::from(self.offset) + u64::from(self.size)
     }

@@ -87,6 +87,24 @@ fn new_chunks_take_the_places_of_deleted_ones_and_unwanted_places_are_given_back
 }
 
 #[test]
+fn space_is_given_back_in_a_lull_or_else_after_two_minutes() {
+    for (writing, waiting) in [(30, 4), (125, 0)] {
+        let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+        let mount = farm.mount(HEAD);
+        let written = mount.write(20, 300 * KIB);
+        let before = farm.used(0);
+        delete(&farm, &[0, 1, 2], &written);
+        for second in 0..writing {
+            assert!(second > 110 || farm.used(0) >= before);
+            mount.write(1, KIB);
+            farm.world.run_for(secs(1));
+        }
+        farm.world.run_for(secs(waiting));
+        assert!(farm.used(0) < before / 5, "{}", farm.used(0));
+    }
+}
+
+#[test]
 fn a_power_cut_while_places_are_vacated_or_reused_leaves_only_whole_chunks() {
     for seed in 0..60 {
         let farm = Farm::new(seed, 3, &[[0, 1, 2]]);

@@ -186,3 +186,18 @@ fn writes_that_queue_share_syncs() {
     assert!(farm.world.syncs(NodeId(0)) < 40, "{}", farm.world.syncs(NodeId(0)));
     farm.assert_three_copies(&written.into_iter().map(Result::unwrap).collect::<Vec<_>>());
 }
+
+#[test]
+fn a_stall_of_every_disk_at_most_doubles_the_large_writes_in_flight() {
+    let farm = Farm::new(1, 8, &all_trios(8));
+    let mount = farm.mount(NodeId(0));
+    let faults = DiskFaults { latency: ms(100)..ms(200), ..DiskFaults::default() };
+    mount.write(10, 2 * MIB);
+    (0..8).for_each(|node| farm.world.set_disk_faults(NodeId(node), faults.clone()));
+    farm.world.reset_counters();
+    for outcome in farm.world.block_on(join_all((0..10).map(|_| mount.put(2 * MIB)))) {
+        outcome.unwrap();
+    }
+    let sent = farm.world.counters().requests[&PutChunk::METHOD];
+    assert!(sent <= 2 * 30, "{sent} images for 10 chunks");
+}
