@@ -58,6 +58,12 @@ the walk to the hidden directory failed, and we had only logged that and let the
 directory is held open while any file is, so it needs no other shard. Reading that code again, we saw that we confirmed sizes only
 for files that were open for reading, though any handle can seek.
 
+## A rename that changes nothing
+
+Renaming one name of a file onto another of its names changes nothing, so the shard granted nothing. The kernel, which had the two
+under different ids, moved the first one's lifetime to the second, and no recall came for that. The checker saw it once, on Linux 7.3.
+We first blamed that kernel, wrongly, and so learnt that three releases before it really cannot drop names; the mount now probes for that.
+
 ## What is left
 
 `docs/semantics.md` has it. Each remaining case needs a thread to stop within a few instructions inside the kernel, or to stay off

@@ -37,3 +37,24 @@ fn threads_on_every_mount_fight_over_two_names_and_never_see_a_stale_handle() {
         }
     });
 }
+
+/// The shard changes nothing, but the kernel moves the cached name with its lifetime all the same.
+#[test]
+fn a_rename_onto_another_name_of_the_same_file_leaves_that_name_recallable() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let at = |node, name: &str| cluster.mount(node).join(format!("{round}-{name}"));
+        ["calm", "busy"].into_iter().for_each(|dir| fs::create_dir(at(1, dir)).unwrap());
+        fs::write(at(1, "calm/a"), "").unwrap();
+        // A name that keeps changing hands gets no token.
+        for node in [1, 2, 1, 2] {
+            let _ = fs::remove_file(at(node, "busy/b"));
+            fs::hard_link(at(node, "calm/a"), at(node, "busy/b")).unwrap();
+            fs::metadata(at(3, "busy/b")).unwrap();
+        }
+        let flags = [RenameFlags::EXCHANGE, RenameFlags::empty()][round as usize % 2];
+        renameat_with(CWD, at(0, "calm/a"), CWD, at(0, "busy/b"), flags).unwrap();
+        fs::remove_file(at(1, "busy/b")).unwrap();
+        assert!(!at(0, "busy/b").exists(), "round {round}");
+    });
+}

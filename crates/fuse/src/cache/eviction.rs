@@ -7,10 +7,9 @@ use baton_wire::{
     Ino,
     fs::{Entry, Kind, Name},
 };
-use bytes::Bytes;
 use futures::future::join;
 
-use super::{Caches, names::Lease};
+use super::{Caches, WAKE_MARGIN, names::Lease};
 use crate::kernel::{
     device::Device,
     request::{Node, Request},
@@ -148,8 +147,13 @@ impl Caches {
     }
 
     /// Ends once every call that has the directory locked now has let go of it.
-    pub(super) fn pass_lock(&self, dir: Node) -> impl Future<Output = Option<()>> + 'static {
-        self.name_threads.run(move |device| device.drop_name(dir, &Name(Bytes::from_static(b"."))))
+    pub(super) fn pass_lock(&self, dir: Node) -> impl Future<Output = ()> + 'static {
+        let (host, passed) = (self.host.clone(), self.name_threads.run(move |d| d.pass_lock(dir)));
+        async move {
+            if passed.await != Some(true) {
+                host.sleep(WAKE_MARGIN).await;
+            }
+        }
     }
 
     /// The inode that a rename of this name would move in the kernel with a lifetime running.

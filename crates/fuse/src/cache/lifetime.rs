@@ -75,6 +75,7 @@ impl Lifetimes<'_> {
         // A name that is missed for the first time is most likely about to be created.
         let worthwhile = (entry.is_some() || names.was_sought(dir, name))
             && !names.is_hot(dir, self.now)
+            && self.caches.features.drop_names
             && !self.caches.is_spare(dir)
             && !self.caches.retries.borrow().withholds((dir, name));
         let Some(until) = trusted.filter(|_| worthwhile) else {

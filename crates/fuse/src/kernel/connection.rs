@@ -36,7 +36,14 @@ impl Connection {
         };
         let (answer, features) = init::negotiate(&offer, more_flags)?;
         self.device.get_ref().reply(request.unique, answer.as_bytes());
-        Ok(features)
+        // Nobody has the root locked yet: they would have had to ask for its attributes first.
+        let drop_names = self.device().pass_lock(baton_wire::Ino::ROOT.into());
+        if !drop_names {
+            tracing::warn!(
+                "this kernel cannot drop cached names, so it gets none: lookups are slow"
+            );
+        }
+        Ok(Features { drop_names, ..features })
     }
 
     pub fn device(&self) -> Arc<Device> {

@@ -78,6 +78,16 @@ impl Device {
         self.invalidate_entry(dir, name, flag::ENTRY_EXPIRE_ONLY);
     }
 
+    /// Ends once every call that has the directory locked now has let go of it, and says whether the
+    /// kernel does take that lock to drop a name.
+    ///
+    /// Linux 6.19 to an early 7.1 look for the name first. They miss absent names and those on their
+    /// way, and give themselves away by refusing this one, which no directory has cached.
+    pub fn pass_lock(&self, dir: Node) -> bool {
+        let args = abi::InvalEntry { dir: dir.0, name_len: 1, flags: 0 };
+        self.send(0, notify::INVAL_ENTRY, [args.as_bytes(), b".\0"]) != Err(OsError::ACCESS)
+    }
+
     fn invalidate_entry(&self, dir: Node, name: &Name, flags: u32) {
         let args = abi::InvalEntry { dir: dir.0, name_len: name.0.len() as u32, flags };
         self.notify(notify::INVAL_ENTRY, [args.as_bytes(), &[&name.0, &b"\0"[..]].concat()]);

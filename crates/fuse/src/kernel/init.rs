@@ -43,6 +43,8 @@ pub struct Features {
     pub expire_names: bool,
     /// Attributes in a lookup's reply cannot outlive an invalidation that overtakes the reply.
     pub safe_lookup_attrs: bool,
+    /// Dropping a name works. See [`Device::pass_lock`](super::device::Device).
+    pub drop_names: bool,
 }
 
 pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitOut, Features)> {
@@ -72,6 +74,7 @@ pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitO
         map_direct_files: agreed & DIRECT_IO_ALLOW_MMAP != 0,
         expire_names: agreed & HAS_EXPIRE_ONLY != 0,
         safe_lookup_attrs: offer.minor >= MINOR_THAT_TRACKS_EVICTION,
+        drop_names: false,
     };
     Ok((answer, features))
 }

@@ -99,9 +99,11 @@ pub fn rename(
     if let Err(Halt::Stall(stall)) = ruling {
         return Err(stall.into());
     }
-    let steps = if ruling.is_err() || other == Some(moved) {
+    let steps = if ruling.is_err() {
         // Nothing changes, but that verdict rests on what the new name means at this moment.
         vec![bind(to, other, other)]
+    } else if other == Some(moved) {
+        vec![bind(from, other, other), bind(to, other, other)]
     } else {
         let owner = required_owner(&draft.load(from.0)?.attr, caller);
         let mut steps = vec![Step::Move { ino: moved.ino, to: (to.0, to.1.cookie()), owner }];

@@ -157,6 +157,9 @@ fn bind(
     if attr.nlink == 0 {
         return Err(Errno::NOENT);
     }
+    // A rename between two names of one file changes nothing. But its sender's kernel still moves one
+    // name's lifetime to the other, so it must come to hold both as after any rename.
+    draft.footprint.change(Token::Name(dir, name.clone()));
     if was == to {
         return Ok(());
     }
@@ -168,7 +171,6 @@ fn bind(
     let inode = draft.modify_content(dir, draft.now)?;
     inode.parts = (inode.parts + u64::from(to.is_some())).saturating_sub(was.is_some().into());
     inode.attr.nlink = inode.attr.nlink.saturating_add(is_dir(to)) - is_dir(was);
-    draft.footprint.change(Token::Name(dir, name.clone()));
     if is_dir(to) != is_dir(was) {
         draft.footprint.recounted.push(dir);
     }
