@@ -151,3 +151,13 @@ fn nodes_join_and_leave_under_load() {
 fn a_rolling_restart_costs_no_error() {
     trial("upgrade", &["--leader", "--seconds=25"]);
 }
+
+#[test]
+fn links_cut_at_random_cost_no_answer() {
+    trial("tangle", &["--seconds=25"]);
+}
+
+#[test]
+fn killed_programs_leave_nothing_locked() {
+    trial("cancel", &["--seconds=15"]);
+}

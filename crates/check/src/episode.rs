@@ -30,6 +30,8 @@ pub enum Fault {
     SeverOneWay,
     /// Two halves cannot reach each other, and one node reaches both.
     Split,
+    /// Links are cut at random, in either direction, so that any call may fail.
+    Tangle,
     /// Cut off for up to three seconds, again and again.
     Flap,
     /// The daemon stopped for longer than its lease, with its programs still running.
@@ -46,6 +48,10 @@ pub enum Fault {
     BreakDisk,
     /// Killed, and restarted with a damaged log.
     Corrupt,
+    /// Only its daemon is killed, as when memory runs out, and later restarted.
+    Crash,
+    /// Its programs are killed wherever they are, and started again.
+    Cancel,
     /// Asked to stop, and later started.
     Stop,
     /// Its daemon ends and another starts, as with `systemctl restart`. Open files must survive.
@@ -72,7 +78,7 @@ impl Fault {
         use Fault::*;
         match self {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
-            Stop | Evict | DrainDead => true,
+            Tangle | Crash | Cancel | Stop | Evict | DrainDead => true,
             Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
             SlowDisk | BreakDisk | ClockJump | Saturate | Restart | Reload => false,
         }

@@ -30,7 +30,7 @@ pub struct Args {
     /// Make the council's leader the first victim.
     #[arg(long)]
     pub leader: bool,
-    /// How long `calm`, `saturate`, `random`, `overlap` and `upgrade` go on.
+    /// How long the scenarios without a fixed plan go on, such as `calm` and `random`.
     #[arg(long, default_value_t = 120)]
     pub seconds: u32,
     /// Render tasks a second, over all mounts.

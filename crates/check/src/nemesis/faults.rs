@@ -47,6 +47,8 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::SeverOneWay => cluster.cut(left, right, true),
         Fault::Pause | Fault::Blink => cluster.act("pause", victims),
         Fault::BreakDisk => cluster.on_disks(victims, Disk::fail),
+        Fault::Crash => victims.iter().try_for_each(|&node| cluster.end(node, Signal::KILL)),
+        Fault::Tangle | Fault::Cancel => Ok(()),
         Fault::Stop => victims.iter().try_for_each(|&node| cluster.end(node, Signal::TERM)),
         Fault::Restart => victims.iter().try_for_each(|&node| cluster.end(node, Signal::USR2)),
         Fault::Reload => cluster.act("reload", victims),
@@ -84,6 +86,7 @@ pub fn sustain(cluster: &Cluster, blow: &Blow, until: Instant, seed: u64) -> any
             thread::sleep(LONG_STALL);
             freeze(false)?;
         }
+        Fault::Tangle => tangle(cluster, until, seed)?,
         Fault::Saturate => saturate(until),
         _ => {}
     }
@@ -97,7 +100,9 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Kill | Fault::PowerCut | Fault::Wipe | Fault::RollBack => {
             cluster.act("restart", victims)
         }
-        Fault::Stop | Fault::Restart => cluster.act("restart", victims),
+        Fault::Tangle => cluster.act("heal", victims),
+        Fault::Cancel => Ok(()),
+        Fault::Crash | Fault::Stop | Fault::Restart => cluster.act("restart", victims),
         Fault::Corrupt => {
             cluster.act("restart", victims).and_then(|()| cluster.expect_in_logs(victims, DAMAGED))
         }
@@ -128,6 +133,20 @@ impl Rhythm {
         }
         Ok(())
     }
+}
+
+/// Cuts more and more links, so that the first stay cut for longer than any call waits.
+fn tangle(cluster: &Cluster, until: Instant, seed: u64) -> anyhow::Result<()> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    for _ in 0..rng.u32(cluster.nodes / 2..=cluster.nodes) {
+        let from = rng.u32(..cluster.nodes);
+        let others = (0..cluster.nodes).filter(|&node| node != from);
+        let count = rng.usize(1..=2);
+        cluster.cut(&[from], &rng.choose_multiple(others, count), rng.bool())?;
+        let left = until.saturating_duration_since(Instant::now());
+        thread::sleep(left.mul_f64(rng.f64().powi(3) / 4.0));
+    }
+    Ok(())
 }
 
 fn saturate(until: Instant) {

@@ -59,6 +59,11 @@ impl Process {
         }
     }
 
+    pub fn kill(&mut self, patience: Duration) -> anyhow::Result<()> {
+        self.child.kill()?;
+        self.wait(patience).map(drop)
+    }
+
     /// Waits for it to succeed, and returns its output.
     pub fn finish(mut self, patience: Duration) -> anyhow::Result<String> {
         let status = self.wait(patience)?;

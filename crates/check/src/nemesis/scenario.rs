@@ -32,6 +32,10 @@ pub enum Scenario {
     CutLink,
     /// Only one node reaches both halves of the cluster. No lease may be lost.
     Split,
+    /// Links are cut at random for longer than calls wait. Any may fail, but none may be wrong.
+    Tangle,
+    /// Programs are killed while they write, hold locks and wait for them. The others may not notice.
+    Cancel,
     /// A node's link comes and goes every few seconds. No call may fail.
     Flap,
     /// A daemon stops for longer than its lease while its programs run on.
@@ -133,6 +137,12 @@ impl Scenario {
             Self::Split => {
                 vec![Blow::new(Fault::Split, &targets[..targets.len() - 1], PAST_PATIENCE)]
             }
+            Self::Tangle => (0..seconds.div_ceil(PAST_PATIENCE + CALM.as_secs()))
+                .map(|_| Blow::new(Fault::Tangle, targets, rng.u64(STALL..=PAST_PATIENCE + BLINK)))
+                .collect(),
+            Self::Cancel => (0..seconds.div_ceil(CALM.as_secs()))
+                .map(|_| Blow::new(Fault::Cancel, two, 0))
+                .collect(),
             Self::Flap => vec![Blow::new(Fault::Flap, one, DEATH)],
             Self::Pause => vec![Blow::new(Fault::Pause, one, DEATH)],
             Self::StalledHolder => {
@@ -213,7 +223,7 @@ fn upgrade(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Bl
         let renewal =
             Blow::new(if rng.bool() { Fault::Reload } else { Fault::Restart }, &[node], 0);
         if turn % targets.len() == TOLERATED {
-            let death = [Fault::Kill, Fault::Isolate, Fault::Stop][rng.usize(..3)];
+            let death = [Fault::Kill, Fault::Crash, Fault::Isolate, Fault::Stop][rng.usize(..4)];
             let delay = Duration::from_millis(rng.u64(..3_000));
             plan.push(Blow::new(
                 death,

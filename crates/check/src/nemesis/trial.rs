@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -11,7 +12,7 @@ use super::cluster::Cluster;
 use super::process::Process;
 use super::scenario::{Blow, CALM, Timing};
 use super::{Args, Scenario, faults};
-use crate::episode::{Episode, TOLERATED};
+use crate::episode::{Episode, Fault, TOLERATED};
 use crate::history::{Clock, History, Line, Writer};
 use crate::verify::{self, Finding, Verdict};
 
@@ -39,7 +40,7 @@ pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
     }
     let plan = args.scenario.plan(&targets, args.seconds.into(), &mut rng);
     let episodes = Writer::create(&cluster.path("history"), "nemesis")?;
-    let trial = Trial { args, seed, cluster, episodes };
+    let trial = Trial { args, seed, cluster, episodes, recorders: Mutex::default() };
 
     // Even a trial that was cut short has a history worth judging.
     let conducted = trial.conduct(&plan);
@@ -62,6 +63,8 @@ struct Trial<'a> {
     seed: u64,
     cluster: Cluster,
     episodes: Writer,
+    /// The test programs of each node.
+    recorders: Mutex<Vec<Job>>,
 }
 
 /// A process that runs until its marker file is removed.
@@ -98,7 +101,7 @@ fn finish_all(processes: Vec<Process>) -> anyhow::Result<()> {
 impl Trial<'_> {
     fn conduct(&self, plan: &[Blow]) -> anyhow::Result<Vec<Finding>> {
         let render = self.start_render(plan)?.under_way()?;
-        let recorders =
+        *self.recorders() =
             all_under_way(self.on_every_node(|node| self.start_job("mix", node, &[]))?)?;
         thread::sleep(if self.args.scenario == Scenario::Calm {
             Duration::from_secs(self.args.seconds.into())
@@ -110,7 +113,7 @@ impl Trial<'_> {
             thread::sleep(CALM);
         }
         let render = render.stop()?;
-        stop_all(recorders)?;
+        stop_all(std::mem::take(&mut self.recorders()))?;
         let outage = plan.iter().any(|blow| blow.victims.len() > TOLERATED);
         let rendered = finding(
             "the render job got no wrong answer, and no error on a healthy node",
@@ -123,6 +126,18 @@ impl Trial<'_> {
             finding("every node can read everything afterwards", audited),
             finding("fsck finds no damage", self.cluster.fsck()),
         ])
+    }
+
+    fn recorders(&self) -> MutexGuard<'_, Vec<Job>> {
+        self.recorders.lock().expect("a bug in the nemesis")
+    }
+
+    fn cancel_and_rerun(&self, node: u32) -> anyhow::Result<()> {
+        let job = &mut self.recorders()[node as usize];
+        job.process.kill(REJOIN)?;
+        fs::remove_file(&job.marker)?;
+        *job = self.start_job("mix", node, &[])?.under_way()?;
+        Ok(())
     }
 
     fn on_every_node<T>(&self, start: impl Fn(u32) -> anyhow::Result<T>) -> anyhow::Result<Vec<T>> {
@@ -227,9 +242,12 @@ impl Trial<'_> {
     /// Returns the processes that are rewriting the hoard, if there is one.
     fn inflict_and_lift(&self, blow: &Blow, episode: &mut Episode) -> anyhow::Result<Vec<Process>> {
         faults::inflict(&self.cluster, blow)?;
+        if blow.fault == Fault::Cancel {
+            blow.victims.iter().try_for_each(|&node| self.cancel_and_rerun(node))?;
+        }
         let until = Instant::now() + blow.length;
         let raiders = if blow.hoard { self.start_raid(blow.victims[0])? } else { Vec::new() };
-        faults::sustain(&self.cluster, blow, until, self.seed)?;
+        faults::sustain(&self.cluster, blow, until, self.seed ^ blow.length.as_secs())?;
         episode.lifted = Clock::Shared.now();
         faults::lift(&self.cluster, blow).map(|()| raiders)
     }
