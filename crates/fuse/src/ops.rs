@@ -113,6 +113,9 @@ impl Filesystem {
                 self.activity.borrow_mut().failures += 1;
             }
         }
+        if !is_ours {
+            self.caches.renewer.note_use();
+        }
         if let Some(work) = work {
             self.activity.borrow_mut().times[work as usize].record(self.host().now() - began);
         }

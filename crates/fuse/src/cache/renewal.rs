@@ -19,6 +19,9 @@ use crate::kernel::request::{Node, Request};
 
 /// A lifetime that ends within this time would not last until the next chance to renew it.
 const DUE_WITHIN: Duration = RENEW_EVERY.saturating_add(Duration::from_millis(250));
+/// To even out the rounds, a lifetime may be renewed one round before it is due.
+const EARLY_WITHIN: Duration = DUE_WITHIN.saturating_add(RENEW_EVERY);
+const ROUNDS_PER_LIFETIME: usize = 4;
 /// The most directories, and the most names, that are kept renewed.
 const DIRECTORIES_MAX: usize = 2048;
 const NAMES_MAX: usize = 32 * 1024;
@@ -45,14 +48,20 @@ impl Caches {
             wanted.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.renew_until));
             wanted.truncate(DIRECTORIES_MAX);
         }
-        let (mut round, mut count) = (Round { due: Vec::new(), kept: Set::default() }, 0);
-        for (node, directory) in wanted {
+        let mut count = 0;
+        wanted.retain(|(_, directory)| {
             count += directory.leases.len();
-            if count > NAMES_MAX {
-                break;
-            }
+            count <= NAMES_MAX
+        });
+        // Directories that a program found together would otherwise fall due together for ever, and
+        // the task that met that one large round would be the slowest.
+        wanted.sort_by_key(|(_, directory)| directory.renewed_until);
+        let share = wanted.len().div_ceil(ROUNDS_PER_LIFETIME);
+        let mut round = Round { due: Vec::new(), kept: Set::default() };
+        for (node, directory) in wanted {
             round.kept.insert(*node);
-            if directory.renewed_until < now + DUE_WITHIN {
+            let within = if round.due.len() < share { EARLY_WITHIN } else { DUE_WITHIN };
+            if directory.renewed_until < now + within {
                 directory.renewed_until = until;
                 round.due.extend(self.path_of(*node).map(|path| (*node, path)));
             }

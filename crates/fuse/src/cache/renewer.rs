@@ -11,9 +11,11 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, Receiver, SyncSender},
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use baton_host::{Map, Set};
@@ -27,6 +29,10 @@ pub const UNFINISHED: u64 = 2;
 const BUFFER_LEN: usize = 32 * 1024;
 /// The most replies that one directory takes, at one page each on older kernels.
 const REPLIES_MAX: usize = 256;
+/// A program that makes no request for this long is not waiting for the daemon's thread.
+const LULL: Duration = Duration::from_millis(2);
+/// How long a round may stand back for programs. The lifetimes that are due last a little longer.
+const DEFERENCE: Duration = Duration::from_millis(150);
 
 pub struct Round {
     /// The directories that are due, each with its path.
@@ -39,6 +45,8 @@ pub struct Renewer {
     rounds: SyncSender<(Round, Arc<()>)>,
     /// Each round holds a copy until it is over.
     busy: Arc<()>,
+    /// A program has made a request since the thread last looked.
+    in_use: Arc<AtomicBool>,
     thread: u32,
     /// How many directories the thread was last told to keep open.
     kept: Cell<usize>,
@@ -47,13 +55,19 @@ pub struct Renewer {
 impl Renewer {
     pub fn start() -> io::Result<Self> {
         let ((rounds, work), (started, id)) = (mpsc::sync_channel(1), mpsc::channel());
+        let in_use = Arc::<AtomicBool>::default();
+        let in_use_too = in_use.clone();
         thread::Builder::new().name("fuse-renewer".into()).spawn(move || {
             drop_descriptors();
             let _ = started.send(rustix::thread::gettid().as_raw_nonzero().get() as u32);
-            renew(&work);
+            renew(&work, &in_use_too);
         })?;
         let thread = id.recv().map_err(io::Error::other)?;
-        Ok(Self { rounds, busy: Arc::default(), thread, kept: Cell::new(0) })
+        Ok(Self { rounds, busy: Arc::default(), in_use, thread, kept: Cell::new(0) })
+    }
+
+    pub fn note_use(&self) {
+        self.in_use.store(true, Relaxed);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -82,12 +96,16 @@ fn drop_descriptors() {
 }
 
 /// Failures are not reported: a directory that is not renewed is merely looked up again.
-fn renew(rounds: &Receiver<(Round, Arc<()>)>) {
+fn renew(rounds: &Receiver<(Round, Arc<()>)>, in_use: &AtomicBool) {
     let mut open = Map::<Node, OwnedFd>::default();
     let mut buffer = vec![MaybeUninit::uninit(); BUFFER_LEN];
     for (Round { due, kept }, _busy) in rounds {
         open.retain(|node, _| kept.contains(node));
+        let deferring_until = Instant::now() + DEFERENCE;
         for (node, path) in due {
+            while in_use.swap(false, Relaxed) && Instant::now() < deferring_until {
+                thread::sleep(LULL);
+            }
             let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
             let reopen =
                 || rustix::fs::openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS);
