@@ -126,8 +126,17 @@ impl Cache {
         })
     }
 
-    /// Adds an empty run for as many of the blocks as come before the next run.
-    fn begin(&self, blocks: Blocks) -> Rc<Run> {
+    /// Unlike [`Self::find`], this does not count as wanting the block.
+    pub fn has(&self, chunk: ChunkId, block: u32) -> bool {
+        let runs = self.runs.borrow();
+        runs.range((chunk, 0)..=(chunk, block))
+            .next_back()
+            .is_some_and(|(_, run)| block < run.blocks.end)
+    }
+
+    /// Adds an empty run for as many of the blocks as come before the next run. No run may hold the
+    /// first of them yet.
+    pub fn begin(&self, blocks: Blocks) -> Rc<Run> {
         let mut runs = self.runs.borrow_mut();
         let (id, limit) = (blocks.chunk.id, blocks.end.min(blocks.first + RUN_BLOCKS_MAX));
         let next = runs.range((id, blocks.first)..(id, limit)).next();

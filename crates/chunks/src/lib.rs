@@ -12,15 +12,20 @@ mod hedge;
 mod peers;
 mod place;
 mod spill;
+mod warming;
 mod write;
 
-use std::rc::Rc;
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
-use baton_host::{Gate, Host, Permit};
+use baton_host::{Gate, Host, Permit, Signal, Time};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks};
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, join3};
 
 use crate::{
     atlas::Atlas,
@@ -28,11 +33,19 @@ use crate::{
     fetch::Fetcher,
     peers::Peers,
     spill::Spill,
+    warming::Warming,
     write::Writer,
 };
 
 /// The most bytes that are being read ahead at once.
 const PREFETCH_MAX: u64 = 32 << 20;
+/// Programs count as pausing once they have made no call for this long.
+const PAUSE: Duration = Duration::from_millis(20);
+/// Warming fetches this many blocks at a time (256 KiB), which is all that a program coming out of
+/// its pause can find in its way. Two such pieces are in flight, to cover the round trip.
+const WARM_BLOCKS: u32 = 8;
+/// A timer cannot keep a shorter rest, and a fetch as quick as that was in nobody's way.
+const REST_MIN: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -68,6 +81,10 @@ struct Parts {
     cache: Cache,
     spill: Spill,
     prefetching: Gate,
+    warming: RefCell<Warming>,
+    /// Notified when there may be something to warm.
+    missed: Signal,
+    used_at: Cell<Time>,
 }
 
 impl Chunks {
@@ -81,10 +98,18 @@ impl Chunks {
             cache: Cache::new(config.memory_bytes),
             spill: Spill::new(rpc.host().clone(), config.disk_bytes),
             prefetching: Gate::new(PREFETCH_MAX),
+            warming: RefCell::default(),
+            missed: Signal::default(),
+            used_at: Cell::default(),
         });
         let keeper = parts.clone();
         rpc.host().spawn(async move {
-            join(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher)).await;
+            let warm = async {
+                if config.memory_bytes > 0 {
+                    join(keeper.warm(), keeper.warm()).await;
+                }
+            };
+            join3(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher), warm).await;
         });
         let lender = parts.clone();
         rpc.serve_with(move |_, BorrowBlocks { blocks }, _| {
@@ -129,6 +154,7 @@ impl Chunks {
             tracing::error!(?chunk, offset, len, "an extent reaches beyond its chunk");
             return Err(ReadError::Unavailable);
         };
+        self.note_use();
         for run in self.0.cache.cover(blocks, |run| self.load(run, None)) {
             pieces.extend(run.blocks.bytes(&run.image().await?, offset..offset + len));
         }
@@ -145,8 +171,22 @@ impl Chunks {
         }
     }
 
+    /// Says that readers have missed this often in files beside the chunk's.
+    pub fn suggest(&self, chunk: ChunkRef, misses: u32) {
+        self.0.warming.borrow_mut().suggest(chunk, misses, self.0.host.now());
+        self.0.missed.notify();
+    }
+
+    /// A program is using the mount, so warming must keep out of its way.
+    pub fn note_use(&self) {
+        self.0.used_at.set(self.0.host.now());
+    }
+
     /// The fetch is a task of its own, because other readers may join it and outlast the first.
     fn load(&self, run: Rc<Run>, permit: Option<Rc<Permit>>) {
+        if let Some(image) = self.0.spill.read_cached(run.blocks) {
+            return self.0.cache.fill(&run, Ok(image), permit.is_some());
+        }
         let parts = self.0.clone();
         self.0.host.spawn(async move {
             parts.fill(run, permit.is_some()).await;
@@ -160,9 +200,59 @@ impl Parts {
         if let Some(image) = self.spill.read(run.blocks).await {
             return self.cache.fill(&run, Ok(image), ahead);
         }
+        let (chunk, asked) = (run.blocks.chunk, self.host.now());
         self.cache.fill(&run, self.fetcher.fetch(run.blocks).await, ahead);
-        if let Some(image) = run.ready().filter(|_| !self.fetcher.is_local(run.blocks.chunk)) {
+        let Some(image) = run.ready() else { return };
+        let (is_remote, now) = (!self.fetcher.is_local(chunk), self.host.now());
+        if is_remote {
             self.spill.offer(run.blocks, image);
+        }
+        if !ahead {
+            self.warming.borrow_mut().missed(chunk, now - asked, is_remote, now);
+            self.missed.notify();
+        }
+    }
+
+    async fn warm(&self) {
+        loop {
+            self.missed.until(|| self.warming.borrow().has_work()).await;
+            self.await_pause().await;
+            let next = self.warming.borrow_mut().next(self.host.now());
+            if let Some(chunk) = next {
+                self.warm_chunk(Blocks::all(chunk)).await;
+            }
+        }
+    }
+
+    /// Fetches the blocks that neither cache has, for as long as that is paid for.
+    async fn warm_chunk(&self, mut rest: Blocks) {
+        while rest.is_valid() {
+            self.await_pause().await;
+            self.spill.await_room().await;
+            let lacks = |first| {
+                let block = Blocks { first, end: first + 1, ..rest };
+                !self.cache.has(block.chunk.id, first) && !self.spill.has(block)
+            };
+            let Some(first) = (rest.first..rest.end).find(|block| lacks(*block)) else { return };
+            let limit = rest.end.min(first + WARM_BLOCKS);
+            rest.first = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
+            let run = self.cache.begin(Blocks { first, end: rest.first, ..rest });
+            let has_more = self.warming.borrow_mut().pay(run.blocks.span().len());
+            let asked = self.host.now();
+            self.fill(run.clone(), true).await;
+            let rest = self.warming.borrow().rest_after(self.host.now() - asked);
+            if rest > REST_MIN {
+                self.host.sleep(rest).await;
+            }
+            if !has_more || run.ready().is_none() {
+                return;
+            }
+        }
+    }
+
+    async fn await_pause(&self) {
+        while self.host.now() < self.used_at.get() + PAUSE {
+            self.host.sleep_until(self.used_at.get() + PAUSE).await;
         }
     }
 

@@ -9,13 +9,14 @@ mod index;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
-use baton_host::{Host, Signal};
+use baton_host::{File, Host, Signal};
 use baton_wire::block::Blocks;
 use bytes::Bytes;
 
@@ -38,6 +39,8 @@ const REST_FACTOR: u32 = 7;
 const TICK: Duration = Duration::from_secs(1);
 /// A disk that takes longer than this is no quicker than the network.
 const READ_TIMEOUT: Duration = Duration::from_millis(50);
+/// How many of the newest files stay open. Only theirs are likely to be in the kernel's page cache.
+const OPEN_MAX: usize = 64;
 /// How many of a file's chunks are looked for in the stores, and the rests after one file and all.
 const SAMPLE: usize = 8;
 const WEED_FILE_REST: Duration = Duration::from_millis(200);
@@ -49,8 +52,9 @@ pub struct Spill {
     index: RefCell<Index>,
     queue: RefCell<VecDeque<(Blocks, Bytes)>>,
     queued_bytes: Cell<usize>,
+    /// Notified when a batch is ready, and when one has been taken.
     queued: Signal,
-
+    open: RefCell<BTreeMap<u64, Arc<dyn File>>>,
     /// The file that is being appended to.
     newest: Cell<u64>,
     /// Reads that have timed out and are still with the disk.
@@ -59,8 +63,24 @@ pub struct Spill {
 
 impl Spill {
     pub fn new(host: Host, capacity: u64) -> Self {
-        let (index, queue, queued_bytes, queued, newest, stuck) = Default::default();
-        Self { host, capacity, index, queue, queued_bytes, queued, newest, stuck }
+        let (index, queue, queued_bytes, queued, open, newest, stuck) = Default::default();
+        Self { host, capacity, index, queue, queued_bytes, queued, open, newest, stuck }
+    }
+
+    pub fn has(&self, blocks: Blocks) -> bool {
+        self.index.borrow().locate(blocks).is_some()
+    }
+
+    /// Like [`Self::read`], if that needs no wait for the disk.
+    pub fn read_cached(&self, blocks: Blocks) -> Option<Bytes> {
+        let pieces = self.index.borrow().locate(blocks)?;
+        let (open, mut image) = (self.open.borrow(), vec![0; blocks.span().len()]);
+        let mut rest = &mut image[..];
+        for piece in pieces {
+            let buffer = rest.split_off_mut(..piece.len)?;
+            open.get(&piece.file)?.read_cached_at(buffer, piece.offset).then_some(())?;
+        }
+        blocks.verify(&image).then(|| image.into())
     }
 
     /// The blocks' image, verified.
@@ -96,6 +116,12 @@ impl Spill {
                 self.queued.notify();
             }
         }
+    }
+
+    /// Holds back those who can wait, for a while, if the writer is falling behind.
+    pub async fn await_room(&self) {
+        let has_room = self.queued.until(|| self.queued_bytes.get() <= QUEUE_MAX / 2);
+        let _ = self.host.timeout(TICK, has_room).await;
     }
 
     /// Loads what an earlier life left, and then writes what is offered. Without a usable disk
@@ -159,6 +185,7 @@ impl Spill {
             batch.push((blocks, image));
         }
         self.queued_bytes.set(self.queued_bytes.get() - bytes);
+        self.queued.notify();
         batch
     }
 
@@ -186,10 +213,16 @@ impl Spill {
         let (disk, number) = (self.host.disk(), self.newest.get());
         let offset = self.index.borrow().size(number).unwrap_or(0);
         let written = self.host.blocking(move || {
-            file::append(&*disk.open(&file::path(number), true)?, offset, &batch)
+            let file = disk.open(&file::path(number), true)?;
+            io::Result::Ok((file::append(&*file, offset, &batch)?, file))
         });
         match written.await {
-            Ok((runs, size)) if self.newest.get() == number => {
+            Ok(((runs, size), file)) if self.newest.get() == number => {
+                let mut open = self.open.borrow_mut();
+                open.insert(number, file);
+                if open.len() > OPEN_MAX {
+                    open.pop_first();
+                }
                 self.index.borrow_mut().add(number, size, runs);
                 if size >= FILE_SIZE_MAX.min(self.capacity / FILES_MIN) {
                     self.newest.set(number + 1);
@@ -202,6 +235,7 @@ impl Spill {
 
     async fn remove(&self, number: u64) {
         self.index.borrow_mut().remove(number);
+        self.open.borrow_mut().remove(&number);
         self.newest.set(self.newest.get().max(number.saturating_add(1)));
         let disk = self.host.disk();
         if let Err(error) = self.host.blocking(move || disk.remove(&file::path(number))).await {

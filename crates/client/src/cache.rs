@@ -69,6 +69,8 @@ pub(crate) struct Inode {
     pub(crate) listed_in: Option<Ino>,
     /// How many of this directory's small files have been read whole.
     pub(crate) small_reads: Cell<u32>,
+    /// How many reads of this directory's files have had to wait.
+    pub(crate) cold_reads: Cell<u32>,
 }
 
 impl Inode {
@@ -334,9 +336,10 @@ impl Landing<'_> {
         if !self.admit(Token::Inode(attr.ino), view.granted) {
             return;
         }
-        let (layouts, xattrs, entries, small_reads) = Default::default();
+        let (layouts, xattrs, entries, small_reads, cold_reads) = Default::default();
         let listed_in = self.answer.facts.page.as_ref().map(|page| page.dir);
-        let mut inode = Inode { attr, layouts, xattrs, entries, listed_in, small_reads };
+        let mut inode =
+            Inode { attr, layouts, xattrs, entries, listed_in, small_reads, cold_reads };
         if let Some(old) = self.cache.take_inode(attr.ino) {
             inode.xattrs = old.xattrs.filter(|_| old.attr.version == attr.version);
             if old.attr.content_version == attr.content_version {

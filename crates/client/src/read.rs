@@ -1,6 +1,6 @@
 //! Reading: find the extents, lay this mount's buffered writes over them, and fetch the chunks.
 
-use std::rc::Rc;
+use std::{pin::pin, rc::Rc};
 
 use baton_chunks::ReadError;
 use baton_wire::{
@@ -10,7 +10,7 @@ use baton_wire::{
     token::Token,
 };
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 
 use crate::{
     Client, Handle, Result,
@@ -41,7 +41,16 @@ impl Client {
                 return Err(Errno::ISDIR);
             }
             self.read_ahead(&open, offset, to, attr.size);
-            match self.fetch(&runs, offset, to.min(size)).await {
+            let mut fetching = pin!(self.fetch(&runs, offset, to.min(size)));
+            let fetched = match fetching.as_mut().now_or_never() {
+                Some(fetched) => fetched,
+                None => {
+                    let fetched = fetching.await;
+                    self.suggest_neighbours(ino);
+                    fetched
+                }
+            };
+            match fetched {
                 Ok(parts) => return Ok(parts),
                 // The chunk may have been replaced and deleted since we got the extents.
                 Err(ReadError::Missing) if failed_version != Some(attr.content_version) => {

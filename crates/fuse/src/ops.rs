@@ -114,6 +114,7 @@ impl Filesystem {
             }
         }
         if !is_ours {
+            self.client.note_use();
             self.caches.renewer.note_use();
         }
         if let Some(work) = work {

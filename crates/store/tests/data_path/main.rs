@@ -6,4 +6,5 @@ mod integrity;
 mod reads;
 mod rebuild;
 mod space;
+mod warming;
 mod writes;

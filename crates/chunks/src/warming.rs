@@ -1,0 +1,114 @@
+//! Deciding what to fetch while programs pause. This is bookkeeping alone, with no I/O.
+//!
+//! A program that reads tiles all over a set of textures waits for a round trip at each new one, and
+//! no read-ahead can guess which is next. But it is likely to be in a chunk that has been missed
+//! before, or in a file beside one. Those are fetched in the program's pauses, likeliest bytes first.
+//!
+//! Fetching is paid for from the time that readers have waited, so it can never cost much more than
+//! the misses that it is to save. On a quick network that buys little, and on a slow one a lot.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use baton_host::{Map, Time};
+use baton_wire::{ChunkId, fs::ChunkRef};
+
+/// Moving one MiB into a cache takes about 2 ms of one core. A task that waits holds up several.
+const PRICE_PER_MIB: Duration = Duration::from_micros(500);
+/// So no more than 256 MiB are fetched after the last miss.
+const SAVINGS_MAX: Duration = Duration::from_millis(128);
+/// A miss in a chunk says this many times as much about it as a miss in its directory does.
+const OWN_MISS: u32 = 8;
+const CANDIDATES_MAX: usize = 16 * 1024;
+/// A chunk that nothing has pointed to for this long is given up. It may well have been replaced.
+const RELEVANT_FOR: Duration = Duration::from_secs(120);
+/// The quickest fetch is forgotten by this fraction at each slower one.
+const FORGETTING: u32 = 256;
+
+#[derive(Default)]
+pub struct Warming {
+    candidates: Map<ChunkId, Candidate>,
+    /// The best first.
+    order: BTreeSet<(u32, ChunkId)>,
+    savings: Duration,
+    quickest: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    chunk: ChunkRef,
+    own_misses: u32,
+    misses_nearby: u32,
+    noted_at: Time,
+}
+
+impl Candidate {
+    /// The bytes to fetch for each miss that it is expected to save.
+    fn rank(&self) -> (u32, ChunkId) {
+        let weight = self.own_misses.saturating_mul(OWN_MISS).saturating_add(self.misses_nearby);
+        (self.chunk.len / weight.max(1), self.chunk.id)
+    }
+}
+
+impl Warming {
+    /// A reader has waited for a store.
+    ///
+    /// A wait counts only as far as distance explains it. The rest is load or a fault, and more
+    /// fetching would make either worse.
+    pub fn missed(&mut self, chunk: ChunkRef, waited: Duration, is_remote: bool, now: Time) {
+        if is_remote {
+            let remembered = self.quickest.map_or(waited, |time| time + time / FORGETTING);
+            self.quickest = Some(waited.min(remembered));
+        }
+        let earned = waited.min(self.quickest.unwrap_or_default() * 2);
+        self.savings = SAVINGS_MAX.min(self.savings + earned);
+        self.note(chunk, now, |candidate| candidate.own_misses += 1);
+    }
+
+    /// Readers have missed this often in the directory of the chunk's file.
+    pub fn suggest(&mut self, chunk: ChunkRef, misses: u32, now: Time) {
+        self.note(chunk, now, |candidate| candidate.misses_nearby = misses);
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.savings.is_zero() && !self.order.is_empty()
+    }
+
+    /// The next chunk to fetch, if anything is left to pay with.
+    pub fn next(&mut self, now: Time) -> Option<ChunkRef> {
+        while self.has_work() {
+            let (_, id) = self.order.pop_first()?;
+            let candidate = self.candidates.remove(&id)?;
+            if now - candidate.noted_at < RELEVANT_FOR {
+                return Some(candidate.chunk);
+            }
+        }
+        None
+    }
+
+    /// How long to rest after a fetch that took this long. Whatever it took beyond the round trip, it
+    /// was using a link or a store, and others get as long again.
+    pub fn rest_after(&self, took: Duration) -> Duration {
+        took.saturating_sub(self.quickest.unwrap_or_default())
+    }
+
+    /// False if that has used up the savings.
+    pub fn pay(&mut self, bytes: usize) -> bool {
+        let price = PRICE_PER_MIB.mul_f64(bytes as f64 / f64::from(1 << 20));
+        self.savings = self.savings.saturating_sub(price);
+        !self.savings.is_zero()
+    }
+
+    fn note(&mut self, chunk: ChunkRef, now: Time, change: impl FnOnce(&mut Candidate)) {
+        let new = Candidate { chunk, own_misses: 0, misses_nearby: 0, noted_at: now };
+        let candidate = self.candidates.entry(chunk.id).or_insert(new);
+        self.order.remove(&candidate.rank());
+        change(candidate);
+        candidate.noted_at = now;
+        self.order.insert(candidate.rank());
+        if self.order.len() > CANDIDATES_MAX
+            && let Some((_, worst)) = self.order.pop_last()
+        {
+            self.candidates.remove(&worst);
+        }
+    }
+}
