@@ -16,7 +16,7 @@ use crate::farm::{Farm, lock};
 use crate::flaw::Flaw;
 use crate::probe::{Probe, Readings};
 use crate::trigger::Trigger;
-use crate::waits::Waits;
+use crate::waits::{Outcome, Waits};
 use crate::workload::{Worker, Workload};
 use crate::{Args, progress};
 
@@ -33,14 +33,6 @@ pub struct Sample {
     pub due: Duration,
     pub end: Duration,
     pub outcome: Outcome,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Outcome {
-    Done,
-    Failed,
-    /// It arrived, but no thread had reached it when the run ended.
-    Unserved,
 }
 
 pub struct Timings {

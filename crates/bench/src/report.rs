@@ -8,11 +8,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Args;
-use crate::driver::{Outcome, Sample, Timings};
+use crate::driver::{Sample, Timings};
 use crate::farm::{Farm, lock};
 use crate::flaw::Tally;
 use crate::probe::{Readings, Spread};
-use crate::waits::{Figures, Waits};
+use crate::waits::{Figures, Outcome, Waits};
 
 /// The summary's chart has at most this many rows.
 const CHART_ROWS: usize = 30;

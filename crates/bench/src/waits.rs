@@ -6,10 +6,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::driver::Outcome;
-
 /// A wait is rounded up to this many binary digits, which adds under 1%.
 const DIGITS: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outcome {
+    Done,
+    Failed,
+    /// It arrived, but no thread had reached it when the run ended.
+    Unserved,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Waits {

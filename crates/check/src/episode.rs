@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{SECOND, Time};
+use crate::clock::{SECOND, Time};
 
 /// The cluster promises to go on with this many nodes gone.
 pub const TOLERATED: usize = 2;

@@ -4,6 +4,7 @@
 //! only through [`history`] files: [`record`] runs programs on one mount and writes down what they
 //! send and get back, the [`nemesis`] makes nodes fail meanwhile, and [`verify`] judges the record.
 
+pub mod clock;
 pub mod content;
 pub mod episode;
 pub mod history;

@@ -25,7 +25,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 
-use crate::history::{Clock, Header, Line, Writer};
+use crate::clock::Clock;
+use crate::history::{Header, Line, Writer};
 use site::{Recorder, Site, Step};
 
 /// Longer than any call may wait.

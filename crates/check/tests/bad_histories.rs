@@ -1,8 +1,9 @@
 //! Each checker must catch known breaches, and pass the lawful history that is closest to each.
 
+use baton_check::clock::SECOND;
 use baton_check::content::{Seen, Version};
 use baton_check::episode::{Episode, Fault};
-use baton_check::history::{Call, History, SECOND};
+use baton_check::history::{Call, History};
 use baton_check::op::{
     Answer, Arena, Attribute, Dir, File, LockFile, Log, NameOp, Op, Outcome, Place, RANGE, Range,
     RenameMode, SEATS, Saved, Seat, Style,

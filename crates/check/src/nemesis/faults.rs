@@ -7,15 +7,13 @@ use rustix::process::Signal;
 
 use super::cluster::Cluster;
 use super::disk::Disk;
-use super::scenario::Blow;
+use super::scenario::{Blow, LONG_STALL};
 use crate::episode::Fault;
 
 /// Milliseconds for which a flapping link is down, and up.
 const FLAP: Rhythm = Rhythm { bad: 500..3_000, good: 1_000..2_000 };
 /// Milliseconds for which a slow disk stalls, and works.
 const STUTTER: Rhythm = Rhythm { bad: 200..2_500, good: 20..50 };
-/// A slow disk's last stall outlasts a lease.
-pub const LONG_STALL: Duration = Duration::from_secs(13);
 /// What a node logs when it gives up on its disk, and when it sets damaged metadata aside.
 const OUT_OF_SERVICE: &str = "this node has stopped storing data";
 const DAMAGED: &str = "it will be rebuilt once the cluster can do without it";

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::faults::LONG_STALL;
 use crate::episode::{Fault, TOLERATED};
 
+/// A slow disk's last stall outlasts a lease.
+pub const LONG_STALL: Duration = Duration::from_secs(13);
 /// A death outlasts the promised 30 s, so that only a takeover can end the others' wait in time.
 const DEATH: u64 = 33;
 /// Longer than a call waits for a node that it cannot reach.

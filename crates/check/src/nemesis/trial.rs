@@ -12,8 +12,9 @@ use super::cluster::Cluster;
 use super::process::Process;
 use super::scenario::{Blow, CALM, Timing};
 use super::{Args, Scenario, faults};
+use crate::clock::Clock;
 use crate::episode::{Episode, Fault, TOLERATED};
-use crate::history::{Clock, History, Line, Writer};
+use crate::history::{History, Line, Writer};
 use crate::verify::{self, Finding, Verdict};
 
 /// How long a job may take to start or to end. It only keeps a hang from lasting for ever.

@@ -6,7 +6,7 @@ use rustix::fs::{AtFlags, Mode, Timespec, Timestamps};
 
 use super::site::{Site, Step};
 use super::{Program, program, saves};
-use crate::history::{SECOND, Time};
+use crate::clock::{SECOND, Time};
 use crate::op::{Answer, Attribute, Op};
 
 const FILE: &str = "attributes/file";

@@ -8,8 +8,8 @@ use rustix::fs::{AtFlags, OFlags};
 
 use super::site::{Site, Step, close, read_whole};
 use super::{Program, mapping, program};
+use crate::clock::{SECOND, Time};
 use crate::content::{Seen, Version, encode, fresh_version};
-use crate::history::{SECOND, Time};
 use crate::op::{Answer, File, Op, Style};
 
 const LARGEST: usize = 600 << 10;

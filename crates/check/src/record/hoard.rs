@@ -9,8 +9,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::TICK;
 use super::files::{overwrite, read};
 use super::site::{Site, Step, close};
+use crate::clock::{SECOND, Time};
 use crate::content::{Version, encode, fresh_version};
-use crate::history::{SECOND, Time};
 use crate::op::{File, HOARDED_PER_DIR, Op};
 
 const FILES: u32 = 20_000;

@@ -9,8 +9,8 @@ use rustix::fs::{FlockOperation, OFlags};
 
 use super::site::{Site, Step, close};
 use super::{Program, program};
+use crate::clock::{SECOND, Time};
 use crate::content::{Seen, encode, fresh_version};
-use crate::history::{SECOND, Time};
 use crate::op::{Answer, Holder, LockFile, Op, RANGE, Range};
 
 const RANGES: u8 = 4;

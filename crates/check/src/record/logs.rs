@@ -8,8 +8,8 @@ use rustix::fs::{FlockOperation, OFlags, fcntl_lock};
 
 use super::site::{Site, Step, close, read_from};
 use super::{Program, program};
+use crate::clock::{SECOND, Time};
 use crate::content::{Seen, encode, fresh_version};
-use crate::history::{SECOND, Time};
 use crate::op::{Answer, Holder, Log, Op};
 
 const STINT: Time = 5 * SECOND;

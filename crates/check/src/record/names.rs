@@ -8,7 +8,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, RawDir, RenameFlags, StatxFlags};
 
 use super::site::{Site, Step};
 use super::{Program, program};
-use crate::history::{SECOND, Time};
+use crate::clock::{SECOND, Time};
 use crate::op::{Answer, Arena, Dir, NameOp, Op, Place, RenameMode};
 
 /// More nodes than this in one arena would make its search too wide.

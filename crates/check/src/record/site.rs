@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use rustix::fs::{Mode, OFlags};
 
 use super::{Args, TICK};
+use crate::clock::{Clock, SECOND, Time};
 use crate::content::{Seen, WORD};
-use crate::history::{Clock, Line, SECOND, Time, Writer};
+use crate::history::{Line, Writer};
 use crate::op::{Answer, Op, Outcome};
 
 pub type Step<T = ()> = io::Result<T>;

@@ -9,8 +9,9 @@ use std::fmt;
 use serde::Serialize;
 
 use super::Finding;
+use crate::clock::{SECOND, Time};
 use crate::episode::{Episode, Fault, TOLERATED};
-use crate::history::{Call, History, SECOND, Time};
+use crate::history::{Call, History};
 use crate::op::{Holder, Op, Saved};
 
 pub const PROMISE: &str = "no call on a healthy node fails, or waits over 30 s";

@@ -7,8 +7,9 @@
 use std::collections::HashMap;
 
 use super::{Finding, grouped};
+use crate::clock::{SECOND, Time};
 use crate::content::{Seen, Version};
-use crate::history::{Call, History, SECOND, Time};
+use crate::history::{Call, History};
 use crate::op::{Answer, File, Op, Style};
 
 /// A failed write may still be on its way, and overtake another node's, until its lease has run out.
