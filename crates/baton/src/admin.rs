@@ -14,7 +14,7 @@ use baton_wire::{
 
 use crate::{
     config::{self, Config},
-    dev, logging,
+    logging,
 };
 
 /// Long enough for an election.
@@ -34,6 +34,7 @@ pub struct Target {
 pub struct Admin {
     pub rpc: Rpc,
     pub council: CouncilLink,
+    pub seeds: Vec<Seed>,
 }
 
 impl Target {
@@ -42,12 +43,15 @@ impl Target {
     }
 
     pub fn config(&self) -> Result<Config> {
-        let candidates = [self.cluster.join(config::FILE_NAME), dev::admin_config(&self.cluster)];
+        let candidates =
+            [self.cluster.join(config::FILE_NAME), self.cluster.join(config::IN_DEV_CLUSTER)];
         Config::load(candidates.iter().find(|path| path.is_file()).unwrap_or(&self.cluster))
     }
 
     pub fn run<T>(&self, command: impl AsyncFnOnce(Admin) -> Result<T>) -> Result<T> {
         logging::start("warn");
+        // A command may talk to every node at once.
+        baton_os::raise_file_limit();
         let config = self.config()?;
         let machine = Machine::without_disk(&config.load_credentials()?)?;
         ensure!(
@@ -61,7 +65,7 @@ impl Target {
 
 impl Admin {
     pub fn new(rpc: Rpc, seeds: &[Seed]) -> Self {
-        Self { council: CouncilLink::new(rpc.clone(), seeds), rpc }
+        Self { council: CouncilLink::new(rpc.clone(), seeds), rpc, seeds: seeds.to_vec() }
     }
 
     /// Asks the council's leader, and gives up if there is none.
@@ -92,10 +96,7 @@ impl Admin {
     /// Fetches the map, after which any node in it can be called.
     pub async fn map(&self) -> Result<ClusterMap> {
         let map = *self.ask(&GetMap).await?;
-        for (node, info) in &map.nodes {
-            self.rpc.host().introduce(*node, &info.endpoint);
-        }
-        self.council.observe(&map);
+        self.council.learn(&map);
         Ok(map)
     }
 }

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_PATH: &str = "/etc/baton/node.toml";
 pub const FILE_NAME: &str = "node.toml";
+/// The file, within the directory of a `baton dev` cluster, that lets commands reach it.
+pub const IN_DEV_CLUSTER: &str = "conf/admin/node.toml";
 const TEMPLATE: &str = include_str!("node.toml");
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]

@@ -12,10 +12,7 @@ mod process;
 mod ready;
 mod status;
 
-use std::{
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 
@@ -135,9 +132,4 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
         Verb::Status { dir, json } => status::print(&Cluster::open(&dir)?, json),
     }?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// The file that lets other commands reach the cluster in this directory.
-pub fn admin_config(dir: &Path) -> PathBuf {
-    dir.join("conf/admin").join(crate::config::FILE_NAME)
 }

@@ -14,9 +14,6 @@ use serde_json::{Value, json};
 
 use crate::admin::Target;
 
-/// What `statfs` gives as the type of any FUSE file system.
-const FUSE_MAGIC: u64 = 0x6573_5546;
-
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -36,7 +33,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let path = args.path.display();
     // A `stat` never waits for a writer or a lock, so it works on a file that is stuck.
     let stat = rustix::fs::stat(&args.path).with_context(|| format!("cannot look at {path}"))?;
-    let is_fuse = rustix::fs::statfs(&args.path)?.f_type as u64 == FUSE_MAGIC;
+    let is_fuse = rustix::fs::statfs(&args.path)?.f_type == libc::FUSE_SUPER_MAGIC;
     ensure!(is_fuse, "{path} is not on a BatonFS mount");
     let ino = Ino(stat.st_ino);
     let (map, found) = args.target.run(async |admin| {

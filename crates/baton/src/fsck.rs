@@ -1,4 +1,4 @@
-//! `baton fsck`.
+//! `baton fsck`: runs the checks of `baton-fsck`, and says what they found.
 
 use std::{process::ExitCode, time::Duration};
 
@@ -15,10 +15,13 @@ const DAMAGED: u8 = 1;
 const UNCHECKED: u8 = 2;
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Exit status: 0 if all is well, 1 if anything is wrong or was just mended, \
-    2 if the check could not be made."
-)]
+#[command(after_help = "\
+Exit status: 0 if all is well, 1 if anything is wrong or was just mended, 2 if the check could not
+be made.
+
+Examples:
+  baton fsck --quick
+  baton fsck --lost > to-restore.txt")]
 pub struct Args {
     #[command(flatten)]
     target: Target,

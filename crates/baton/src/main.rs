@@ -3,6 +3,7 @@
 mod admin;
 mod config;
 mod dev;
+mod durable;
 mod enrol;
 mod explain;
 mod fsck;
@@ -101,4 +102,17 @@ fn main() -> ExitCode {
         eprintln!("baton: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_has_an_example_in_its_help() {
+        for command in Cli::command().get_subcommands().filter(|it| !it.is_hide_set()) {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(help.contains("Example"), "{}", command.get_name());
+        }
+    }
 }

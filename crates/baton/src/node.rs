@@ -23,7 +23,6 @@ use futures::{FutureExt, channel::mpsc, future::select_all};
 
 use self::ending::Node;
 use crate::{
-    admin::Admin,
     config::{self, Config},
     logging,
 };
@@ -41,7 +40,8 @@ Signals:
   USR2       exit, and leave the mount for the next `baton node`, as `systemctl restart` does
   QUIT       unmount and exit at once
 
-Set BATON_LOG=debug for a fuller log.";
+Example:
+  BATON_LOG=debug baton node --config node.toml     in the foreground, with a fuller log";
 
 #[derive(clap::Args)]
 #[command(after_help = SIGNALS)]
@@ -77,13 +77,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let (machine, listener) = occupy(&config, &credentials, is_stand_in)?;
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
-        let rpc = Rpc::new(host.clone());
-        if let Some(address) = config.http {
-            let admin = Admin::new(rpc.clone(), &config.seeds_for(machine.identity()));
-            let site =
-                web::Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
-            host.spawn(site.serve(address));
-        }
+        let rpc = Rpc::new(host);
+        web::start(&rpc, &machine, &config);
         let (orders, obeyed) = mpsc::channel(0);
         let node = Node {
             rpc,

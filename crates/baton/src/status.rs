@@ -1,5 +1,7 @@
 //! `baton status`: whether the data is safe, then what is wrong and what to do.
 
+mod no_quorum;
+
 use std::{process::ExitCode, time::Duration};
 
 use anyhow::Result;
@@ -37,7 +39,19 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let status = args.target.run(async |admin| admin.ask(&GetStatus).await)?;
+    let answer = args.target.run(async |admin| {
+        Ok(match admin.ask(&GetStatus).await {
+            Ok(status) => Ok(status),
+            Err(_) => Err(no_quorum::diagnose(&admin).await),
+        })
+    })?;
+    let status = match answer {
+        Ok(status) => status,
+        Err(diagnosis) => {
+            eprintln!("{diagnosis}");
+            return Ok(ExitCode::FAILURE);
+        }
+    };
     if args.json {
         println!("{:#}", to_json(&status));
     } else {

@@ -14,7 +14,7 @@ use baton_wire::{
     Ino, NodeId, ShardId,
     activity::GetActivity,
     audit::{Busy, GetBusy, Locate, Tally},
-    map::ClusterMap,
+    map::{ClusterMap, SessionInfo},
 };
 use futures::future::join_all;
 use indicatif::HumanBytes;
@@ -25,6 +25,8 @@ use crate::admin::{Admin, Target};
 const REFRESH: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const MOUNT_PATIENCE: Duration = Duration::from_millis(500);
+/// The first question also pays for a handshake with every node.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 /// A path is not followed further up than this.
 const DEPTH_MAX: usize = 64;
 
@@ -79,14 +81,15 @@ struct Totals {
 }
 
 impl Totals {
-    async fn gather(admin: &Admin, map: &ClusterMap) -> Self {
+    async fn gather(admin: &Admin, map: &ClusterMap, patience: Duration) -> Self {
         let ask = async |&node| {
-            let activity = admin.rpc.call(node, &GetActivity, MOUNT_PATIENCE).await.ok()??;
-            let requests = activity.times.iter().flat_map(|times| times.counts).sum();
-            Some((node, [requests, activity.bytes_read, activity.bytes_written]))
+            let activity = admin.rpc.call(node, &GetActivity, patience).await.ok()??;
+            Some((node, [activity.requests(), activity.bytes_read, activity.bytes_written]))
         };
         let at = admin.rpc.host().now();
-        let replies = join_all(map.sessions.keys().map(ask)).await;
+        let is_live = |info: &SessionInfo| info.incarnation > info.expired_through;
+        let mounted = map.sessions.iter().filter(|(_, info)| is_live(info));
+        let replies = join_all(mounted.map(|(node, _)| ask(node))).await;
         Self { at, mounts: replies.into_iter().flatten().collect() }
     }
 
@@ -121,15 +124,16 @@ impl Row {
 pub fn run(args: &Args) -> Result<ExitCode> {
     let is_live = !args.json && std::io::stdout().is_terminal();
     args.target.run(async |admin| {
-        // Leaders start counting when they are first asked.
         let map = admin.map().await?;
+        Totals::gather(&admin, &map, FIRST_PATIENCE).await;
+        // Leaders start counting when they are first asked.
         busiest(&admin, &map, 0).await;
-        let mut earlier = Totals::gather(&admin, &map).await;
+        let mut earlier = Totals::gather(&admin, &map, MOUNT_PATIENCE).await;
         loop {
             admin.rpc.host().sleep(REFRESH).await;
             let map = admin.map().await?;
             let mut busiest = busiest(&admin, &map, args.rows).await;
-            let totals = Totals::gather(&admin, &map).await;
+            let totals = Totals::gather(&admin, &map, MOUNT_PATIENCE).await;
             busiest.nodes = totals.busiest_since(&earlier, args.rows);
             earlier = totals;
             let screen = match args.json {

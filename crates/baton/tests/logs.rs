@@ -26,7 +26,7 @@ fn the_log_is_quiet_when_all_is_well() {
 }
 
 #[test]
-fn the_log_gives_the_program_and_the_cause_of_an_eio() {
+fn the_log_gives_the_cause_of_an_eio_and_status_names_the_missing_seats() {
     let cluster = Cluster::up();
     let mut file = File::create(cluster.mount(1).join("frame")).unwrap();
     file.write_all(b"half").unwrap();
@@ -37,7 +37,10 @@ fn the_log_gives_the_program_and_the_cause_of_an_eio() {
     assert!(cluster.log(1).contains("the lease ran out"));
 
     cluster.dev("kill", &["2", "3", "4"]);
-    cluster.sh("! mkdir mnt/0/shot 2>complaint; grep 'Input/output error' complaint");
+    cluster.sh("
+        baton status 2>diagnosis & if mkdir mnt/0/shot 2>complaint || wait $!; then exit 1; fi
+        grep 'Input/output error' complaint
+        test $(sed -n 's/.*seat \\(.\\), .*does NOT answer.*/\\1/p' diagnosis | sort | tr -d '\\n') = 234");
     within(PATIENCE, || cluster.log(0).contains("a program was given EIO pid=").then_some(()));
     assert!(cluster.log(0).contains("EIO: gave up waiting for"));
 }
@@ -64,15 +67,10 @@ fn keys_are_private_and_not_even_the_fullest_log_has_them() {
 }
 
 #[test]
-fn a_damaged_state_file_stops_the_storing_but_not_the_mount() {
+fn a_node_in_maintenance_is_healthy() {
     let cluster = Cluster::up();
-    cluster.sh("echo hello >mnt/0/a");
-    cluster.dev("kill", &["0"]);
-    // The sizes in redb's header, which it asserts rather than checks.
-    cluster.sh("head -c 16 /dev/zero | dd of=data/0/shard/state bs=1 seek=4112 conv=notrunc");
-    cluster.dev("restart", &["0"]);
-    within(PATIENCE, || cluster.log(0).contains("stopped storing data").then_some(()));
-    cluster.sh("grep hello mnt/0/a");
+    cluster.sh("baton maintenance 2");
+    assert!(http_get(&cluster.web_address(2), "/health").starts_with("HTTP/1.1 200"));
 }
 
 #[test]

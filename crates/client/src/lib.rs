@@ -146,10 +146,6 @@ impl Client {
         *self.0.traffic.borrow()
     }
 
-    pub fn is_in_window(&self) -> bool {
-        self.window().is_some()
-    }
-
     /// The mount role's end of the network, for serving calls that are not the client's own.
     pub fn rpc(&self) -> &Rpc {
         &self.0.rpc

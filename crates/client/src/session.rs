@@ -20,6 +20,8 @@ pub(crate) struct Session {
     /// It came from the node's last process, and may have expired in between.
     is_inherited: bool,
     window_end: Time,
+    /// When the last renewal that was answered was sent.
+    renewed: Option<Time>,
     /// The revocations that have been acted on.
     revocations: u64,
     /// The map version up to which notices have been acted on in memory.
@@ -151,6 +153,10 @@ impl Client {
     }
 
     /// Renews once, then waits until the next renewal is due.
+    pub fn is_renewing(&self) -> bool {
+        self.0.session.borrow().renewed.is_some_and(|sent| self.0.host.now() < sent + WINDOW)
+    }
+
     async fn renew(&self, id: SessionId) {
         let sent = self.0.host.now();
         let acknowledged = self.0.session.borrow().acknowledged;
@@ -198,6 +204,7 @@ impl Client {
         let window_end = if opens_window { sent + WINDOW } else { sent };
         session.is_inherited = false;
         session.window_end = window_end;
+        session.renewed = Some(sent);
         session.usage = renewal.usage;
         drop(session);
         self.0.map.heard_at(sent);

@@ -134,11 +134,9 @@ impl Checker<'_> {
 
     /// Fetches the map, after which any node in it can be called.
     async fn map(&self) -> Result<ClusterMap, Error> {
-        let host = self.rpc.host();
-        let map = host.timeout(PATIENCE, self.council.call(&GetMap)).await;
+        let map = self.rpc.host().timeout(PATIENCE, self.council.call(&GetMap)).await;
         let map = *map.map_err(|_| Error::NoCouncil)?;
-        map.nodes.iter().for_each(|(node, info)| host.introduce(*node, &info.endpoint));
-        self.council.observe(&map);
+        self.council.learn(&map);
         Ok(map)
     }
 }

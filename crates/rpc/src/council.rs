@@ -79,6 +79,14 @@ impl CouncilLink {
         }))
     }
 
+    /// Takes a whole map, after which any node in it can be called.
+    pub fn learn(&self, map: &ClusterMap) {
+        for (node, info) in &map.nodes {
+            self.0.rpc.host().introduce(*node, &info.endpoint);
+        }
+        self.observe(map);
+    }
+
     /// Learns who sits on the council now.
     pub fn observe(&self, map: &ClusterMap) {
         let seats = map.council.members.iter().chain(&map.council.wanted).map(|seat| seat.node);

@@ -19,8 +19,8 @@ call!(710, Mount, GetActivity => Option<Activity>);
 /// Totals since the mount was made. What the kernel answers from its own caches is not seen.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Activity {
-    /// The mount's last renewal is recent enough for it to trust its caches.
-    pub in_window: bool,
+    /// The mount's last renewal is no older than a window, whether or not it opened one.
+    pub is_renewing: bool,
     pub bytes_read: u64,
     pub bytes_written: u64,
     /// Requests that failed with `EIO`.
@@ -28,6 +28,12 @@ pub struct Activity {
     pub traffic: ShardTraffic,
     /// Indexed by [`Work`].
     pub times: [Times; Work::ALL.len()],
+}
+
+impl Activity {
+    pub fn requests(&self) -> u64 {
+        self.times.iter().flat_map(|times| times.counts).sum()
+    }
 }
 
 /// What the mount's caches did not spare the shards.

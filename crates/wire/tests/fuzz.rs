@@ -18,14 +18,28 @@ fn fuzz_messages() {
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
-            council::Relay);
+            council::Relay, council::Leave, council::ResignCouncil);
         values!(bytes => council::Nudge, council::DiskFailed, council::StoreLoad,
             council::DiskRolledBack);
-        calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour);
+        calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
-        calls!(bytes => token::Recall, token::RecallWrite, token::Census);
+        calls!(bytes => token::Recall, token::RecallWrite, token::Census,
+            token::AwaitReleases);
     });
+}
+
+#[test]
+fn no_message_is_missing_from_that_list() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src")).unwrap() {
+        let source = std::fs::read_to_string(file.unwrap().path()).unwrap_or_default();
+        for line in source.lines().filter(|it| it.starts_with("call!(") || it.starts_with("cast!("))
+        {
+            let declared = line.split(" =>").next().unwrap().trim_end_matches(");");
+            let name = declared.rsplit(' ').next().unwrap();
+            assert!(include_str!("fuzz.rs").contains(&format!("::{name}")), "{name} is not fuzzed");
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Write},
+    io,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     num::NonZeroUsize,
     os::unix::fs::PermissionsExt,
@@ -17,7 +17,10 @@ use baton_wire::{NodeId, map::VOTERS};
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{self, Config, Endpoint};
+use crate::{
+    config::{self, Config, Endpoint},
+    durable::replace_file,
+};
 
 /// Each cluster has a random block of loopback addresses and a random port, so that several can
 /// share a machine, and a firewall can tell one node's packets from another's.
@@ -113,14 +116,14 @@ impl Cluster {
 
     /// Commands have a certificate of their own, so that they outlast the removal of any node.
     fn set_up_commands(&self, authority: &Authority) -> Result<()> {
-        let path = super::admin_config(&self.dir);
+        let path = self.dir.join(config::IN_DEV_CLUSTER);
         let identity = Identity { node: id(Self::NODES_MAX), rights: Rights::Storage };
         if !path.exists() {
             authority.issue(identity)?.save(path.parent().unwrap_or(&self.dir))?;
         }
         let config =
             Config::new(self.address(0).into(), self.address(0), PathBuf::new(), self.seeds());
-        replace_file(&path, config.to_text().as_bytes())
+        Ok(replace_file(&path, config.to_text().as_bytes())?)
     }
 
     /// The first storage nodes and the latest, since either may have been retired.
@@ -148,7 +151,7 @@ impl Cluster {
     }
 
     pub fn save(&self) -> Result<()> {
-        replace_file(&self.dir.join(STATE), &serde_json::to_vec_pretty(self)?)
+        Ok(replace_file(&self.dir.join(STATE), &serde_json::to_vec_pretty(self)?)?)
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {
@@ -236,15 +239,6 @@ pub fn create_public_dir(path: &Path) -> Result<()> {
             .and_then(|()| fs::set_permissions(path, fs::Permissions::from_mode(0o755)))
             .with_context(|| format!("cannot make {}", path.display())),
     }
-}
-
-/// Another verb may be reading it.
-fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
-    Ok(fs::rename(draft, path)?)
 }
 
 fn free_block() -> Result<(Ipv4Addr, u16)> {

@@ -1,8 +1,7 @@
 //! Puts a new node's files on this machine, and starts it.
 
 use std::{
-    fs::{self, File},
-    io::Write,
+    fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     path::{Path, PathBuf, absolute},
     process::{Command, ExitCode},
@@ -14,7 +13,10 @@ use baton_host::Disk;
 use baton_os::{Credentials, DataDir};
 
 use super::protocol::{Admission, Apply};
-use crate::config::{self, Config, Endpoint};
+use crate::{
+    config::{self, Config, Endpoint},
+    durable::replace_file,
+};
 
 const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
 
@@ -82,10 +84,7 @@ impl Place {
             http: Some(WEB_ADDRESS),
             ..Config::new(me.endpoint.clone(), listen, data_dir, seeds.clone())
         };
-        let mut file = File::create_new(&self.config)?;
-        file.write_all(config.to_text().as_bytes())?;
-        file.sync_data()?;
-        Ok(File::open(self.config_dir())?.sync_all()?)
+        Ok(replace_file(&self.config, config.to_text().as_bytes())?)
     }
 
     pub fn uninstall(&self) {

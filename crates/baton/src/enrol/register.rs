@@ -2,13 +2,14 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use baton_os::{Authority, Credentials, Identity};
 use baton_wire::{NodeId, map::ClusterMap};
+
+use crate::durable::replace_file;
 
 const DIR: &str = "authority";
 const NEXT_NODE: &str = "next-node";
@@ -47,12 +48,7 @@ impl Register {
 
     /// The number is on disk before anyone has it, so it is never given twice.
     pub fn draw_number(&mut self) -> Result<NodeId> {
-        let draft = self.dir.join(NEXT_NODE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        writeln!(file, "{}", self.next + 1)?;
-        file.sync_data()?;
-        fs::rename(draft, self.dir.join(NEXT_NODE))?;
-        File::open(&self.dir)?.sync_all()?;
+        replace_file(&self.dir.join(NEXT_NODE), format!("{}\n", self.next + 1).as_bytes())?;
         self.next += 1;
         Ok(NodeId(self.next - 1))
     }

@@ -9,6 +9,7 @@ mod overview;
 use std::{net::SocketAddr, rc::Rc, time::Duration};
 
 use baton_os::{Machine, Rights};
+use baton_rpc::Rpc;
 use baton_wire::{
     NodeId,
     activity::{Activity, GetActivity},
@@ -18,21 +19,29 @@ use baton_wire::{
 };
 
 use self::http::Response;
-use crate::admin::Admin;
+use crate::{admin::Admin, config::Config};
 
 /// A scrape is better off with a gap than with a wait.
 const ROLE_PATIENCE: Duration = Duration::from_secs(1);
 const COUNCIL_PATIENCE: Duration = Duration::from_secs(3);
 
-pub struct Site {
-    pub admin: Admin,
-    pub machine: Machine,
-    pub mounts: bool,
+struct Site {
+    admin: Admin,
+    machine: Machine,
+    mounts: bool,
+}
+
+/// Does nothing if the configuration gives no address.
+pub fn start(rpc: &Rpc, machine: &Machine, config: &Config) {
+    let Some(address) = config.http else { return };
+    let admin = Admin::new(rpc.clone(), &config.seeds_for(machine.identity()));
+    let site = Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
+    rpc.host().spawn(site.serve(address));
 }
 
 impl Site {
     /// A node whose web port is taken is still a good node, so this only logs a failure.
-    pub async fn serve(self, address: SocketAddr) {
+    async fn serve(self, address: SocketAddr) {
         let (host, site) = (self.admin.rpc.host().clone(), Rc::new(self));
         let Err(error) =
             http::serve(&host, address, async move |path| site.answer(path).await).await;
@@ -44,6 +53,7 @@ impl Site {
             "/" => Response::ok("text/html", include_str!("web/page.html")),
             "/page.css" => Response::ok("text/css", include_str!("web/page.css")),
             "/page.js" => Response::ok("text/javascript", include_str!("web/page.js")),
+            "/icon.svg" => Response::ok("image/svg+xml", include_str!("web/icon.svg")),
             "/health" => match self.trouble().await {
                 None => Response::ok("text/plain", "ok\n"),
                 Some(trouble) => Response::unavailable(trouble),
@@ -78,7 +88,7 @@ impl Site {
         }
         match self.own_activity().await {
             None if self.mounts => Some("the tree is not mounted"),
-            Some(Activity { in_window: false, .. }) => Some("the mount cannot renew its lease"),
+            Some(Activity { is_renewing: false, .. }) => Some("the mount cannot renew its lease"),
             _ => None,
         }
     }

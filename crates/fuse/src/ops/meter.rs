@@ -15,8 +15,8 @@ pub(super) fn publish(client: &Client) -> Rc<RefCell<Activity>> {
     let activity = Rc::<RefCell<Activity>>::default();
     let (totals, mount) = (activity.clone(), client.clone());
     client.rpc().serve(move |from, GetActivity| {
-        let (in_window, traffic) = (mount.is_in_window(), mount.shard_traffic());
-        let now = Activity { in_window, traffic, ..totals.borrow().clone() };
+        let (is_renewing, traffic) = (mount.is_renewing(), mount.shard_traffic());
+        let now = Activity { is_renewing, traffic, ..totals.borrow().clone() };
         std::future::ready((from.role == Role::Admin).then_some(now))
     });
     activity

@@ -6,7 +6,7 @@ use baton_wire::{
     Call, ChunkId, NodeId, Role, SessionId,
     admin::{Evict, GetMap, GetStatus, SetRebuildCap, SetStanding},
     audit::Scan,
-    council::{Announce, Join, Joined, Led, NeedTrio, Relay, Renew, Revoke},
+    council::{Announce, Join, Joined, Leave, Led, NeedTrio, Relay, Renew, Revoke},
     decode, encode,
     fs::Caller,
     map::Standing,
@@ -54,6 +54,8 @@ fn a_node_cannot_act_in_anothers_session() {
         let ino = stage.b.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
         let (session, thief) = (session_of(stage, NodeId(6)).await, steal(stage, A, Role::Mount));
         assert!(council_refuses(&thief, Renew { session, have: 0, acknowledged: u64::MAX }).await);
+        ask_all(&thief, &Leave { session, is_purged: true }).await;
+        assert!(!stage.map().await.has_expired(session));
 
         let header = Header {
             session,

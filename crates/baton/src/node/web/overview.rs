@@ -14,10 +14,10 @@ const HOT_FILES: usize = 6;
 
 impl Site {
     pub(super) async fn overview(&self, status: &Status) -> String {
+        let map = self.admin.map().await.unwrap_or_default();
         let mounted = status.nodes.iter().filter(|node| node.session.is_some());
         let mounts = join_all(mounted.map(|node| self.describe_mount(node))).await;
         let bounds = (0..BUCKETS).map(|bucket| Times::bound(bucket).as_secs_f64());
-        let map = self.admin.map().await.unwrap_or_default();
         let overview = json!({
             "hot": top::busiest(&self.admin, &map, HOT_FILES).await.files,
             "node": self.node(),
@@ -30,13 +30,12 @@ impl Site {
     }
 
     async fn describe_mount(&self, node: &NodeStatus) -> Option<Value> {
-        self.admin.rpc.host().introduce(node.node, &node.info.endpoint);
-        let Activity { bytes_read, bytes_written, failures, times, .. } =
-            self.activity(node.node).await?;
+        let activity = self.activity(node.node).await?;
+        let Activity { bytes_read, bytes_written, failures, times, .. } = &activity;
         let [look, read, _, change, sync] = times.each_ref().map(|times| times.counts);
         Some(json!({
             "node": node.node,
-            "requests": times.iter().flat_map(|times| times.counts).sum::<u64>(),
+            "requests": activity.requests(),
             "read": bytes_read,
             "written": bytes_written,
             "failures": failures,

@@ -71,6 +71,6 @@ fn fuzz_shard_records_and_messages() {
     fuzz(&[zeros()], 5_000, |bytes| {
         values!(bytes => Command, Inode, records::Xattrs, (Name, baton_wire::fs::Entry), Data,
             change::Receipt, locks::Locks, intents::Intent, sessions::Expiries, sessions::Floors);
-        calls!(bytes => peer::Sight, peer::Propose, peer::Finish, peer::Resolve, peer::Relayed);
+        calls!(bytes => peer::Sight, peer::Propose, peer::Finish, peer::Resolve, peer::Relayed, peer::Offer);
     });
 }
