@@ -78,6 +78,7 @@ impl Leader {
             self.propose(command).await?;
             self.tokens.borrow_mut().drop_sessions(|session| self.records().is_released(session));
             self.fenced.notify();
+            self.recalls.voided.notify();
             self.recalls.progress.notify();
             self.inode_waits.notify_all();
             self.ticket_waits.notify_all();

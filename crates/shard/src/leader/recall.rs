@@ -25,6 +25,9 @@ use crate::{
 const WORKING_MAX: Duration = Duration::from_secs(3);
 /// The pause before asking again, after an answer that came early or not at all.
 const RETRY: Duration = Duration::from_millis(50);
+/// With more holders in its way than this, a request waits for the last of them to answer before it
+/// counts them again. Counting after every answer would take time in the square of their number.
+const RECOUNT_MAX: usize = 32;
 /// The most tokens in one recall.
 const BATCH_MAX: usize = 4096;
 
@@ -32,6 +35,9 @@ const BATCH_MAX: usize = 4096;
 pub struct Recalls {
     /// Notified whenever some grant has ended.
     pub progress: Signal,
+    /// Notified when a session's grants have ended all at once. Each recall under way waits on this,
+    /// so with hundreds of holders it must not be the signal that each of their answers gives.
+    pub voided: Signal,
     /// Gathered until the leader's tasks next yield, so that each holder gets one message.
     unsent: RefCell<BTreeMap<SessionId, Vec<Token>>>,
     /// For each session that is being revoked, the serial through which that is needed.
@@ -94,8 +100,13 @@ impl Leader {
                 recalled.dedup();
                 pins.add(&recalled);
             }
+            let last = obstacles.last().filter(|_| obstacles.len() > RECOUNT_MAX).cloned();
             self.recall(obstacles);
             self.recalls.progress.wait().await;
+            if let Some((holder, token)) = last {
+                let is_out = || self.tokens.borrow().is_recalled(&token, holder);
+                self.recalls.progress.until(|| !is_out()).await;
+            }
         }
     }
 
@@ -131,13 +142,8 @@ impl Leader {
             self.tokens.borrow().void_through(session) >= serial
                 || self.records().is_released(session)
         };
-        let voided = async {
-            // Waiting on the shared signal is dear, so it is left until the holder is late.
-            self.host().sleep(RETRY).await;
-            self.recalls.progress.until(is_void).await;
-        };
         if !is_void() {
-            race(self.ask_until_done(&recall), voided).await;
+            race(self.ask_until_done(&recall), self.recalls.voided.until(is_void)).await;
         }
         let mut table = self.tokens.borrow_mut();
         recall.tokens.iter().for_each(|token| table.give_back(token, session, serial));
@@ -190,6 +196,7 @@ impl Leader {
             let revoke = Revoke { session, nonce: self.host().random() };
             self.know_expiry(self.map.council().call(&revoke).await).await;
             self.tokens.borrow_mut().void(session, serial);
+            self.recalls.voided.notify();
             self.recalls.progress.notify();
             let mut revoking = self.recalls.revoking.borrow_mut();
             if revoking.get(&session).is_none_or(|needed| *needed <= serial) {

@@ -322,6 +322,12 @@ impl TokenTable {
             .map(|holder| holder.session)
     }
 
+    pub fn is_recalled(&self, token: &Token, session: SessionId) -> bool {
+        let holders = self.holders.get(token).map_or(&[][..], Vec::as_slice);
+        position(holders, session)
+            .is_some_and(|at| holders[at].recalled && self.is_live(&holders[at]))
+    }
+
     /// Notes that a grant is being recalled. Gives false if it was already.
     pub fn start_recall(&mut self, token: &Token, session: SessionId) -> bool {
         let Some(holders) = self.holders.get_mut(token) else { return false };

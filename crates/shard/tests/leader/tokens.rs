@@ -284,3 +284,27 @@ fn a_full_token_table_recalls_and_then_grants_again() {
         assert!(mount.is_granted(last).await);
     });
 }
+
+#[test]
+fn a_change_waits_for_every_one_of_many_holders() {
+    script(async |farm| {
+        let writer = farm.mount().await;
+        let ino = writer.make(ROOT, "scene", Kind::File).await.unwrap();
+        let mut holders = Vec::new();
+        for _ in 0..50 {
+            holders.push(farm.mount().await);
+            assert!(holders.last().unwrap().is_granted(ino).await);
+        }
+        // The leader watches the last holder, which here is not the last to answer.
+        let (early, late) = (&holders[49], &holders[7]);
+        [early, late].iter().for_each(|holder| holder.returns_tokens.set(false));
+        let append = farm.background(async move { writer.append(ino, "new").await });
+        for holder in [early, late] {
+            farm.sleep(ms(500)).await;
+            assert!(!append.is_done());
+            holder.returns_tokens.set(true);
+        }
+        let (appended, took) = farm.timed(append.result()).await;
+        assert!(appended.is_ok() && took < ms(400), "{took:?}");
+    });
+}
