@@ -13,6 +13,10 @@ three disks, and every node sees every change.
 %install
 cp -a %{staging}/. %{buildroot}
 
+%post -f %{scripts}/after-install
+
+%preun -f %{scripts}/before-removal
+
 %files
 /usr/bin/baton
 /usr/sbin/mount.baton

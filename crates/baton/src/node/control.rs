@@ -44,6 +44,9 @@ pub struct Args {
     /// Run this from now on [default: the file that the node was started from]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
+    /// Succeed in silence if the node is not running
+    #[arg(long)]
+    if_running: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,14 +62,21 @@ pub enum Request {
 type Answer = Result<String, String>;
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    println!("{}", reload(&args.config, args.binary.as_deref())?);
+    match reload(&args.config, args.binary.as_deref()) {
+        Err(error) if args.if_running && is_not_running(&error) => {}
+        outcome => println!("{}", outcome?),
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+fn is_not_running(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
     let owner = owner(&Config::load(config)?.load_credentials()?);
     let binary = binary.map(std::path::absolute).transpose()?;
-    let answer = ask(owner, &Request::Reload { binary }).context("cannot reach the node")?;
+    let answer = ask(owner, &Request::Reload { binary }).context("no node answers on this machine")?;
     if let Some(Err(why)) = answer {
         bail!("the node carries on as it was: {why}");
     }
@@ -92,10 +102,7 @@ pub fn owner(credentials: &Credentials) -> u64 {
 
 /// `None` if the node hung up instead.
 fn ask(owner: u64, request: &Request) -> io::Result<Option<Answer>> {
-    let node = UnixStream::connect_addr(&address(owner)?).map_err(|error| match error.kind() {
-        io::ErrorKind::ConnectionRefused => io::Error::other("it is not running on this machine"),
-        _ => error,
-    })?;
+    let node = UnixStream::connect_addr(&address(owner)?)?;
     send(&node, request)?;
     receive(&node, ANSWER_LIMIT)
 }

@@ -81,9 +81,14 @@ fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {
     let sound =
         slot.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
     let Some((body, _)) = sound else { return Ok(None) };
-    match decode::<(u32, u64, Identity)>(body) {
-        Ok((FORMAT, writes, identity)) => Ok(Some((writes, identity))),
-        // Taking it for an empty disk would throw away the node's replicas.
-        _ => Err(io::Error::other("it was written by another version of BatonFS")),
+    // Taking it for an empty disk, or a damaged one, would throw away the node's replicas.
+    let format: u32 = decode(body).map_err(io::Error::other)?;
+    if format != FORMAT {
+        return Err(io::Error::new(io::ErrorKind::Unsupported, format!(
+            "it is in disk format {format}, and this release reads only {FORMAT}; \
+             install the release that wrote it"
+        )));
     }
+    let (_, writes, identity): (u32, _, _) = decode(body).map_err(io::Error::other)?;
+    Ok(Some((writes, identity)))
 }
