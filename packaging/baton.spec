@@ -20,6 +20,7 @@ cp -a %{staging}/. %{buildroot}
 %files
 /usr/bin/baton
 /usr/sbin/mount.baton
+/usr/sbin/umount.fuse.baton
 /usr/lib/systemd/system/baton.service
 /usr/share/doc/baton
 /usr/share/man/man1/*

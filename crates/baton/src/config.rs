@@ -123,6 +123,10 @@ impl Config {
     }
 
     pub fn read(path: &Path) -> Result<String> {
+        ensure!(
+            path != Path::new(DEFAULT_PATH) || path.try_exists().unwrap_or(true),
+            "there is no {DEFAULT_PATH}: run `baton init` or `baton join` first, or name a cluster with -c"
+        );
         fs::read_to_string(path).with_context(|| format!("cannot use {}", path.display()))
     }
 

@@ -7,7 +7,7 @@ mod cluster;
 mod faults;
 mod firewall;
 mod lifecycle;
-mod mounts;
+pub mod mounts;
 mod process;
 mod ready;
 mod status;

@@ -29,8 +29,8 @@ use crate::{
 
 /// What the log says when the storage roles have had to stop. The runbook quotes it.
 pub const STOPPED_STORING: &str = "this node has stopped storing data";
-/// How long a stand-in that has handed over may take to exit.
-const EXIT_PATIENCE: Duration = Duration::from_secs(5);
+/// How long the node's last process may take to exit.
+const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 const EXIT_POLL: Duration = Duration::from_millis(10);
 
 const SIGNALS: &str = "\
@@ -55,6 +55,10 @@ pub struct Args {
     /// Where to write the pid of the process that watches over the mount
     #[arg(long, value_name = "FILE")]
     supervisor_pid_file: Option<PathBuf>,
+    /// Keep the mount if this process crashes. Files that were locked or had unsaved writes then
+    /// give EIO, and the rest carry on
+    #[arg(long, env = "BATON_SURVIVE_CRASHES")]
+    survive_crashes: bool,
     /// Only say whether this could take over from a node that gives this account of itself
     #[arg(long, hide = true)]
     could_succeed: Option<String>,
@@ -96,6 +100,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 mountpoint,
                 supervisor,
                 only_inherit: is_stand_in,
+                expects_umount: args.mount.is_some(),
             })
         });
         serve(node, &config, &machine, listener, mount.transpose()?.map(|it| (it, obeyed))).await
@@ -120,13 +125,18 @@ fn occupy(
         let disk = DataDir::lock(&config.data_dir).with_context(|| {
             format!("cannot use the data directory {}", config.data_dir.display())
         })?;
+        if credentials.identity()?.rights == Rights::Storage {
+            baton_council::check_format(&disk)
+                .with_context(|| format!("cannot use {}", config.data_dir.display()))?;
+        }
         let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
         let machine = Machine::new(credentials, source, Arc::new(disk))?;
         let listener = machine.listen(config.listen);
         Ok((machine, listener.with_context(|| format!("cannot listen on {}", config.listen))?))
     };
     let mut outcome = attempt();
-    if outcome.is_err() && !is_stand_in && control::displace_stand_in(credentials) {
+    if outcome.is_err() && !is_stand_in {
+        control::displace_stand_in(credentials);
         let deadline = Instant::now() + EXIT_PATIENCE;
         while outcome.is_err() && Instant::now() < deadline {
             thread::sleep(EXIT_POLL);

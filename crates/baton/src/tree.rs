@@ -42,6 +42,8 @@ impl Pass {
             pool.install(|| work(&pass));
             pass.bar.abandon();
         });
+        // Finishing would set the position to the length, which a hidden bar never learns.
+        pass.bar.set_length(pass.bar.position());
         pass.bar.finish_and_clear();
         Ok(pass)
     }

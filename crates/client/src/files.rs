@@ -85,7 +85,7 @@ impl Open {
     pub(crate) fn check(&self) -> Result<()> {
         let (error, why) = match self.file.losses.get() {
             _ if self.fenced.get() => {
-                (Errno::IO, "this node lost its lease while the file was open")
+                (Errno::IO, "this node lost its lease, or crashed, while the file was open")
             }
             (losses, cause) if self.access.write && losses > self.losses_before.get() => {
                 (cause, "writes to the file have been lost since it was opened")

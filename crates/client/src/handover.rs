@@ -32,6 +32,23 @@ pub struct OpenHandle {
     pub has_failed: bool,
 }
 
+/// What a file stands to lose if the daemon crashes, or has lost already.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stake {
+    /// Its handles that are open for writing would fail.
+    Writes,
+    /// All of its handles would.
+    Locks,
+}
+
+impl Handover {
+    /// The successor will start a new session, and so end the old one.
+    pub fn after_crash(handles: Vec<OpenHandle>, lost: &Map<Ino, Stake>, last_handle: u64) -> Self {
+        let losses = lost.keys().map(|ino| (*ino, Errno::IO)).collect();
+        Self { handles, losses, last_handle, ..Self::default() }
+    }
+}
+
 /// A lock that is in its shard's queue.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Waiter {
@@ -64,6 +81,28 @@ impl Client {
         files.iter().for_each(|file| self.give_back(file));
         files.iter().all(|file| file.buffer.borrow().is_none())
             && self.0.channels.borrow().values().all(|it| it.done_below() == it.next_seq())
+    }
+
+    pub fn ino_of(&self, handle: Handle) -> Option<Ino> {
+        self.0.files.borrow().file_of(handle).map(|file| file.ino)
+    }
+
+    pub fn stakes(&self) -> Map<Ino, Stake> {
+        let files = self.0.files.borrow();
+        let failed = files.open_handles().into_iter().filter(|open| open.has_failed);
+        let failed = failed
+            .map(|open| (open.ino, if open.access.write { Stake::Writes } else { Stake::Locks }));
+        let untold = files.untold_losses().into_iter().map(|(ino, _)| (ino, Stake::Writes));
+        let held = files.all().into_iter().filter_map(|file| {
+            let is_unsaved = file.buffer.borrow().as_ref().is_some_and(|it| it.unsaved().is_some());
+            let locks = (!file.locks.borrow().is_empty()).then_some(Stake::Locks);
+            Some((file.ino, locks.or(is_unsaved.then_some(Stake::Writes))?))
+        });
+        let mut stakes = Map::default();
+        for (ino, stake) in failed.chain(untold).chain(held) {
+            stakes.entry(ino).and_modify(|known| *known = stake.max(*known)).or_insert(stake);
+        }
+        stakes
     }
 
     /// How many calls of [`Self::lock`] are doing nothing but wait for their turn.

@@ -43,7 +43,7 @@ use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{Errno, ShardId, activity::ShardTraffic, council::Usage, token::Token};
 
 pub use files::{Access, Handle};
-pub use handover::{Handover, OpenHandle};
+pub use handover::{Handover, OpenHandle, Stake};
 pub use kernel::{Kernel, NoKernel};
 pub use names::{Expected, Listing};
 

@@ -22,7 +22,10 @@ mod state;
 
 use std::io;
 
-pub use agent::{identity::FORMAT as DISK_FORMAT, run, salvage};
+pub use agent::{
+    identity::{FORMAT as DISK_FORMAT, check_format},
+    run, salvage,
+};
 use baton_rpc::Seed;
 use baton_wire::NodeId;
 pub use founding::{Founder, found};

@@ -10,6 +10,7 @@ mod eviction;
 mod handover;
 mod identity;
 mod inode;
+mod ledger;
 mod lifetime;
 mod links;
 mod names;
@@ -29,7 +30,8 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Host, Map, Signal, Time};
+use baton_client::Stake;
+use baton_host::{Host, Map, Set, Signal, Time};
 use baton_wire::Ino;
 
 pub use door::{DOOR, Door};
@@ -69,6 +71,10 @@ pub struct Caches {
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
+    /// The threads that were in a call when the last daemon crashed, and have changed no name since.
+    callers: RefCell<Set<u32>>,
+    /// What the ledger says that files have to lose.
+    stakes: RefCell<Map<Ino, Stake>>,
     /// Orders this mount's own changes against its fetches of attributes.
     clock: Cell<Tick>,
     /// Notified when a purge, an eviction or a settlement ends.
@@ -97,6 +103,8 @@ impl Caches {
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),
+            callers: RefCell::default(),
+            stakes: RefCell::default(),
             clock: Cell::default(),
             progress: Signal::default(),
             name_threads: Pool::new("fuse-names", device.clone()),

@@ -23,6 +23,7 @@ pub struct Handover {
     pub client: baton_client::Handover,
     /// Requests that were read and not answered, as the kernel wrote them, in order.
     pub requests: Vec<Bytes>,
+    pub is_after_crash: bool,
 }
 
 impl Handover {

@@ -6,12 +6,14 @@
 //! - `session` reads requests, on the mount role's own thread.
 //! - `follow` moves that thread to a busy caller's CPU.
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
+//! - `crash` makes up for a handover that was never written.
 //! - `supervisor` is a second process, which drops mapped pages when this one goes silent, and
 //!   keeps the mount between two daemons.
 //!
 //! `docs/semantics.md` says what programs may rely on.
 
 mod cache;
+mod crash;
 mod follow;
 mod handover;
 mod kernel;

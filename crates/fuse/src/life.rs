@@ -26,6 +26,8 @@ const FIRST_VERSION: u64 = 1;
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(45);
+/// A second crash sooner than this ends the mount: a request that is sent again may be the cause.
+const CRASH_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// When all nodes stop together, there may be no council left to tell.
 const LEAVE_LIMIT: Duration = Duration::from_secs(1);
 
@@ -35,6 +37,8 @@ pub struct Options {
     pub supervisor: Supervisor,
     /// Fail, rather than mount afresh, if no predecessor has left a mount.
     pub only_inherit: bool,
+    /// Keep none of its directories open for long, so that `umount` does not find it busy.
+    pub expects_umount: bool,
 }
 
 /// What the node may ask of its mount. An order is carried out when its sender hears back.
@@ -59,13 +63,14 @@ pub async fn serve(
     mut orders: Receiver<Order>,
 ) -> io::Result<()> {
     let mountpoint = mount::resolve(&options.mountpoint)?;
+    let only_inherit = options.only_inherit;
     let inherited = supervisor::inherit(&options.supervisor, &mountpoint)?;
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
-    let makings = Makings { host, client, link, mountpoint, supervisor: options.supervisor };
+    let makings = Makings { host, client, link, mountpoint, options };
     let mount = match inherited {
         Some((device, handover)) => makings.take_over(device, handover).await?,
-        None if options.only_inherit => return Err(io::Error::other("the mount has gone")),
+        None if only_inherit => return Err(io::Error::other("the mount has gone")),
         None => match race(makings.await_cluster(), await_ending(&mut orders)).await {
             Either::Left(()) => makings.mount_afresh().await?,
             Either::Right(done) => halt(done),
@@ -104,7 +109,7 @@ struct Makings {
     client: Client,
     link: Rc<Link>,
     mountpoint: PathBuf,
-    supervisor: Supervisor,
+    options: Options,
 }
 
 impl Makings {
@@ -120,6 +125,7 @@ impl Makings {
         let features = connection.negotiate().await?;
         let caches = Rc::new(self.new_caches(&connection, features)?);
         self.link.attach(&caches);
+        caches.validate_ledger();
         tracing::info!(mountpoint = %self.mountpoint.display(), ?features, "mounted");
         Ok(self.into_mount(connection, caches))
     }
@@ -133,19 +139,34 @@ impl Makings {
         let caches = Rc::new(caches);
         self.link.attach(&caches);
         caches.purge_open_files();
-
-        let _ = self.host.timeout(RENEWAL_LIMIT, self.client.ready()).await;
-        tracing::info!(mountpoint = %self.mountpoint.display(), "took over the mount");
-        let mount = self.into_mount(connection, caches);
+        let mount = self.into_mount(connection, caches.clone());
         mount.filesystem.take_over(handover.handles);
+        let host = caches.host.clone();
+        if handover.is_after_crash {
+            tracing::warn!(
+                "files that were locked or had unsaved writes at the crash now give EIO"
+            );
+            host.spawn(async move {
+                caches.host.sleep(CRASH_AGAIN_AFTER).await;
+                caches.validate_ledger();
+            });
+        } else {
+            caches.validate_ledger();
+        }
+
+        let _ = host.timeout(RENEWAL_LIMIT, mount.client.ready()).await;
+        tracing::info!(mountpoint = %mount.mountpoint.display(), "took over the mount");
         mount.session.replay(handover.requests);
         Ok(mount)
     }
 
     fn new_caches(&self, connection: &Connection, features: Features) -> io::Result<Caches> {
         let device = connection.device();
-        let watch = Watch::start(self.supervisor.clone(), device.clone(), &self.mountpoint)?;
-        Caches::new(self.host.clone(), device, features, &self.mountpoint, watch)
+        let watch =
+            Watch::start(self.options.supervisor.clone(), device.clone(), &self.mountpoint)?;
+        let mut caches = Caches::new(self.host.clone(), device, features, &self.mountpoint, watch)?;
+        caches.renewer.keeps_open = !self.options.expects_umount;
+        Ok(caches)
     }
 
     fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> Mount {
@@ -199,6 +220,7 @@ impl Mount {
             handles: self.filesystem.hand_over(),
             client: self.client.hand_over(),
             requests: self.session.unanswered(),
+            is_after_crash: false,
         };
         self.caches.watch.borrow_mut().leave_behind(&handover.encode())
     }

@@ -10,9 +10,10 @@ mod names;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-use baton_client::Client;
+use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, activity::Activity};
+pub use files::OpenFile;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -30,7 +31,7 @@ pub struct Filesystem {
     client: Client,
     caches: Rc<Caches>,
     activity: Rc<RefCell<Activity>>,
-    files: RefCell<Map<u64, files::OpenFile>>,
+    files: RefCell<Map<u64, OpenFile>>,
     listings: RefCell<listing::Listings>,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
@@ -39,8 +40,8 @@ pub struct Filesystem {
 /// An open directory needs nothing more: its offsets are cookies.
 #[derive(Serialize, Deserialize)]
 pub struct Handover {
-    files: Map<u64, files::OpenFile>,
-    last_directory_handle: u64,
+    pub files: Map<u64, OpenFile>,
+    pub last_directory_handle: u64,
 }
 
 impl Filesystem {
@@ -73,6 +74,11 @@ impl Filesystem {
     }
 
     pub fn take_over(&self, from: Handover) {
+        for (handle, file) in &from.files {
+            let ino = self.client.ino_of(Handle(*handle));
+            ino.inspect(|ino| self.caches.enter_handle(*handle, *ino, *file, true));
+        }
+        self.caches.review_stakes(&self.client);
         self.files.replace(from.files);
         self.listings.borrow_mut().last_handle = from.last_directory_handle;
     }
@@ -93,6 +99,7 @@ impl Filesystem {
                     caches.door.hold();
                 }
                 caches.tidy();
+                caches.review_stakes(&filesystem.client);
             }
         })
     }
@@ -132,6 +139,10 @@ impl Filesystem {
             Op::Interrupt { unique } => self.interrupt(unique),
             Op::Refused(error) => Err(error),
             op if request.ino == DOOR => self.at_the_door(request, op),
+            Op::Remove { .. } | Op::Rename(..) if self.caches.may_predate_crash(request.pid) => {
+                // The kernel looks the names up again.
+                Err(Errno::STALE)
+            }
             Op::Lookup(name) => self.lookup(request, &name).await,
             Op::GetAttr(args) => self.get_attr(request, &args).await,
             Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,

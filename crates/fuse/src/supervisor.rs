@@ -6,8 +6,8 @@
 //! has ended the supervisor drops their pages, and the next touch waits for the daemon.
 //!
 //! When the daemon has gone, the supervisor holds the last descriptor of the connection, so calls
-//! wait. If the daemon left a handover, both go to its successor. Otherwise the connection is
-//! aborted, and calls fail.
+//! wait. If the daemon left a handover, or a ledger to make one from, both go to its successor.
+//! Otherwise the connection is aborted, and calls fail.
 
 mod purger;
 mod succession;
@@ -17,24 +17,28 @@ mod watch;
 use std::{
     ffi::OsString,
     io, mem,
-    os::fd::AsFd,
+    os::fd::{AsFd, OwnedFd},
     path::PathBuf,
     process::Command,
     ptr,
     sync::{Arc, atomic::Ordering::SeqCst},
+    thread,
     time::Duration,
 };
 
 use baton_host::Time;
 use rustix::{
-    process::Signal,
+    process::{Pid, PidfdFlags, Signal, pidfd_open},
     time::{ClockId, clock_gettime},
 };
 pub use succession::inherit;
 pub use watch::Watch;
 
 use self::{purger::Purger, succession::Keeper, table::Shared};
-use crate::kernel::{device::Device, mount};
+use crate::{
+    crash,
+    kernel::{device::Device, mount},
+};
 
 /// How often pages are dropped again while the daemon stays outside its window.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
@@ -52,6 +56,8 @@ pub struct Supervisor {
     /// Tells this node from every other, of any cluster. Only a daemon with the same number can
     /// take the mount over.
     pub owner: u64,
+    /// Keep the mount for a successor even if this daemon crashes.
+    pub survives_crashes: bool,
 }
 
 /// The body of the supervisor process. Call it before starting any thread. `stand_in` runs a
@@ -63,7 +69,11 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     let connection = table.connection.load(SeqCst) as u32;
     let device = Arc::new(Device::new(io::stdout().as_fd().try_clone_to_owned()?));
     let purger = Purger::new(device.clone());
-    let death = Death::watch(table.daemon.load(SeqCst))?;
+    let daemon = table.daemon.load(SeqCst) as u32;
+    // Opened first: if the daemon is still our parent afterwards, this is the right process.
+    let process =
+        Pid::from_raw(daemon as i32).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
+    let death = Death::watch(daemon.into())?;
     let keeper = Keeper::listen(table.owner.load(SeqCst), connection)
         .inspect(|_| table.can_keep.store(true.into(), SeqCst))
         .inspect_err(|error| tracing::warn!(%error, "the mount cannot be kept through a restart"));
@@ -78,7 +88,9 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     }
 
     purger.purge(table.open_files());
-    if let (Ok(keeper), Ok(Some(handover))) = (keeper, shared.handover())
+    if let Ok(keeper) = keeper
+        && device.is_connected()
+        && let Some(handover) = legacy(&shared, &device, process.as_ref().map(|it| (daemon, it)))
         && keeper.pass_on(&device, &handover, stand_in)
     {
         return Ok(());
@@ -89,6 +101,20 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         mount::abort_connection(&mountpoint, connection)?;
     }
     Ok(())
+}
+
+/// The handover that the daemon left, or else one that is made from its ledger.
+fn legacy(shared: &Shared, device: &Device, daemon: Option<(u32, &OwnedFd)>) -> Option<Vec<u8>> {
+    if let Some(handover) = shared.handover().ok()? {
+        return Some(handover);
+    }
+    let salvaged = crash::salvage(&shared.table().ledger, device, daemon?, now());
+    let failed = |error: &_| tracing::error!(%error, "cannot keep the mount through this crash");
+    let handover = salvaged.inspect_err(failed).ok()??;
+    tracing::warn!("the daemon has crashed; its mount is being kept for the next");
+    // The successor cannot take back lifetimes that it does not know of, so they must be over.
+    thread::sleep(Time(shared.table().window_end.load(SeqCst)) - now());
+    Some(handover.encode())
 }
 
 /// The end of the daemon's mount thread. That thread exits even when others, stuck in the kernel

@@ -5,6 +5,8 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     path::{Path, PathBuf, absolute},
     process::{Command, ExitCode},
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,10 +17,13 @@ use baton_os::{Credentials, DataDir};
 use super::protocol::{Admission, Apply};
 use crate::{
     config::{self, Config, Endpoint},
+    dev::mounts,
     durable::replace_file,
 };
 
 const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
+const MOUNT_PATIENCE: Duration = Duration::from_secs(30);
+const MOUNT_POLL: Duration = Duration::from_millis(50);
 
 /// Where a new node keeps things.
 #[derive(clap::Args)]
@@ -99,13 +104,26 @@ impl Place {
         if self.config == Path::new(config::DEFAULT_PATH)
             && systemctl.output().is_ok_and(|output| output.status.success())
         {
-            eprintln!(
-                "Wrote {config} and started baton.service. `baton status` shows the cluster."
-            );
+            eprintln!("Wrote {config} and started baton.service.");
+            self.await_mount();
         } else {
             eprintln!("Wrote {config}. Start the node with:\n\n    baton node --config {config}");
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Until then, whatever is put there would go to the local directory beneath.
+    fn await_mount(&self) {
+        let (mount, deadline) = (self.mount.display(), Instant::now() + MOUNT_PATIENCE);
+        while !self.no_mount && !mounts::answers(&self.mount) {
+            if Instant::now() > deadline {
+                return eprintln!("{mount} is not mounted yet; see `journalctl -u baton`.");
+            }
+            thread::sleep(MOUNT_POLL);
+        }
+        if !self.no_mount {
+            eprintln!("The tree is at {mount}.");
+        }
     }
 }
 

@@ -76,7 +76,8 @@ fn is_not_running(error: &anyhow::Error) -> bool {
 pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
     let owner = owner(&Config::load(config)?.load_credentials()?);
     let binary = binary.map(std::path::absolute).transpose()?;
-    let answer = ask(owner, &Request::Reload { binary }).context("no node answers on this machine")?;
+    let answer =
+        ask(owner, &Request::Reload { binary }).context("no node answers on this machine")?;
     if let Some(Err(why)) = answer {
         bail!("the node carries on as it was: {why}");
     }
@@ -90,9 +91,9 @@ pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
     }
 }
 
-/// True if a stand-in was running, and is now about to exit.
-pub fn displace_stand_in(credentials: &Credentials) -> bool {
-    matches!(ask(owner(credentials), &Request::GiveWay), Ok(Some(Ok(_))))
+/// If a stand-in is running, it will be about to exit.
+pub fn displace_stand_in(credentials: &Credentials) {
+    let _ = ask(owner(credentials), &Request::GiveWay);
 }
 
 /// A number that no other node has, of any cluster.

@@ -111,12 +111,14 @@ pub fn supervisor(args: &Args, settings: &str, owner: u64) -> io::Result<baton_f
         let path = path.map(absolute).transpose()?;
         words.extend(path.map(|path| format!("--{option}={}", path.display())));
     }
+    words.extend(args.survive_crashes.then(|| "--survive-crashes".into()));
     let plan = serde_json::to_string::<Plan>(&(words, settings.into()))?;
     Ok(baton_fuse::Supervisor {
         args: vec!["supervise".into()],
         env: vec![(PLAN_VARIABLE, plan.into())],
         pid_file: args.supervisor_pid_file.clone(),
         owner,
+        survives_crashes: args.survive_crashes,
     })
 }
 

@@ -2,9 +2,11 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod crashes;
 mod failures;
 mod farm;
 mod frame;
+mod versions;
 
 use std::{
     fs::{self, File},

@@ -77,6 +77,19 @@ impl IdentityFile {
     }
 }
 
+/// Fails only for a disk that a release with another format wrote. Other trouble is the agent's.
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    let mut slots = vec![0; 2 * SLOT_BYTES];
+    match disk.open(PATH, false).and_then(|file| file.read_at(&mut slots, 0)) {
+        Ok(_) => slots
+            .chunks(SLOT_BYTES)
+            .filter_map(|slot| read_slot(slot).err())
+            .find(|error| error.kind() == io::ErrorKind::Unsupported)
+            .map_or(Ok(()), Err),
+        Err(_) => Ok(()),
+    }
+}
+
 fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {
     let sound =
         slot.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
@@ -84,10 +97,13 @@ fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {
     // Taking it for an empty disk, or a damaged one, would throw away the node's replicas.
     let format: u32 = decode(body).map_err(io::Error::other)?;
     if format != FORMAT {
-        return Err(io::Error::new(io::ErrorKind::Unsupported, format!(
-            "it is in disk format {format}, and this release reads only {FORMAT}; \
+        return Err(io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!(
+                "it is in disk format {format}, and this release reads only {FORMAT}; \
              install the release that wrote it"
-        )));
+            ),
+        ));
     }
     let (_, writes, identity): (u32, _, _) = decode(body).map_err(io::Error::other)?;
     Ok(Some((writes, identity)))

@@ -2,12 +2,13 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_host::{Map, Time};
+use baton_host::{Map, Set, Time};
 use baton_wire::Ino;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Caches, Inode, nodes::Nodes, victims::Victims};
+use super::{Caches, Inode, nodes::Nodes, retries::Retries, victims::Victims};
+use crate::crash::Entry;
 
 /// A purge sticks at a page whose read will now never be answered.
 const LAST_PURGE_LIMIT: Duration = Duration::from_millis(200);
@@ -20,6 +21,32 @@ pub struct Handover {
     inodes: Map<Ino, Inode>,
     nodes: Nodes,
     victims: Victims,
+    retries: Retries,
+    callers: Set<u32>,
+}
+
+impl Handover {
+    pub fn after_crash(door: u64, entries: &[Entry], callers: Set<u32>, issued: u64) -> Self {
+        let nodes = Nodes::after_crash(entries, &callers, issued);
+        let mut inodes = Map::from_iter([(Ino::ROOT, Inode::root())]);
+        for entry in entries {
+            if let Entry::References { node, ino, kind, count } = *entry {
+                let inode = inodes.entry(ino).or_insert_with(|| Inode::unknown(ino, kind));
+                inode.lookups += count;
+                inode.own_lookups += if nodes.is_spare(node) { 0 } else { count };
+            }
+        }
+        for entry in entries {
+            if let Entry::Handle { ino, file, .. } = entry
+                && let Some(inode) = inodes.get_mut(ino).filter(|_| file.flags().reads())
+            {
+                inode.readers += 1;
+                inode.is_paged = true;
+            }
+        }
+        let (victims, retries) = Default::default();
+        Self { door, inodes, nodes, victims, retries, callers }
+    }
 }
 
 impl Caches {
@@ -43,10 +70,14 @@ impl Caches {
             inodes: self.inodes.borrow().clone(),
             nodes: self.nodes.borrow().clone(),
             victims: self.victims.borrow().clone(),
+            retries: self.retries.borrow().clone(),
+            callers: self.callers.borrow().clone(),
         }
     }
 
-    pub fn take_over(&mut self, Handover { door, mut inodes, mut nodes, victims }: Handover) {
+    pub fn take_over(&mut self, from: Handover) {
+        let Handover { door, mut inodes, mut nodes, victims, mut retries, callers } = from;
+        retries.take_over(self.host.now());
         self.door.rename(door);
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
@@ -57,6 +88,14 @@ impl Caches {
             }
         }
         (self.inodes, self.nodes, self.victims) = (inodes.into(), nodes.into(), victims.into());
+        (self.retries, self.callers) = (retries.into(), callers.into());
+        self.enter_all();
+    }
+
+    /// Whether this thread's change may rest on lookups that a crashed daemon answered, and so
+    /// cannot be guarded. It is true once at most.
+    pub fn may_predate_crash(&self, thread: u32) -> bool {
+        self.callers.borrow_mut().remove(&thread)
     }
 
     /// Starts dropping the pages that can be reached: no token covers them, and nobody polls.

@@ -42,6 +42,7 @@ impl Caches {
             self.retire(attr.ino, before);
         }
         self.looked_up(node, attr);
+        self.enter_homes();
         if !self.is_spare(node) {
             self.with_inode(attr.ino, |inode| inode.named_in = Some((place.0, self.host.now())));
         }
@@ -54,6 +55,7 @@ impl Caches {
         let inode = inodes.entry(attr.ino).or_insert_with(|| Inode::new(*attr));
         inode.lookups += 1;
         inode.own_lookups += u64::from(node == self.own_node(attr.ino));
+        self.enter_references(node, attr.ino, attr.kind, |count| count + 1);
     }
 
     pub fn forgotten(&self, node: Node, count: u64) {
@@ -63,6 +65,9 @@ impl Caches {
         }
         self.nodes.borrow_mut().forgotten(node, count);
         let left = self.with_inode(ino, |inode| {
+            self.enter_references(node, ino, inode.told().kind, |known| {
+                known.saturating_sub(count)
+            });
             inode.lookups = inode.lookups.saturating_sub(count);
             inode.own_lookups = inode.own_lookups.saturating_sub(if is_own { count } else { 0 });
             inode.is_built &= !is_own;
@@ -76,6 +81,7 @@ impl Caches {
             self.nodes.borrow_mut().remove(ino);
             self.progress.notify();
         }
+        self.enter_homes();
     }
 
     /// Recalls will no longer reach what is cached under this id, so it goes now.
@@ -113,6 +119,7 @@ impl Caches {
 
     pub fn removed(self: &Rc<Self>, (dir, name): (Node, &Name)) {
         self.nodes.borrow_mut().vacate(&(dir, name.clone()));
+        self.enter_homes();
         self.victims.borrow_mut().told((dir, name), None);
         self.changed_name((dir, name));
     }
@@ -134,6 +141,7 @@ impl Caches {
             swapped.inspect(|swapped| nodes.arrive(&at_target, swapped.ino, from));
             nodes.end_call(request.pid);
         }
+        self.enter_homes();
         self.victims.borrow_mut().renamed(from, to, swapped.is_some());
         [from, to].into_iter().for_each(|place| self.retries.borrow_mut().disturb(place));
         self.move_lease(from, to, moved);

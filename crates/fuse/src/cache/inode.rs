@@ -176,6 +176,21 @@ impl Inode {
         Self::new(blank(Ino::ROOT, Kind::Dir))
     }
 
+    /// After a crash: the kernel has the inode, with any size and with pages of any age.
+    pub fn unknown(ino: Ino, kind: Kind) -> Self {
+        let mut inode = Self { is_built: true, has_acl: true, ..Self::new(blank(ino, kind)) };
+        if kind == Kind::File {
+            (inode.ceiling, inode.pages, inode.padded_from) =
+                (u64::MAX, Some(inode.newest), Some(0));
+        }
+        inode
+    }
+
+    /// False for the root, and after a crash, until some attributes have been fetched.
+    pub fn is_known(&self) -> bool {
+        self.told.version > 0
+    }
+
     pub fn told(&self) -> &Attr {
         &self.told
     }

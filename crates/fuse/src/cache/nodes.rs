@@ -13,11 +13,11 @@
 
 use std::time::Duration;
 
-use baton_host::{Map, Time};
+use baton_host::{Map, Set, Time};
 use baton_wire::{Ino, fs::Name};
 use serde::{Deserialize, Serialize};
 
-use crate::kernel::request::Node;
+use crate::{crash::Entry, kernel::request::Node};
 
 /// No inode number is this high.
 const FRESH_IDS: u64 = 1 << 63;
@@ -31,6 +31,8 @@ pub type Place = (Node, Name);
 struct Home {
     node: Node,
     place: Option<Place>,
+    /// After a crash, only the hash of that name is known until it is looked up again.
+    lost_place: Option<u64>,
 }
 
 /// What one thread has been doing.
@@ -40,6 +42,8 @@ struct Seeker {
     found: [Option<(Ino, u64)>; 2],
     /// It has been sent back to find this file again, which may take this many lookups.
     sent_back: Option<(Ino, u8)>,
+    /// It may have found any file before a crash, for this many more lookups.
+    blind_for: u8,
     #[serde(skip)]
     at: Time,
 }
@@ -56,6 +60,9 @@ pub struct Nodes {
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
     #[serde(skip)]
     leaving: Map<Ino, Vec<u64>>,
+    /// The directories whose homes have changed since they were last put in the ledger.
+    #[serde(skip)]
+    pub moved: Vec<Ino>,
 }
 
 impl Nodes {
@@ -82,6 +89,12 @@ impl Nodes {
         if let Some(home) = home.filter(|home| home.place.as_ref().is_some_and(is_here)) {
             return home.node;
         }
+        if let Some(node) =
+            home.filter(|it| it.lost_place == Some(hash((parent, name)))).map(|it| it.node)
+        {
+            self.settle(ino, node, (parent, name.clone()));
+            return node;
+        }
         let node =
             if home.is_some() || self.is_spare(parent) { self.issue(ino) } else { Node(ino.0) };
         if !self.is_spare(parent) {
@@ -104,7 +117,9 @@ impl Nodes {
         let found =
             seeker.found.iter().flatten().filter(|(file, _)| *file == ino).map(|(_, name)| name);
         let cached = self.leaving.get(&ino).into_iter().flatten();
-        if excused.is_none() && found.chain(cached).any(|name| *name != here) {
+        let is_blind = seeker.blind_for > 0;
+        if is_blind || excused.is_none() && found.chain(cached).any(|name| *name != here) {
+            seeker.blind_for -= u8::from(is_blind);
             return self.issue(ino);
         }
         seeker.found = [Some((ino, here)), seeker.found[0]];
@@ -120,7 +135,7 @@ impl Nodes {
     /// The thread is to walk its path again, and must then get the file's own id.
     pub fn send_back(&mut self, thread: u32, ino: Ino, now: Time) {
         self.seekers
-            .insert(thread, Seeker { found: [None; 2], sent_back: Some((ino, 2)), at: now });
+            .insert(thread, Seeker { sent_back: Some((ino, 2)), at: now, ..Seeker::default() });
     }
 
     /// The thread's lookups so far have nothing to do with its next ones.
@@ -146,6 +161,7 @@ impl Nodes {
         for ino in &residents {
             self.homes.entry(*ino).and_modify(|home| home.place = None);
         }
+        self.moved.extend(&residents);
         residents
     }
 
@@ -179,9 +195,42 @@ impl Nodes {
         self.homes.remove(&ino);
     }
 
+    /// A directory's own id, and the hash of its place.
+    pub fn home(&self, ino: Ino) -> Option<(Node, Option<u64>)> {
+        let home = self.homes.get(&ino)?;
+        let place = home.place.as_ref().map(|(dir, name)| hash((*dir, name)));
+        Some((home.node, place.or(home.lost_place)))
+    }
+
+    /// `callers` are the threads that were in the middle of a call, and `issued` is above any id.
+    pub fn after_crash(entries: &[Entry], callers: &Set<u32>, issued: u64) -> Self {
+        let blind = |thread: &u32| (*thread, Seeker { blind_for: 2, ..Seeker::default() });
+        let mut nodes =
+            Self { issued, seekers: callers.iter().map(blind).collect(), ..Self::default() };
+        for entry in entries {
+            match *entry {
+                Entry::References { node, ino, count, .. } if node != ino.into() => {
+                    nodes.fresh.insert(node, (ino, count));
+                }
+                Entry::Home { ino, node, place } => {
+                    let lost_place = Some(place).filter(|place| *place != 0);
+                    nodes.homes.insert(ino, Home { node, place: None, lost_place });
+                }
+                _ => {}
+            }
+        }
+        nodes
+    }
+
+    /// The kernel's references under ids other than the inodes' numbers.
+    pub fn fresh_ids(&self) -> impl Iterator<Item = (Node, Ino, u64)> {
+        self.fresh.iter().map(|(node, (ino, count))| (*node, *ino, *count))
+    }
+
     /// The threads that a predecessor knew of count as just heard from.
     pub fn take_over(&mut self, now: Time) {
         self.seekers.values_mut().for_each(|seeker| seeker.at = now);
+        self.moved = self.homes.keys().copied().collect();
     }
 
     pub fn sweep(&mut self, now: Time) {
@@ -198,13 +247,15 @@ impl Nodes {
 
     fn settle(&mut self, ino: Ino, node: Node, place: Place) {
         self.residents.entry(place.clone()).or_default().push(ino);
-        self.homes.insert(ino, Home { node, place: Some(place) });
+        self.homes.insert(ino, Home { node, place: Some(place), lost_place: None });
+        self.moved.push(ino);
     }
 
     fn unplace(&mut self, ino: Ino) {
-        let Some(place) = self.homes.get_mut(&ino).and_then(|home| home.place.take()) else {
-            return;
-        };
+        let Some(home) = self.homes.get_mut(&ino) else { return };
+        self.moved.push(ino);
+        home.lost_place = None;
+        let Some(place) = home.place.take() else { return };
         if let Some(residents) = self.residents.get_mut(&place) {
             residents.retain(|resident| *resident != ino);
             if residents.is_empty() {

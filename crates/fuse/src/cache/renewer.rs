@@ -50,6 +50,8 @@ pub struct Renewer {
     thread: u32,
     /// How many directories the thread was last told to keep open.
     kept: Cell<usize>,
+    /// Otherwise each round opens its directories anew.
+    pub keeps_open: bool,
 }
 
 impl Renewer {
@@ -63,7 +65,14 @@ impl Renewer {
             renew(&work, &in_use_too);
         })?;
         let thread = id.recv().map_err(io::Error::other)?;
-        Ok(Self { rounds, busy: Arc::default(), in_use, thread, kept: Cell::new(0) })
+        Ok(Self {
+            rounds,
+            busy: Arc::default(),
+            in_use,
+            thread,
+            kept: Cell::new(0),
+            keeps_open: true,
+        })
     }
 
     pub fn note_use(&self) {
@@ -79,7 +88,8 @@ impl Renewer {
     }
 
     /// A round is skipped if the last ones are stuck.
-    pub fn send(&self, round: Round) {
+    pub fn send(&self, mut round: Round) {
+        round.kept.retain(|_| self.keeps_open);
         let kept = round.kept.len();
         let is_news = !round.due.is_empty() || kept != self.kept.get();
         if is_news && self.rounds.try_send((round, self.busy.clone())).is_ok() {
@@ -111,6 +121,7 @@ fn renew(rounds: &Receiver<(Round, Arc<()>)>, in_use: &AtomicBool) {
                 || rustix::fs::openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS);
             if let Some(dir) = open.remove(&node).or_else(|| reopen().ok())
                 && list(&dir, &mut buffer).is_ok()
+                && kept.contains(&node)
             {
                 open.insert(node, dir);
             }

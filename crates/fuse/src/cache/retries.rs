@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use baton_host::{Map, Time};
 use baton_wire::fs::Name;
+use serde::{Deserialize, Serialize};
 
 use super::{Caches, nodes::hash};
 use crate::kernel::request::{Node, Request};
@@ -21,17 +22,18 @@ const MEMORY: Duration = Duration::from_secs(60);
 /// A name takes up to two lookups, and a rename may have the same one twice.
 const STAND_INS_MAX: u8 = 4;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retries(Map<u32, Retry>);
 
 /// One thread's second try. Names are known by their hashes.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retry {
     /// Each name, and whether the thread has looked it up again, which ended any lifetime.
     names: Vec<(u64, bool)>,
     /// The name that is to be removed, and whether it was last given a spare id.
     doomed: Option<(u64, bool)>,
     stand_ins: u8,
+    #[serde(skip)]
     lost_at: Time,
 }
 
@@ -73,6 +75,11 @@ impl Retries {
     pub fn disturb(&mut self, place: (Node, &Name)) {
         let marks = self.0.values_mut().flat_map(|r| r.names.iter_mut().chain(&mut r.doomed));
         marks.filter(|(name, _)| *name == hash(place)).for_each(|mark| mark.1 = false);
+    }
+
+    /// The second tries that a predecessor expected count as just announced.
+    pub fn take_over(&mut self, now: Time) {
+        self.0.values_mut().for_each(|retry| retry.lost_at = now);
     }
 
     pub fn sweep(&mut self, now: Time) {

@@ -48,7 +48,11 @@ pub mod opcode {
 pub mod notify {
     pub const INVAL_INODE: i32 = 2;
     pub const INVAL_ENTRY: i32 = 3;
+    pub const RESEND: i32 = 7;
 }
+
+/// Marks the unique number of a request that is being sent again.
+pub const RESENT: u64 = 1 << 63;
 
 /// Features that `INIT` negotiates.
 pub mod feature {

@@ -13,7 +13,7 @@ use super::{
 };
 
 /// The largest write, and room for its headers.
-const BUFFER_LEN: usize = init::MAX_WRITE + 4096;
+pub const BUFFER_LEN: usize = init::MAX_WRITE + 4096;
 
 pub struct Connection {
     device: AsyncFd<Arc<Device>>,

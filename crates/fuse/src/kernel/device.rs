@@ -88,6 +88,11 @@ impl Device {
         self.send(0, notify::INVAL_ENTRY, [args.as_bytes(), b".\0"]) != Err(OsError::ACCESS)
     }
 
+    /// Puts the requests that have been read and not answered back into the queue.
+    pub fn resend(&self) -> Result<(), OsError> {
+        self.send(0, notify::RESEND, [&[], &[]])
+    }
+
     fn invalidate_entry(&self, dir: Node, name: &Name, flags: u32) {
         let args = abi::InvalEntry { dir: dir.0, name_len: name.0.len() as u32, flags };
         self.notify(notify::INVAL_ENTRY, [args.as_bytes(), &[&name.0, &b"\0"[..]].concat()]);

@@ -35,6 +35,13 @@ pub struct Request {
     pub pid: u32,
 }
 
+impl Request {
+    pub fn is_from_process(&self, process: u32) -> bool {
+        // SAFETY: signal 0 only asks whether the process has such a thread.
+        unsafe { libc::syscall(libc::SYS_tgkill, process, self.pid, 0) == 0 }
+    }
+}
+
 #[derive(Debug)]
 pub enum Op {
     Init {

@@ -5,7 +5,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_client::{Access, Handle};
+use baton_client::{Access, Handle, Stake};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, SetAttr, XattrMode},
@@ -34,7 +34,7 @@ const FOR_EXEC: i32 = 0x20;
 const CAPABILITIES: &[u8] = b"security.capability";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct OpenFlags {
+pub struct OpenFlags {
     flags: i32,
     /// Truncating must clear the set-id bits.
     unprivileged: bool,
@@ -63,10 +63,26 @@ impl OpenFlags {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct OpenFile {
+pub struct OpenFile {
     flags: OpenFlags,
     direct: bool,
     has_written: bool,
+}
+
+impl OpenFile {
+    pub fn flags(self) -> OpenFlags {
+        self.flags
+    }
+
+    /// For the ledger. What it leaves out mattered only at the open, or only spares some work.
+    pub fn to_word(self) -> u64 {
+        u64::from(self.flags.flags as u32) << 1 | u64::from(self.direct)
+    }
+
+    pub fn from_word(word: u64) -> Self {
+        let flags = OpenFlags::new((word >> 1) as u32, 0);
+        Self { flags, direct: word & 1 != 0, has_written: false }
+    }
 }
 
 impl Filesystem {
@@ -113,7 +129,9 @@ impl Filesystem {
     pub(super) fn adopt(&self, attr: &Attr, handle: Handle, flags: OpenFlags) -> abi::OpenOut {
         let direct = self.goes_direct(attr, flags);
         self.caches.door.hold();
-        self.files.borrow_mut().insert(handle.0, OpenFile { flags, direct, has_written: false });
+        let file = OpenFile { flags, direct, has_written: false };
+        self.files.borrow_mut().insert(handle.0, file);
+        self.caches.enter_handle(handle.0, attr.ino, file, true);
         if flags.reads() {
             self.caches.add_reader(attr);
         }
@@ -218,6 +236,7 @@ impl Filesystem {
         if args.io_flags & flag::WRITE_CACHE != 0 {
             // Dirty pages of a mapping. A purge may be waiting for this.
             self.client.write(handle, args.offset, data).await?;
+            self.caches.raise_stake(ino, Stake::Writes);
             return self.answer(request, &written);
         }
         self.caches.with_inode(ino, Inode::locked_again);
@@ -233,6 +252,7 @@ impl Filesystem {
             self.client.write(handle, args.offset, data).await?;
             (args.offset, len)
         };
+        self.caches.raise_stake(ino, Stake::Writes);
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
@@ -257,8 +277,12 @@ impl Filesystem {
         unprivileged: bool,
     ) -> Result<OpenFile> {
         let (ino, file) = (request.ino, *self.files.borrow().get(&handle).ok_or(Errno::BADF)?);
-        let told = || self.caches.with_inode(ino, |inode| *inode.told());
-        let attr = self.client.cached_attr(ino).or_else(told).ok_or(Errno::BADF)?;
+        let told = |inode: &mut Inode| inode.is_known().then(|| *inode.told());
+        let known = self.client.cached_attr(ino).or_else(|| self.caches.with_inode(ino, told)?);
+        let attr = match known {
+            Some(attr) => attr,
+            None => Box::pin(self.client.stat(ino)).await?,
+        };
         let has = |bits: u32| u32::from(attr.mode) & bits == bits;
         let is_member =
             || request.caller.gid == attr.gid || is_in_group(request.pid, attr.gid) == Some(true);
@@ -322,8 +346,11 @@ impl Filesystem {
     }
 
     async fn close(&self, ino: Ino, handle: u64) {
-        if self.files.borrow_mut().remove(&handle).is_some_and(|file| file.flags.reads()) {
-            self.caches.remove_reader(ino);
+        if let Some(file) = self.files.borrow_mut().remove(&handle) {
+            self.caches.enter_handle(handle, ino, file, false);
+            if file.flags.reads() {
+                self.caches.remove_reader(ino);
+            }
         }
         self.client.release(Handle(handle)).await;
     }

@@ -1,6 +1,6 @@
 //! `fcntl` and `flock` locks, and the signals that end a wait for one.
 
-use baton_client::Handle;
+use baton_client::{Handle, Stake};
 use baton_wire::fs::LockMode;
 use futures::{FutureExt, channel::oneshot};
 
@@ -20,6 +20,9 @@ impl Filesystem {
             self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
         outcome?;
+        if lock.mode != LockMode::Unlock {
+            self.caches.raise_stake(request.ino, Stake::Locks);
+        }
         // A mapping must show what the lock's last holder wrote.
         if lock.mode != LockMode::Unlock && self.has_reachable_pages(request.ino) {
             self.revalidate(request.ino).await?;

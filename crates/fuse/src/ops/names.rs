@@ -60,7 +60,9 @@ impl Filesystem {
                     |inode: &mut Inode| Attr { size: inode.size_for_knock(), ..*inode.told() };
                 let attr =
                     Door::file_named(&name).and_then(|ino| self.caches.with_inode(ino, told));
-                let attr = attr.filter(|attr| attr.kind != Kind::Dir).ok_or(Errno::NOENT)?;
+                let attr = attr
+                    .filter(|attr| attr.kind != Kind::Dir && attr.version > 0)
+                    .ok_or(Errno::NOENT)?;
                 self.caches.looked_up(attr.ino.into(), &attr);
                 let attr = convert::attr(&self.caches.as_counted(&attr));
                 self.answer(

@@ -9,7 +9,6 @@ use std::{io, time::Duration};
 
 use baton_host::{Either, race};
 use bytes::Bytes;
-use rustix::process::getpid;
 
 use super::{Server, Session};
 use crate::kernel::{
@@ -90,12 +89,7 @@ impl Server {
             Op::Forget(_) | Op::Release { .. } => true,
             Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0 && is_purging(),
             Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
-            _ => is_own_thread(request.pid),
+            _ => request.is_from_process(std::process::id()),
         }
     }
-}
-
-fn is_own_thread(thread: u32) -> bool {
-    // SAFETY: signal 0 only asks whether the thread exists.
-    unsafe { libc::syscall(libc::SYS_tgkill, getpid().as_raw_pid(), thread, 0) == 0 }
 }

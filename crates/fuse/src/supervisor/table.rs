@@ -14,6 +14,8 @@ use rustix::{
     mm::{MapFlags, ProtFlags},
 };
 
+use crate::crash::Pages;
+
 /// The most open files that are watched. Slots that were never used take no memory.
 const SLOTS: usize = 1 << 20;
 const TABLE_LEN: u64 = size_of::<Table>() as u64;
@@ -28,6 +30,7 @@ pub struct Table {
     pub can_keep: AtomicU64,
     /// Not 0 once a whole handover follows this table.
     handover_len: AtomicU64,
+    pub ledger: Pages,
     pub slots_used: AtomicU64,
     /// Inode numbers, or 0.
     pub slots: [AtomicU64; SLOTS],

@@ -12,7 +12,10 @@ use baton_host::Time;
 use baton_wire::Ino;
 
 use super::{MOUNTPOINT_VARIABLE, Supervisor, table::Shared};
-use crate::kernel::{device::Device, mount};
+use crate::{
+    crash::{Ledger, Pages},
+    kernel::{device::Device, mount},
+};
 
 /// It works even when an upgrade has replaced the file that this process was started from.
 const THIS_BINARY: &str = "/proc/self/exe";
@@ -23,6 +26,8 @@ pub struct Watch {
     mountpoint: PathBuf,
     shared: Shared,
     free: Vec<u32>,
+    /// There if crashes are to be survived.
+    ledger: Option<Ledger>,
     process: Option<Child>,
 }
 
@@ -34,7 +39,8 @@ impl Watch {
         shared.table().daemon.store(std::process::id().into(), SeqCst);
         shared.table().owner.store(how.owner, SeqCst);
         let mountpoint = mountpoint.to_owned();
-        let mut watch = Self { how, device, mountpoint, shared, free: Vec::new(), process: None };
+        let (ledger, free) = (how.survives_crashes.then(Ledger::default), Vec::new());
+        let mut watch = Self { how, device, mountpoint, shared, free, ledger, process: None };
         watch.ensure_supervisor()?;
         Ok(watch)
     }
@@ -55,6 +61,12 @@ impl Watch {
     pub fn remove(&mut self, slot: u32) {
         self.shared.table().slots[slot as usize].store(0, SeqCst);
         self.free.push(slot);
+    }
+
+    pub fn with_ledger(&mut self, write: impl FnOnce(&mut Ledger, &Pages)) {
+        if let Some(ledger) = &mut self.ledger {
+            write(ledger, &self.shared.table().ledger);
+        }
     }
 
     /// Says so, once, if the supervisor has ended.

@@ -1,0 +1,95 @@
+//! A daemon that is killed, on a node that has asked for its mount to be kept.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    thread,
+    time::Duration,
+};
+
+use crate::{
+    SOON,
+    common::within,
+    farm::Farm,
+    frame::{Mapping, Shell, first_byte, lock, open},
+};
+
+const START: &str = "BATON_SURVIVE_CRASHES=true baton dev restart . 0";
+/// Long enough for a write to be committed, and for the ledger to say so.
+const SAVED_AFTER: Duration = Duration::from_secs(2);
+
+fn is_eio<T>(outcome: io::Result<T>) -> bool {
+    outcome.is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
+}
+
+#[test]
+fn a_crash_fails_only_the_handles_that_lost_something() {
+    let farm = Farm::up();
+    farm.run(START);
+    farm.run(
+        "cd mnt/1; mkdir -p first/cwd; for f in scene texture closed; do echo old > $f; done
+        ls ../0/first/cwd; mv first shot; cat ../0/closed",
+    );
+    let [here, there] = [0, 1].map(|node| farm.mount(node));
+    let mut shell = Shell::start(&here.join("shot/cwd"));
+    let scene = File::open(here.join("scene")).unwrap();
+    let texture = Mapping::new(&File::open(here.join("texture")).unwrap(), libc::PROT_READ);
+    assert_eq!((first_byte(&scene), texture.get()), (b'o', b'o'));
+    let [mut saved, mut unsaved, locked] =
+        ["saved", "unsaved", "locked"].map(|name| open(&here.join(name)));
+    lock(&locked, libc::F_OFD_SETLK).and_then(|()| locked.write_all_at(b"mine", 0)).unwrap();
+    saved.write_all(b"before").and_then(|()| saved.sync_all()).unwrap();
+    // The ledger is as good after a handover as before.
+    farm.run("baton dev reload . 0");
+    let relying = File::open(here.join("locked")).unwrap();
+    thread::sleep(SAVED_AFTER);
+    unsaved.write_all(b"lost").unwrap();
+
+    farm.end(0, "KILL");
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| fs::read(here.join("shot/cwd/../../scene")).unwrap());
+        farm.run(START);
+        assert_eq!(waiting.join().unwrap(), b"old\n");
+    });
+    farm.run("cd mnt/1; echo newer | tee scene closed; echo new 1<> texture");
+
+    let mut text = [0; 16];
+    assert_eq!((scene.read_at(&mut text, 0).unwrap(), &text[..6]), (6, &b"newer\n"[..]));
+    assert_eq!(fs::read(here.join("closed")).unwrap(), b"newer\n");
+    within(SOON, || (texture.get() == b'n').then_some(()));
+    let cwd = here.join("shot/cwd");
+    fs::write(cwd.join("made"), "").unwrap();
+    assert_eq!(shell.run("ls; /bin/pwd -P"), format!("made {}", cwd.display()));
+    saved.write_all(b" and after").and_then(|()| saved.sync_all()).unwrap();
+    assert_eq!(fs::read(there.join("saved")).unwrap(), b"before and after");
+
+    assert!(is_eio(unsaved.write_all(b"more")) && is_eio(unsaved.sync_all()));
+    assert!(is_eio(locked.write_at(b"late", 0)) && is_eio(relying.read_at(&mut text, 0)));
+    lock(&open(&there.join("locked")), libc::F_OFD_SETLKW).unwrap();
+}
+
+#[test]
+fn a_change_in_flight_fails_rather_than_be_made_twice_and_a_second_crash_ends_the_mount() {
+    let farm = Farm::up();
+    farm.run(START);
+    let dir = farm.mount(0).join("dir");
+    let mut log =
+        File::options().append(true).create(true).open(farm.mount(0).join("log")).unwrap();
+    fs::create_dir(&dir).unwrap();
+    farm.run("baton dev pause . 1 2 3");
+    thread::scope(|scope| {
+        let append = scope.spawn(|| log.write_all(b"once").and_then(|()| log.sync_all()));
+        let listing = scope.spawn(|| fs::read_dir(&dir).map(Iterator::count));
+        thread::sleep(Duration::from_millis(300));
+        farm.end(0, "KILL");
+        farm.run(&format!("baton dev resume . 1 2 3; {START}"));
+        assert!(is_eio(append.join().unwrap()));
+        assert_eq!(listing.join().unwrap().unwrap(), 0);
+    });
+    assert!(matches!(&fs::read(farm.mount(1).join("log")).unwrap()[..], b"" | b"once"));
+
+    farm.run("kill -KILL $(cat pid/node-0.pid)");
+    let is_dead = |error: io::Error| error.raw_os_error() == Some(libc::ENOTCONN);
+    within(SOON, || fs::read_dir(&dir).is_err_and(is_dead).then_some(()));
+}

@@ -1,0 +1,40 @@
+//! Meeting a release with other formats.
+
+use std::fs;
+
+use crate::farm::Farm;
+
+#[test]
+fn a_peer_with_another_wire_version_is_refused_by_name() {
+    let farm = Farm::up();
+    let log = farm.run(
+        r#"cd conf/1; address=$(sed -n 's/^listen = "\(.*\)"/\1/p' ../0/node.toml)
+        ! openssl s_client -connect $address -alpn baton/999 -cert node.pem -key node.key </dev/null
+        timeout 10 sh -c 'until grep refused ../../log/0.log; do sleep 0.05; done'"#,
+    );
+    let expected = format!("does not speak wire version {}", baton_wire::WIRE_VERSION);
+    assert!(log.contains(&expected), "{log}");
+}
+
+#[test]
+fn a_disk_in_another_format_is_refused_by_name_and_left_as_it_is() {
+    const SLOT: usize = 4096;
+    let farm = Farm::up();
+    farm.run("baton dev kill . 0");
+    let path = farm.dir().join("data/0/identity");
+    let original = fs::read(&path).unwrap();
+    let mut later = original.clone();
+    for slot in later.chunks_mut(SLOT) {
+        let (body, checksum) = slot.split_at_mut(SLOT - 4);
+        body[0] = 99;
+        checksum.copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+    }
+    fs::write(&path, later).unwrap();
+
+    let complaint = farm.run(
+        "cp -a data/0 before; if baton dev restart . 0 2>&1; then exit 1; fi; diff -r before data/0",
+    );
+    assert!(complaint.contains("is in disk format 99, and this release reads only"), "{complaint}");
+    fs::write(&path, original).unwrap();
+    farm.run("baton dev restart . 0");
+}

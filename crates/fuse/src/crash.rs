@@ -1,0 +1,62 @@
+//! Keeping the mount through a crash of the daemon.
+//!
+//! A daemon that crashes leaves no handover. So it keeps a *ledger* in the memory that it shares
+//! with its supervisor: which ids and handles the kernel has, and which files have something to
+//! lose. From that the supervisor makes a handover that assumes the worst of everything else. The
+//! session is not passed on, since nobody knows which of its changes were made.
+
+mod ledger;
+mod queue;
+
+use std::{io, os::fd::OwnedFd};
+
+use baton_client::{Handle, OpenHandle, Stake};
+use baton_host::{Map, Time};
+use baton_wire::Ino;
+pub use ledger::{Entry, Ledger, Pages};
+
+use crate::{
+    cache,
+    handover::Handover,
+    kernel::{device::Device, request},
+    ops::{self, OpenFile},
+};
+
+/// Run it in the supervisor, once the daemon's mount thread has gone. `daemon` is its process id
+/// and a descriptor for it. `None` if the daemon kept no ledger.
+pub fn salvage(
+    pages: &Pages,
+    device: &Device,
+    daemon: (u32, &OwnedFd),
+    now: Time,
+) -> io::Result<Option<Handover>> {
+    let Some((features, door)) = pages.heading() else { return Ok(None) };
+    let requests = queue::take_over(device, daemon)?;
+    let entries: Vec<_> = pages.entries().collect();
+    let stake = |entry: &Entry| match *entry {
+        Entry::Stake { ino, stake } => Some((ino, stake)),
+        _ => None,
+    };
+    let stakes: Map<Ino, Stake> = entries.iter().filter_map(stake).collect();
+
+    let (mut files, mut handles) = (Map::<u64, OpenFile>::default(), Vec::new());
+    for entry in &entries {
+        if let Entry::Handle { handle, ino, file } = *entry {
+            let access = file.flags().access();
+            let has_failed = stakes.get(&ino).is_some_and(|it| access.write || *it == Stake::Locks);
+            handles.push(OpenHandle { handle: Handle(handle), ino, access, has_failed });
+            files.insert(handle, file);
+        }
+    }
+    let callers = requests.iter().filter_map(|it| Some(request::decode(it)?.0.pid)).collect();
+    // No counter has risen faster than once a nanosecond.
+    let unused_number = now.0;
+    Ok(Some(Handover {
+        features,
+        caches: cache::Handover::after_crash(door, &entries, callers, unused_number),
+        handles: ops::Handover { files, last_directory_handle: unused_number },
+        client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
+        requests,
+        is_after_crash: true,
+    }))
+}

@@ -1,0 +1,115 @@
+//! The requests that a crashed daemon left unanswered.
+//!
+//! The kernel sends them again when asked to, since Linux 6.9. Those that only look are kept for the
+//! successor. A change may have been made already and must not be made twice (I6), so it fails.
+
+use std::{
+    collections::VecDeque,
+    io,
+    os::fd::OwnedFd,
+    time::{Duration, Instant},
+};
+
+use baton_wire::Errno;
+use bytes::Bytes;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno as OsError,
+};
+
+use crate::kernel::{
+    abi::RESENT,
+    connection::BUFFER_LEN,
+    device::Device,
+    request::{self, Op, Request},
+};
+
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+/// A process that has not gone by then has a thread that waits behind some program's request.
+const STUCK_AFTER: Duration = Duration::from_millis(1500);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
+
+/// Empties the kernel's queue, and gives the requests that the successor is to serve. It returns
+/// once the dead daemon has let go of its data directory and its port, which may take failing some.
+pub fn take_over(device: &Device, (pid, process): (u32, &OwnedFd)) -> io::Result<Vec<Bytes>> {
+    device.resend()?;
+    let (mut kept, mut buffer, began) = (VecDeque::new(), vec![0; BUFFER_LEN], Instant::now());
+    loop {
+        let has_gone = poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1);
+        while let Some(message) = read(device, &mut buffer)? {
+            let Some((request, op)) = request::decode(&message) else { continue };
+            let is_repeat = request.unique & RESENT != 0 && changes_something(&op);
+            if is_repeat || (can_fail(&op) && request.is_from_process(pid)) {
+                fail(device, &request);
+            } else {
+                kept.push_back(message);
+            }
+        }
+        if has_gone {
+            return Ok(kept.into());
+        }
+        if began.elapsed() > GIVE_UP_AFTER {
+            return Err(io::Error::other("the dead daemon is stuck in the kernel"));
+        }
+        if began.elapsed() > STUCK_AFTER {
+            fail_oldest(device, &mut kept);
+        }
+    }
+}
+
+fn read(device: &Device, buffer: &mut [u8]) -> io::Result<Option<Bytes>> {
+    loop {
+        match rustix::io::read(device, &mut *buffer) {
+            Ok(len) => return Ok(Some(Bytes::copy_from_slice(&buffer[..len]))),
+            Err(OsError::AGAIN) => return Ok(None),
+            Err(OsError::NOENT | OsError::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+fn fail_oldest(device: &Device, kept: &mut VecDeque<Bytes>) {
+    let oldest = kept.iter().enumerate().find_map(|(at, message)| {
+        let (request, op) = request::decode(message)?;
+        can_fail(&op).then_some((at, request))
+    });
+    if let Some((at, request)) = oldest {
+        kept.remove(at);
+        fail(device, &request);
+    }
+}
+
+fn fail(device: &Device, request: &Request) {
+    tracing::warn!(pid = request.pid, ino = %request.ino, "EIO: the daemon crashed during this call");
+    device.fail(request.unique, Errno::IO);
+}
+
+/// The others hold nothing up, and the successor needs them to keep its books.
+fn can_fail(op: &Op) -> bool {
+    !matches!(op, Op::Forget(_) | Op::Interrupt { .. } | Op::Release { .. })
+}
+
+/// Locks have ended with the session, and a flush or a sync only reports what became of writes.
+fn changes_something(op: &Op) -> bool {
+    let only_looks = matches!(
+        op,
+        Op::Lookup(_)
+            | Op::GetAttr(_)
+            | Op::ReadLink
+            | Op::Open(_)
+            | Op::Read(_)
+            | Op::Fsync { .. }
+            | Op::Flush(_)
+            | Op::OpenDir
+            | Op::ReadDir { .. }
+            | Op::ReleaseDir { .. }
+            | Op::GetXattr { .. }
+            | Op::ListXattr { .. }
+            | Op::TestLock(_)
+            | Op::Lock { .. }
+            | Op::Statfs
+            | Op::Nothing
+            | Op::Refused(_)
+    );
+    can_fail(op) && !only_looks
+}
