@@ -157,8 +157,8 @@ impl Nemesis {
                 self.chaos().await;
                 None
             }
-            Trouble::Upheaval => {
-                self.upheaval().await;
+            Trouble::Upheaval | Trouble::Turmoil => {
+                self.upheaval(if trouble == Trouble::Turmoil { 3 } else { 0 }).await;
                 None
             }
         };

@@ -36,10 +36,14 @@ pub enum Trouble {
     Chaos,
     /// The same, but only changes of members, lost and old disks, and blackouts.
     Upheaval,
+    /// An upheaval, with a few of the faults of chaos on top.
+    Turmoil,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
 pub const UPHEAVALS: Range<u64> = 1_000_000_000..2_000_000_000;
+/// The seeds that stand for [`Trouble::Turmoil`].
+pub const TURMOILS: Range<u64> = 2_000_000_000..3_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -49,18 +53,20 @@ impl Plan {
         let count = rng.pick(&[1, 1, 2, 2, 3]);
         let trouble = match rng.below(40) {
             _ if UPHEAVALS.contains(&seed) => Trouble::Upheaval,
+            _ if TURMOILS.contains(&seed) => Trouble::Turmoil,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
             9..13 => Trouble::Nuisance,
             _ => Trouble::Chaos,
         };
+        let may_fail = matches!(trouble, Trouble::Chaos | Trouble::Upheaval | Trouble::Turmoil);
         let slowness = if trouble == Trouble::Churn { 8 } else { 1 };
         Self {
             seed,
             storage_nodes: rng.pick(match trouble {
                 // Seats move only where there are nodes to spare.
-                Trouble::Upheaval => &[5, 6, 6, 7, 7, 8],
+                Trouble::Upheaval | Trouble::Turmoil => &[5, 6, 6, 7, 7, 8],
                 _ => &[5, 5, 5, 5, 6, 7],
             }),
             workstations: rng.pick(&[0, 0, 1, 2]),
@@ -68,12 +74,8 @@ impl Plan {
             watchers: rng.pick(&[0, 1, 2, 3]),
             idle: Duration::from_millis(rng.within(200..900) * count as u64 * slowness),
             trouble,
-            // Cramped limits make calls fail, which only chaos allows.
-            tuning: if rng.chance(0.5) && matches!(trouble, Trouble::Chaos | Trouble::Upheaval) {
-                Tuning::Cramped
-            } else {
-                Tuning::Shipped
-            },
+            // Cramped limits make calls fail, which not every trouble allows.
+            tuning: if rng.chance(0.5) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
         }
     }
 }

@@ -9,7 +9,7 @@ use super::{Nemesis, Snare, millis};
 
 pub type Fault = fn(&Nemesis, NodeId, NodeId);
 
-const FAULTS: [Fault; 29] = [
+pub const FAULTS: [Fault; 29] = [
     Nemesis::kill,
     Nemesis::power_cut,
     Nemesis::power_cut_mid_write,

@@ -7,7 +7,10 @@
 use baton_wire::NodeId;
 use baton_world::Weather;
 
-use super::{Nemesis, Snare, chaos::Fault};
+use super::{
+    Nemesis, Snare,
+    chaos::{FAULTS, Fault},
+};
 
 /// Each of these changes some group's members, or is soon made good by doing so.
 const MOVES: [Fault; 6] = [
@@ -33,9 +36,11 @@ const LAGS: [Fault; 9] = [
 ];
 
 impl Nemesis {
-    pub(super) async fn upheaval(&self) {
+    /// `extras` is how many kinds of fault to borrow from chaos.
+    pub(super) async fn upheaval(&self, extras: usize) {
         let mut faults = vec![self.pick(&MOVES), self.pick(&MOVES)];
         faults.extend((0..1 + self.below(3)).map(|_| self.pick(&LAGS)));
+        faults.extend((0..extras).map(|_| self.pick(&FAULTS)));
         let (end, gap) = (self.world.now() + self.duration(1500..9000), self.pick(&[400, 1500]));
         let linger = self.pick(&[0.0, 0.1, 1.0]);
         self.world.set_weather(Weather { linger, ..Weather::default() });

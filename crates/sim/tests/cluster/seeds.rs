@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use baton_sim::{Plan, UPHEAVALS, run};
+use baton_sim::{Plan, TURMOILS, UPHEAVALS, run};
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -23,6 +23,11 @@ fn some_fixed_and_some_fresh_upheavals_pass() {
     let count = UPHEAVALS.end - UPHEAVALS.start;
     let fresh = (0..4).map(|index| UPHEAVALS.start + RandomState::new().hash_one(index) % count);
     pass(UPHEAVALS.take(12).chain(fresh));
+}
+
+#[test]
+fn some_turmoils_pass() {
+    pass(TURMOILS.take(8));
 }
 
 #[test]
