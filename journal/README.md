@@ -33,6 +33,7 @@ their subject lines.
 **Back in seconds**
 
 - [Noticing a dead leader](noticing-a-dead-leader.md), and [what its successor may show at once](calm-reads-after-a-death.md)
+- [Not waiting for the mount that died with the leader](the-mount-that-died-with-the-leader.md)
 - [Detours to a leader](detours-to-a-leader.md), and [connections after a partition](connections-after-a-partition.md)
 - [Repair has no plan](repair-from-the-map.md), and [evening out](evening-out.md)
 - [Damaged metadata is set aside and rebuilt](damaged-metadata.md)

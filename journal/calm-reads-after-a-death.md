@@ -25,7 +25,7 @@ no tasks and led asset directories was killed. One run each:
 | calm reads | 203 ms | 624 ms |
 | calm reads, and an election as soon as a connection breaks | 195 ms | 390 ms |
 
-**What still waits 2.1 s:** every change on the dead leader's shards, and reads of what had just changed. So when that node
-led the output directory or the manifest, about one death in four on eight nodes, every task still stalls once. Closing that
-needs a logged promise that nobody has a token for a busy directory *or for the files just made in it*, and a lease that stops
-the old leader answering for them. We did not build it: it touches every create, and the stall is within the 4 s target.
+**What still waited 2.1 s:** every change on the dead leader's shards, and reads of what had just changed. So when that node
+led the output directory or the manifest, about one death in four on eight nodes, every task still stalled once. We thought that
+closing this needed a logged promise that *nobody* has a token, and a lease on the old leader's clock.
+[It needed less](the-mount-that-died-with-the-leader.md).

@@ -7,7 +7,7 @@
 //! | To follow | read |
 //! |---|---|
 //! | the window, notices and being fenced | `session` |
-//! | a request to a shard, and its retries | `request`, `detour`, `patience` |
+//! | a request to a shard, and its retries | `request`, `detour`, `doubt`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
 //! | a restart of the daemon under open files | `handover` |
@@ -17,6 +17,7 @@ mod buffer;
 mod cache;
 mod commit;
 mod detour;
+mod doubt;
 mod files;
 mod handover;
 mod kernel;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Gate, Signal, race};
+use baton_host::{Either, Gate, Signal, Time, race};
 use baton_wire::{
     Errno, Ino, NodeId, SessionId, ShardId,
     fs::Attr,
@@ -34,7 +34,9 @@ const COMMITS_MAX: u64 = 128;
 /// One session's numbering of its changes to one shard.
 pub(crate) struct Channel {
     session: SessionId,
-    shard: ShardId,
+    pub(crate) shard: ShardId,
+    /// When a request last ended, or the leader was last doubted.
+    pub(crate) quiet_since: Cell<Time>,
     next_seq: Cell<u64>,
     unanswered: RefCell<BTreeSet<u64>>,
     abandoned_below: Cell<u64>,
@@ -125,6 +127,7 @@ impl Client {
             Rc::new(Channel {
                 session,
                 shard,
+                quiet_since: Cell::default(),
                 next_seq: Cell::new(1),
                 unanswered: RefCell::default(),
                 abandoned_below: Cell::new(1),
@@ -261,7 +264,7 @@ impl Client {
         let replaced = || self.0.map.changed().until(|| self.leader(channel.shard) != leader);
         if let Some(node) = leader.filter(|_| self.usable_session().is_some()) {
             let reply = self.send_to_leader(channel.shard, node, request, ATTEMPT);
-            match race(reply, replaced()).await {
+            match race(self.await_or_doubt(channel, node, reply), replaced()).await {
                 Either::Left(Ok(Ok(answer))) => {
                     let mut session = self.0.session.borrow_mut();
                     session.expiry = session.expiry.max(answer.expiry);

@@ -12,7 +12,7 @@ use std::{
 
 use baton_host::{Either, Host, Task, Time, race};
 use baton_rpc::Rpc;
-use baton_wire::{Address, ReplicaId, Role, council::DiskRolledBack};
+use baton_wire::{Address, NodeId, ReplicaId, Role, council::DiskRolledBack};
 use futures::FutureExt;
 
 use crate::{
@@ -180,16 +180,21 @@ impl<M: Machine> Engine<M> {
             if replica.node.borrow_mut().call_back(peer.node) {
                 self.flush_soon();
             }
-            let Some(turn) = replica.node.borrow_mut().lose_contact(peer.node) else { continue };
-            let (engine, replica) = (self.clone(), replica.clone());
-            self.host().spawn(async move {
-                engine.host().sleep(turn).await;
-                if replica.is_running() {
-                    replica.node.borrow_mut().take_turn();
-                    engine.flush();
-                }
-            });
+            self.give_up_on(replica, peer.node);
         }
+    }
+
+    /// If the replica follows a leader on that node, it stands for election when its turn comes.
+    pub fn give_up_on(self: &Rc<Self>, replica: &Rc<Replica<M>>, node: NodeId) {
+        let Some(turn) = replica.node.borrow_mut().lose_contact(node) else { return };
+        let (engine, replica) = (self.clone(), replica.clone());
+        self.host().spawn(async move {
+            engine.host().sleep(turn).await;
+            if replica.is_running() {
+                replica.node.borrow_mut().take_turn();
+                engine.flush();
+            }
+        });
     }
 
     /// Any replica here may have forgotten a vote, so none runs again (I8). The agent has the disk

@@ -146,6 +146,14 @@ impl<M: Machine> Group<M> {
         self.drive(Node::campaign);
     }
 
+    /// That node has failed to answer a call. If it leads and has sent no heartbeat either, this
+    /// replica acts as if their connection had broken.
+    pub fn give_up_on(&self, node: NodeId) {
+        if self.replica.is_running() && self.replica.node.borrow().misses_leader() {
+            self.engine.give_up_on(&self.replica, node);
+        }
+    }
+
     /// The applied index, and a hash of the table as of that index. It reads the whole table.
     pub async fn digest(&self) -> (u64, u64) {
         let (applied, view) = (self.applied(), self.table().view());

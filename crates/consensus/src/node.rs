@@ -66,6 +66,8 @@ pub(crate) struct Node {
     eager_until: u64,
     /// Its leader's connection has broken, and it will stand unless another does first.
     awaits_turn: bool,
+    /// The tick at which it last heard from a leader.
+    led_at: u64,
 
     pub wanted: Wanted,
     /// While leading: the tick until which each peer counts as answering.
@@ -124,6 +126,7 @@ impl Node {
             election_ticks: ELECTION_TICKS.start,
             eager_until: 0,
             awaits_turn: false,
+            led_at: 0,
             wanted: Wanted::default(),
             heard: Map::default(),
             earlier_commit: 0,

@@ -170,6 +170,14 @@ impl Leases {
     pub fn settled_through(&self, map: &ClusterMap, now: Time) -> u64 {
         self.sessions.values().map(|lease| lease.settled_through(now)).fold(map.version, u64::min)
     }
+
+    /// The node that holds that version back most, and what it would be without that node.
+    pub fn settled_but_for_one(&self, map: &ClusterMap, now: Time) -> Option<(NodeId, u64)> {
+        let all = self.sessions.iter().map(|(id, lease)| (lease.settled_through(now), id.node));
+        let (_, straggler) = all.clone().min()?;
+        let others = all.filter(|(_, node)| *node != straggler).map(|(version, _)| version);
+        Some((straggler, others.fold(map.version, u64::min)))
+    }
 }
 
 impl Lease {

@@ -15,6 +15,7 @@
 mod council;
 mod leader;
 mod mount;
+mod promise;
 #[cfg(test)]
 mod tests;
 
@@ -76,6 +77,20 @@ pub enum Rule {
     ExpiryInAnnouncements,
     /// An expired session's tokens are void only when the notice has settled.
     SettleExpiry,
+    /// A leader logs that it withholds the value from a mount only while that one has no token.
+    PromiseOnlyIfUnheld,
+    /// Only a leader whose notice has settled can know that.
+    PromiseOnlyWhenServing,
+    /// No leader grants what is withheld.
+    GrantNothingWithheld,
+    /// Nor does it show it to that mount without a quorum's confirmation.
+    ConfirmWhatIsWithheld,
+    /// A promise binds from its proposal on.
+    HonourPromiseInFlight,
+    /// It ends only by another entry in the log.
+    LiftPromiseInLog,
+    /// A new leader relies on it only when its notice has settled for everyone else.
+    OthersSettleFirst,
 }
 
 /// What may happen in a run, each at most once.
@@ -93,6 +108,8 @@ pub struct Tokens {
     /// The mount that reads and caches. A stale read has one victim, and the other mount's tokens
     /// could only make leaders wait, so it is enough to try each in turn.
     pub caching: Who,
+    /// The mount that leaders may withhold the value from.
+    pub withheld_from: Option<Who>,
     pub faults: Vec<Fault>,
     pub without: Option<Rule>,
 }
@@ -128,6 +145,7 @@ pub enum Action {
     Council(council::Action),
     Leader(Term, leader::Action),
     Mount(Who, mount::Action),
+    Promise(Term, promise::Action),
 }
 
 impl Tokens {
@@ -165,6 +183,7 @@ impl Model for Tokens {
         actions.extend(council::ACTIONS.map(Action::Council));
         for term in 0..=state.term {
             actions.extend(leader::ACTIONS.map(|action| Action::Leader(term, action)));
+            actions.extend(promise::ACTIONS.map(|action| Action::Promise(term, action)));
         }
         actions.extend(mount::READING.map(|action| Action::Mount(self.caching, action)));
         actions.extend(
@@ -178,6 +197,7 @@ impl Model for Tokens {
             Action::Council(action) => self.council_step(&mut state, action),
             Action::Leader(term, action) => self.leader_step(&mut state, term, action),
             Action::Mount(who, action) => self.mount_step(&mut state, who, action),
+            Action::Promise(term, action) => self.promise_step(&mut state, term, action),
         }?;
         for (term, leader) in state.leaders.iter_mut().enumerate() {
             leader.forget_what_cannot_matter(term < state.term);
@@ -206,6 +226,13 @@ impl Model for Tokens {
                 |model: &Self, state: &State| {
                     let happened = |fault: &Fault| state.council.has_had(*fault);
                     state.cached(model.caching) == Some(true) && model.faults.iter().all(happened)
+                },
+            ),
+            Property::sometimes(
+                "with a promise, a new leader makes the change before its notice has settled",
+                |model: &Self, state: &State| {
+                    let [old, new] = &state.leaders;
+                    model.withheld_from.is_none() || !old.value && new.value && !new.is_serving
                 },
             ),
         ]

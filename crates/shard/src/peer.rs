@@ -73,7 +73,7 @@ pub enum Fate {
     },
 }
 
-/// Asks a node whether it is fit to lead.
+/// Asks a node whether it is fit to lead. Any answer also shows that it is alive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer;
 call!(604, Shard, Offer => bool);

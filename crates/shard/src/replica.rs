@@ -1,21 +1,31 @@
 //! One replica of one shard. It makes a [`Leader`] for each term that it wins, and ends it with
 //! the term.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_consensus::Group;
 use baton_host::Task;
+use baton_rpc::Rpc;
 use baton_wire::{ReplicaId, ShardId, shard::Refusal};
 
 use crate::{
     leader::{Leader, Surroundings},
+    peer::Offer,
     state::ShardMachine,
 };
+
+const LEADER_ANSWERS_WITHIN: Duration = Duration::from_millis(250);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Replica {
     pub id: ReplicaId,
     pub group: Group<ShardMachine>,
     office: Rc<RefCell<Option<Office>>>,
+    is_checking_leader: Rc<Cell<bool>>,
     _watcher: Task,
 }
 
@@ -42,7 +52,25 @@ impl Replica {
         }
         let (host, office) = (around.rpc.host().clone(), Rc::default());
         let _watcher = host.spawn_owned(watch(around, shard, group.clone(), Rc::clone(&office)));
-        Self { id, group, office, _watcher }
+        Self { id, group, office, is_checking_leader: Rc::default(), _watcher }
+    }
+
+    /// Calls the leader, because a mount doubts that it is alive.
+    pub fn check_leader(&self, rpc: &Rpc) {
+        let Some(node) = self.group.leader().filter(|node| *node != self.id.node) else { return };
+        if self.is_checking_leader.replace(true) {
+            return;
+        }
+        let (rpc, group, is_checking) =
+            (rpc.clone(), self.group.clone(), self.is_checking_leader.clone());
+        rpc.host().clone().spawn(async move {
+            let again_at = rpc.host().now() + CHECK_EVERY;
+            if rpc.call(node, &Offer, LEADER_ANSWERS_WITHIN).await.is_err() {
+                group.give_up_on(node);
+            }
+            rpc.host().sleep_until(again_at).await;
+            is_checking.set(false);
+        });
     }
 
     pub fn leader(&self) -> Result<Rc<Leader>, Refusal> {

@@ -10,7 +10,7 @@ use baton_wire::{
     audit::{Digest, Explain, GetBusy, Locate, Scan},
     council::DiskFailed,
     map::{ClusterMap, ShardInfo},
-    shard::{Ask, Condemn, Detour, Header, Refusal, ResignShards, Submit},
+    shard::{Ask, Condemn, Detour, Doubt, Header, Refusal, ResignShards, Submit},
     timing::HOLD,
     token::RecallWrite,
 };
@@ -123,6 +123,11 @@ impl ShardRole {
                 let reply = rpc.call(detour.leader, &Relayed(detour), HOLD * 2).await;
                 reply.unwrap_or(Err(Refusal::Unavailable))
             }
+        });
+
+        let role = self.clone();
+        self.around.rpc.listen(move |_, Doubt { shard }| {
+            role.replicas.borrow().get(&shard).inspect(|it| it.check_leader(&role.around.rpc));
         });
 
         let role = self.clone();

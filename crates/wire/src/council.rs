@@ -86,6 +86,22 @@ pub struct Announce {
 }
 call!(103, Council, Announce => Led<Option<u64>>);
 
+/// Goes with an [`Announce`]. The reply comes once that notice has settled for the sessions of
+/// all nodes but one, and is `None` if a later term has been announced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindStraggler {
+    pub shard: ShardId,
+    pub term: u64,
+}
+call!(130, Council, FindStraggler => Led<Option<Straggler>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Straggler {
+    pub node: NodeId,
+    /// As in the reply to [`Announce`].
+    pub expiry: u64,
+}
+
 /// A recall has not reached this session. The reply comes once every read token that it was
 /// granted before the first request with this `nonce` was sent is void. It is the latest expiry
 /// number, which the session may have known while it used them (I3).

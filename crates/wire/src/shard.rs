@@ -4,12 +4,14 @@
 //! its predecessor had logged as calm: their last change was applied there and was in its sender's
 //! caches. So a mount that is inside its window and has heard of no later term knows that no later
 //! leader has shown anyone anything newer, and can believe an answer that no quorum confirmed.
+//! The exception is what the log promises to withhold from that very mount. No leader answers it
+//! about those things without a quorum, so a new one need not wait for it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, call,
+    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, call, cast,
     fs::{
         Attr, Caller, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode, SetAttr,
         Timestamp, XattrMode,
@@ -278,6 +280,14 @@ pub struct Detour {
     pub request: Request,
 }
 call!(203, Shard, Detour => Result<Answer, Refusal>);
+
+/// A mount tells a shard's members that the leader is late with an answer. They call it themselves,
+/// so that a silent death is noticed before an election timeout.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Doubt {
+    pub shard: ShardId,
+}
+cast!(204, Doubt);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

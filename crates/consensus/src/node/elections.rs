@@ -17,6 +17,8 @@ pub const LOYAL_TICKS: usize = 5;
 /// counted, not read from a clock, so a process that was paused or starved does not wake up
 /// believing that its leader has gone.
 pub const ELECTION_TICKS: Range<usize> = 7..11;
+/// A leader that has also left a call unanswered is given up on after this many.
+const MISSED_TICKS: u64 = 2;
 /// When a leader's process dies, its followers all hear of it at once. They stand in turn, so as
 /// not to split the vote: the first when the others have had time to hear, the rest at intervals.
 const FIRST_TURN: Duration = Duration::from_millis(5);
@@ -54,6 +56,15 @@ impl Node {
             self.raw.ping();
         }
         is_due
+    }
+
+    /// Whether a busy leader would have been heard from by now.
+    pub fn misses_leader(&self) -> bool {
+        self.ticks >= self.led_at + MISSED_TICKS
+    }
+
+    pub(super) fn note_leader(&mut self, pace: Pace) {
+        (self.pace, self.led_at) = (pace, self.ticks);
     }
 
     pub fn take_turn(&mut self) {

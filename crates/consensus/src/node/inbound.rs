@@ -42,8 +42,8 @@ impl Node {
         }
         match message {
             _ if term < self.term() => {}
-            Raft::Heartbeat { dozing: true, .. } => self.pace = Pace::Dozing,
-            Raft::Heartbeat { .. } | Raft::Append { .. } => self.pace = Pace::Busy,
+            Raft::Heartbeat { dozing: true, .. } => self.note_leader(Pace::Dozing),
+            Raft::Heartbeat { .. } | Raft::Append { .. } => self.note_leader(Pace::Busy),
             _ => {}
         }
         let wants_no_answer = matches!(message, Raft::Heartbeat { answer: false, .. });

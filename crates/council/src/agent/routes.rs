@@ -53,6 +53,7 @@ impl Agent {
         routes.add(&[Role::Mount], Leader::leave);
         routes.add(ANYONE, Leader::need_trio);
         routes.add(&[Role::Shard], Leader::announce);
+        routes.add(&[Role::Shard], Leader::find_straggler);
         routes.add(&[Role::Shard], Leader::revoke);
         routes.add(&[Role::Shard], Leader::report_seats);
         routes.add(&[Role::Store], Leader::report_complete);

@@ -115,6 +115,10 @@ impl Leader {
             self.settling.until(|| self.awaited.get() > self.settled.get()).await;
             let now = self.host().now();
             let settled = self.leases.borrow().settled_through(self.council.state().map(), now);
+            let nearly = self.leases.borrow().settled_but_for_one(self.council.state().map(), now);
+            if self.nearly_settled.replace(nearly) != nearly {
+                self.settling.notify();
+            }
             if settled > self.settled.get() {
                 self.settled.set(settled);
                 self.settling.notify();

@@ -18,7 +18,7 @@ use std::{
 use baton_consensus::{Group, NotLeader};
 use baton_host::{Host, Signal};
 use baton_rpc::Rpc;
-use baton_wire::{admin::Denied, council::Usage};
+use baton_wire::{NodeId, admin::Denied, council::Usage};
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, Shared},
@@ -54,9 +54,11 @@ pub struct Leader {
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
     settled: Cell<u64>,
+    /// Notices up to this version have settled for all but this node's sessions.
+    nearly_settled: Cell<Option<(NodeId, u64)>>,
     /// The latest version that anyone is waiting for to settle.
     awaited: Cell<u64>,
-    /// Notified when either of those two rises.
+    /// Notified when any of those three changes.
     settling: Signal,
     /// How long it has been since anyone was missed.
     calm_for: Cell<Duration>,
@@ -81,6 +83,7 @@ impl Leader {
             progress,
             gathering,
             settled,
+            nearly_settled: Cell::new(None),
             awaited,
             settling,
             calm_for,

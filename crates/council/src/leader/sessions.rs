@@ -6,7 +6,7 @@ use baton_consensus::NotLeader;
 use baton_host::{Map, Set, Time};
 use baton_wire::{
     NodeId, SessionId,
-    council::{Announce, Join, Joined, Leave, Renew, Renewal, Revoke},
+    council::{Announce, FindStraggler, Join, Joined, Leave, Renew, Renewal, Revoke, Straggler},
     timing::LEASE,
 };
 
@@ -105,6 +105,23 @@ impl Leader {
             self.settle(notice).await;
         }
         Ok((latest() == Some(term)).then(|| self.council.state().map().expiry))
+    }
+
+    /// It relies on the [`Announce`] that goes with it, to log the notice and have it watched.
+    pub async fn find_straggler(
+        self: Rc<Self>,
+        _: NodeId,
+        ask: FindStraggler,
+    ) -> Answer<Option<Straggler>> {
+        let FindStraggler { shard, term } = ask;
+        let latest = |state: &State| state.map().shards.get(&shard).map(|info| info.term);
+        self.council.until(|state| latest(state) >= Some(term)).await;
+        let notice = self.council.state().announced_at.get(&shard).copied().ok_or(NotLeader)?;
+        let straggler = || self.nearly_settled.get().filter(|(_, version)| *version >= notice);
+        self.settling.until(|| straggler().is_some() || self.settled.get() >= notice).await;
+        let state = self.council.state();
+        let straggler = straggler().filter(|_| latest(&state) == Some(term));
+        Ok(straggler.map(|(node, _)| Straggler { node, expiry: state.map().expiry }))
     }
 
     pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<u64> {

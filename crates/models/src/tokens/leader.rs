@@ -3,6 +3,7 @@
 use super::{
     Change, Fault, READER, Rule, State, Term, Tokens, WRITER, Who,
     mount::{Answer, Query},
+    promise::Promise,
     when,
 };
 
@@ -59,7 +60,8 @@ pub struct Leader {
     /// The log says that the value has not changed since a calm mark.
     pub is_calm: bool,
     pub holders: [Holder; 2],
-    has_fence: bool,
+    pub has_fence: bool,
+    pub promise: Promise,
     is_proposing: bool,
     writer_is_ahead: bool,
 }
@@ -67,7 +69,7 @@ pub struct Leader {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Holder {
     pub taking: Option<Taking>,
-    holds: bool,
+    pub holds: bool,
     /// It has a grant with a later serial than the recall or revocation.
     was_granted_again: bool,
 }
@@ -97,7 +99,7 @@ impl Tokens {
                 state.new_was_seen |= leader.value;
             }
             Action::Propose => {
-                when(leader.is_serving && can_commit && state.change == Change::Sent)?;
+                when(leader.may_change() && can_commit && state.change == Change::Sent)?;
                 when(!leader.value && !leader.is_proposing)?;
                 when(!leader.holders[READER].holds || !self.obeys(Rule::RecallFirst))?;
                 leader.is_proposing = true;
@@ -134,7 +136,9 @@ impl Tokens {
                 let applies = change_survives && leader.is_proposing && !leader.has_fence;
                 let (value, has_fence) = (leader.value || applies, leader.has_fence);
                 let is_calm = leader.is_calm && !applies;
-                state.leaders[1] = Leader { value, is_calm, has_fence, ..Leader::default() };
+                let promise = leader.promise.inherited();
+                state.leaders[1] =
+                    Leader { value, is_calm, has_fence, promise, ..Leader::default() };
                 state.term = 1;
             }
             Action::Announce => {
@@ -152,22 +156,21 @@ impl Tokens {
     }
 
     fn may_show(&self, leader: &Leader) -> bool {
-        leader.is_serving || leader.is_calm || !self.obeys(Rule::ShowOnlyWhatIsCalm)
+        leader.may_change() || leader.is_calm || !self.obeys(Rule::ShowOnlyWhatIsCalm)
     }
 
     fn answer(&self, state: &mut State, term: Term, who: Who) -> Option<()> {
         let leader = &mut state.leaders[term];
         let query: &mut Query = state.mounts[who].query.as_mut()?;
-        when(
-            self.may_show(leader)
-                && query.answer.is_none()
-                && (!query.confirm || term == state.term),
-        )?;
+        let is_withheld = self.withholds(leader, who);
+        let confirms = query.confirm || is_withheld && self.obeys(Rule::ConfirmWhatIsWithheld);
+        when(self.may_show(leader) && query.answer.is_none() && (!confirms || term == state.term))?;
         when(!(who == WRITER && leader.has_fence))?;
         when(!query.knew_expiry || leader.has_fence || !self.obeys(Rule::ExpiryInRequests))?;
 
         let is_pinned = leader.is_proposing && self.obeys(Rule::GrantNothingMeanwhile);
-        let granted = !query.confirm && !is_pinned;
+        let is_refused = is_withheld && self.obeys(Rule::GrantNothingWithheld);
+        let granted = !query.confirm && !is_pinned && !is_refused;
         let holder = &mut leader.holders[who];
         holder.holds |= granted;
         holder.was_granted_again |= granted && holder.taking.is_some();

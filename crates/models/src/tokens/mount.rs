@@ -183,7 +183,7 @@ impl Tokens {
         state.change = match state.change {
             Change::Unsent => Change::Sent,
             Change::Sent => {
-                when(state.leaders.iter().any(|leader| leader.is_serving && leader.value))?;
+                when(state.leaders.iter().any(|leader| leader.may_change() && leader.value))?;
                 self.void(mount);
                 Change::Answered
             }

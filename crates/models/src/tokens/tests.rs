@@ -6,13 +6,13 @@ use crate::{refute, verify};
 #[test]
 fn safe_for_a_reader_through_changes_of_both_leaders() {
     let faults = vec![Revocation, NewShardLeader, NewCouncilLeader];
-    verify(Tokens { caching: READER, faults, without: None });
+    verify(Tokens { caching: READER, faults, withheld_from: None, without: None });
 }
 
 #[test]
 fn safe_for_a_reader_through_an_expiry() {
     for faults in [vec![Expiry, NewShardLeader], vec![Expiry, NewCouncilLeader, Revocation]] {
-        verify(Tokens { caching: READER, faults, without: None });
+        verify(Tokens { caching: READER, faults, withheld_from: None, without: None });
     }
 }
 
@@ -21,6 +21,7 @@ fn safe_for_the_writer_through_a_change_of_shard_leader() {
     verify(Tokens {
         caching: WRITER,
         faults: vec![NewShardLeader, NewCouncilLeader],
+        withheld_from: None,
         without: None,
     });
 }
@@ -28,7 +29,7 @@ fn safe_for_the_writer_through_a_change_of_shard_leader() {
 #[test]
 fn safe_for_the_writer_through_the_other_faults() {
     let faults = vec![Revocation, NewCouncilLeader, Expiry];
-    verify(Tokens { caching: WRITER, faults, without: None });
+    verify(Tokens { caching: WRITER, faults, withheld_from: None, without: None });
 }
 
 #[test]
@@ -58,9 +59,36 @@ fn every_rule_is_needed() {
     for (rule, caching, faults, broken) in cases {
         print!("without {rule:?}, ");
         assert_eq!(
-            refute(Tokens { caching, faults, without: Some(rule) }),
+            refute(Tokens { caching, faults, withheld_from: None, without: Some(rule) }),
             Some(broken),
             "{rule:?}"
         );
+    }
+}
+
+#[test]
+fn safe_when_the_value_is_withheld_from_either_mount() {
+    for (caching, who) in [(READER, READER), (READER, WRITER), (WRITER, WRITER)] {
+        let faults = vec![NewShardLeader];
+        verify(Tokens { caching, faults, withheld_from: Some(who), without: None });
+    }
+}
+
+#[test]
+fn every_rule_of_withholding_is_needed() {
+    let cases = [
+        (PromiseOnlyIfUnheld, READER),
+        (PromiseOnlyWhenServing, READER),
+        (GrantNothingWithheld, READER),
+        (ConfirmWhatIsWithheld, READER),
+        (HonourPromiseInFlight, READER),
+        (LiftPromiseInLog, READER),
+        (OthersSettleFirst, WRITER),
+    ];
+    for (rule, who) in cases {
+        print!("without {rule:?}, ");
+        let (faults, withheld_from) = (vec![NewShardLeader], Some(who));
+        let model = Tokens { caching: READER, faults, withheld_from, without: Some(rule) };
+        assert_eq!(refute(model), Some(NO_STALE_READ), "{rule:?}");
     }
 }

@@ -5,13 +5,15 @@
 //! state in two ways: the old leader may not have applied its last entries, and a mount's caches
 //! may not yet reflect its own last changes. A serving leader therefore logs, now and then, an
 //! index up to which neither is so. An inode that has not changed since that index is *calm*.
+//!
+//! When only one mount has yet to hear of the term, `withholding` allows more.
 
 use std::{rc::Rc, time::Duration};
 
 use baton_wire::{shard::Refusal, token::Token};
 
 use super::{Leader, Phase};
-use crate::state::{Command, draft::Draft, inode::Inode};
+use crate::state::{Command, inode::Inode};
 
 /// While changes flow, one of them carries a mark this often.
 const RIDE_EVERY: Duration = Duration::from_millis(50);
@@ -20,21 +22,26 @@ const MARK_AFTER: Duration = Duration::from_millis(500);
 
 impl Leader {
     pub(super) fn may_show(&self, inode: &Inode) -> bool {
-        self.phase.get() == Phase::Serving || inode.changed_at <= self.records().calm_through()
+        match self.phase.get() {
+            Phase::Serving => true,
+            Phase::Straggling(node) if self.records().promise(inode, node).is_some() => true,
+            _ => inode.changed_at <= self.records().calm_through(),
+        }
     }
 
-    /// Whether all that the draft has read may be shown. A name is as calm as its directory.
-    pub(super) fn may_show_all(&self, draft: &Draft) -> bool {
+    /// A name is as calm as its directory.
+    pub(super) fn may_show_all(&self, tokens: &[Token]) -> bool {
         self.phase.get() == Phase::Serving
-            || draft.footprint.tokens().all(|(Token::Inode(ino) | Token::Name(ino, _))| {
-                self.records().inode(*ino).is_some_and(|inode| self.may_show(&inode))
+            || tokens.iter().all(|token| {
+                self.records().inode(token.ino()).is_some_and(|inode| self.may_show(&inode))
             })
     }
 
     /// A mark for the change that is about to be proposed, if one is due.
     pub(super) fn calm_mark(&self) -> Option<u64> {
         let now = self.host().now();
-        (now - self.calm_marked_at.get() >= RIDE_EVERY).then(|| {
+        let is_due = now - self.calm_marked_at.get() >= RIDE_EVERY;
+        (is_due && self.phase.get() == Phase::Serving).then(|| {
             self.calm_marked_at.set(now);
             self.calm_through()
         })

@@ -26,6 +26,8 @@ pub struct Report<'a> {
     now: Time,
     inline_left: u64,
     facts: Facts,
+    /// What would have been granted, but for a promise to withhold it.
+    pub withheld: Vec<Ino>,
 }
 
 impl<'a> Report<'a> {
@@ -40,6 +42,7 @@ impl<'a> Report<'a> {
             now,
             inline_left: UNASKED_INLINE_MAX,
             facts: Facts::default(),
+            withheld: Vec::new(),
         }
     }
 
@@ -89,6 +92,7 @@ impl<'a> Report<'a> {
     ///
     /// Even in a busy directory most entries are at rest, so they are granted.
     pub fn page(&mut self, dir: &Inode, after: u64, limit: usize) {
+        self.note_reader(dir);
         self.view(dir);
         let mut found = self.records.entries(dir.attr.ino, after, limit + 1);
         let last = found.len() <= limit;
@@ -138,22 +142,45 @@ impl<'a> Report<'a> {
         self.leader.suspects.shown(inode);
         !inode.is_in_doubt()
             && self.records.other_writer(inode, self.session).is_none()
-            && self.grant(Token::Inode(inode.attr.ino))
+            && self.grant(inode, Token::Inode(inode.attr.ino))
     }
 
     fn grant_name(&mut self, dir: &Inode, name: &Name) -> bool {
-        !dir.is_name_in_doubt(name.cookie()) && self.grant(Token::Name(dir.attr.ino, name.clone()))
+        !dir.is_name_in_doubt(name.cookie())
+            && self.grant(dir, Token::Name(dir.attr.ino, name.clone()))
     }
 
-    fn grant(&mut self, token: Token) -> bool {
-        let mut tokens = self.leader.tokens.borrow_mut();
-        let granted = self.may_grant
-            && tokens.can_grant(&token, self.session)
-            && self.leader.heat.borrow_mut().favours(&token, self.session, self.now);
-        if granted {
-            tokens.grant(token, self.session, self.serial);
+    /// `inode` is the token's own, or its directory.
+    fn grant(&mut self, inode: &Inode, token: Token) -> bool {
+        let (leader, ino) = (self.leader, inode.attr.ino);
+        let is_due = self.may_grant
+            && leader.tokens.borrow().can_grant(&token, self.session)
+            && leader.heat.borrow_mut().favours(&token, self.session, self.now);
+        if !is_due {
+            return false;
         }
-        granted
+        if let Token::Inode(_) = token {
+            self.note_reader(inode);
+        }
+        if leader.withholds(inode, self.session.node) && !cfg!(sabotage = "promise") {
+            // One name is no reason to give up the promise for a contended directory.
+            let heat = leader.heat.borrow();
+            let is_worth_lifting = !heat.has_rivals(ino, self.now)
+                || heat.is_read_here(ino, self.now)
+                || self.session.node != leader.host().node();
+            if is_worth_lifting && !self.withheld.contains(&ino) {
+                self.withheld.push(ino);
+            }
+            return false;
+        }
+        leader.tokens.borrow_mut().grant(token, self.session, self.serial);
+        true
+    }
+
+    fn note_reader(&self, inode: &Inode) {
+        if self.session.node == self.leader.host().node() {
+            self.leader.heat.borrow_mut().read_here(inode.attr.ino, self.now);
+        }
     }
 
     fn is_contended(&self, dir: &Inode) -> bool {

@@ -41,6 +41,7 @@ struct Heat {
     /// How often each session has been refused since the last change.
     asks: Map<SessionId, u32>,
     wanted_at: Option<Time>,
+    read_here_at: Option<Time>,
 }
 
 impl Heat {
@@ -75,6 +76,22 @@ impl HeatMap {
     /// Notes that someone had to wait for a file's writer.
     pub fn wanted(&mut self, ino: Ino, now: Time) {
         self.0.entry(Token::Inode(ino)).or_default().wanted_at = Some(now);
+    }
+
+    /// Notes that the mount on the leader's own node has listed this, or has earned its token.
+    pub fn read_here(&mut self, ino: Ino, now: Time) {
+        if let Some(heat) = self.0.get_mut(&Token::Inode(ino)).filter(|it| it.has_rivals(now)) {
+            heat.read_here_at = Some(now);
+        }
+    }
+
+    pub fn is_read_here(&self, ino: Ino, now: Time) -> bool {
+        let read_at = self.0.get(&Token::Inode(ino)).and_then(|heat| heat.read_here_at);
+        read_at.is_some_and(|read_at| now - read_at < QUIET)
+    }
+
+    pub fn has_rivals(&self, ino: Ino, now: Time) -> bool {
+        self.0.get(&Token::Inode(ino)).is_some_and(|heat| heat.has_rivals(now))
     }
 
     pub fn is_contended(&self, token: &Token, now: Time) -> bool {

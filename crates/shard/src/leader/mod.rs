@@ -15,6 +15,7 @@ mod steering;
 mod submit;
 mod tokens;
 mod waits;
+mod withholding;
 
 use std::{
     cell::{Cell, RefCell},
@@ -26,8 +27,8 @@ use baton_consensus::Group;
 use baton_host::{Host, Map, Signal, Time, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
-    Ino, SessionId, ShardId,
-    council::Announce,
+    Ino, NodeId, SessionId, ShardId,
+    council::{Announce, FindStraggler},
     shard::{Header, Refusal},
 };
 
@@ -77,6 +78,7 @@ pub struct Leader {
     tokens: RefCell<TokenTable>,
     heat: RefCell<HeatMap>,
     recalls: Recalls,
+    proposed: withholding::Proposed,
     transactions: Transactions,
     suspects: Suspects,
     activity: Activity,
@@ -102,6 +104,8 @@ pub struct Leader {
 enum Phase {
     /// Mounts may still trust an earlier leader's tokens.
     Announcing,
+    /// Only this node's mount may.
+    Straggling(NodeId),
     Serving,
     Ended,
 }
@@ -113,6 +117,7 @@ impl Leader {
         term: u64,
         group: Group<ShardMachine>,
     ) -> Rc<Self> {
+        let node = around.rpc.host().node();
         let leader = Rc::new(Self {
             routes: Routes::new(around.rpc.clone(), around.map.clone(), shard),
             rpc: around.rpc,
@@ -124,9 +129,10 @@ impl Leader {
             phase: Cell::new(Phase::Announcing),
             phase_changed: Signal::default(),
             ended: Signal::default(),
-            tokens: RefCell::new(TokenTable::new(around.tokens_max)),
+            tokens: RefCell::new(TokenTable::new(node, around.tokens_max)),
             heat: RefCell::default(),
             recalls: Recalls::default(),
+            proposed: Default::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),
             activity: Activity::default(),
@@ -141,6 +147,7 @@ impl Leader {
             fenced: Signal::default(),
         });
         leader.spawn(leader.clone().take_office());
+        leader.spawn(leader.clone().find_straggler());
         leader.spawn(leader.clone().follow_expiries());
         leader.spawn(leader.clone().steer());
         leader.spawn(leader.clone().report_seats());
@@ -166,6 +173,14 @@ impl Leader {
 
     /// Waits until no mount can use the tokens of an earlier term (I4).
     pub async fn ready(&self) -> Result<(), Refusal> {
+        self.phase_changed
+            .until(|| matches!(self.phase.get(), Phase::Serving | Phase::Ended))
+            .await;
+        self.check()
+    }
+
+    /// Waits until at most one mount can.
+    async fn nearly_ready(&self) -> Result<(), Refusal> {
         self.phase_changed.until(|| self.phase.get() != Phase::Announcing).await;
         self.check()
     }
@@ -192,6 +207,17 @@ impl Leader {
             self.start_chores();
         }
         Ok(())
+    }
+
+    async fn find_straggler(self: Rc<Self>) {
+        let ask = FindStraggler { shard: self.shard, term: self.term };
+        if let Some(straggler) = self.map.council().call(&ask).await {
+            self.know_expiry(straggler.expiry).await;
+            if self.phase.get() == Phase::Announcing {
+                self.phase.set(Phase::Straggling(straggler.node));
+                self.phase_changed.notify();
+            }
+        }
     }
 
     /// Runs a task until it finishes or the term ends.

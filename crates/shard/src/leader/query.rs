@@ -9,7 +9,7 @@ use baton_wire::{
     token::{Stamp, Token},
 };
 
-use super::{Leader, facts::Report, tokens::Sender};
+use super::{Leader, Phase, facts::Report, tokens::Sender};
 use crate::state::{
     Command,
     draft::{Draft, Halt, Stall, verdict},
@@ -23,13 +23,14 @@ impl Leader {
     pub async fn ask(self: Rc<Self>, ask: Ask) -> Result<Answer, Refusal> {
         let session = ask.header.session;
         self.admit(&ask.header).await?;
-        if ask.confirm {
+        // A new leader passes locks on without waiting for every mount to hear of it.
+        if ask.confirm || matches!(ask.query, Query::TestLock { .. }) {
             self.confirm().await?;
         }
-        if let Query::TestLock { .. } | Query::AwaitLock { .. } | Query::KeepAlive { .. } =
-            ask.query
-        {
-            self.ready().await?;
+        match ask.query {
+            Query::TestLock { .. } | Query::AwaitLock { .. } => self.nearly_ready().await?,
+            Query::KeepAlive { .. } => self.ready().await?,
+            _ => {}
         }
         let outcome = match ask.query {
             Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
@@ -48,7 +49,7 @@ impl Leader {
         may_grant: bool,
         query: &Query,
     ) -> Result<Answer, Refusal> {
-        let mut pins = self.pins();
+        let (mut pins, mut is_confirmed, mut has_lifted) = (self.pins(), !may_grant, false);
         loop {
             self.check()?;
             let mut draft = self.rehearsal();
@@ -56,17 +57,28 @@ impl Leader {
                 Err(Stall::Writer(ino, writer)) => self.await_writer(ino, writer).await,
                 Err(Stall::Claimed(ino)) => self.await_claims(ino).await,
                 Err(_) => return Err(Refusal::Unavailable),
-                Ok(_) if !self.may_show_all(&draft) => self.ready().await?,
+                Ok(_) if !self.may_show_all(&draft.footprint.seen) => {
+                    self.phase_changed.wait().await
+                }
+                Ok(_) if !is_confirmed && self.withholds_any(&draft, session.node) => {
+                    self.confirm().await?;
+                    is_confirmed = true;
+                }
                 Ok(found) => {
                     let sender = Sender::keeping_all(session);
                     if self.clear(sender, &draft.footprint, &mut pins).await.is_empty() {
-                        drop(pins);
-                        if let Some(subject) = draft.footprint.seen.first() {
-                            self.activity.count(subject, |tally| tally.queries += 1);
-                        }
+                        pins = self.pins();
                         let mut report = Report::new(self, session, may_grant);
                         let outcome = found.and_then(|()| fill(&mut report, &mut draft, query));
-                        return Ok(report.finish(outcome));
+                        let inos = std::mem::take(&mut report.withheld);
+                        if inos.is_empty() || has_lifted || self.phase.get() != Phase::Serving {
+                            if let Some(subject) = draft.footprint.seen.first() {
+                                self.activity.count(subject, |tally| tally.queries += 1);
+                            }
+                            return Ok(report.finish(outcome));
+                        }
+                        self.propose(Command::Lift { inos }).await?;
+                        (is_confirmed, has_lifted) = (true, true);
                     }
                 }
             }

@@ -12,7 +12,7 @@ use baton_wire::{
 };
 
 use super::{
-    Leader,
+    Leader, Phase,
     coordinator::Coordinator,
     facts::Report,
     tokens::{Moves, Sender},
@@ -26,7 +26,7 @@ use crate::state::{
 impl Leader {
     pub async fn submit(self: Rc<Self>, submit: Submit) -> Result<Answer, Refusal> {
         let (session, seq) = (submit.header.session, submit.seq);
-        self.ready().await?;
+        self.nearly_ready().await?;
         self.admit(&submit.header).await?;
         let receipt = match self.records().receipt(session, seq) {
             Some(receipt) => receipt,
@@ -57,6 +57,12 @@ impl Leader {
             let mut draft = self.rehearsal();
             let stall = change::run(&mut draft, &order).err();
             let footprint = draft.footprint;
+            // Transactions are left until the notice has settled.
+            let is_local = matches!(stall, None | Some(Stall::Writer(..)));
+            if self.phase.get() != Phase::Serving && !(is_local && self.may_carry_out(&footprint)) {
+                self.ready().await?;
+                continue;
+            }
             if matches!(stall, None | Some(Stall::Prepare(_))) {
                 let waited_for = self.clear(sender, &footprint, &mut pins).await;
                 if !waited_for.is_empty() {
@@ -82,7 +88,8 @@ impl Leader {
 
     fn order_for(&self, Submit { header, seq, change }: Submit) -> Order {
         let is_mkdir = matches!(&change, Change::Create { inode, .. } if inode.kind == Kind::Dir);
-        let home = is_mkdir.then(|| self.choose_home()).flatten();
+        let may_spread = is_mkdir && self.phase.get() == Phase::Serving;
+        let home = may_spread.then(|| self.choose_home()).flatten();
         Order {
             session: header.session,
             seq,
@@ -97,6 +104,7 @@ impl Leader {
             },
             cleared: Footprint::default(),
             calm: None,
+            promises: Default::default(),
         }
     }
 
@@ -120,7 +128,7 @@ impl Leader {
     /// Proposes without yielding first, so the footprint is still clear. Gives nothing if the order
     /// turned out to need more.
     async fn log_order(
-        &self,
+        self: &Rc<Self>,
         order: &Order,
         cleared: Footprint,
     ) -> Result<Option<Receipt>, Refusal> {
@@ -131,7 +139,9 @@ impl Leader {
         };
         let (sender, after) = (Sender::keeping_all(order.session), self.group.applied());
         self.tokens.borrow_mut().keep(sender, order.seq, after, &cleared, moves);
-        let order = Order { cleared, calm: self.calm_mark(), ..order.clone() };
+        let promises = self.promises_for(order.session, &cleared);
+        let _proposal = self.proposed.add(&promises);
+        let order = Order { cleared, promises, calm: self.calm_mark(), ..order.clone() };
         Ok(self.propose(Command::Change(Box::new(order))).await?.receipt)
     }
 
@@ -151,6 +161,9 @@ impl Leader {
         session: SessionId,
         Receipt { outcome, subjects }: Receipt,
     ) -> Result<Answer, Refusal> {
+        if !self.may_show_all(&subjects) {
+            self.ready().await?;
+        }
         let shown = Footprint { seen: subjects, ..Footprint::default() };
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use baton_host::Map;
-use baton_wire::{Ino, SessionId, fs::Name, shard::Header, token::Token};
+use baton_wire::{Ino, NodeId, SessionId, fs::Name, shard::Header, token::Token};
 
 use crate::state::draft::Footprint;
 
@@ -74,11 +74,15 @@ struct Ahead {
 type Marks = BTreeSet<(Token, SessionId, u64)>;
 
 pub struct TokenTable {
+    /// The leader's own.
+    node: NodeId,
     capacity: usize,
     count: usize,
     serial: u64,
     /// Each list is sorted by session.
     holders: BTreeMap<Token, Vec<Holder>>,
+    /// Of those, the names that the mount on the leader's own node holds.
+    names_here: BTreeSet<(Token, SessionId)>,
     /// Tokens that must not be granted, and how many requests say so.
     pins: Map<Token, usize>,
     /// Tokens that a session kept through its own change, which its caches may not show yet.
@@ -95,9 +99,11 @@ pub struct TokenTable {
 }
 
 impl TokenTable {
-    pub fn new(capacity: usize) -> Self {
+    pub fn new(node: NodeId, capacity: usize) -> Self {
         let (holders, pins, ahead, telltales, recounts, sessions, swept) = Default::default();
         Self {
+            node,
+            names_here: BTreeSet::new(),
             capacity,
             count: 0,
             serial: 0,
@@ -174,6 +180,9 @@ impl TokenTable {
     pub fn grant(&mut self, token: Token, session: SessionId, serial: u64) {
         let holder = Holder { session, serial, recalled: false };
         self.sessions.entry(session).or_default();
+        if session.node == self.node && matches!(token, Token::Name(..)) {
+            self.names_here.insert((token.clone(), session));
+        }
         let holders = self.holders.entry(token).or_insert_with(|| Vec::with_capacity(1));
         match holders.binary_search_by_key(&session, |holder| holder.session) {
             Ok(at) => holders[at] = holder,
@@ -194,6 +203,9 @@ impl TokenTable {
         self.count -= 1;
         if holders.is_empty() {
             self.holders.remove(token);
+        }
+        if session.node == self.node {
+            self.names_here.remove(&(token.clone(), session));
         }
         let marks = (token.clone(), session, 0)..=(token.clone(), session, u64::MAX);
         while let Some(mark) = self.ahead.range(marks.clone()).next().cloned() {
@@ -225,8 +237,8 @@ impl TokenTable {
     /// `after`. The sender is ahead on what it keeps.
     ///
     /// A kernel that renames moves its cached name to the new one, lifetime and all. So the sender
-    /// becomes a holder of both names if it has anything cached that the rename touches, or if
-    /// the other name is on another shard. That also gives whoever sees either something to recall.
+    /// becomes a holder of both names if it has either cached, or either directory, or if the
+    /// other name is on another shard. That also gives whoever sees either something to recall.
     pub fn keep(
         &mut self,
         sender: Sender,
@@ -237,7 +249,10 @@ impl TokenTable {
     ) {
         let (session, changed) = (sender.session, &footprint.changed);
         let kept = || changed.iter().filter(|token| sender.keeps(token));
-        if rename.is_some_and(|m| m == Moves::Across || kept().any(|t| self.holds(t, session))) {
+        let is_parent =
+            |ino| changed.iter().any(|t| matches!(t, Token::Name(dir, _) if *dir == ino));
+        let has_dentry = || kept().any(|t| is_parent(t.ino()) && self.holds(t, session));
+        if rename.is_some_and(|moves| moves == Moves::Across || has_dentry()) {
             let serial = self.next_serial();
             let names = kept().filter(|token| matches!(token, Token::Name(..)));
             names.for_each(|name| self.grant(name.clone(), session, serial));
@@ -246,8 +261,6 @@ impl TokenTable {
         if held.is_empty() {
             return;
         }
-        let is_parent =
-            |ino| changed.iter().any(|t| matches!(t, Token::Name(dir, _) if *dir == ino));
         let telltales =
             changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
@@ -313,6 +326,29 @@ impl TokenTable {
             .filter(|(token, other, _)| *other != session && self.holds(token, *other))
             .map(|(token, ..)| token.clone())
             .collect()
+    }
+
+    /// Whether the mount on the leader's own node holds the inode or a name in it, or is ahead on
+    /// something that the inode's attributes would betray.
+    pub fn is_held_here(&self, ino: Ino) -> bool {
+        let token = Token::Inode(ino);
+        let mut marks = marks_on(&self.telltales, &token).chain(marks_on(&self.recounts, &token));
+        self.holders_of(&token).any(|session| session.node == self.node)
+            || self.names_held_here(ino).next().is_some()
+            || marks.any(|(by, seq)| by.node == self.node && !self.kept_through(by, seq).is_empty())
+    }
+
+    /// That mount's names in a directory, unless their recall has begun.
+    pub fn names_to_recall_here(&self, dir: Ino) -> Vec<(SessionId, Token)> {
+        let is_new = |(name, session): &&_| self.recalled_from(name).all(|it| it != *session);
+        let names = self.names_held_here(dir).take_while(is_new);
+        names.map(|(name, session)| (*session, name.clone())).collect()
+    }
+
+    fn names_held_here(&self, dir: Ino) -> impl Iterator<Item = &(Token, SessionId)> {
+        let first = (Token::Name(dir, Name(Default::default())), SessionId::default());
+        let names = self.names_here.range(first..).take_while(move |(name, _)| name.ino() == dir);
+        names.filter(|(name, session)| self.holds(name, *session))
     }
 
     pub fn recalled_from(&self, token: &Token) -> impl Iterator<Item = SessionId> {
@@ -392,17 +428,18 @@ impl TokenTable {
     }
 }
 
+fn marks_on(marks: &Marks, token: &Token) -> impl Iterator<Item = (SessionId, u64)> {
+    let first = (!marks.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
+    let from_first = first.into_iter().flat_map(|first| marks.range(first..));
+    from_first.take_while(move |(marked, ..)| marked == token).map(|(_, by, seq)| (*by, *seq))
+}
+
 fn marks_by_others(
     marks: &Marks,
     token: &Token,
     session: SessionId,
 ) -> impl Iterator<Item = (SessionId, u64)> {
-    let first = (!marks.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
-    let from_first = first.into_iter().flat_map(|first| marks.range(first..));
-    from_first
-        .take_while(move |(marked, ..)| marked == token)
-        .filter(move |(_, other, _)| *other != session)
-        .map(|(_, other, seq)| (*other, *seq))
+    marks_on(marks, token).filter(move |(other, _)| *other != session)
 }
 
 /// Where a rename's two names are.

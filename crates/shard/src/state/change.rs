@@ -13,6 +13,7 @@ use super::{
     draft::{Draft, Footprint, Halt, Stall, verdict},
     intents::Prepared,
     locks, namespace,
+    promises::{self, Promises},
     sessions::{self, receipt_key},
 };
 
@@ -31,6 +32,7 @@ pub struct Order {
     pub cleared: Footprint,
     /// A [`Command::Calm`](super::Command::Calm) that rides along.
     pub calm: Option<u64>,
+    pub promises: Promises,
 }
 
 /// What a change needs to know from outside its shard.
@@ -89,6 +91,7 @@ pub fn apply(draft: &mut Draft, order: &Order) {
     }
     match run(draft, order) {
         Ok(outcome) if order.cleared.covers(&draft.footprint) => {
+            promises::make(draft, &order.promises);
             let receipt = Receipt { subjects: subjects(draft, &outcome), outcome };
             draft.put(receipt_key(session, order.seq), &receipt);
             draft.outcome.receipt = Some(receipt);

@@ -144,6 +144,11 @@ impl<'a> Draft<'a> {
         self.loaded(ino).map(|loaded| &loaded.inode)
     }
 
+    /// All that have been read.
+    pub fn inodes(&self) -> impl Iterator<Item = &Inode> {
+        self.inodes.values().map(|loaded| &loaded.inode)
+    }
+
     /// Reads an inode whose attributes will be shown, or decide something.
     pub fn inode(&mut self, ino: Ino) -> Result<&Inode, Halt> {
         self.footprint.see(Token::Inode(ino));
@@ -189,7 +194,8 @@ impl<'a> Draft<'a> {
     pub fn modify(&mut self, ino: Ino) -> Result<&mut Inode, Errno> {
         let (token, now) = (Token::Inode(ino), self.now);
         if !self.footprint.changed.contains(&token) {
-            let attr = &mut self.amend(ino)?.attr;
+            let Inode { attr, promise, .. } = self.amend(ino)?;
+            *promise = None;
             attr.version += 1;
             attr.ctime = advance(attr.ctime, now);
             self.footprint.change(token);

@@ -6,6 +6,8 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::promises::Promise;
+
 pub const PERMISSION_BITS: u16 = 0o7777;
 pub const SET_UID: u16 = 0o4000;
 pub const SET_GID: u16 = 0o2000;
@@ -37,6 +39,8 @@ pub struct Inode {
     pub orphaned: u64,
     /// The index of the last entry that altered this record.
     pub changed_at: u64,
+    /// The last promise to withhold it, and that entry's index. It may have been lifted.
+    pub promise: Option<(Promise, u64)>,
     /// The directory and cookie of the last name that it was given. Only operators' tools use it.
     pub place: Option<(Ino, u64)>,
 }
@@ -78,6 +82,7 @@ impl Inode {
             rewritten: 0,
             orphaned: 0,
             changed_at: 0,
+            promise: None,
             place: None,
         }
     }

@@ -14,6 +14,7 @@ pub mod inode;
 pub mod intents;
 pub mod locks;
 mod namespace;
+pub mod promises;
 pub mod reclaim;
 pub mod records;
 pub mod sessions;
@@ -71,6 +72,8 @@ pub enum Command {
     Condemn { chunks: Vec<ChunkId> },
     /// Lets the next leader show at once whatever has not changed since the index `through`.
     Calm { through: u64 },
+    /// Ends the promises that withhold these inodes from a mount, and perhaps others.
+    Lift { inos: Vec<Ino> },
 }
 
 /// What the leader learns from an applied command.
@@ -111,6 +114,7 @@ impl Machine for ShardMachine {
             Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
             Command::Calm { through } => draft.records.set_calm_through(through),
+            Command::Lift { inos } => promises::lift(&mut draft, &inos),
         }
         draft.commit()
     }

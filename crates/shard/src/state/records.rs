@@ -50,6 +50,8 @@ pub enum Space {
     MoveLock = 15,
     /// The index up to which every change had reached its leader's state and its sender's caches.
     Calm = 16,
+    /// The index up to which promises have been lifted, apart from lasting ones.
+    Lifted = 17,
 }
 
 const NUMBERS_MAX: usize = 4;

@@ -161,6 +161,7 @@ fn bind(
     // name's lifetime to the other, so it must come to hold both as after any rename.
     draft.footprint.change(Token::Name(dir, name.clone()));
     if was == to {
+        draft.amend(dir)?.promise = None;
         return Ok(());
     }
     // Two names with one cookie would make listings skip one. The odds are 2^-63 a pair.

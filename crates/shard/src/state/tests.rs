@@ -57,6 +57,7 @@ impl Shard {
             evidence,
             cleared,
             calm: None,
+            promises: Default::default(),
         };
         let mut draft = Draft::new(self.records(), ShardId(0), self.index + 1);
         let _apply_decides = change::run(&mut draft, &order);

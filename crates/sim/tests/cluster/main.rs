@@ -11,5 +11,6 @@ mod rollbacks;
 mod script;
 mod seeds;
 mod space;
+mod succession;
 mod tokens;
 mod trust;

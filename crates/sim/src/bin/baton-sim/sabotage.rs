@@ -10,9 +10,10 @@ use anyhow::{Context, ensure};
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
 
 /// Each switch, and what it removes.
-const SWITCHES: [(&str, &str); 5] = [
+const SWITCHES: [(&str, &str); 6] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
+    ("promise", "the keeping of promises to withhold things from a mount"),
     ("duplicates", "the table of requests that have been applied"),
     ("third-sync", "the wait for a chunk's third copy"),
     (NEEDS_MOUNTS, "the invalidation of the kernel's caches (this one mounts, so it needs root)"),

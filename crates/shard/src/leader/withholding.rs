@@ -1,0 +1,125 @@
+//! Lets the next leader go on without waiting for this node's mount.
+//!
+//! A node that dies takes a leader and a mount with it. Every other mount acknowledges the next
+//! term within milliseconds, but that one's kernel may use its tokens until its window ends. So
+//! whenever a change leaves its own node's mount without a token for an inode, a leader logs a
+//! promise to keep it so: that mount is granted nothing of the inode, and is shown it only with a
+//! quorum's confirmation. Once that mount is the last straggler, a new leader can show and change
+//! whatever is so withheld from it (I4).
+//!
+//! If the mount wants a token after all, the promise is lifted first, which costs it a commit.
+
+use std::{cell::RefCell, rc::Rc};
+
+use baton_host::Map;
+use baton_wire::{Ino, NodeId, SessionId, fs::Kind, token::Token};
+
+use super::{Leader, Phase};
+use crate::state::{
+    draft::{Draft, Footprint},
+    inode::Inode,
+    promises::{Promise, Promises},
+};
+
+/// How many promises for each inode are on their way through the log. They bind already, since a
+/// successor may find them there.
+#[derive(Default)]
+pub struct Proposed(RefCell<Map<(Ino, NodeId), usize>>);
+
+/// Counts among the proposed until it is dropped.
+pub struct Proposal<'a> {
+    proposed: &'a Proposed,
+    keys: Vec<(Ino, NodeId)>,
+}
+
+impl Proposed {
+    pub fn add(&self, promises: &Promises) -> Proposal<'_> {
+        let keys: Vec<_> = promises.changed.iter().map(|(ino, it)| (*ino, it.node)).collect();
+        keys.iter().for_each(|key| *self.0.borrow_mut().entry(*key).or_default() += 1);
+        Proposal { proposed: self, keys }
+    }
+}
+
+impl Drop for Proposal<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.proposed.0.borrow_mut();
+        for key in &self.keys {
+            match counts.get_mut(key) {
+                Some(count @ 2..) => *count -= 1,
+                _ => drop(counts.remove(key)),
+            }
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn withholds(&self, inode: &Inode, node: NodeId) -> bool {
+        self.records().promise(inode, node).is_some()
+            || self.proposed.0.borrow().contains_key(&(inode.attr.ino, node))
+    }
+
+    /// Whether anything that the draft has read is withheld from that node's mount.
+    pub(super) fn withholds_any(&self, draft: &Draft, node: NodeId) -> bool {
+        !cfg!(sabotage = "promise") && draft.inodes().any(|inode| self.withholds(inode, node))
+    }
+
+    /// Whether a request may go on although the notice of this term has not settled.
+    pub(super) fn may_carry_out(&self, footprint: &Footprint) -> bool {
+        match self.phase.get() {
+            Phase::Serving => true,
+            Phase::Straggling(node) => {
+                self.may_show_all(&footprint.seen)
+                    && footprint.changed.iter().all(|it| self.promise(it.ino(), node).is_some())
+            }
+            Phase::Announcing | Phase::Ended => false,
+        }
+    }
+
+    /// What to promise with a change that is about to be proposed. The token table must already
+    /// show what its sender keeps.
+    pub(super) fn promises_for(
+        self: &Rc<Self>,
+        sender: SessionId,
+        cleared: &Footprint,
+    ) -> Promises {
+        let inodes = cleared.changed.iter().filter(|token| matches!(token, Token::Inode(_)));
+        let (node, changed): (_, Vec<_>) = match self.phase.get() {
+            // This leader does not know what the straggler holds, so it only repeats what was said.
+            Phase::Straggling(node) => {
+                let repeat = |token: &Token| Some((token.ino(), self.promise(token.ino(), node)?));
+                (node, inodes.filter_map(repeat).collect())
+            }
+            _ => {
+                let make = |token: &Token| Some((token.ino(), self.new_promise(token.ino())?));
+                (self.host().node(), inodes.filter_map(make).collect())
+            }
+        };
+        // A create changes only the directory. The mount that made a file is left to cache it.
+        let is_lasting = changed.iter().any(|(_, promise)| promise.is_lasting);
+        let born = (sender.node != node).then_some(Promise { node, is_lasting });
+        Promises { changed, born }
+    }
+
+    fn promise(&self, ino: Ino, node: NodeId) -> Option<Promise> {
+        self.records().promise(&self.records().inode(ino)?, node)
+    }
+
+    /// Promises for contended things last, and so do those for files born in contended directories.
+    fn new_promise(self: &Rc<Self>, ino: Ino) -> Option<Promise> {
+        let (inode, now) = (self.records().inode(ino)?, self.host().now());
+        let heat = self.heat.borrow();
+        let has_rivals = heat.has_rivals(ino, now);
+        if has_rivals && heat.is_read_here(ino, now) {
+            return None;
+        }
+        if self.tokens.borrow().is_held_here(ino) {
+            if has_rivals && inode.attr.kind == Kind::Dir {
+                let names = self.tokens.borrow().names_to_recall_here(ino);
+                self.recall(names);
+            }
+            return None;
+        }
+        let is_lasting = has_rivals || inode.promise.is_some_and(|(last, _)| last.is_lasting);
+        Some(Promise { node: self.host().node(), is_lasting })
+    }
+}
