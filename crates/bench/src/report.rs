@@ -102,6 +102,8 @@ pub struct Report {
     slowest_share: f64,
     #[serde(flatten)]
     all: Figures,
+    /// Each machine's own p99. A few slow machines can decide that of the whole run.
+    p99_ms_by_machine: Spread,
     after_fault: Option<Figures>,
     /// The minute from each `--mark`.
     after_marks: Vec<(u64, Figures)>,
@@ -121,6 +123,8 @@ pub struct Report {
 
 impl Report {
     pub(crate) fn new(args: &Args, farm: &Farm, machines: Vec<Results>) -> Self {
+        let p99 = |own: &Results| own.figures_between(Duration::ZERO, Duration::MAX).p99_ms;
+        let p99_ms_by_machine = Spread::of(machines.iter().map(p99).collect());
         let all = machines.into_iter().fold(Results::default(), Results::merge);
         let done = all.done.iter().sum::<u64>() as f64;
         let slowest = all.done.iter().min().map_or(0, |fewest| fewest * all.done.len() as u64);
@@ -139,6 +143,7 @@ impl Report {
             rate: if done == 0.0 { 0.0 } else { done / all.seconds },
             slowest_share: slowest as f64 / done.max(1.0),
             all: all.figures_between(Duration::ZERO, Duration::MAX),
+            p99_ms_by_machine,
             after_fault: args.fault.as_ref().map(|_| all.after_fault.figures()),
             after_marks: args.marks.iter().map(after_mark).collect(),
             background: all.background.figures(),
@@ -173,6 +178,10 @@ impl Report {
 
     fn waits(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "  a task's wait    {}", self.all)?;
+        if self.machines > 1 {
+            let Spread { median, max, .. } = self.p99_ms_by_machine;
+            writeln!(f, "  a machine's p99  median {median:.1} ms, worst {max:.1} ms")?;
+        }
         if let Some(after) = &self.after_fault {
             writeln!(f, "  after the fault  {after}")?;
         }

@@ -33,7 +33,7 @@ pub struct Figures {
     failed: u64,
     unserved: u64,
     p50_ms: f64,
-    p99_ms: f64,
+    pub p99_ms: f64,
     pub max_ms: f64,
 }
 
