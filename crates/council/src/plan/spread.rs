@@ -16,6 +16,11 @@ const CLOSE_ENOUGH: f64 = 0.04;
 /// Writers favour their own trios, so skew comes and goes. Unless a node has just arrived, it must
 /// last this many rounds to be worth any copying.
 const SKEW_ROUNDS: u32 = 120;
+/// It must also be this share of the node's disk. Among hundreds of nearly empty nodes, files that come
+/// and go always leave some far from the mean, and moves would never catch up with them.
+const SKEW_OF_DISK_MIN: f64 = 0.005;
+/// Less skew than that is evened out only after growth, and for at most this many rounds.
+const GROWTH_ROUNDS: u32 = 300;
 /// With fewer bytes than this on the average node, there is nothing to even out.
 const FILL_MIN: f64 = (1 << 20) as f64;
 /// No node is given more trios than this for the sake of balance.
@@ -26,6 +31,8 @@ const TRIOS_MAX: usize = 64;
 pub struct Evening {
     is_under_way: bool,
     skewed_rounds: u32,
+    /// Since the cluster last grew, or its skew last mattered.
+    trivial_rounds: u32,
     /// How many nodes were serving, or had left their data behind for a while.
     members: Option<usize>,
 }
@@ -40,7 +47,13 @@ impl Evening {
         // A new leader takes moves in progress as a sign that its predecessor was at it.
         let has_grown =
             self.members.replace(members).map_or(layout.closed_trios > 0, |was| was < members);
-        self.skewed_rounds = if is_skewed { self.skewed_rounds + 1 } else { 0 };
+        let is_far = |site: &Site| {
+            (site.fill() - mean).abs() * site.weight >= site.info.capacity as f64 * SKEW_OF_DISK_MIN
+        };
+        let matters = layout.serving().any(|at| is_off(at) && is_far(&layout.sites[at]));
+        self.skewed_rounds = if is_skewed && matters { self.skewed_rounds + 1 } else { 0 };
+        self.trivial_rounds =
+            if matters || has_grown { 0 } else { self.trivial_rounds.saturating_add(1) };
         if is_skewed && (has_grown || self.skewed_rounds >= SKEW_ROUNDS) {
             (self.is_under_way, self.skewed_rounds) = (true, 0);
         }
@@ -52,7 +65,7 @@ impl Evening {
             if layout.closed_trios == 0 {
                 layout.even_out(|site| site.fill(), |layout, from, to| layout.swap(from, to, mean));
             }
-            self.is_under_way = layout.closed_trios > 0;
+            self.is_under_way = layout.closed_trios > 0 && self.trivial_rounds < GROWTH_ROUNDS;
         } else {
             layout.even_out(
                 |site| site.trio_load(),

@@ -389,3 +389,16 @@ fn data_that_is_all_in_the_first_trios_is_evened_out_too() {
         assert!(model.skew() < 0.1, "{spread}: {}", model.skew());
     }
 }
+
+#[test]
+fn files_that_come_and_go_on_nearly_empty_disks_move_nothing() {
+    let mut model = Model::found(40, 0);
+    model.settle();
+    let (steps, trios) = (model.steps.len(), Vec::from_iter(model.map().trios.into_keys()));
+    for second in 0..200 {
+        let size = |trio: TrioId| (u64::from(trio.0).pow(2) + second) % 7 * (1 << 20);
+        model.sizes = trios.iter().map(|&trio| (trio, size(trio))).collect();
+        model.run(1);
+    }
+    assert_eq!(model.steps[steps..], []);
+}
