@@ -54,4 +54,5 @@ their subject lines.
 - [What the models found](what-the-models-found.md)
 - [The simulator](simulator.md)
 - [The black-box checker](black-box-checker.md)
+- [Faults that had run only in the simulator](faults-on-real-mounts.md)
 - [Real power cuts](real-power-cuts.md)
