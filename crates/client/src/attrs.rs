@@ -17,6 +17,9 @@ use crate::{
     request::{attr_of, unexpected, view_of},
 };
 
+/// More walks than a task's own changes take, between one and the next.
+const FREQUENT_WALKS: u32 = 32;
+
 impl Client {
     /// Looks at an inode that is cached under a token, if the window is open.
     pub(crate) fn cached<T>(&self, ino: Ino, look: impl FnOnce(&Inode) -> Option<T>) -> Option<T> {
@@ -33,6 +36,25 @@ impl Client {
 
     pub fn cached_attr(&self, ino: Ino) -> Option<Attr> {
         self.cached(ino, |inode| Some(self.with_unsaved(inode.attr, None)))
+    }
+
+    /// A busy directory's attributes, if a token vouches for its mode, owner and extended
+    /// attributes. The rest may be old.
+    pub fn cached_permissions(&self, dir: Ino) -> Option<Attr> {
+        Some(self.0.cache.borrow().permissions(dir, self.window()?)?.attr)
+    }
+
+    /// Notes that those have served a walk. A mount that only ever walks, as `ls -l` does, is better
+    /// off with attributes that its kernel may keep, even though each change recalls them.
+    pub fn walked(&self, dir: Ino) {
+        let cache = self.0.cache.borrow();
+        let Some(held) = self.window().and_then(|end| cache.permissions(dir, end)) else { return };
+        held.walks.update(|walks| walks.wrapping_add(1));
+        if held.walks.get().is_multiple_of(FREQUENT_WALKS) {
+            self.spawn(|client| async move {
+                let _ = client.ask(dir.shard(), Query::Frequent { dir }).await;
+            });
+        }
     }
 
     /// The committed attributes, with this mount's buffered writes laid over them. It never waits
@@ -114,12 +136,18 @@ impl Client {
         }
     }
 
-    pub async fn xattrs(&self, ino: Ino) -> Result<Xattrs> {
-        let cached = self.cached(ino, |inode| match inode.attr.has_xattrs {
-            true => inode.xattrs.clone(),
+    pub fn cached_xattrs(&self, ino: Ino) -> Option<Xattrs> {
+        let (end, cache) = (self.window()?, self.0.cache.borrow());
+        let whole = cache.inode(ino, end).map(|inode| (&inode.attr, &inode.xattrs));
+        let busy = cache.permissions(ino, end).map(|busy| (&busy.attr, &busy.xattrs));
+        whole.into_iter().chain(busy).find_map(|(attr, xattrs)| match attr.has_xattrs {
+            true => xattrs.clone(),
             false => Some(Rc::default()),
-        });
-        if let Some(xattrs) = cached {
+        })
+    }
+
+    pub async fn xattrs(&self, ino: Ino) -> Result<Xattrs> {
+        if let Some(xattrs) = self.cached_xattrs(ino) {
             return Ok(xattrs);
         }
         let answer = self.ask(ino.shard(), Query::Xattrs { ino }).await?;

@@ -39,6 +39,7 @@ pub(crate) struct ShardCache {
     term: u64,
     inodes: Map<Ino, Held<Inode>>,
     names: Map<(Ino, Name), Held<Option<Entry>>>,
+    access: Map<Ino, Held<Permissions>>,
     /// Memory in use, in tokens' worth.
     weight: usize,
     /// Tokens that this mount's unanswered changes touch, and how many do.
@@ -73,6 +74,15 @@ pub(crate) struct Inode {
     pub(crate) cold_reads: Cell<u32>,
 }
 
+/// What is known of a busy directory.
+pub(crate) struct Permissions {
+    /// Only its mode, owner and whether it has extended attributes are current.
+    pub(crate) attr: Attr,
+    pub(crate) xattrs: Option<Xattrs>,
+    /// How many walks these have served since this mount last changed the directory.
+    pub(crate) walks: Cell<u32>,
+}
+
 impl Inode {
     fn weight(&self) -> usize {
         let extents = self.layouts.iter().flat_map(|layout| &layout.extents);
@@ -80,10 +90,13 @@ impl Inode {
             Data::Inline(bytes) => 64 + bytes.len(),
             Data::Chunk { .. } => 64,
         });
-        let xattr_bytes = self.xattrs.iter().flat_map(|all| all.iter()).map(|x| x.1.len() + 64);
         let entry_bytes = self.entries.as_ref().map_or(0, |entries| entries.len() * 96);
-        1 + (extent_bytes.chain(xattr_bytes).sum::<usize>() + entry_bytes) / TOKEN_BYTES
+        1 + (extent_bytes.sum::<usize>() + xattr_bytes(&self.xattrs) + entry_bytes) / TOKEN_BYTES
     }
+}
+
+fn xattr_bytes(xattrs: &Option<Xattrs>) -> usize {
+    xattrs.iter().flat_map(|all| all.iter()).map(|(_, value)| value.len() + 64).sum()
 }
 
 impl Cache {
@@ -95,6 +108,12 @@ impl Cache {
         let shard = self.shards.get(&ino.shard())?;
         let held = shard.inodes.get(&ino)?;
         shard.is_steady(|| Token::Inode(ino)).then(|| held.touch(now))
+    }
+
+    pub(crate) fn permissions(&self, dir: Ino, now: Time) -> Option<&Permissions> {
+        let shard = self.shards.get(&dir.shard())?;
+        let held = shard.access.get(&dir)?;
+        shard.is_steady(|| Token::Access(dir)).then(|| held.touch(now))
     }
 
     /// What a name means, if its own token says so.
@@ -113,7 +132,7 @@ impl Cache {
     pub(crate) fn void_all(&mut self, only: Option<ShardId>) {
         for (_, shard) in self.shards.iter_mut().filter(|(id, _)| only.is_none_or(|o| o == **id)) {
             shard.all_voided = shard.next_flight;
-            (shard.inodes, shard.names, shard.weight) = Default::default();
+            (shard.inodes, shard.names, shard.access, shard.weight) = Default::default();
         }
     }
 
@@ -189,6 +208,7 @@ impl ShardCache {
     fn remove(&mut self, token: &Token) {
         match token {
             Token::Inode(ino) => drop(self.take_inode(*ino)),
+            Token::Access(dir) => self.weight -= self.access.remove(dir).map_or(0, |held| held.weight),
             Token::Name(dir, name) => {
                 self.weight -=
                     self.names.remove(&(*dir, name.clone())).map_or(0, |held| held.weight);
@@ -204,14 +224,17 @@ impl ShardCache {
 
     fn uses(&self) -> impl Iterator<Item = Time> {
         let inodes = self.inodes.values().map(|held| held.used.get());
-        inodes.chain(self.names.values().map(|held| held.used.get()))
+        let access = self.access.values().map(|held| held.used.get());
+        inodes.chain(access).chain(self.names.values().map(|held| held.used.get()))
     }
 
     fn evict(&mut self, time: Time) -> Vec<(Token, Stamp)> {
         let inodes = self.inodes.iter().filter(|(_, held)| held.used.get() <= time);
         let names = self.names.iter().filter(|(_, held)| held.used.get() <= time);
+        let access = self.access.iter().filter(|(_, held)| held.used.get() <= time);
         let idle: Vec<_> = inodes
             .map(|(ino, held)| (Token::Inode(*ino), held.stamp))
+            .chain(access.map(|(dir, held)| (Token::Access(*dir), held.stamp)))
             .chain(names.map(|((dir, name), held)| (Token::Name(*dir, name.clone()), held.stamp)))
             .filter(|(token, _)| !self.changing.contains_key(token))
             .collect();
@@ -277,6 +300,8 @@ impl Drop for Flight<'_> {
 
 fn tokens_of(facts: &Facts) -> impl Iterator<Item = Token> {
     let inodes = facts.views.iter().map(|view| Token::Inode(view.attr.ino));
+    let busy = facts.views.iter().filter(|view| view.grants_access);
+    let inodes = inodes.chain(busy.map(|view| Token::Access(view.attr.ino)));
     inodes.chain(facts.names.iter().map(|binding| Token::Name(binding.dir, binding.name.clone())))
 }
 
@@ -331,8 +356,32 @@ impl Landing<'_> {
         }
     }
 
+    fn permissions(&mut self, attr: Attr) {
+        let token = || Token::Access(attr.ino);
+        if !self.admit(token(), true) {
+            return;
+        }
+        let old = self.cache.access.remove(&attr.ino);
+        self.cache.weight -= old.as_ref().map_or(0, |old| old.weight);
+        // Any change since would have recalled the token, unless it is this mount's own.
+        let old = old.map(|old| old.value).filter(|_| self.cache.is_steady(token));
+        let (mut xattrs, walks) = old.map(|old| (old.xattrs, old.walks)).unwrap_or_default();
+        if let Ok(Detail::Xattrs(told)) = &self.answer.outcome {
+            xattrs = Some(Rc::new(told.clone()));
+        }
+        let weight = 1 + xattr_bytes(&xattrs) / TOKEN_BYTES;
+        let held = self.held(Permissions { attr, xattrs, walks }, weight);
+        self.cache.access.insert(attr.ino, held);
+    }
+
     fn view(&mut self, view: &View) {
         let attr = view.attr;
+        if view.grants_access {
+            self.permissions(attr);
+        }
+        if let Some(held) = self.cache.access.get(&attr.ino).filter(|_| self.own) {
+            held.value.walks.take();
+        }
         if !self.admit(Token::Inode(attr.ino), view.granted) {
             return;
         }

@@ -50,6 +50,10 @@ impl Client {
         cache.name(dir, name, end).or_else(|| cache.listed(dir, name, end).filter(Option::is_none))
     }
 
+    pub fn knows_name(&self, dir: Ino, name: &Name) -> bool {
+        self.cached_entry(dir, name).is_some()
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Result<Option<Attr>> {
         let mut cached = self.cached_entry(dir, name);
         for _ in 0..LOOKUP_TRIES {

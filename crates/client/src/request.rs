@@ -230,7 +230,10 @@ impl Client {
         ino: Ino,
         change: Change,
     ) -> Result<Answer> {
-        let pending = self.begin(session, ino.shard(), vec![Token::Inode(ino)]);
+        let may_be_directory = matches!(change, Change::SetAttr { .. } | Change::SetXattr { .. });
+        let access = may_be_directory.then_some(Token::Access(ino));
+        let touched = [Token::Inode(ino)].into_iter().chain(access).collect();
+        let pending = self.begin(session, ino.shard(), touched);
         let answer = self.finish(pending, change).await?;
         answer.outcome.clone().map(|_| answer)
     }

@@ -2,6 +2,7 @@
 
 pub mod abi;
 pub mod connection;
+pub mod caller;
 pub mod convert;
 pub mod device;
 pub mod guard;

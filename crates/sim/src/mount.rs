@@ -114,6 +114,18 @@ impl Mount {
         attr.await.inspect(|attr| _ = self.history.identify(attr))
     }
 
+    /// As a walk through a directory sees it: only the mode and owner are current.
+    pub async fn permissions(&self, ino: Ino) -> Outcome<Attr> {
+        self.request("permissions", ino, async |daemon, ino| {
+            let Some(attr) = daemon.client.cached_permissions(ino) else {
+                return daemon.client.stat(ino).await;
+            };
+            daemon.client.walked(ino);
+            Ok(attr)
+        })
+        .await
+    }
+
     pub async fn list(&self, dir: Ino) -> Outcome<Vec<(Name, Entry)>> {
         let _lock = self.daemon.kernel.lock_shared(dir).await;
         self.request("list", dir, async |daemon, dir| {

@@ -61,6 +61,9 @@ pub enum Query {
     Lookup { dir: Ino, name: Name, whole: bool },
     /// Gives the inode's view as committed. It never waits for a writer.
     Stat { ino: Ino },
+    /// The same from a mount that keeps passing through a directory without changing it. It gets
+    /// [`Token::Inode`] however busy the directory is, unless a change is under way.
+    Frequent { dir: Ino },
     /// Recalls another session's write token, then gives a view whose layout starts at `offset`
     /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
     Read { ino: Ino, offset: u64, len: u64 },
@@ -201,6 +204,8 @@ pub struct View {
     pub layout: Option<Layout>,
     /// [`Token::Inode`] comes with it. Never while another session has the write token.
     pub granted: bool,
+    /// [`Token::Access`] comes with it, as it does for a directory that is too busy for the other.
+    pub grants_access: bool,
     /// The file's write tokens with lower numbers have ended. Their holders may not know that, and
     /// must not lay what they still have buffered over this view: others may have written since.
     pub write_floor: u64,

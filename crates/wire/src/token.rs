@@ -12,12 +12,15 @@ pub enum Token {
     Inode(Ino),
     /// What one name in a directory means, or that it is absent.
     Name(Ino, Name),
+    /// A directory's mode, owner and extended attributes: what a walk through it needs, and what
+    /// stays the same while its names change.
+    Access(Ino),
 }
 
 impl Token {
     /// The inode, or the name's directory. The token is granted by its shard.
     pub fn ino(&self) -> Ino {
-        let (Self::Inode(ino) | Self::Name(ino, _)) = self;
+        let (Self::Inode(ino) | Self::Name(ino, _) | Self::Access(ino)) = self;
         *ino
     }
 }

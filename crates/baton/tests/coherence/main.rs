@@ -5,6 +5,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod busy;
 mod names;
 mod pages;
 mod retries;

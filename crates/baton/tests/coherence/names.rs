@@ -16,9 +16,9 @@ use rustix::fs::{AtFlags, CWD, RenameFlags, renameat_with, statat};
 use crate::{Progress, common::Cluster, rounds, while_checking};
 
 const CHANGES: u64 = 6;
-const NOBODY: u32 = 65534;
+pub const NOBODY: u32 = 65534;
 
-fn as_nobody<T>(action: impl FnOnce() -> T) -> T {
+pub fn as_nobody<T>(action: impl FnOnce() -> T) -> T {
     // SAFETY: it changes only this thread's identity.
     let act_as = |uid| unsafe { libc::setfsuid(uid) };
     act_as(NOBODY);

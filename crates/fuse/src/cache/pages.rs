@@ -12,6 +12,7 @@ use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
 use super::{Caches, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late};
+use crate::kernel::caller;
 
 /// A closed file up to this size is purged on the spot, in under a millisecond.
 const INLINE_PURGE_MAX: u64 = 4 << 20;
@@ -117,7 +118,7 @@ impl Caches {
             let writer = || self.with_inode(ino, |inode| inode.writer_of(&pages)).flatten();
             let has_had_time = || self.host.now() - began > WAKE_MARGIN;
             if let Some(thread) = writer()
-                && is_held_up(thread).unwrap_or_else(has_had_time)
+                && caller::is_held_up(thread).unwrap_or_else(has_had_time)
             {
                 if pages.end - pages.start > rustix::param::page_size() as u64 {
                     // It may drop only some. This is read-ahead, so each page is asked for again.
@@ -282,12 +283,4 @@ impl Caches {
 fn size_refused(ino: Ino) -> Errno {
     tracing::error!(%ino, "EIO: cannot set the kernel's size for a file; has the mount been moved?");
     Errno::IO
-}
-
-/// Whether a thread is waiting for a lock in the kernel. `None` if we cannot see it.
-fn is_held_up(thread: u32) -> Option<bool> {
-    let status = std::fs::read(format!("/proc/{thread}/task/{thread}/stat")).ok()?;
-    // Its state follows its name, which is in brackets.
-    let name_end = status.iter().rposition(|byte| *byte == b')')?;
-    Some(*status.get(name_end + 2)? == b'D')
 }

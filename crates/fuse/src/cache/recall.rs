@@ -88,6 +88,13 @@ impl Caches {
                     let lease = self.names.borrow_mut().recalled(dir, now).leases.remove(&name);
                     batches.entry(dir).or_default().extend(lease.map(|lease| (name, lease)));
                 }
+                // The kernel may have the access control list, and replies on their way.
+                Token::Access(dir) => {
+                    if self.with_inode(dir, |inode| inode.is_built) == Some(true) {
+                        self.device.drop_attr(self.own_node(dir));
+                    }
+                    inos.push(dir);
+                }
                 Token::Inode(ino) => {
                     let kind = self.with_inode(ino, |inode| {
                         inode.recalled_at = Some(now);

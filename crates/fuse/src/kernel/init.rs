@@ -11,6 +11,7 @@ const MAJOR: u32 = 7;
 const MINOR: u32 = 38;
 /// From this version on, a lookup's reply is discarded if its inode was evicted meanwhile.
 const MINOR_THAT_TRACKS_EVICTION: u32 = 42;
+const MINOR_OF_LINUX_6_16: u32 = 44;
 
 pub const MAX_WRITE: usize = 1024 * 1024;
 const MAX_PAGES_PER_REQUEST: u16 = 256;
@@ -45,6 +46,8 @@ pub struct Features {
     pub safe_lookup_attrs: bool,
     /// Dropping a name works. See [`Device::pass_lock`](super::device::Device).
     pub drop_names: bool,
+    /// Asking `/proc` for a sleeping thread's system call does not wait for a clock tick.
+    pub cheap_look_at_calls: bool,
 }
 
 pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitOut, Features)> {
@@ -75,6 +78,7 @@ pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitO
         expire_names: agreed & HAS_EXPIRE_ONLY != 0,
         safe_lookup_attrs: offer.minor >= MINOR_THAT_TRACKS_EVICTION,
         drop_names: false,
+        cheap_look_at_calls: offer.minor >= MINOR_OF_LINUX_6_16,
     };
     Ok((answer, features))
 }

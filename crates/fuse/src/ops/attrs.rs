@@ -12,7 +12,7 @@ use zerocopy::IntoBytes;
 use super::{Filesystem, Result};
 use crate::{
     cache::{Inode, Need, Tick},
-    kernel::{abi, convert, request::Request},
+    kernel::{abi, caller, convert, request::Request},
 };
 
 /// How often attributes are fetched again because the file was truncated meanwhile.
@@ -60,7 +60,10 @@ impl Filesystem {
         let attr = match self.client.cached_attr(request.ino) {
             Some(attr) => attr,
             None if need == Need::End => Box::pin(self.client.stat_for_read(request.ino)).await?,
-            None => Box::pin(self.client.stat(request.ino)).await?,
+            None => match self.permissions_for_walk(request) {
+                Some(attr) => return self.let_pass(request, &attr).await,
+                None => Box::pin(self.client.stat(request.ino)).await?,
+            },
         };
         if attr.kind == Kind::Dir {
             self.caches.unbarred(request).await;
@@ -76,6 +79,18 @@ impl Filesystem {
         let without = || with(Duration::ZERO).as_bytes().to_vec();
         lifetimes.send(request.unique, with(ttl).as_bytes(), without);
         Ok(())
+    }
+
+    fn permissions_for_walk(&self, request: &Request) -> Option<Attr> {
+        let attr = self.client.cached_permissions(request.ino)?;
+        caller::checks_permission(request.pid).then_some(attr)
+    }
+
+    /// The times in these attributes may be old. They get no lifetime, so no `stat` will show them.
+    async fn let_pass(&self, request: &Request, attr: &Attr) -> Result {
+        self.client.walked(attr.ino);
+        self.caches.unbarred(request).await;
+        self.answer(request, &convert::attr_out(convert::attr(attr), Duration::ZERO))
     }
 
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
@@ -149,10 +164,9 @@ impl Filesystem {
         if is_foreign(name) {
             return Err(Errno::NOTSUP);
         }
-        let before = self.client.cached_attr(request.ino);
         let xattrs = self.client.xattrs(request.ino).await?;
         if ACLS.contains(&&name[..]) {
-            let has_token = before.is_some() && before == self.client.cached_attr(request.ino);
+            let has_token = self.client.cached_xattrs(request.ino).is_some_and(|held| held == xattrs);
             self.caches.told_acl(request.ino, has_token);
         }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;

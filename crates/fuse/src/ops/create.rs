@@ -11,10 +11,12 @@ use super::{
     files::OpenFlags,
     names::{Occasion, new_inode},
 };
-use crate::kernel::{abi, request::Request};
+use crate::kernel::{abi, caller, request::Request};
 
 /// How often the name may come and go between our attempts to create it and to open it.
 const CREATE_TRIES: usize = 64;
+const READ: u16 = 4;
+const WRITE: u16 = 2;
 
 impl Filesystem {
     pub(super) async fn create(
@@ -49,6 +51,17 @@ impl Filesystem {
         Err(Errno::STALE)
     }
 
+    /// Whether a lookup in a busy directory may find nothing without asking. The answer gets no
+    /// lifetime, and `CREATE` is sure to follow, which fails if the name is taken.
+    pub(super) fn is_about_to_create(&self, request: &Request, name: &Name) -> bool {
+        let (dir, thread) = (request.ino, request.pid);
+        self.caches.features.cheap_look_at_calls
+            && !self.client.knows_name(dir, name)
+            && self.client.cached_permissions(dir).is_some_and(|attr| {
+                caller::creates_exclusively(thread) && plainly_allowed(&attr, request, WRITE)
+            })
+    }
+
     /// `None` if the name is free again. On success, the inode has one reference of our own.
     ///
     /// The kernel checks nothing on a file that it believes it has created. `ESTALE` makes it walk
@@ -60,7 +73,7 @@ impl Filesystem {
         flags: OpenFlags,
     ) -> Result<Option<(Attr, abi::OpenOut)>> {
         let Some(found) = self.client.lookup(request.ino, name).await? else { return Ok(None) };
-        if found.kind != Kind::File || !plainly_allowed(&found, request, flags) {
+        if found.kind != Kind::File || !plainly_allowed(&found, request, rights_to_open(flags)) {
             return Err(Errno::STALE);
         }
         self.caches.looked_up(found.ino.into(), &found);
@@ -75,9 +88,12 @@ impl Filesystem {
     }
 }
 
-fn plainly_allowed(attr: &Attr, request: &Request, flags: OpenFlags) -> bool {
+fn rights_to_open(flags: OpenFlags) -> u16 {
     let writes = flags.writes() || flags.has(libc::O_TRUNC);
-    let wanted = u16::from(flags.reads()) << 2 | u16::from(writes) << 1;
+    u16::from(flags.reads()) * READ + u16::from(writes) * WRITE
+}
+
+fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
     let [owner, group, others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
     match request.caller.uid {
         0 => true,

@@ -40,6 +40,9 @@ impl Filesystem {
             let door = convert::attr(&Door::attr());
             return self.answer(request, &convert::entry_out(door.ino, door, DOOR_TTL, DOOR_TTL));
         }
+        if self.is_about_to_create(request, name) {
+            return self.answer_entry(request, name, None, Occasion::Found, &[]);
+        }
         let since = self.caches.now();
         let attr = match self.client.lookup(request.ino, name).await? {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),

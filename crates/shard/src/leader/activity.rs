@@ -32,7 +32,7 @@ impl Activity {
     /// What happens to a name counts for its directory.
     pub fn count(&self, token: &Token, add: impl Fn(&mut Tally)) {
         if let Some(watch) = &mut *self.0.borrow_mut() {
-            let (Token::Inode(ino) | Token::Name(ino, _)) = token;
+            let ino = &token.ino();
             add(&mut watch.total);
             if watch.inodes.len() < INODES_MAX || watch.inodes.contains_key(ino) {
                 add(watch.inodes.entry(*ino).or_default());

@@ -22,6 +22,7 @@ pub struct Report<'a> {
     records: Records<'a>,
     session: SessionId,
     may_grant: bool,
+    heeds_heat: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -38,6 +39,7 @@ impl<'a> Report<'a> {
             records: leader.records(),
             session,
             may_grant: may_grant && !leader.fitness.is_detouring(session.node, now),
+            heeds_heat: true,
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,
@@ -59,6 +61,11 @@ impl<'a> Report<'a> {
             _ => self.small_layout(inode, granted),
         };
         self.push_view(inode, layout, granted);
+    }
+
+    pub fn view_despite_heat(&mut self, dir: &Inode) {
+        self.heeds_heat = dir.attr.kind != Kind::Dir;
+        self.view(dir);
     }
 
     pub fn view_for_read(&mut self, inode: &Inode, offset: u64, len: u64) {
@@ -90,17 +97,21 @@ impl<'a> Report<'a> {
 
     /// Adds up to `limit` entries, and the directory's own view.
     ///
-    /// Even in a busy directory most entries are at rest, so they are granted.
+    /// Even in a busy directory most entries are at rest, so they are granted. In a large one, which
+    /// is listed again after every change, those that the session has already are left out.
     pub fn page(&mut self, dir: &Inode, after: u64, limit: usize) {
         self.note_reader(dir);
         self.view(dir);
         let mut found = self.records.entries(dir.attr.ino, after, limit + 1);
         let last = found.len() <= limit;
         found.truncate(limit);
+        let is_large = dir.parts > limit as u64;
         let mut entries = Vec::with_capacity(found.len());
         for (name, entry) in found {
-            let granted = self.grant_name(dir, &name);
-            if self.may_grant && entry.ino.shard() == self.leader.shard {
+            let tokens = [Token::Name(dir.attr.ino, name.clone()), Token::Inode(entry.ino)];
+            let [has_name, has_view] = tokens.map(|token| is_large && self.holds(&token));
+            let granted = !has_name && self.grant_name(dir, &name);
+            if !has_view && self.may_grant && entry.ino.shard() == self.leader.shard {
                 self.view_if_granted(entry.ino);
             }
             entries.push(Listed { name, entry, granted });
@@ -112,7 +123,10 @@ impl<'a> Report<'a> {
         // A write token's number is its place in the log.
         let next = self.leader.group.applied() + 1;
         let write_floor = self.records.writer(inode).map_or(next, |writer| writer.number);
-        self.facts.views.push(View { attr: inode.attr, layout, granted, write_floor });
+        let grants_access =
+            !granted && inode.attr.kind == Kind::Dir && self.grant(inode, Token::Access(inode.attr.ino));
+        let attr = inode.attr;
+        self.facts.views.push(View { attr, layout, granted, grants_access, write_floor });
     }
 
     fn view_if_granted(&mut self, ino: Ino) {
@@ -155,14 +169,16 @@ impl<'a> Report<'a> {
         let (leader, ino) = (self.leader, inode.attr.ino);
         let is_due = self.may_grant
             && leader.tokens.borrow().can_grant(&token, self.session)
-            && leader.heat.borrow_mut().favours(&token, self.session, self.now);
+            && (!self.heeds_heat || leader.heat.borrow_mut().favours(&token, self.session, self.now));
         if !is_due {
             return false;
         }
         if let Token::Inode(_) = token {
             self.note_reader(inode);
         }
-        if leader.withholds(inode, self.session.node) && !cfg!(sabotage = "promise") {
+        // No promise covers permissions: a change to those waits for every mount.
+        let is_covered = !matches!(token, Token::Access(_));
+        if is_covered && leader.withholds(inode, self.session.node) && !cfg!(sabotage = "promise") {
             // One name is no reason to give up the promise for a contended directory.
             let heat = leader.heat.borrow();
             let is_worth_lifting = !heat.has_rivals(ino, self.now)
@@ -181,6 +197,10 @@ impl<'a> Report<'a> {
         if self.session.node == self.leader.host().node() {
             self.leader.heat.borrow_mut().read_here(inode.attr.ino, self.now);
         }
+    }
+
+    fn holds(&self, token: &Token) -> bool {
+        self.leader.tokens.borrow().holds(token, self.session)
     }
 
     fn is_contended(&self, dir: &Inode) -> bool {

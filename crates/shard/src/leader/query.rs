@@ -108,7 +108,7 @@ impl Leader {
                 self.look_at(draft, session, ino)?;
                 draft.exclude_writers(ino, session)?;
             }
-            Query::Stat { ino } | Query::Xattrs { ino } => {
+            Query::Stat { ino } | Query::Xattrs { ino } | Query::Frequent { dir: ino } => {
                 self.look_at(draft, session, ino)?;
             }
             _ => {}
@@ -191,6 +191,7 @@ fn fill(report: &mut Report, draft: &mut Draft, query: &Query) -> Result<Detail,
         Query::List { dir, after } => report.page(draft.load(dir)?, after, PAGE_ENTRIES),
         Query::Read { ino, offset, len } => report.view_for_read(draft.load(ino)?, offset, len),
         Query::Stat { ino } => report.view(draft.load(ino)?),
+        Query::Frequent { dir } => report.view_despite_heat(draft.load(dir)?),
         Query::Xattrs { ino } => {
             let inode = draft.load(ino)?;
             report.view(inode);

@@ -169,7 +169,7 @@ impl Leader {
         self.check()?;
         let (mut report, mut draft) = (Report::new(self, session, true), self.rehearsal());
         for subject in &shown.seen {
-            let (Token::Inode(ino) | Token::Name(ino, _)) = *subject;
+            let ino = subject.ino();
             match (subject, draft.load(ino)) {
                 (Token::Inode(_), Ok(inode)) => report.view(inode),
                 (Token::Name(_, name), Ok(dir)) if dir.attr.kind == Kind::Dir => {

@@ -35,7 +35,7 @@ impl Sender {
     fn keeps(&self, token: &Token) -> bool {
         match (self.keeps, token) {
             (Keeps::All, _) => true,
-            (Keeps::Within(dir), Token::Inode(ino) | Token::Name(ino, _)) => *ino == dir,
+            (Keeps::Within(dir), _) => token.ino() == dir,
             (Keeps::Nothing, _) => false,
         }
     }

@@ -68,8 +68,10 @@ impl Leader {
         match self.phase.get() {
             Phase::Serving => true,
             Phase::Straggling(node) => {
-                self.may_show_all(&footprint.seen)
-                    && footprint.changed.iter().all(|it| self.promise(it.ino(), node).is_some())
+                let is_withheld = |token: &Token| {
+                    !matches!(token, Token::Access(_)) && self.promise(token.ino(), node).is_some()
+                };
+                self.may_show_all(&footprint.seen) && footprint.changed.iter().all(is_withheld)
             }
             Phase::Announcing | Phase::Ended => false,
         }

@@ -4,6 +4,7 @@ use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Kind, SetAttr, SetTime, Timestamp, XattrMode},
     shard::Detail,
+    token::Token,
 };
 use bytes::Bytes;
 
@@ -36,6 +37,9 @@ pub fn set_attr(
     if let Some(size) = set.size {
         content::truncate(draft, session, ino, size)?;
     }
+    if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+        change_access(draft, ino)?;
+    }
     let (records, now) = (draft.records, draft.now);
     let inode = draft.modify(ino)?;
     let attr = &mut inode.attr;
@@ -56,6 +60,13 @@ pub fn set_attr(
         draft.put(Space::Xattrs.of(ino), &xattrs);
     }
     Ok(Detail::Done)
+}
+
+fn change_access(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {
+    if draft.load(ino)?.attr.kind == Kind::Dir {
+        draft.footprint.change(Token::Access(ino));
+    }
+    Ok(())
 }
 
 fn choose_time(set: Option<SetTime>, old: Timestamp, now: Timestamp) -> Result<Timestamp, Errno> {
@@ -82,6 +93,7 @@ pub fn set_xattr(
     }
     let records = draft.records;
     let mut xattrs = records.xattrs(draft.inode(ino)?);
+    change_access(draft, ino)?;
     let attr = &mut draft.modify(ino)?.attr;
     let exists = xattrs.iter().any(|(other, _)| other == name);
     let value = match (value, mode, exists) {

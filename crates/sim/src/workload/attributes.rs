@@ -21,6 +21,7 @@ pub struct Attributes {
 struct Register {
     inode: Shared,
     is_extended: bool,
+    is_directory: bool,
 }
 
 impl Attributes {
@@ -30,7 +31,8 @@ impl Attributes {
             let kind = program.rng.pick(&[Kind::File, Kind::Dir]);
             let ino = program.make(dir, &number.to_string(), kind).await?;
             let is_extended = program.rng.chance(0.5);
-            registers.push(Register { inode: Shared { ino, unit: UNIT }, is_extended });
+            let (inode, is_directory) = (Shared { ino, unit: UNIT }, kind == Kind::Dir);
+            registers.push(Register { inode, is_extended, is_directory });
         }
         Ok(Self { registers })
     }
@@ -49,12 +51,15 @@ impl Register {
         outcome.map(|()| self.inode.mark_saved(program, [place]))
     }
 
-    async fn get(self, program: &Program) -> Result<(), Errno> {
+    async fn get(self, program: &mut Program) -> Result<(), Errno> {
         let (start, ino) = (program.now(), self.inode.ino);
         let row = match self.is_extended {
             true => program.mount.xattr(ino).await.map(|value| cells::parse(&value, UNIT)),
             false => {
-                let attr = program.mount.stat(ino).await;
+                let attr = match program.rng.chance(0.5) {
+                    true => program.mount.permissions(ino).await,
+                    false => program.mount.stat(ino).await,
+                };
                 attr.map(|attr| Vec::from_iter((attr.gid != 0).then_some(attr.gid)))
             }
         };
@@ -66,6 +71,13 @@ impl Register {
 impl Workload for Attributes {
     fn step<'a>(&'a self, program: &'a mut Program) -> LocalBoxFuture<'a, Result<(), Errno>> {
         let register = program.rng.pick(&self.registers);
+        if register.is_directory && !program.only_watches && program.rng.chance(0.3) {
+            // A busy directory is known by its permissions alone.
+            let name = program.number().to_string();
+            return Box::pin(async move {
+                program.make(register.inode.ino, &name, Kind::File).await.map(drop)
+            });
+        }
         match !program.only_watches && program.rng.chance(0.25) {
             true => Box::pin(register.set(program)),
             false => Box::pin(register.get(program)),

@@ -1,0 +1,75 @@
+//! What a thread that is waiting for our reply is in the middle of.
+//!
+//! A request does not say why it is made. `GETATTR` is the same for a `stat` as for the check on
+//! each directory of a path, though the check needs far less. `/proc` tells them apart, but only
+//! to root, and not always. So each answer here is a sure yes or a "cannot tell", which costs speed.
+
+use std::{fs::File, io::Read, sync::LazyLock};
+
+use super::request::UNKNOWN_THREAD;
+
+/// The innermost frames come first, and those are the ones that matter.
+const HEAD_LEN: usize = 1024;
+
+/// Whether `/proc` numbers threads as our requests do.
+static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
+    let shown = std::fs::read_link("/proc/self");
+    shown.is_ok_and(|pid| pid.as_os_str() == std::process::id().to_string().as_str())
+});
+
+/// Whether the thread will use the attributes only to check its permissions.
+pub fn checks_permission(thread: u32) -> bool {
+    // The kernel calls these functions through a table, so they are never inlined.
+    is_within(thread, " fuse_permission+")
+}
+
+/// Whether the thread is looking up the very name that it is to create with `O_EXCL`.
+pub fn creates_exclusively(thread: u32) -> bool {
+    let wanted = libc::O_CREAT | libc::O_EXCL;
+    let flags = read(thread, "syscall").and_then(|call| open_flags(&call));
+    flags.is_some_and(|flags| flags & wanted == wanted) && is_within(thread, " fuse_atomic_open+")
+}
+
+/// Whether the thread is waiting for a lock. `None` if we cannot see it.
+pub fn is_held_up(thread: u32) -> Option<bool> {
+    // Its state follows its name, which is in brackets.
+    Some(read(thread, "stat")?.rsplit_once(") ")?.1.starts_with('D'))
+}
+
+fn is_within(thread: u32, function: &str) -> bool {
+    read(thread, "stack").is_some_and(|stack| stack.contains(function))
+}
+
+/// `call` is a system call's number and then its arguments.
+fn open_flags(call: &str) -> Option<i32> {
+    let mut words = call.split(' ');
+    let place = match words.next()?.parse().ok()? {
+        libc::SYS_openat => 2,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => 1,
+        _ => return None,
+    };
+    Some(u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()? as i32)
+}
+
+fn read(thread: u32, file: &str) -> Option<String> {
+    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
+        return None;
+    }
+    let mut head = [0; HEAD_LEN];
+    let len = File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?.read(&mut head).ok()?;
+    Some(String::from_utf8_lossy(&head[..len]).into_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_open_has_flags() {
+        let call = |number| format!("{number} 0xffffff9c 0x7f00 0x800c1 0x1a4 0x0 0x0 0x7ffc 0x7fda");
+        assert_eq!(open_flags(&call(libc::SYS_openat)), Some(0x800c1));
+        assert_eq!(open_flags(&call(libc::SYS_statx)), None);
+        assert_eq!(open_flags("running\n"), None);
+    }
+}
