@@ -58,6 +58,13 @@ the walk to the hidden directory failed, and we had only logged that and let the
 directory is held open while any file is, so it needs no other shard. Reading that code again, we saw that we confirmed sizes only
 for files that were open for reading, though any handle can seek.
 
+## The old mode
+
+The kernel checks permissions against its inode, not against the reply. A late reply from before a `chmod` could land first and make it
+discard the fresh one, so that an `open` which began after the `chmod` got in. We found this by reading, while hunting what turned out to be
+a mistake in a test. It then took two seconds to reproduce. After a change of mode or owner, `GETATTR` now waits until a thread of ours has
+seen the new ones in the kernel (`cache/permissions.rs`).
+
 ## A rename that changes nothing
 
 Renaming one name of a file onto another of its names changes nothing, so the shard granted nothing. The kernel, which had the two

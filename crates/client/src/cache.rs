@@ -208,7 +208,9 @@ impl ShardCache {
     fn remove(&mut self, token: &Token) {
         match token {
             Token::Inode(ino) => drop(self.take_inode(*ino)),
-            Token::Access(dir) => self.weight -= self.access.remove(dir).map_or(0, |held| held.weight),
+            Token::Access(dir) => {
+                self.weight -= self.access.remove(dir).map_or(0, |held| held.weight)
+            }
             Token::Name(dir, name) => {
                 self.weight -=
                     self.names.remove(&(*dir, name.clone())).map_or(0, |held| held.weight);

@@ -16,6 +16,7 @@ mod links;
 mod names;
 mod nodes;
 mod pages;
+mod permissions;
 mod recall;
 mod renewal;
 mod renewer;

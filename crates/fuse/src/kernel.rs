@@ -1,8 +1,8 @@
 //! The `/dev/fuse` protocol: mounting, requests, replies and notifications.
 
 pub mod abi;
-pub mod connection;
 pub mod caller;
+pub mod connection;
 pub mod convert;
 pub mod device;
 pub mod guard;

@@ -62,12 +62,14 @@ fn changed_permissions_bind_at_once() {
         by_list.then(|| allow("rx"));
         let refused = Progress::at(0);
         let open = || {
-            refused.check("open", || as_nobody(|| File::open(here.join("plate"))).is_err().into())
+            refused.check(&format!("an open in round {round}"), || {
+                as_nobody(|| File::open(here.join("plate"))).is_err().into()
+            })
         };
         while_busy(&cluster, round, &open, || {
             refused.step(1, || match by_list {
                 true => allow("-"),
-                false => fs::set_permissions(changed, Permissions::from_mode(0o750)).unwrap(),
+                false => fs::set_permissions(changed, Permissions::from_mode(0o700)).unwrap(),
             });
         });
     });

@@ -2,9 +2,9 @@
 //! callers are made slow to wake.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    fs::{self, File, OpenOptions, Permissions},
     io::Write,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
@@ -19,7 +19,7 @@ use rustix::{
 use crate::{
     Progress,
     common::Cluster,
-    names::directory,
+    names::{as_nobody, directory},
     pages::{checked_length, pattern, write_durably, writer},
     rounds, while_checking,
 };
@@ -181,6 +181,25 @@ fn a_chmod_that_wakes_late_does_not_bring_an_old_size_back() {
                     size => write_durably(&writer, 4096, &pattern(4096, size)),
                 });
                 thread::sleep(RIVALS_TURN);
+            }
+        });
+    });
+}
+
+#[test]
+fn an_old_reply_that_lands_late_does_not_undo_a_chmod() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        fs::write(there.join("plate"), "").unwrap();
+        let changed = [there.clone(), there.join("plate")][round as usize % 2].clone();
+        let (watched, plate) =
+            (handle(&here.join(["", "plate"][round as usize % 2])), here.join("plate"));
+        let stat = || sleepily(|| (0..20).for_each(|_| drop(watched.metadata())));
+        while_checking(&[&stat], || {
+            for mode in [0o755, 0o700].repeat(20) {
+                fs::set_permissions(&changed, Permissions::from_mode(mode)).unwrap();
+                assert_eq!(as_nobody(|| File::open(&plate)).is_ok(), mode == 0o755, "{mode:o}");
             }
         });
     });

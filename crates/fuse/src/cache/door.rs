@@ -19,10 +19,10 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 
-use super::inode::blank;
-use crate::kernel::{device::Device, pool::Pool};
+use super::inode::{Permissions, blank};
+use crate::kernel::{convert, device::Device, pool::Pool};
 
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
@@ -41,13 +41,15 @@ pub struct Door {
 
 #[derive(Default)]
 struct Way {
-    /// The threads that are walking to the door.
+    /// The threads that are walking to the door, or to a directory.
     visitors: Set<u32>,
     held: Option<Arc<OwnedFd>>,
 }
 
 /// What the kernel believes of a file.
 pub struct Seen {
+    pub ino: Ino,
+    pub permissions: Permissions,
     pub size: u64,
     pub links: u32,
     file: OwnedFd,
@@ -115,13 +117,25 @@ impl Door {
     pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
         let (path, way) = (self.path.clone(), self.way.clone());
         let seen = self.threads.run(move |_| {
-            let thread = rustix::thread::gettid().as_raw_nonzero().get() as u32;
-            let door = reach(&way, &path, thread)?;
+            let (door, thread) = (reach(&way, &path)?, this_thread());
             // Lookups of one name would wait for each other, so each thread has its own.
             let file = rustix::fs::openat(door, format!("{ino}.{thread}"), HANDLE, Mode::empty());
-            let (file, flags) = (file.ok()?, AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH);
-            let status = rustix::fs::statx(&file, "", flags, StatxFlags::BASIC_STATS).ok()?;
-            Some(Seen { size: status.stx_size, links: status.stx_nlink, file })
+            Seen::of(file.ok()?)
+        });
+        async move { seen.await? }
+    }
+
+    /// The same for a directory, which can have no second name, and so is visited under its own.
+    pub fn visit(&self, path: PathBuf) -> impl Future<Output = Option<Seen>> + 'static {
+        let way = self.way.clone();
+        let seen = self.threads.run(move |_| {
+            let fetch = || {
+                let resolve = ResolveFlags::NO_SYMLINKS;
+                let dir = rustix::fs::openat2(CWD, path, HANDLE, Mode::empty(), resolve).ok()?;
+                let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
+                rustix::fs::statx(&dir, "", flags, StatxFlags::BASIC_STATS).ok().map(|_| dir)
+            };
+            Seen::of(as_visitor(&way, fetch)?)
         });
         async move { seen.await? }
     }
@@ -136,15 +150,41 @@ impl Door {
     }
 }
 
-fn reach(way: &Mutex<Way>, path: &Path, thread: u32) -> Option<Arc<OwnedFd>> {
+impl Seen {
+    fn of(file: OwnedFd) -> Option<Self> {
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+        let status = rustix::fs::statx(&file, "", flags, StatxFlags::BASIC_STATS).ok()?;
+        let mode = convert::permissions(status.stx_mode.into());
+        let (ino, size, links) = (Ino(status.stx_ino), status.stx_size, status.stx_nlink);
+        Some(Self {
+            ino,
+            permissions: Permissions(mode, status.stx_uid, status.stx_gid),
+            size,
+            links,
+            file,
+        })
+    }
+}
+
+fn reach(way: &Mutex<Way>, path: &Path) -> Option<Arc<OwnedFd>> {
     if let Some(door) = &lock(way).held {
         return Some(door.clone());
     }
-    lock(way).visitors.insert(thread);
-    let door = rustix::fs::open(path, HANDLE, Mode::empty());
-    let mut way = lock(way);
-    way.visitors.remove(&thread);
-    Some(way.held.insert(Arc::new(door.ok()?)).clone())
+    as_visitor(way, || {
+        let door = rustix::fs::open(path, HANDLE, Mode::empty()).ok()?;
+        Some(lock(way).held.insert(Arc::new(door)).clone())
+    })
+}
+
+fn as_visitor<T>(way: &Mutex<Way>, walk: impl FnOnce() -> T) -> T {
+    lock(way).visitors.insert(this_thread());
+    let outcome = walk();
+    lock(way).visitors.remove(&this_thread());
+    outcome
+}
+
+fn this_thread() -> u32 {
+    rustix::thread::gettid().as_raw_nonzero().get() as u32
 }
 
 fn lock(way: &Mutex<Way>) -> MutexGuard<'_, Way> {

@@ -46,6 +46,16 @@ impl Content {
     }
 }
 
+/// The mode, the owner and the group.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Permissions(pub u16, pub u32, pub u32);
+
+impl Permissions {
+    pub fn of(attr: &Attr) -> Self {
+        Self(attr.mode, attr.uid, attr.gid)
+    }
+}
+
 /// A reply that gives the file a size when its caller wakes, and that nothing can make void. The
 /// caller holds the file's lock until then, so there is one at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +90,8 @@ pub struct Inode {
     pub recalled_at: Option<Time>,
     /// The kernel may have an access control list, which it keeps until it next asks for attributes.
     pub has_acl: bool,
+    /// It has been told of a change to its mode or owner, and may have discarded that reply.
+    pub has_new_permissions: bool,
     /// When it was last given one without a token. Attributes get no lifetime until it has gone.
     #[serde(skip)]
     pub uncovered_acl: Option<Time>,
@@ -147,6 +159,7 @@ impl Inode {
             attr_until: Time::default(),
             recalled_at: None,
             has_acl: false,
+            has_new_permissions: false,
             uncovered_acl: None,
             readers: 0,
             watch_slot: None,
@@ -285,6 +298,9 @@ impl Inode {
         self.floor = self.floor.min(size);
         self.ceiling = self.ceiling.max(size);
         if !self.supersedes(attr, since) {
+            let is_first = self.told.version == 0;
+            self.has_new_permissions |=
+                !is_first && Permissions::of(attr) != Permissions::of(&self.told);
             self.told = Attr { size, ..*attr };
             self.newest = Content::of(attr);
         }
@@ -307,7 +323,9 @@ impl Inode {
     }
 
     /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
-    pub fn answered_with(&mut self, size: u64, thread: u32, now: Tick) {
+    pub fn answered_with(&mut self, attr: &Attr, thread: u32, now: Tick) {
+        let size = attr.size;
+        self.has_new_permissions = Permissions::of(attr) != Permissions::of(&self.told);
         self.late = Some(Late { thread, answered: now, sizes: (size, size), drops_from: u64::MAX });
         self.outgrow_knocks(size);
     }

@@ -70,9 +70,10 @@ impl Caches {
 
     /// What to put into a reply to a lookup.
     pub fn as_counted(&self, attr: &Attr) -> Attr {
+        let attr = self.with_newest_permissions(*attr);
         match self.is_overcounted(attr.ino) {
-            true => Attr { nlink: attr.nlink.max(1).saturating_add(1), ..*attr },
-            false => *attr,
+            true => Attr { nlink: attr.nlink.max(1).saturating_add(1), ..attr },
+            false => attr,
         }
     }
 

@@ -86,7 +86,7 @@ impl Caches {
         due
     }
 
-    fn path_of(&self, mut dir: Node) -> Option<PathBuf> {
+    pub(super) fn path_of(&self, mut dir: Node) -> Option<PathBuf> {
         let (nodes, mut names) = (self.nodes.borrow(), Vec::new());
         while dir != Node::from(Ino::ROOT) {
             let (parent, name) = nodes.place_of(dir).filter(|_| names.len() < DEPTH_MAX)?;

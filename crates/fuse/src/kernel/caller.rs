@@ -57,7 +57,8 @@ fn read(thread: u32, file: &str) -> Option<String> {
         return None;
     }
     let mut head = [0; HEAD_LEN];
-    let len = File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?.read(&mut head).ok()?;
+    let len =
+        File::open(format!("/proc/{thread}/task/{thread}/{file}")).ok()?.read(&mut head).ok()?;
     Some(String::from_utf8_lossy(&head[..len]).into_owned())
 }
 
@@ -67,7 +68,8 @@ mod tests {
 
     #[test]
     fn only_an_open_has_flags() {
-        let call = |number| format!("{number} 0xffffff9c 0x7f00 0x800c1 0x1a4 0x0 0x0 0x7ffc 0x7fda");
+        let call =
+            |number| format!("{number} 0xffffff9c 0x7f00 0x800c1 0x1a4 0x0 0x0 0x7ffc 0x7fda");
         assert_eq!(open_flags(&call(libc::SYS_openat)), Some(0x800c1));
         assert_eq!(open_flags(&call(libc::SYS_statx)), None);
         assert_eq!(open_flags("running\n"), None);

@@ -61,7 +61,7 @@ impl Filesystem {
             Some(attr) => attr,
             None if need == Need::End => Box::pin(self.client.stat_for_read(request.ino)).await?,
             None => match self.permissions_for_walk(request) {
-                Some(attr) => return self.let_pass(request, &attr).await,
+                Some(attr) => attr,
                 None => Box::pin(self.client.stat(request.ino)).await?,
             },
         };
@@ -69,11 +69,16 @@ impl Filesystem {
             self.caches.unbarred(request).await;
         }
         let mut attr = self.tellable(attr, since, need).await?;
+        if self.caches.must_push_permissions(request) {
+            Box::pin(self.caches.push_permissions(request)).await;
+            attr = self.tellable(attr, since, need).await?;
+        }
         while self.caches.is_overcounted(attr.ino) {
             self.caches.counted_truly(attr.ino).await;
             attr = self.tellable(attr, since, need).await?;
         }
-        let lifetimes = self.caches.lifetimes();
+        let (attr, lifetimes) =
+            (self.caches.with_newest_permissions(attr), self.caches.lifetimes());
         let ttl = lifetimes.of_attr(request.node, &attr, self.client.trust_attr(&attr));
         let with = |ttl| convert::attr_out(convert::attr(&attr), ttl);
         let without = || with(Duration::ZERO).as_bytes().to_vec();
@@ -81,16 +86,11 @@ impl Filesystem {
         Ok(())
     }
 
+    /// The times in these attributes may be old. They then get no lifetime, so no `stat` shows them.
     fn permissions_for_walk(&self, request: &Request) -> Option<Attr> {
         let attr = self.client.cached_permissions(request.ino)?;
-        caller::checks_permission(request.pid).then_some(attr)
-    }
-
-    /// The times in these attributes may be old. They get no lifetime, so no `stat` will show them.
-    async fn let_pass(&self, request: &Request, attr: &Attr) -> Result {
-        self.client.walked(attr.ino);
-        self.caches.unbarred(request).await;
-        self.answer(request, &convert::attr_out(convert::attr(attr), Duration::ZERO))
+        caller::checks_permission(request.pid).then(|| self.client.walked(attr.ino))?;
+        Some(attr)
     }
 
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
@@ -111,7 +111,7 @@ impl Filesystem {
     /// Call it when a change that has the file's lock is answered with its attributes.
     pub(super) fn answering_with(&self, request: &Request, attr: &Attr) {
         let now = self.caches.tick();
-        self.caches.with_inode(attr.ino, |inode| inode.answered_with(attr.size, request.pid, now));
+        self.caches.with_inode(attr.ino, |inode| inode.answered_with(attr, request.pid, now));
     }
 
     /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
@@ -166,7 +166,8 @@ impl Filesystem {
         }
         let xattrs = self.client.xattrs(request.ino).await?;
         if ACLS.contains(&&name[..]) {
-            let has_token = self.client.cached_xattrs(request.ino).is_some_and(|held| held == xattrs);
+            let has_token =
+                self.client.cached_xattrs(request.ino).is_some_and(|held| held == xattrs);
             self.caches.told_acl(request.ino, has_token);
         }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;

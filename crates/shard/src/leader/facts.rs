@@ -123,8 +123,9 @@ impl<'a> Report<'a> {
         // A write token's number is its place in the log.
         let next = self.leader.group.applied() + 1;
         let write_floor = self.records.writer(inode).map_or(next, |writer| writer.number);
-        let grants_access =
-            !granted && inode.attr.kind == Kind::Dir && self.grant(inode, Token::Access(inode.attr.ino));
+        let grants_access = !granted
+            && inode.attr.kind == Kind::Dir
+            && self.grant(inode, Token::Access(inode.attr.ino));
         let attr = inode.attr;
         self.facts.views.push(View { attr, layout, granted, grants_access, write_floor });
     }
@@ -169,7 +170,8 @@ impl<'a> Report<'a> {
         let (leader, ino) = (self.leader, inode.attr.ino);
         let is_due = self.may_grant
             && leader.tokens.borrow().can_grant(&token, self.session)
-            && (!self.heeds_heat || leader.heat.borrow_mut().favours(&token, self.session, self.now));
+            && (!self.heeds_heat
+                || leader.heat.borrow_mut().favours(&token, self.session, self.now));
         if !is_due {
             return false;
         }
