@@ -18,7 +18,7 @@ their subject lines.
 - [Our own log file](own-log-or-raft-engine.md), and [tables behind an overlay](tables-behind-an-overlay.md)
 - [A change is rehearsed to find out what to recall](rehearsing-changes.md)
 - [Transactions between shards](transactions-between-shards.md)
-- [Joining with a token](joining-with-a-token.md)
+- [Joining with a token](joining-with-a-token.md), and [what a certificate may do](what-a-certificate-may-do.md)
 
 **Right answers**
 
@@ -53,6 +53,7 @@ their subject lines.
 
 - [What the models found](what-the-models-found.md)
 - [The simulator](simulator.md)
+- [Fuzzing beside the decoders](fuzzing-beside-the-decoders.md), and [what other people's tests found](other-peoples-tests.md)
 - [The black-box checker](black-box-checker.md)
 - [Faults that had run only in the simulator](faults-on-real-mounts.md)
 - [Real power cuts](real-power-cuts.md)
