@@ -55,8 +55,8 @@ pub struct Args {
     /// Where to write the pid of the process that watches over the mount
     #[arg(long, value_name = "FILE")]
     supervisor_pid_file: Option<PathBuf>,
-    /// Keep the mount if this process crashes. Files that were locked or had unsaved writes then
-    /// give EIO, and the rest carry on
+    /// Keep the mount if this process crashes. Only files that may have lost a write or relied on a
+    /// lock then give EIO
     #[arg(long, env = "BATON_SURVIVE_CRASHES")]
     survive_crashes: bool,
     /// Only say whether this could take over from a node that gives this account of itself

@@ -150,16 +150,17 @@ impl Files {
 
     /// The session has expired. A lock belongs to a process rather than to a handle, so every
     /// handle on a locked file may have relied on it. Writers carry on if all that they wrote
-    /// `was_saved` at a handover.
+    /// `was_saved` at a handover, and no lock is lost: one file's lock may guard any other file.
     pub(crate) fn fence(&mut self, was_saved: bool) {
+        let is_harmless = was_saved && self.all().iter().all(|file| file.locks.borrow().is_empty());
         for open in self.handles.values() {
-            if (open.access.write && !was_saved) || !open.file.locks.borrow().is_empty() {
+            if (open.access.write && !is_harmless) || !open.file.locks.borrow().is_empty() {
                 open.fenced.set(true);
             }
         }
         for file in self.all() {
             file.locks.take();
-            if !was_saved {
+            if !is_harmless {
                 self.lose_buffer(&file, Errno::IO);
             }
         }

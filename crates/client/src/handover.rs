@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Access, Client, Handle, locks::HeldLocks};
 
 #[derive(Default, Serialize, Deserialize)]
+#[serde(rename = "Client")]
 pub struct Handover {
     session: Option<SessionId>,
     next_changes: Vec<(ShardId, u64)>,
@@ -37,7 +38,7 @@ pub struct OpenHandle {
 pub enum Stake {
     /// Its handles that are open for writing would fail.
     Writes,
-    /// All of its handles would.
+    /// All of its handles would, and every writer on the mount: the lock may guard any file.
     Locks,
 }
 

@@ -280,11 +280,11 @@ impl Client {
         if !self.session_is(id) {
             return;
         }
-        let lost = match self.0.session.borrow().is_inherited {
-            true => "that were locked before the restart",
-            false => "open for writing or locked",
+        let proviso = match self.0.session.borrow().is_inherited {
+            true => ", if any lock was held through the restart",
+            false => "",
         };
-        tracing::warn!(session = %id, "the lease ran out: files {lost} now give EIO");
+        tracing::warn!(session = %id, "the lease ran out: files open for writing or locked now give EIO{proviso}");
         self.forsake_session();
     }
 

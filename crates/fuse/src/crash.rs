@@ -38,12 +38,16 @@ pub fn salvage(
         _ => None,
     };
     let stakes: Map<Ino, Stake> = entries.iter().filter_map(stake).collect();
+    let has_lost_locks = stakes.values().any(|stake| *stake == Stake::Locks);
 
     let (mut files, mut handles) = (Map::<u64, OpenFile>::default(), Vec::new());
     for entry in &entries {
         if let Entry::Handle { handle, ino, file } = *entry {
             let access = file.flags().access();
-            let has_failed = stakes.get(&ino).is_some_and(|it| access.write || *it == Stake::Locks);
+            let has_failed = match access.write {
+                true => has_lost_locks || stakes.contains_key(&ino),
+                false => stakes.get(&ino) == Some(&Stake::Locks),
+            };
             handles.push(OpenHandle { handle: Handle(handle), ino, access, has_failed });
             files.insert(handle, file);
         }

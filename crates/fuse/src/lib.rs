@@ -22,7 +22,7 @@ mod ops;
 mod session;
 mod supervisor;
 
-pub use handover::FORMAT as HANDOVER_FORMAT;
+pub use handover::format as handover_format;
 pub use kernel::mount::{abort, unmount};
 pub use life::{Options, Order, serve};
 pub use supervisor::{Supervisor, supervise};

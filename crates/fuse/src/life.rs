@@ -144,7 +144,7 @@ impl Makings {
         let host = caches.host.clone();
         if handover.is_after_crash {
             tracing::warn!(
-                "files that were locked or had unsaved writes at the crash now give EIO"
+                "files that lost writes in the crash now give EIO; if it cost any lock, so do all that are open for writing or were locked"
             );
             host.spawn(async move {
                 caches.host.sleep(CRASH_AGAIN_AFTER).await;

@@ -39,6 +39,7 @@ pub struct Filesystem {
 
 /// An open directory needs nothing more: its offsets are cookies.
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "Handles")]
 pub struct Handover {
     pub files: Map<u64, OpenFile>,
     pub last_directory_handle: u64,

@@ -8,11 +8,16 @@ use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, NodeId, Role,
     admin::{GetMap, GetStatus, Safety, Status},
-    council::Led,
+    council::{Led, ResignCouncil},
     map::ClusterMap,
+    shard::ResignShards,
 };
 use baton_world::World;
-use futures::{StreamExt, channel::mpsc, future::ready};
+use futures::{
+    StreamExt,
+    channel::mpsc,
+    future::{join, ready},
+};
 
 use crate::{Mount, history::History};
 
@@ -20,6 +25,7 @@ use crate::{Mount, history::History};
 const OPERATOR: NodeId = NodeId(1000);
 const START_LIMIT: Duration = Duration::from_secs(30);
 const LAST_WORDS: Duration = Duration::from_millis(500);
+const RESIGN_LIMIT: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(50);
 
 /// Clones are the same cluster.
@@ -105,6 +111,39 @@ impl Cluster {
 
     /// Starts the next life of a node that is not running.
     pub fn start(&self, node: NodeId) {
+        let config = self.start_storage(node);
+        let mut nodes = self.nodes.borrow_mut();
+        let mount = &mut nodes.get_mut(&node).expect("a node of this cluster").mount;
+        let life = mount.as_ref().map_or(0, |mount| mount.actor().life + 1);
+        *mount = Some(Mount::start(&self.world, node, life, config, self.history.clone()));
+    }
+
+    /// Replaces the node's process, with this long between the two. Its mount lives on, unless the
+    /// node is started afresh meanwhile.
+    pub async fn reload(&self, node: NodeId, gap: Duration) {
+        self.resign(node).await;
+        let mount = self.mount(node);
+        let Some((handover, _parking)) = mount.hand_over().await else { return };
+        self.world.sleep(gap).await;
+        if !self.world.is_running(node) {
+            mount.take_over(self.start_storage(node), handover);
+        }
+    }
+
+    /// Has a node that is about to stop hand over what it leads.
+    pub async fn resign(&self, node: NodeId) {
+        if self.stores(node) && self.world.is_running(node) {
+            let rpc = Rpc::new(self.world.host(node, Role::Admin));
+            let resigning = self.world.run_on(&rpc.host().clone(), async move {
+                let shards = rpc.call(node, &ResignShards, RESIGN_LIMIT);
+                join(shards, rpc.call(node, &ResignCouncil, RESIGN_LIMIT)).await
+            });
+            resigning.await;
+        }
+    }
+
+    /// Gives the settings for the mount.
+    fn start_storage(&self, node: NodeId) -> baton_client::Config {
         assert!(!self.world.is_running(node), "node {node} is still running");
         let mut nodes = self.nodes.borrow_mut();
         let entry = nodes.get_mut(&node).expect("a node of this cluster");
@@ -115,9 +154,7 @@ impl Cluster {
                 baton_council::Config { seeds: seeds.clone(), endpoint: endpoint.clone(), rack };
             self.world.host(node, Role::Admin).spawn(self.clone().store_data(node, config));
         }
-        let life = entry.mount.as_ref().map_or(0, |mount| mount.actor().life + 1);
-        let config = self.tuning.client(baton_client::Config::new(seeds, endpoint));
-        entry.mount = Some(Mount::start(&self.world, node, life, config, self.history.clone()));
+        self.tuning.client(baton_client::Config::new(seeds, endpoint))
     }
 
     pub fn restart(&self, node: NodeId) {

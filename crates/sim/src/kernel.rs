@@ -49,6 +49,11 @@ impl KernelCache {
         Self { host, state: Rc::default() }
     }
 
+    /// The same kernel, for the daemon that has taken its mount over.
+    pub fn told_by(&self, host: Host) -> Self {
+        Self { host, state: self.state.clone() }
+    }
+
     /// `Some(None)` is a cached absence.
     pub fn name(&self, key: &Key) -> Option<Option<Ino>> {
         let dentry = self.state.borrow().names.get(key).copied();

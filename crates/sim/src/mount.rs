@@ -3,7 +3,14 @@
 //! Callers are the world's own tasks, so like real programs they go on running, and being served
 //! from the kernel's caches, while the daemon is paused or dead.
 
-use std::{cell::Cell, fmt::Debug, rc::Rc, time::Duration};
+mod restart;
+
+use std::{
+    cell::{Cell, RefCell},
+    fmt::Debug,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_client::{Access, Client, Handle};
 use baton_host::{Gate, Host};
@@ -31,8 +38,10 @@ type Outcome<T> = Result<T, Errno>;
 pub struct Mount {
     world: World,
     actor: Actor,
-    host: Host,
-    daemon: Daemon,
+    kernel: KernelCache,
+    daemon: Rc<RefCell<Daemon>>,
+    /// Each request holds one unit, and a daemon that is being replaced all of them.
+    calls: Gate,
     /// The kernel lets one rename between directories run at a time.
     renaming: Gate,
     history: Rc<History>,
@@ -40,6 +49,7 @@ pub struct Mount {
 
 #[derive(Clone)]
 struct Daemon {
+    host: Host,
     client: Client,
     kernel: KernelCache,
     mounted: Rc<Cell<bool>>,
@@ -79,9 +89,20 @@ impl Mount {
         let host = world.host(node, Role::Mount);
         let kernel = KernelCache::new(host.clone());
         let client = Client::start(host.clone(), config, Rc::new(kernel.clone()));
-        let (actor, daemon) =
-            (Actor { node, life }, Daemon { client, kernel, mounted: Rc::default() });
-        Self { world: world.clone(), actor, host, daemon, renaming: Gate::new(1), history }
+        let daemon = Daemon { host, client, kernel: kernel.clone(), mounted: Rc::default() };
+        Self {
+            world: world.clone(),
+            actor: Actor { node, life },
+            kernel,
+            daemon: Rc::new(daemon.into()),
+            calls: Gate::new(u32::MAX.into()),
+            renaming: Gate::new(1),
+            history,
+        }
+    }
+
+    fn daemon(&self) -> Daemon {
+        self.daemon.borrow().clone()
     }
 
     pub(crate) fn actor(&self) -> Actor {
@@ -90,10 +111,10 @@ impl Mount {
 
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Outcome<Option<Ino>> {
         let key = (dir, name.clone());
-        if let Some(ino) = self.daemon.kernel.name(&key) {
+        if let Some(ino) = self.kernel.name(&key) {
             return self.hit(("lookup", key), ino).await;
         }
-        let _lock = self.daemon.kernel.lock_shared(dir).await;
+        let _lock = self.kernel.lock_shared(dir).await;
         let found = self.request("lookup", key, async |daemon, key| {
             let attr = daemon.client.lookup(key.0, &key.1).await?;
             daemon.teach_name(key, attr.map(|attr| attr.ino));
@@ -103,7 +124,7 @@ impl Mount {
     }
 
     pub async fn stat(&self, ino: Ino) -> Outcome<Attr> {
-        if let Some(attr) = self.daemon.kernel.attr(ino) {
+        if let Some(attr) = self.kernel.attr(ino) {
             return self.hit(("stat", ino), attr).await;
         }
         let attr = self.request("stat", ino, async |daemon, ino| {
@@ -127,7 +148,7 @@ impl Mount {
     }
 
     pub async fn list(&self, dir: Ino) -> Outcome<Vec<(Name, Entry)>> {
-        let _lock = self.daemon.kernel.lock_shared(dir).await;
+        let _lock = self.kernel.lock_shared(dir).await;
         self.request("list", dir, async |daemon, dir| {
             let mut entries: Vec<(Name, Entry)> = Vec::new();
             loop {
@@ -143,7 +164,7 @@ impl Mount {
     }
 
     pub async fn make(&self, dir: Ino, name: &Name, kind: Kind, tag: u32) -> Outcome<Ino> {
-        let _lock = self.daemon.kernel.lock(dir).await;
+        let _lock = self.kernel.lock(dir).await;
         let made =
             self.request("make", ((dir, name.clone()), kind), async move |daemon, (key, kind)| {
                 let attr = daemon.client.make(dir, &key.1, new_inode(kind, tag)).await?;
@@ -155,7 +176,7 @@ impl Mount {
 
     /// Makes a file and opens it for writing.
     pub async fn create(&self, dir: Ino, name: &Name, tag: u32) -> Outcome<(Ino, Handle)> {
-        let _lock = self.daemon.kernel.lock(dir).await;
+        let _lock = self.kernel.lock(dir).await;
         let made = self.request("create", (dir, name.clone()), async move |daemon, key| {
             let (inode, access) = (new_inode(Kind::File, tag), Access { write: true, sync: false });
             let (attr, handle) = daemon.client.create(dir, &key.1, inode, access).await?;
@@ -166,7 +187,7 @@ impl Mount {
     }
 
     pub async fn link(&self, ino: Ino, dir: Ino, name: &Name) -> Outcome<()> {
-        let _lock = self.daemon.kernel.lock(dir).await;
+        let _lock = self.kernel.lock(dir).await;
         self.request("link", (ino, (dir, name.clone())), async |daemon, (ino, key)| {
             let attr = daemon.client.link(ino, key.0, &key.1).await?;
             daemon.added(key, &attr);
@@ -176,7 +197,7 @@ impl Mount {
     }
 
     pub async fn remove(&self, dir: Ino, name: &Name, directory: bool) -> Outcome<()> {
-        let _lock = self.daemon.kernel.lock(dir).await;
+        let _lock = self.kernel.lock(dir).await;
         self.request(
             "remove",
             ((dir, name.clone()), directory),
@@ -200,9 +221,9 @@ impl Mount {
         let mut locks = Vec::new();
         if from.0 != to.0 {
             locks.push(self.renaming.enter(1).await);
-            locks.push(self.daemon.kernel.lock(to.0).await);
+            locks.push(self.kernel.lock(to.0).await);
         }
-        locks.push(self.daemon.kernel.lock(from.0).await);
+        locks.push(self.kernel.lock(from.0).await);
         let keys = ((from.0, from.1.clone()), (to.0, to.1.clone()), mode);
         self.request("rename", keys, async |Daemon { client, kernel, .. }, (from, to, mode)| {
             kernel.begin_rename(&from, &to);
@@ -305,8 +326,12 @@ impl Mount {
         let flushed = self.request("close", handle.0, async move |daemon, owner| {
             daemon.client.flush(handle, owner).await
         });
-        let (outcome, client) = (flushed.await, self.daemon.client.clone());
-        self.host.spawn(async move { client.release(handle).await });
+        let (outcome, call) = (flushed.await, self.calls.enter(1).await);
+        let Daemon { host, client, .. } = self.daemon();
+        host.spawn(async move {
+            let _call = call;
+            client.release(handle).await;
+        });
         outcome
     }
 
@@ -340,7 +365,7 @@ impl Mount {
         detail: impl Debug + Clone + 'static,
         work: impl AsyncFnOnce(Client) -> Outcome<T> + 'static,
     ) -> Outcome<T> {
-        let _lock = self.daemon.kernel.lock(ino).await;
+        let _lock = self.kernel.lock(ino).await;
         self.request(call, (ino, detail), async move |daemon, _| {
             let outcome = work(daemon.client).await;
             daemon.kernel.drop_attr(ino);
@@ -363,9 +388,11 @@ impl Mount {
         work: impl AsyncFnOnce(Daemon, A) -> Outcome<T> + 'static,
     ) -> Outcome<T> {
         tracing::debug!("{} {call} {arguments:?} ...", self.actor);
-        let (start, daemon, passed) = (self.world.now(), self.daemon.clone(), arguments.clone());
+        let (start, passed) = (self.world.now(), arguments.clone());
         let number = self.history.begin(self.actor, call, start);
-        let outcome = self.world.run_on(&self.host, async move {
+        let (under_way, daemon) = (self.calls.enter(1).await, self.daemon());
+        let outcome = self.world.run_on(&daemon.host.clone(), async move {
+            let _under_way = under_way;
             if !daemon.mounted.get() {
                 daemon.client.ready().await;
                 daemon.mounted.set(true);

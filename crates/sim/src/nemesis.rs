@@ -6,6 +6,7 @@
 mod chaos;
 mod churn;
 mod disks;
+mod upgrade;
 mod upheaval;
 
 use std::{
@@ -50,6 +51,8 @@ pub struct Schemes {
     seized: RefCell<BTreeSet<NodeId>>,
     /// Nodes whose disks have lost or spoiled something.
     injured: RefCell<BTreeSet<NodeId>>,
+    /// How many reloads and stops are under way. They cannot be cut short.
+    restarts: Cell<usize>,
     /// Once set, every fault is undone at once.
     over: Cell<bool>,
     ended: Signal,
@@ -121,7 +124,7 @@ impl Nemesis {
         let watcher = lookout.clone();
         world.set_filter(move |envelope| watcher.judge(envelope));
         let (cluster, pace, rng) = (cluster.clone(), pace.clone(), RefCell::new(world.rng()));
-        let (faults, seized, injured, over, ended) = Default::default();
+        let (faults, seized, injured, restarts, over, ended) = Default::default();
         Self(Rc::new(Schemes {
             cluster,
             world,
@@ -131,6 +134,7 @@ impl Nemesis {
             faults,
             seized,
             injured,
+            restarts,
             over,
             ended,
         }))
@@ -159,6 +163,11 @@ impl Nemesis {
             }
             Trouble::Upheaval | Trouble::Turmoil => {
                 self.upheaval(if trouble == Trouble::Turmoil { 3 } else { 0 }).await;
+                None
+            }
+            Trouble::Upgrade if self.chance(0.3) => Some(self.rolling_upgrade().await?),
+            Trouble::Upgrade => {
+                self.troubled_upgrade().await;
                 None
             }
         };

@@ -38,12 +38,16 @@ pub enum Trouble {
     Upheaval,
     /// An upheaval, with a few of the faults of chaos on top.
     Turmoil,
+    /// Daemons are replaced under open files: with no error at all, or else among other faults.
+    Upgrade,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
 pub const UPHEAVALS: Range<u64> = 1_000_000_000..2_000_000_000;
 /// The seeds that stand for [`Trouble::Turmoil`].
 pub const TURMOILS: Range<u64> = 2_000_000_000..3_000_000_000;
+/// The seeds that stand for [`Trouble::Upgrade`].
+pub const UPGRADES: Range<u64> = 3_000_000_000..4_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -54,6 +58,7 @@ impl Plan {
         let trouble = match rng.below(40) {
             _ if UPHEAVALS.contains(&seed) => Trouble::Upheaval,
             _ if TURMOILS.contains(&seed) => Trouble::Turmoil,
+            _ if UPGRADES.contains(&seed) => Trouble::Upgrade,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,

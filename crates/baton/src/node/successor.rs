@@ -42,7 +42,7 @@ pub fn account(config: &Config, credentials: &Credentials) -> String {
     let facts = [
         ("wire version", baton_wire::WIRE_VERSION.to_string()),
         ("disk format", baton_council::DISK_FORMAT.to_string()),
-        ("handover format", baton_fuse::HANDOVER_FORMAT.to_string()),
+        ("handover format", baton_fuse::handover_format().to_string()),
         ("certificate", format!("{:016x}", control::owner(credentials))),
         ("mountpoint", mountpoint.display().to_string()),
     ];

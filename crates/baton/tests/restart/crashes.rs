@@ -36,13 +36,10 @@ fn a_crash_fails_only_the_handles_that_lost_something() {
     let scene = File::open(here.join("scene")).unwrap();
     let texture = Mapping::new(&File::open(here.join("texture")).unwrap(), libc::PROT_READ);
     assert_eq!((first_byte(&scene), texture.get()), (b'o', b'o'));
-    let [mut saved, mut unsaved, locked] =
-        ["saved", "unsaved", "locked"].map(|name| open(&here.join(name)));
-    lock(&locked, libc::F_OFD_SETLK).and_then(|()| locked.write_all_at(b"mine", 0)).unwrap();
+    let [mut saved, mut unsaved] = ["saved", "unsaved"].map(|name| open(&here.join(name)));
     saved.write_all(b"before").and_then(|()| saved.sync_all()).unwrap();
     // The ledger is as good after a handover as before.
     farm.run("baton dev reload . 0");
-    let relying = File::open(here.join("locked")).unwrap();
     thread::sleep(SAVED_AFTER);
     unsaved.write_all(b"lost").unwrap();
 
@@ -65,7 +62,22 @@ fn a_crash_fails_only_the_handles_that_lost_something() {
     assert_eq!(fs::read(there.join("saved")).unwrap(), b"before and after");
 
     assert!(is_eio(unsaved.write_all(b"more")) && is_eio(unsaved.sync_all()));
-    assert!(is_eio(locked.write_at(b"late", 0)) && is_eio(relying.read_at(&mut text, 0)));
+}
+
+#[test]
+fn a_crash_that_costs_a_lock_fails_whatever_may_have_relied_on_it() {
+    let farm = Farm::up();
+    farm.run(START);
+    let [here, there] = [0, 1].map(|node| farm.mount(node));
+    let [locked, guarded] = ["locked", "guarded"].map(|name| open(&here.join(name)));
+    lock(&locked, libc::F_OFD_SETLK).and_then(|()| locked.write_all_at(b"mine", 0)).unwrap();
+    farm.run("baton dev reload . 0");
+    let reader = File::open(here.join("locked")).unwrap();
+
+    farm.end(0, "KILL");
+    farm.run(START);
+    assert!(is_eio(locked.write_at(b"late", 0)) && is_eio(reader.read_at(&mut [0], 0)));
+    assert!(is_eio(guarded.write_at(b"late", 0)));
     lock(&open(&there.join("locked")), libc::F_OFD_SETLKW).unwrap();
 }
 

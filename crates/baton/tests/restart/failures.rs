@@ -62,22 +62,26 @@ fn the_old_binary_stands_in_for_one_that_dies_after_all() {
 }
 
 #[test]
-fn a_lease_that_runs_out_during_a_restart_costs_only_the_locks() {
+fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost() {
     let farm = Farm::up();
     let path = |node, name| farm.mount(node).join(name);
-    let (mut locked, mut plain) = (open(&path(0, "locked")), open(&path(0, "plain")));
+    let (mut locked, mut guarded) = (open(&path(0, "locked")), open(&path(0, "guarded")));
+    let mut plain = open(&path(2, "plain"));
     lock(&locked, libc::F_OFD_SETLK).unwrap();
     plain.write_all(b"before").unwrap();
 
-    // With its supervisor stopped too, nothing stands in.
-    farm.run("kill -STOP $(cat pid/supervisor-0.pid); cp pid/supervisor-0.pid keeper");
-    farm.end(0, "USR2");
+    // With their supervisors stopped too, nothing stands in.
+    farm.run("cat pid/supervisor-[02].pid > keepers; kill -STOP $(cat keepers)");
+    [2, 0].into_iter().for_each(|node| farm.end(node, "USR2"));
     let rival = open(&path(1, "locked"));
     within(LEASE + SOON, || lock(&rival, libc::F_OFD_SETLK).ok());
+    farm.run("baton evict 2");
     thread::scope(|scope| {
         scope.spawn(|| plain.write_all(b" and after").and_then(|()| plain.sync_all()).unwrap());
-        farm.run("kill -CONT $(cat keeper); baton dev restart . 0");
+        farm.run("kill -CONT $(cat keepers); baton dev restart . 0 2");
     });
     assert_eq!(fs::read(path(1, "plain")).unwrap(), b"before and after");
-    assert_eq!(locked.write_all(b"late").unwrap_err().raw_os_error(), Some(libc::EIO));
+    for file in [&mut locked, &mut guarded] {
+        assert_eq!(file.write_all(b"late").unwrap_err().raw_os_error(), Some(libc::EIO));
+    }
 }

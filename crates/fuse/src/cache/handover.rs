@@ -16,6 +16,7 @@ const LAST_PURGE_LIMIT: Duration = Duration::from_millis(200);
 /// A call may have made its lookups before the handover and make its change after it, so what was
 /// noted of threads goes along too.
 #[derive(Serialize, Deserialize)]
+#[serde(rename = "Caches")]
 pub struct Handover {
     door: u64,
     inodes: Map<Ino, Inode>,

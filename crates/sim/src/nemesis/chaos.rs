@@ -178,7 +178,7 @@ impl Nemesis {
         self.cut(vec![a], others, self.chance(0.6));
     }
 
-    fn storm(&self, _: NodeId, _: NodeId) {
+    pub(super) fn storm(&self, _: NodeId, _: NodeId) {
         let weather = Weather {
             delay: Duration::from_micros(50)..Duration::from_millis(self.pick(&[1, 1, 20, 200])),
             loss: self.pick(&[0.0, 0.02, 0.2]),
@@ -193,7 +193,7 @@ impl Nemesis {
     }
 
     /// Many races need one kind of message to be late while all else goes on.
-    fn snare(&self, node: NodeId, _: NodeId) {
+    pub(super) fn snare(&self, node: NodeId, _: NodeId) {
         let (verdict, methods) = (self.hindrance(), self.pick(&SNARED));
         self.set_snare(Snare { node, methods, replies: self.chance(0.5), verdict });
     }

@@ -7,6 +7,7 @@ mod differential;
 mod healing;
 mod leases;
 mod metadata;
+mod restarts;
 mod rollbacks;
 mod script;
 mod seeds;

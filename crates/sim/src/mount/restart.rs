@@ -1,0 +1,62 @@
+//! Replacing or stopping a simulated mount's daemon, as `baton-fuse` does.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_client::{Client, Handover};
+use baton_host::Permit;
+use baton_wire::{Role, decode, encode};
+
+use super::{Daemon, Mount};
+
+/// A call that waits for a lock is not carried over here, so it may outlast this.
+const WIND_DOWN_LIMIT: Duration = Duration::from_secs(3);
+const LEAVE_LIMIT: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+impl Mount {
+    /// Ends the node's process with nothing half done. Calls wait until the permit is dropped.
+    /// `None` if that moment did not come, and the mount goes on as before.
+    pub(crate) async fn hand_over(&self) -> Option<(Handover, Permit)> {
+        let parking = self.wind_down().await?;
+        let handover = encode(&self.daemon().client.hand_over());
+        self.world.kill(self.actor.node);
+        Some((decode(&handover).expect("a handover decodes"), parking))
+    }
+
+    pub(crate) fn take_over(&self, config: baton_client::Config, handover: Handover) {
+        let host = self.world.host(self.actor.node, Role::Mount);
+        let kernel = self.kernel.told_by(host.clone());
+        let client = Client::start(host.clone(), config, Rc::new(kernel.clone()));
+        client.take_over(handover);
+        self.daemon.replace(Daemon { host, client, kernel, mounted: Rc::default() });
+    }
+
+    /// Saves what is buffered, ends the session, and then the process.
+    pub async fn stop(&self) {
+        let Some(_parking) = self.wind_down().await else { return };
+        let Daemon { host, client, .. } = self.daemon();
+        let left = self.world.run_on(&host, async move { client.leave(true).await });
+        if self.world.timeout(LEAVE_LIMIT, left).await != Some(None) {
+            self.world.kill(self.actor.node);
+        }
+    }
+
+    async fn wind_down(&self) -> Option<Permit> {
+        let Daemon { host, client, .. } = self.daemon();
+        let quiet = async {
+            let purging = client.clone();
+            self.world.run_on(&host, async move { purging.stop_caching().await }).await?;
+            let parking = self.calls.enter(u64::MAX).await;
+            // A task that ends shows that the daemon is still alive.
+            while self.world.run_on(&host, async {}).await.map(|()| !client.save_all())? {
+                self.world.sleep(LOOK_EVERY).await;
+            }
+            Some(parking)
+        };
+        let parking = self.world.timeout(WIND_DOWN_LIMIT, quiet).await.flatten();
+        if parking.is_none() {
+            client.resume_caching();
+        }
+        parking
+    }
+}
