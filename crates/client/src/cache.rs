@@ -50,7 +50,8 @@ pub(crate) struct ShardCache {
     next_flight: u64,
     /// Requests numbered below these may carry grants that have since been voided.
     all_voided: u64,
-    voided: Map<Token, u64>,
+    /// Of one token's grants, only those up to the stamp were.
+    voided: Map<Token, (u64, Stamp)>,
     voided_order: VecDeque<(u64, Token)>,
 }
 
@@ -175,9 +176,15 @@ impl ShardCache {
 
     /// Drops the tokens, and kills any grant of them that is still in flight.
     pub(crate) fn void(&mut self, tokens: &[Token]) {
+        self.void_through(tokens, Stamp { term: u64::MAX, serial: u64::MAX });
+    }
+
+    /// The same, but a grant that the leader made after this stamp stands. The answer to a request
+    /// that has long been waiting for a lock may be such a one.
+    pub(crate) fn void_through(&mut self, tokens: &[Token], stamp: Stamp) {
         for token in tokens {
             self.remove(token);
-            self.kill_grants(token);
+            self.kill_grants(token, stamp);
         }
     }
 
@@ -198,9 +205,10 @@ impl ShardCache {
         self.changing.is_empty() || !self.changing.contains_key(&token())
     }
 
-    fn kill_grants(&mut self, token: &Token) {
+    fn kill_grants(&mut self, token: &Token, through: Stamp) {
         if !self.flights.is_empty() {
-            self.voided.insert(token.clone(), self.next_flight);
+            let voided = self.voided.entry(token.clone()).or_default();
+            *voided = (self.next_flight, through.max(voided.1));
             self.voided_order.push_back((self.next_flight, token.clone()));
         }
     }
@@ -250,7 +258,7 @@ impl ShardCache {
         let oldest = self.flights.first().copied().unwrap_or(u64::MAX);
         while let Some((mark, token)) = self.voided_order.pop_front_if(|(mark, _)| *mark <= oldest)
         {
-            if self.voided.get(&token) == Some(&mark) {
+            if self.voided.get(&token).is_some_and(|(latest, _)| *latest == mark) {
                 self.voided.remove(&token);
             }
         }
@@ -287,7 +295,7 @@ impl<'a> Flight<'a> {
         Landing { cache, flight: &self, answer, now, own: true }.run();
         if answer.outcome.is_ok() {
             let told: Vec<_> = tokens_of(&answer.facts).collect();
-            told.iter().for_each(|token| cache.kill_grants(token));
+            told.iter().for_each(|token| cache.kill_grants(token, answer.stamp));
             let untold: Vec<_> = touched.iter().filter(|t| !told.contains(t)).cloned().collect();
             cache.void(&untold);
         }
@@ -338,7 +346,7 @@ impl Landing<'_> {
         let stands = granted
             && self.answer.stamp.term == cache.term
             && number >= cache.all_voided
-            && cache.voided.get(&token).is_none_or(|mark| number >= *mark);
+            && cache.voided.get(&token).is_none_or(|&(mark, through)| number >= mark || self.answer.stamp > through);
         if !stands && self.own {
             cache.remove(&token);
         }

@@ -22,6 +22,8 @@ use crate::{
 const SEAL_AFTER: Duration = Duration::from_millis(750);
 /// A commit takes no further batch once it has this many extents.
 const EXTENTS_MAX: usize = 1024;
+/// How long a write token is kept after its file was synced and closed, unless it is recalled.
+const LINGER: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The leading batches of a buffer, ready to be committed together.
@@ -67,6 +69,21 @@ impl Client {
             buffer.returning = true;
         }
         self.seal(file);
+    }
+
+    /// The last writer has gone. If all is saved, the token lingers: returning it is a commit of its
+    /// own, which would hold up the rename that usually follows.
+    pub(crate) fn give_back_soon(&self, file: &Rc<File>) {
+        if file.buffer.borrow().as_ref().is_none_or(|buffer| buffer.unsaved().is_some()) {
+            return self.give_back(file);
+        }
+        let file = file.clone();
+        self.spawn(|client| async move {
+            client.0.host.sleep(LINGER).await;
+            if file.writers.get() == 0 {
+                client.give_back(&file);
+            }
+        });
     }
 
     /// Waits until all that is buffered now has been committed, or lost.

@@ -285,7 +285,7 @@ impl Client {
         if open.access.write {
             file.writers.update(|writers| writers - 1);
             if file.writers.get() == 0 {
-                self.give_back(file);
+                self.give_back_soon(file);
             }
         }
         self.unlock_at_release(file, handle).await;

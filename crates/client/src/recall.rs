@@ -42,7 +42,7 @@ impl Client {
         }
         self.0.traffic.borrow_mut().recalls += 1;
         self.learn_term(recall.shard, recall.stamp.term);
-        self.0.cache.borrow_mut().shard(recall.shard).void(&recall.tokens);
+        self.0.cache.borrow_mut().shard(recall.shard).void_through(&recall.tokens, recall.stamp);
         // Whoever sees one name of our rename must not be able to see the other's old meaning here.
         let mut tokens = recall.tokens;
         tokens.extend(self.names_in_renames(|name| tokens.contains(name)));

@@ -73,7 +73,8 @@ pub enum Query {
     Xattrs { ino: Ino },
     /// Gives [`Detail::Conflict`].
     TestLock { ino: Ino, lock: Lock },
-    /// Succeeds once the session's queued lock with this ticket is no longer waiting.
+    /// Succeeds once the session's queued lock with this ticket is no longer waiting. The inode's
+    /// view comes too if it is granted.
     AwaitLock { ino: Ino, ticket: u64 },
     /// Restarts the grace period of those that are orphans.
     KeepAlive { inos: Vec<Ino> },

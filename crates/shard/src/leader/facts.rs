@@ -22,7 +22,7 @@ pub struct Report<'a> {
     records: Records<'a>,
     session: SessionId,
     may_grant: bool,
-    heeds_heat: bool,
+    pub heeds_heat: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -130,7 +130,7 @@ impl<'a> Report<'a> {
         self.facts.views.push(View { attr, layout, granted, grants_access, write_floor });
     }
 
-    fn view_if_granted(&mut self, ino: Ino) {
+    pub fn view_if_granted(&mut self, ino: Ino) {
         // The one that was looked up, if any, comes first.
         let is_there = self.facts.views.first().is_some_and(|view| view.attr.ino == ino);
         if !is_there
@@ -175,7 +175,7 @@ impl<'a> Report<'a> {
         if !is_due {
             return false;
         }
-        if let Token::Inode(_) = token {
+        if matches!(token, Token::Inode(_)) && (self.heeds_heat || inode.attr.kind == Kind::Dir) {
             self.note_reader(inode);
         }
         // No promise covers permissions: a change to those waits for every mount.

@@ -7,6 +7,7 @@ mod chores;
 mod coordinator;
 mod facts;
 mod heat;
+mod lock_queues;
 mod orphans;
 mod participant;
 mod query;
@@ -96,6 +97,8 @@ pub struct Leader {
     ticket_waits: Waits<u64>,
     /// Since when each of these tickets has been held up by nothing but the queue.
     yielding: RefCell<Map<u64, Time>>,
+    /// Notified just before each proposal, so that whoever it wakes can share the sync.
+    proposing: Signal,
     /// Notified when fences have been logged.
     fenced: Signal,
 }
@@ -144,6 +147,7 @@ impl Leader {
             starving: Waits::default(),
             ticket_waits: Waits::default(),
             yielding: RefCell::default(),
+            proposing: Signal::default(),
             fenced: Signal::default(),
         });
         leader.spawn(leader.clone().take_office());
@@ -250,6 +254,7 @@ impl Leader {
     /// Enters the log when first polled. Whoever calls this must see it through, since it is also
     /// what wakes those who wait for the command's effects.
     async fn propose(&self, command: Command) -> Result<Outcome, Refusal> {
+        self.proposing.notify();
         let outcome = self.group.propose(self.term, &command).await.map_err(|_| self.deposed())?;
         outcome.freed.iter().for_each(|ino| self.inode_waits.notify(ino));
         outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));

@@ -34,7 +34,10 @@ impl Leader {
         }
         let outcome = match ask.query {
             Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
-            Query::AwaitLock { ino, ticket } => self.await_lock(session, ino, ticket).await?,
+            Query::AwaitLock { ino, ticket } => match self.await_lock(session, ino, ticket).await? {
+                Ok(()) => return Ok(self.grant_with_lock(session, ino, !ask.confirm)),
+                Err(errno) => Err(errno),
+            },
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             query => return self.describe(session, !ask.confirm, &query).await,
@@ -137,14 +140,14 @@ impl Leader {
         session: SessionId,
         ino: Ino,
         ticket: u64,
-    ) -> Result<Result<Detail, Errno>, Refusal> {
+    ) -> Result<Result<(), Errno>, Refusal> {
         let waiting = self.ticket_waits.join(ticket);
         loop {
             // A fence or the end of the file also empties the queue, and that is no grant.
             self.check_session(session)?;
             let locks = self.records().locks(ino);
             let Some(claim) = locks.waiter(ticket) else {
-                return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
+                return Ok(self.records().inode(ino).map(drop).ok_or(Errno::STALE));
             };
             if locks.obstacle(claim).is_none() {
                 self.overtake_when_due(ino, ticket);

@@ -43,7 +43,7 @@ impl Leader {
         let sender = Sender::keeping_all(order.session);
         let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
-        let mut coordinator = Coordinator::new(&self);
+        let (mut coordinator, mut has_had_company) = (Coordinator::new(&self), false);
         loop {
             self.check()?;
             if let Some(receipt) = self.settled_without_log(&order) {
@@ -55,7 +55,13 @@ impl Leader {
             }
             order.now = self.host().wall_clock();
             let mut draft = self.rehearsal();
-            let stall = change::run(&mut draft, &order).err();
+            let rehearsed = change::run(&mut draft, &order);
+            if !has_had_company && rehearsed.as_ref().is_ok_and(|it| self.only_queues(&order, it)) {
+                self.await_company().await;
+                has_had_company = true;
+                continue;
+            }
+            let stall = rehearsed.err();
             let footprint = draft.footprint;
             // Transactions are left until the notice has settled.
             let is_local = matches!(stall, None | Some(Stall::Writer(..)));
@@ -74,6 +80,7 @@ impl Leader {
                 None => {
                     self.note_heat(order.session, &footprint, &std::mem::take(&mut recalled));
                     coordinator.before_commit(&order);
+                    self.recall_with_unlock(&order);
                     if let Some(receipt) = self.log_order(&order, footprint).await? {
                         return Ok(receipt);
                     }

@@ -130,6 +130,10 @@ impl Locks {
 }
 
 impl Records<'_> {
+    pub fn has_queue(self, ino: Ino) -> bool {
+        self.has(Space::Queue.of(ino))
+    }
+
     /// Leaves out the locks of released sessions.
     pub fn locks(self, ino: Ino) -> Locks {
         let mut locks: Locks = self.get(Space::Locks.of(ino)).unwrap_or_default();
