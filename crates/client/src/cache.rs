@@ -346,7 +346,10 @@ impl Landing<'_> {
         let stands = granted
             && self.answer.stamp.term == cache.term
             && number >= cache.all_voided
-            && cache.voided.get(&token).is_none_or(|&(mark, through)| number >= mark || self.answer.stamp > through);
+            && cache
+                .voided
+                .get(&token)
+                .is_none_or(|&(mark, through)| number >= mark || self.answer.stamp > through);
         if !stands && self.own {
             cache.remove(&token);
         }

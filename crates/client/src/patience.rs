@@ -10,10 +10,13 @@ use crate::{Client, Result};
 /// The longest single wait that counts. Anything longer means that this process was itself
 /// paused, which says nothing about the cluster.
 const STEP_MAX: Duration = Duration::from_millis(1200);
-const RECHECK: Duration = Duration::from_millis(250);
+const RECHECK: Duration = Duration::from_millis(100);
 /// The wait once the council has been silent for all of [`PATIENCE`]. One system call can be
 /// several requests, queued behind other threads' in the kernel, and they must not each wait anew.
 const WHEN_CUT_OFF: Duration = Duration::from_millis(1200);
+/// And once it has been silent for this long, when a dozen such waits in a row would be too many.
+const LONG_CUT_OFF: Duration = PATIENCE.saturating_add(WHEN_CUT_OFF);
+const WHEN_LONG_CUT_OFF: Duration = Duration::from_millis(100);
 
 pub(crate) struct Patience<'a> {
     client: &'a Client,
@@ -39,8 +42,14 @@ impl<'a> Patience<'a> {
     pub(crate) fn check(&mut self, waiting_for: impl std::fmt::Display) -> Result<()> {
         let now = self.client.0.host.now();
         self.waited += Self::countable(now - self.checked.replace(now).unwrap_or(now));
-        let cut_off = self.client.0.session.borrow().unanswered >= PATIENCE;
-        if self.waited < if cut_off { WHEN_CUT_OFF } else { PATIENCE } {
+        let unanswered = self.client.0.session.borrow().unanswered;
+        let cut_off = unanswered >= PATIENCE;
+        let limit = match cut_off {
+            true if unanswered >= LONG_CUT_OFF => WHEN_LONG_CUT_OFF,
+            true => WHEN_CUT_OFF,
+            false => PATIENCE,
+        };
+        if self.waited < limit {
             return Ok(());
         }
         tracing::warn!(waited = ?self.waited, cut_off, "EIO: gave up waiting for {waiting_for}");

@@ -34,10 +34,12 @@ impl Leader {
         }
         let outcome = match ask.query {
             Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
-            Query::AwaitLock { ino, ticket } => match self.await_lock(session, ino, ticket).await? {
-                Ok(()) => return Ok(self.grant_with_lock(session, ino, !ask.confirm)),
-                Err(errno) => Err(errno),
-            },
+            Query::AwaitLock { ino, ticket } => {
+                match self.await_lock(session, ino, ticket).await? {
+                    Ok(()) => return Ok(self.grant_with_lock(session, ino, !ask.confirm)),
+                    Err(errno) => Err(errno),
+                }
+            }
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             query => return self.describe(session, !ask.confirm, &query).await,

@@ -7,6 +7,7 @@ use baton_sim::name;
 use baton_wire::{
     NodeId, Role,
     fs::{Kind, LockMode, RenameMode},
+    shard::{Ask, Query},
 };
 use baton_world::{DiskFaults, Verdict, Weather};
 
@@ -135,5 +136,36 @@ fn no_operation_costs_more_than_it_did() {
             let is_within = cost.iter().zip(budget).all(|(cost, budget)| cost <= budget);
             assert!(is_within, "{operation}: {cost:?} is over {budget:?}");
         }
+    });
+}
+
+#[test]
+fn a_contended_lock_brings_the_file_with_it_and_joining_its_queue_costs_no_sync() {
+    const ROUNDS: u64 = 20;
+    play_once(0, async |s| {
+        let ino = s.quiet_file("counter", vec![0].into()).await;
+        let count = async |mount: &baton_sim::Mount| {
+            let handle = mount.open(ino, true).await?;
+            for _ in 0..ROUNDS {
+                mount.lock(handle, whole_file(1, LockMode::Exclusive), MINUTE).await?;
+                let value = mount.read(handle, 0, 1).await?[0];
+                mount.write(ino, handle, 0, vec![value + 1].into()).await?;
+                mount.lock(handle, whole_file(1, LockMode::Unlock), MINUTE).await?;
+            }
+            Ok::<_, baton_wire::Errno>(())
+        };
+        let reads = Rc::new(RefCell::new(0));
+        let counter = reads.clone();
+        s.world.set_filter(move |packet| {
+            let query = packet.request::<Ask>().map(|ask| ask.query);
+            *counter.borrow_mut() += u64::from(matches!(query, Some(Query::Read { .. })));
+            Verdict::Pass
+        });
+        s.world.reset_counters();
+        futures::future::try_join_all([&s.a, &s.b, &s.c].map(count)).await.unwrap();
+        let (increments, syncs) = (3 * ROUNDS, s.world.counters().syncs);
+        assert!(*reads.borrow() < increments / 4, "{reads:?} reads");
+        assert!(syncs < increments * 8, "{syncs} syncs, where two commits take six");
+        assert_eq!(s.a.get(ino).await.unwrap(), [increments as u8]);
     });
 }

@@ -386,3 +386,17 @@ fn lost_writes_fail_an_fsync_on_any_descriptor_until_somebody_has_been_told() {
         assert_eq!([s.a.sync(writer).await, s.a.sync(bystander).await], [Err(Errno::IO), Ok(())]);
     });
 }
+
+/// The kernel makes one reader of a page wait for another, so a system call may be many requests.
+#[test]
+fn in_a_minority_a_dozen_requests_in_a_row_fail_within_twenty_seconds() {
+    play(async |s| {
+        s.world.isolate(&[A]);
+        let in_a_row = async {
+            for _ in 0..12 {
+                assert_eq!(s.a.lookup(ROOT, &name("f")).await, Err(Errno::IO));
+            }
+        };
+        s.within(20 * SECOND, in_a_row).await;
+    });
+}
