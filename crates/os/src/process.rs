@@ -5,12 +5,30 @@ use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimi
 /// About nine times the share of a renderer's thread. A node needs little CPU, but needs it soon.
 const NICENESS: i32 = -10;
 const COUNCIL_NICENESS: i32 = -20;
+/// The least that Linux allows. A thread with a shorter slice takes a busy core as soon as it wakes.
+const SLICE_NANOS: u64 = 100_000;
 
 /// Lets the calling thread, and those that it starts, run ahead of ordinary programs, so that
 /// saturated cores never cost a lease.
 pub fn raise_priority() {
     if let Err(error) = setpriority_process(None, NICENESS) {
         tracing::info!(%error, "running at normal priority; CAP_SYS_NICE would raise it");
+    }
+    shorten_slice();
+}
+
+/// It needs no privilege, since it gives no larger share. Kernels before 6.12 ignore it.
+fn shorten_slice() {
+    let size = size_of::<libc::sched_attr>() as u32;
+    // SAFETY: the structure is valid when zeroed, outlives both calls, and has the size that they
+    // are told.
+    unsafe {
+        let mut policy: libc::sched_attr = std::mem::zeroed();
+        let is_known = libc::syscall(libc::SYS_sched_getattr, 0, &raw mut policy, size, 0) == 0;
+        if is_known && policy.sched_policy == libc::SCHED_OTHER as u32 {
+            policy.sched_runtime = SLICE_NANOS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const policy, 0);
+        }
     }
 }
 
