@@ -38,7 +38,7 @@ Paced `shot`, quiet machine, 48 tasks, one run each:
 That table flatters the change. Its first row was also the first run on a fresh machine, which we learnt only later is
 [always slower](first-touch-of-memory.md). The other three rows can be compared with each other. In one later pair of runs on a
 busy host, following made no difference that we could see (p50 203 ms with it, 191 without). So the gain is clear on the toy
-server, and has not been shown end to end.
+server. End to end it later showed [only with every core busy](where-a-task-waits.md), where it is worth about a tenth.
 
 **Limits.** It does nothing for several busy threads on one mount, whose requests interleave.
 

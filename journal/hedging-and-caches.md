@@ -48,7 +48,7 @@ obvious cure. A model of the workload (Zipf over 5,000 files, one mount, tasks 6
 | at its first | 54 | 16.6 |
 
 Most misses are first touches, which no such rule avoids, and the extra bytes would be decrypted on the thread that answers the
-kernel. It was not built.
+kernel. It was not built then. [Doing it in pauses](fetching-in-pauses.md) later proved worth while.
 
 ## The disk cache
 
