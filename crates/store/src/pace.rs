@@ -4,8 +4,12 @@
 //! bursts, with a rest after each that is a multiple of the time it took. A burst takes longer when
 //! the disk, the network or the processors are busy, so the rest grows just when it should, and
 //! there is nothing to tune. Last copies go first and never rest. An operator's cap holds for all.
+//!
+//! A program's reads go to every store, so the chance that one meets a burst is the share of the
+//! stores that are copying, times the share of the time that each does. The multiple keeps that
+//! product level: the larger the cluster, the shorter the rest.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 use baton_host::{Gate, Host, Permit, Signal, Time};
 use baton_rpc::MapWatch;
@@ -17,8 +21,10 @@ const CHUNK_COST_MIN: u64 = 64 << 10;
 const BURST_GOAL: u64 = 1 << 20;
 /// A store counts as in use for this long after a program's request.
 const IN_USE_FOR: Duration = Duration::from_secs(3);
-/// In use, a store rests this many times as long as it copied, but no more than `REST_MAX`.
-const REST_FACTOR: u32 = 4;
+/// In use, the share of all the stores' time that goes on copying.
+const CLUSTER_SHARE: f64 = 0.15;
+/// The most that one store takes of its own, for the sake of the programs on its node.
+const OWN_SHARE_MAX: f64 = 0.5;
 const REST_MAX: Duration = Duration::from_secs(1);
 /// Timers are coarser than a small chunk's share of the time, so up to this much is made up for.
 const SLACK: Duration = Duration::from_millis(10);
@@ -38,6 +44,8 @@ pub struct Pacer {
     /// Routine copies queue here first, so at most one of them is ever ahead of an urgent one.
     routine: Gate,
     urgent: Cell<usize>,
+    /// The share of the stores that are a source or a target.
+    copiers: Cell<f64>,
     /// When the copies in flight began, and the bytes let in since then.
     burst: Cell<(Time, u64)>,
     rested_at: Cell<Time>,
@@ -62,11 +70,21 @@ impl Pacer {
             in_flight: Gate::new(IN_FLIGHT_MAX),
             routine: Gate::new(1),
             urgent: Cell::new(0),
+            copiers: Cell::new(1.0),
             burst: Cell::default(),
             rested_at: Cell::default(),
             within_cap_at: Cell::default(),
             ended: Signal::default(),
         }
+    }
+
+    /// Call it when the map has changed, if there is anything to copy.
+    pub fn count_copiers(&self) {
+        let map = self.map.get();
+        let trios = map.trios.values().filter(|trio| trio.members.iter().any(|it| !it.complete));
+        let copiers = BTreeSet::from_iter(trios.flat_map(|trio| &trio.members).map(|it| it.node));
+        let stores = map.nodes.values().filter(|node| node.is_serving()).count();
+        self.copiers.set(copiers.len().max(1) as f64 / stores.max(copiers.len()).max(1) as f64);
     }
 
     pub fn note_use(&self) {
@@ -138,7 +156,8 @@ impl Drop for Turn<'_> {
         let pacer = self.pacer;
         if self.permit.take().is_some() && pacer.in_flight.taken() == 0 {
             let (now, (began, _)) = (pacer.host.now(), pacer.burst.take());
-            pacer.rested_at.set(now + REST_MAX.min((now - began) * REST_FACTOR));
+            let share = OWN_SHARE_MAX.min(CLUSTER_SHARE / pacer.copiers.get());
+            pacer.rested_at.set(now + REST_MAX.min((now - began).mul_f64(1.0 / share - 1.0)));
         }
         if self.urgency == Urgency::LastCopy {
             pacer.urgent.set(pacer.urgent.get() - 1);

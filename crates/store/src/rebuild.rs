@@ -63,6 +63,9 @@ impl Store {
             if needed.is_empty() && !self.map.is_cut_off() {
                 self.shelf.note_made_good();
             }
+            if !needed.is_empty() {
+                self.pacer.count_copiers();
+            }
             for (trio, reason) in needed {
                 let start = || self.host().spawn_owned(self.clone().rebuild(trio, reason));
                 tasks.entry((trio, reason)).or_insert_with(start);

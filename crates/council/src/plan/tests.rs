@@ -369,10 +369,10 @@ fn the_state_is_restored_from_its_table() {
 #[test]
 fn in_a_large_cluster_trios_are_distinct_and_partners_seldom_repeat() {
     let sets = Model::found(400, 10).trio_sets();
-    assert_eq!((sets.len(), sets.iter().collect::<BTreeSet<_>>().len()), (3200, 3200));
+    assert_eq!((sets.len(), sets.iter().collect::<BTreeSet<_>>().len()), (5333, 5333));
     for node in (0..400).map(NodeId) {
         let partners: BTreeSet<_> = sets.iter().filter(|it| it.contains(&node)).flatten().collect();
-        assert!(partners.len() > 44, "{node}: {}", partners.len());
+        assert!(partners.len() > 73, "{node}: {}", partners.len());
     }
 }
 

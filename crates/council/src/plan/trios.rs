@@ -11,8 +11,12 @@ use super::layout::{At, Layout, Site, without};
 use crate::state::{QUORUM, Step, holders};
 
 pub(super) const PER_RACK: usize = 1;
-/// How many trios each node is in, on average. See `journal/trios-per-node.md`.
-const TRIOS_PER_NODE: usize = 24;
+/// How many trios each node is in, on average, and so how many disks share its rebuild. A large
+/// cluster can afford more, since three deaths seldom share one. See `journal/trios-per-node.md`.
+const TRIOS_PER_NODE_MIN: usize = 24;
+const TRIOS_PER_NODE_MAX: usize = 40;
+/// Between those, a node is in one trio for this many nodes.
+const NODES_PER_TRIO: usize = 8;
 /// A trio cannot be split, so even a small cluster has enough to share out when it grows.
 const TRIOS_MIN: usize = 60;
 /// Writers may ask for more trios until there are this many times the usual number.
@@ -145,5 +149,6 @@ impl Layout<'_> {
 }
 
 fn usual_count(nodes: usize) -> usize {
-    (nodes * TRIOS_PER_NODE / 3).max(TRIOS_MIN)
+    let per_node = (nodes / NODES_PER_TRIO).clamp(TRIOS_PER_NODE_MIN, TRIOS_PER_NODE_MAX);
+    (nodes * per_node / 3).max(TRIOS_MIN)
 }

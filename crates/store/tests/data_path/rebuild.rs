@@ -199,6 +199,24 @@ fn a_rebuild_yields_while_a_program_uses_its_sources() {
     assert!(in_use > idle * 5 && in_use < secs(20), "{idle:?} against {in_use:?}");
 }
 
+#[test]
+fn a_rebuild_that_involves_few_of_the_stores_rests_less() {
+    let rebuild_time = |nodes: u32| {
+        let farm = Farm::new(1, nodes, &[[0, 1, 2]]);
+        let mount = farm.mount(HEAD);
+        let written = mount.write(3000, KIB);
+        farm.replace(TRIO, 2, 3);
+        let started = farm.world.now();
+        while !farm.is_whole() {
+            mount.assert_reads(&written[..10]);
+            farm.world.run_for(ms(10));
+        }
+        farm.world.now() - started
+    };
+    let (small, large) = (rebuild_time(4), rebuild_time(30));
+    assert!(large * 3 < small * 2, "{large:?} against {small:?}");
+}
+
 /// Ways in which a stopped store's disk loses chunks.
 const LOSSES: [fn(&Farm, &str); 4] = [
     |farm, path| farm.world.disk(NodeId(0)).remove(path).unwrap(),
