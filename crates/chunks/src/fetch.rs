@@ -17,13 +17,14 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use crate::{
     ReadError,
     atlas::Atlas,
-    hedge::Hedger,
+    hedge::{Hedger, Terms},
     peers::{Health, Peers},
 };
 
 /// The most bytes being fetched at once.
 const IN_FLIGHT_MAX: u64 = 64 << 20;
-const HEDGE_FLOOR: Duration = Duration::from_millis(10);
+/// The burst is enough for every read that is in flight to a store when it dies.
+const HEDGING: Terms = Terms { floor: Duration::from_millis(10), price: 10, burst: 64 };
 /// How long a store has to answer in the first round. It doubles with each round.
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(4);
@@ -61,7 +62,7 @@ struct Round {
 
 impl Fetcher {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
-        let (hedger, in_flight) = (Hedger::new(HEDGE_FLOOR), Gate::new(IN_FLIGHT_MAX));
+        let (hedger, in_flight) = (Hedger::new(HEDGING), Gate::new(IN_FLIGHT_MAX));
         Self { rpc, atlas, peers, hedger, in_flight }
     }
 

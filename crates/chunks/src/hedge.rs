@@ -8,30 +8,36 @@ use std::{cell::Cell, time::Duration};
 
 /// Latencies and hedges are counted per this many bytes, with one more for the round trip itself.
 const UNIT: usize = 1 << 20;
-/// In the long run, at most one unit in this many is hedged.
-const PRICE: u32 = 10;
-/// Enough for every write that is in flight to a store when it dies.
-const BUDGET_MAX: u32 = 64 * PRICE;
-/// A request this late is hedged whatever the budget.
-pub const OVERDUE: Duration = Duration::from_secs(1);
+/// The longest delay. A request this late is hedged whatever the budget, unless that is usual...
+const OVERDUE: Duration = Duration::from_secs(1);
+/// ...and one this late in any case.
+const OVERDUE_MAX: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy)]
+pub struct Terms {
+    /// The shortest delay, however quick requests have been.
+    pub floor: Duration,
+    /// In the long run, at most one unit in this many is hedged in vain.
+    pub price: u32,
+    /// How many units may be hedged at once.
+    pub burst: u32,
+}
 
 pub struct Hedger {
-    floor: Duration,
+    terms: Terms,
     mean: Cell<Duration>,
     deviation: Cell<Duration>,
     budget: Cell<u32>,
 }
 
 impl Hedger {
-    /// `floor` is the shortest delay, however quick requests have been.
-    pub fn new(floor: Duration) -> Self {
-        let (mean, deviation) = (Cell::new(floor / 4), Cell::new(floor / 8));
-        Self { floor, mean, deviation, budget: Cell::new(BUDGET_MAX) }
+    pub fn new(terms: Terms) -> Self {
+        let (mean, deviation) = (Cell::new(terms.floor / 4), Cell::new(terms.floor / 8));
+        Self { terms, mean, deviation, budget: Cell::new(terms.burst * terms.price) }
     }
 
     pub fn delay(&self, bytes: usize) -> Duration {
-        let usual = 2 * self.mean.get() + 4 * self.deviation.get();
-        (usual * units(bytes)).clamp(self.floor, OVERDUE)
+        self.late(bytes).clamp(self.terms.floor, OVERDUE)
     }
 
     /// Notes how long a request took that succeeded.
@@ -39,13 +45,27 @@ impl Hedger {
         let (took, mean) = (took / units(bytes), self.mean.get());
         self.deviation.set((self.deviation.get() * 7 + took.abs_diff(mean)) / 8);
         self.mean.set((mean * 7 + took) / 8);
-        self.budget.set(BUDGET_MAX.min(self.budget.get() + units(bytes)));
+        self.earn(units(bytes));
+    }
+
+    /// A hedge has overtaken the request that it repeated, and so costs nothing.
+    pub fn refund(&self, bytes: usize) {
+        self.earn(units(bytes) * self.terms.price);
     }
 
     /// Whether a request that is this old, and past its delay, may be hedged.
     pub fn allows(&self, bytes: usize, age: Duration) -> bool {
-        let left = self.budget.get().checked_sub(PRICE * units(bytes));
-        left.inspect(|left| self.budget.set(*left)).is_some() || age >= OVERDUE
+        let left = self.budget.get().checked_sub(self.terms.price * units(bytes));
+        left.inspect(|left| self.budget.set(*left)).is_some()
+            || age >= self.late(bytes).clamp(OVERDUE, OVERDUE_MAX)
+    }
+
+    fn late(&self, bytes: usize) -> Duration {
+        (2 * self.mean.get() + 4 * self.deviation.get()) * units(bytes)
+    }
+
+    fn earn(&self, amount: u32) {
+        self.budget.set((self.budget.get() + amount).min(self.terms.burst * self.terms.price));
     }
 }
 

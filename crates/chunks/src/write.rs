@@ -21,7 +21,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     atlas::Atlas,
-    hedge::Hedger,
+    hedge::{Hedger, Terms},
     peers::{Health, Peers},
     place::{Fills, Target, choose},
 };
@@ -30,7 +30,8 @@ use crate::{
 const IN_FLIGHT_MAX: u64 = 24 << 20;
 /// The most attempts for one chunk that run side by side.
 const ATTEMPTS_MAX: usize = 3;
-const HEDGE_FLOOR: Duration = Duration::from_millis(25);
+/// A hedge writes three more copies, so few may be wasted.
+const HEDGING: Terms = Terms { floor: Duration::from_millis(25), price: 40, burst: 16 };
 /// An image is sent again after this long without a reply, and then after twice as long.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking a busy store again, and before looking for a trio again.
@@ -78,7 +79,7 @@ enum Failure {
 
 impl Writer {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
-        let (hedger, in_flight) = (Hedger::new(HEDGE_FLOOR), Gate::new(IN_FLIGHT_MAX));
+        let (hedger, in_flight) = (Hedger::new(HEDGING), Gate::new(IN_FLIGHT_MAX));
         let (next_seq, last_success) =
             (Cell::new(rpc.host().random_below(FIRST_SEQ_MAX)), Cell::default());
         Self {
@@ -156,6 +157,9 @@ impl Writer {
             match outcome {
                 Ok(()) => {
                     self.hedger.record(len, self.now() - attempt.started);
+                    if running.iter().any(|other| other.started < attempt.started) {
+                        self.hedger.refund(len);
+                    }
                     self.last_success.set(self.now());
                     return Ok(attempt.chunk);
                 }

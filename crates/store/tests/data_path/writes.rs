@@ -188,7 +188,7 @@ fn writes_that_queue_share_syncs() {
 }
 
 #[test]
-fn a_stall_of_every_disk_at_most_doubles_the_large_writes_in_flight() {
+fn a_stall_of_every_disk_has_only_a_few_large_writes_hedged() {
     let farm = Farm::new(1, 8, &all_trios(8));
     let mount = farm.mount(NodeId(0));
     let faults = DiskFaults { latency: ms(100)..ms(200), ..DiskFaults::default() };
@@ -199,5 +199,5 @@ fn a_stall_of_every_disk_at_most_doubles_the_large_writes_in_flight() {
         outcome.unwrap();
     }
     let sent = farm.world.counters().requests[&PutChunk::METHOD];
-    assert!(sent <= 2 * 30, "{sent} images for 10 chunks");
+    assert!(sent <= 45, "{sent} images for 10 chunks");
 }
