@@ -1,9 +1,28 @@
 # Does space come back on real disks?
 
-Garbage collection, the scrub and full disks had been tried only in the simulator. This is one run on real mounts, with five nodes
-on one busy machine (load average 79 to 295 on 32 cores). **The churn lasted 12 minutes, not an hour.** The hour is only simulated.
+Garbage collection, the scrub and full disks had been tried only in the simulator. These are two runs on real mounts, each with five
+nodes on one busy machine (load average 50 to 295 on 32 cores).
 
-## Churn, then deleting everything
+## An hour of churn
+
+`scripts/churn`, on the commit "Test the council at 1,000 nodes again". Four mounts made 53,412 creates, overwrites, appends and deletes,
+which wrote 11,009 MiB, and read each file back through a random mount before changing it. None failed and none was wrong. Six times a
+fifth node was paused for 15 s, just after it had begun to write 200 MiB.
+
+| `du` of the data directory, MiB | node 0 | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| start | 1 | 1 | 1 | 1 | 1 |
+| after 10 minutes | 430 | 396 | 356 | 409 | 260 |
+| after 30 | 449 | 409 | 377 | 375 | 268 |
+| after 60 | 360 | 331 | 303 | 340 | 270 |
+| 1, 2 and 3 minutes after `rm -r` | 11 | 11 | 11 | 10 | 11 |
+
+`baton fsck` was then clean, with no chunk and no garbage. What is left is the room that logs and tables keep.
+
+A full disk would have done worse. The sweep asked about every chunk in turn, half a millisecond each, and then rested four times as
+long: with four million chunks, an orphan would have waited hours. Each chunk is now also asked about as its grace period ends.
+
+## An earlier, rougher run of 12 minutes
 
 Four mounts made 32,460 creates (500 bytes to 1 MiB), overwrites, appends and deletes, at 8 MB/s in all: 5.76 GB. None failed, and
 the 691 files left (187 MB) read back right through other mounts.
@@ -42,4 +61,4 @@ reported it 27 s later, and a good copy was afterwards found on that node. The s
 - `crates/sim/tests/cluster/space.rs` churns for a simulated hour (618 MB, one seed, no faults). Each disk goes from 0.2 MB to
   between 6.0 and 8.4, and is at 1.6 or less three minutes after everything is deleted.
 
-Not tried on real mounts: the read cache giving way, small files filling the disks, and a full ext4 or XFS.
+The read cache giving way is now in `full.rs` too. Not tried on real mounts: small files filling the disks, and a full ext4 or XFS.
