@@ -5,7 +5,7 @@ use std::{cell::Cell, time::Duration};
 use baton_host::Time;
 use baton_wire::{
     Ino,
-    fs::{Attr, Entry, Kind, Name},
+    fs::{Attr, Entry, Kind, Name, Timestamp},
 };
 
 use super::{Caches, WAKE_MARGIN, names::Lease};
@@ -16,6 +16,7 @@ use crate::kernel::request::{Node, Request};
 pub struct Lifetimes<'a> {
     caches: &'a Caches,
     now: Time,
+    date: Timestamp,
     /// The guard's deadline, once a lifetime has been counted from it.
     start: Cell<Option<Time>>,
 }
@@ -47,7 +48,7 @@ impl Caches {
     }
 
     pub fn lifetimes(&self) -> Lifetimes<'_> {
-        Lifetimes { caches: self, now: self.host.now(), start: Cell::new(None) }
+        Lifetimes { caches: self, now: self.host.now(), date: self.host.wall_clock(), start: Cell::new(None) }
     }
 }
 
@@ -68,13 +69,16 @@ impl Lifetimes<'_> {
     pub fn of_name(
         &self,
         (dir, name): (Node, &Name),
-        entry: Option<Entry>,
+        attr: Option<&Attr>,
         trusted: Option<Time>,
     ) -> Duration {
+        let entry = attr.map(|attr| Entry { ino: attr.ino, kind: attr.kind });
+        let age = |attr: &Attr| self.date.secs.saturating_sub(attr.ctime.secs).max(0) as u64;
+        let unchanged_for = Duration::from_secs(attr.map_or(0, age));
         let mut names = self.caches.names.borrow_mut();
         // A name that is missed for the first time is most likely about to be created.
         let worthwhile = (entry.is_some() || names.was_sought(dir, name))
-            && !names.is_hot(dir, self.now)
+            && !names.is_at_risk(dir, unchanged_for, self.now)
             && self.caches.features.drop_names
             && !self.caches.is_spare(dir)
             && !self.caches.retries.borrow().withholds((dir, name));

@@ -44,7 +44,11 @@ impl Lease {
 #[derive(Default)]
 pub struct Directory {
     pub leases: Map<Name, Lease>,
+    /// The latest [`Lease::absent_until`] among them, or later.
+    absent_until: Time,
     hot_until: Time,
+    /// Until when even its old names are not to be trusted to stay.
+    restless_until: Time,
     /// When a program first and last looked a name up here.
     visits: Option<(Time, Time)>,
     /// Until when its lifetimes are to be renewed, and when those of the last renewal end.
@@ -65,6 +69,14 @@ pub struct Directory {
 }
 
 impl Directory {
+    pub fn take_absences(&mut self, now: Time) -> Vec<(Name, Lease)> {
+        let may_run = |until: Time| until + AFTERLIFE > now;
+        match may_run(self.absent_until) {
+            true => self.leases.extract_if(|_, lease| may_run(lease.absent_until)).collect(),
+            false => Vec::new(),
+        }
+    }
+
     pub fn is_renewed(&self, now: Time) -> bool {
         self.renew_until > now && self.hot_until <= now
     }
@@ -90,8 +102,27 @@ impl Default for Names {
 }
 
 impl Names {
-    pub fn is_hot(&self, dir: Node, now: Time) -> bool {
+    fn is_hot(&self, dir: Node, now: Time) -> bool {
         self.directories.get(&dir).is_some_and(|directory| directory.hot_until > now)
+    }
+
+    /// Whether a name is likely to be recalled. In a directory that is being added to, most are not:
+    /// those whose inodes have not changed for this long.
+    pub fn is_at_risk(&self, dir: Node, unchanged_for: Duration, now: Time) -> bool {
+        self.directories.get(&dir).is_some_and(|directory| {
+            directory.restless_until > now || directory.hot_until > now && unchanged_for < COOL_DOWN
+        })
+    }
+
+    /// One name is recalled. Gives its lease.
+    pub fn recalled_name(&mut self, dir: Node, name: &Name, now: Time) -> Option<Lease> {
+        let was_hot = self.is_hot(dir, now);
+        let directory = self.recalled(dir, now);
+        let lease = directory.leases.remove(name)?;
+        if was_hot && lease.entry.is_some() {
+            directory.restless_until = directory.hot_until;
+        }
+        Some(lease)
     }
 
     pub fn is_barred(&self, dir: Node) -> bool {
@@ -187,7 +218,8 @@ impl Names {
     }
 
     pub fn record(&mut self, dir: Node, name: &Name, lease: Lease) {
-        let leases = &mut self.directories.entry(dir).or_default().leases;
+        let Directory { leases, absent_until, .. } = self.directories.entry(dir).or_default();
+        *absent_until = lease.absent_until.max(*absent_until);
         match leases.get_mut(name) {
             Some(known) => known.merge(lease),
             None => drop(leases.insert(name.clone(), lease)),
@@ -239,6 +271,18 @@ mod tests {
         assert_eq!(names.landed(Node(2), [&b].into_iter()), None);
         names.heard_from(9);
         assert_eq!(names.landed(Node(2), [&a].into_iter()), None);
+    }
+
+    #[test]
+    fn old_names_in_a_busy_directory_are_trusted_until_one_of_them_is_recalled() {
+        let (mut names, [a, b]) = (Names::default(), [b"a", b"b"].map(|n| Name::new(n).unwrap()));
+        let at_risk = |names: &Names, age| names.is_at_risk(Node(2), age, Time(0));
+        let entry = Some(Entry { ino: baton_wire::Ino(7), kind: baton_wire::fs::Kind::File });
+        names.record(Node(2), &a, Lease { entry, ..Lease::default() });
+        names.recalled_name(Node(2), &b, Time(0));
+        assert!(at_risk(&names, Duration::ZERO) && !at_risk(&names, COOL_DOWN));
+        names.recalled_name(Node(2), &a, Time(0));
+        assert!(at_risk(&names, COOL_DOWN));
     }
 
     #[test]

@@ -85,7 +85,7 @@ impl Caches {
             match token {
                 Token::Name(dir, name) => {
                     let dir = self.own_node(dir);
-                    let lease = self.names.borrow_mut().recalled(dir, now).leases.remove(&name);
+                    let lease = self.names.borrow_mut().recalled_name(dir, &name, now);
                     batches.entry(dir).or_default().extend(lease.map(|lease| (name, lease)));
                 }
                 // The kernel may have the access control list, and replies on their way.
@@ -102,8 +102,7 @@ impl Caches {
                     });
                     if kind == Some(Kind::Dir) {
                         let mut names = self.names.borrow_mut();
-                        let leases = &mut names.recalled(self.own_node(ino), now).leases;
-                        let absent = leases.extract_if(|_, l| l.absent_until + AFTERLIFE > now);
+                        let absent = names.recalled(self.own_node(ino), now).take_absences(now);
                         batches.entry(self.own_node(ino)).or_default().extend(absent);
                     }
                     inos.push(ino);

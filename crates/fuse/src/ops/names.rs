@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_client::Expected;
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, Entry, Kind, Name, NewInode, RenameMode},
+    fs::{Attr, Kind, Name, NewInode, RenameMode},
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
@@ -96,9 +96,8 @@ impl Filesystem {
         };
         let node =
             self.caches.name(place, attr, (occasion == Occasion::Found).then_some(request.pid));
-        let entry = Entry { ino: attr.ino, kind: attr.kind };
         let name_ttl =
-            lifetimes.of_name(place, Some(entry), trusted.filter(|_| !self.caches.is_spare(node)));
+            lifetimes.of_name(place, Some(attr), trusted.filter(|_| !self.caches.is_spare(node)));
         if occasion == Occasion::Found && !name_ttl.is_zero() {
             lifetimes.hand_to(request.pid, place);
         }
