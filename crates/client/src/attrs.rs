@@ -119,6 +119,11 @@ impl Client {
     }
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
+        if let Some(times) = set.as_times()
+            && self.set_times_with_writes(ino, times).await?
+        {
+            return self.stat(ino).await;
+        }
         let change = Change::SetAttr { ino, set };
         let before = self.unsaved(ino);
         if set.size.is_some() || set.mtime.is_some() {

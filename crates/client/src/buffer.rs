@@ -8,7 +8,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 use baton_host::Permit;
 use baton_wire::{
     Errno, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, Timestamp},
+    fs::{CHUNK_MAX, Data, Extent, Times, Timestamp},
     token::WriteToken,
 };
 use bytes::Bytes;
@@ -38,6 +38,8 @@ pub(crate) struct Buffer {
 pub(crate) struct Batch {
     pub(crate) runs: Runs,
     pub(crate) mtime: Timestamp,
+    /// What a program set the times to after these writes.
+    pub(crate) times: Option<Times>,
     bytes: usize,
     memory: Vec<Permit>,
     /// The extents to commit, once the bytes are stored.
@@ -82,6 +84,11 @@ impl Buffer {
         batch.memory.push(memory);
         batch.runs.lay(Extent { offset, data: Data::Inline(data) });
         batch.memory.len() == 1
+    }
+
+    /// False if there is no open batch to carry them. Otherwise seal it before any other write.
+    pub(crate) fn set_times(&mut self, times: Times) -> bool {
+        self.open.as_mut().map(|batch| batch.times = Some(times)).is_some()
     }
 
     pub(crate) fn seal(&mut self) -> Option<Rc<Batch>> {

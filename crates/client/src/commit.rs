@@ -7,7 +7,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{Data, Extent, INLINE_MAX, Timestamp},
+    fs::{Data, Extent, INLINE_MAX, Times, Timestamp},
     shard::{Answer, Change},
     token::{Token, WriteToken},
 };
@@ -32,6 +32,7 @@ struct Ready {
     batches: usize,
     extents: Vec<Extent>,
     mtime: Timestamp,
+    times: Option<Times>,
     /// Nothing follows them, and the token is to go back.
     release: bool,
 }
@@ -183,14 +184,15 @@ impl Client {
         file: &Rc<File>,
         session: SessionId,
         token: WriteToken,
-        Ready { batches, extents, mtime, release }: Ready,
+        Ready { batches, extents, mtime, times, release }: Ready,
     ) -> Result<()> {
         let ino = file.ino;
         if batches == 0 {
             let released = self.release_token(session, token).map(Ok::<_, Errno>);
             self.in_line(file, released).await?;
         } else {
-            let write = Change::Write { ino, extents, mtime, token: Some(token.number), release };
+            let write =
+                Change::Write { ino, extents, mtime, times, token: Some(token.number), release };
             let submitted = self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write);
             let answer = self.in_line(file, submitted).await?;
             if answer.outcome == Err(Errno::AGAIN) {
@@ -263,9 +265,9 @@ fn ready(file: &File) -> Option<Result<Ready>> {
     let mut ready = Ready::default();
     for batch in &buffer.sealed {
         match &*batch.stored.borrow() {
-            Some(Ok(extents)) if ready.extents.len() < EXTENTS_MAX => {
+            Some(Ok(extents)) if ready.extents.len() < EXTENTS_MAX && ready.times.is_none() => {
                 ready.extents.extend_from_slice(extents);
-                ready.mtime = batch.mtime;
+                (ready.mtime, ready.times) = (batch.mtime, batch.times);
                 ready.batches += 1;
             }
             Some(Err(cause)) if ready.batches == 0 => return Some(Err(*cause)),

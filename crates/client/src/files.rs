@@ -104,6 +104,10 @@ impl File {
         self.buffer.borrow().as_ref().is_some_and(|buffer| buffer.token == token)
     }
 
+    pub(crate) fn losses(&self) -> u64 {
+        self.losses.get().0
+    }
+
     pub(crate) fn start_buffering(&self, session: SessionId, token: WriteToken, attr: &Attr) {
         self.buffer.replace(Some(Buffer::new(session, token, attr.size)));
         self.changed.notify();

@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use baton_host::Permit;
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX},
+    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Times},
     shard::{Answer, Change, Detail},
 };
 use bytes::Bytes;
@@ -65,6 +65,18 @@ impl Client {
         let session = self.session().await?;
         open.map_or(Ok(()), Open::check)?;
         self.change_drained(session, &file, change).await
+    }
+
+    /// Sets the times in the same commit as the writes that are buffered. False if there are none.
+    pub(crate) async fn set_times_with_writes(&self, ino: Ino, times: Times) -> Result<bool> {
+        let Some(file) = self.file_if_open(ino) else { return Ok(false) };
+        let _turn = file.turn.enter(1).await;
+        let losses = file.losses();
+        if !file.buffer.borrow_mut().as_mut().is_some_and(|buffer| buffer.set_times(times)) {
+            return Ok(false);
+        }
+        self.drain(&file).await?;
+        if file.losses() > losses { Err(Errno::IO) } else { Ok(true) }
     }
 
     async fn change_drained(
@@ -205,7 +217,8 @@ impl Client {
         let mut extents = self.store(session, ino, &runs).await?;
         if let Some(offset) = offset {
             let mtime = self.0.host.wall_clock();
-            let write = Change::Write { ino, extents, mtime, token: None, release: false };
+            let write =
+                Change::Write { ino, extents, mtime, times: None, token: None, release: false };
             return self.change_drained(session, file, write).await.map(|_| offset);
         }
         open.appends.update(|appends| appends.saturating_add(1));

@@ -211,6 +211,26 @@ pub struct SetAttr {
     pub drop_set_group: bool,
 }
 
+/// New times of access and of modification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times(pub Option<SetTime>, pub SetTime);
+
+impl SetAttr {
+    /// Its times, if it sets the mtime and nothing but times, and cannot be refused for them.
+    pub fn as_times(&self) -> Option<Times> {
+        let times = Times(self.atime, self.mtime?);
+        let is_valid = |time| !matches!(time, SetTime::To(time) if time.nanos >= 1_000_000_000);
+        (*self == times.into() && times.0.is_none_or(is_valid) && is_valid(times.1))
+            .then_some(times)
+    }
+}
+
+impl From<Times> for SetAttr {
+    fn from(Times(atime, mtime): Times) -> Self {
+        Self { atime, mtime: Some(mtime), ..Self::default() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RenameMode {
     Replace,

@@ -14,7 +14,7 @@ use crate::{
     ChunkId, Errno, Ino, NodeId, SessionId, ShardId, call, cast,
     fs::{
         Attr, Caller, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode, SetAttr,
-        Timestamp, XattrMode,
+        Times, Timestamp, XattrMode,
     },
     token::{Stamp, Token, WriteToken},
 };
@@ -135,7 +135,15 @@ pub enum Change {
     ///
     /// With `token` these were buffered: `EIO` unless the session still holds it, and `release`
     /// gives it back; `EAGAIN` if a chunk has been condemned, and must be stored anew. Without, they are written through, after recalling any other holder.
-    Write { ino: Ino, extents: Vec<Extent>, mtime: Timestamp, token: Option<u64>, release: bool },
+    /// `times` are set afterwards, as by `tar` and `cp -p`, which saves them a commit.
+    Write {
+        ino: Ino,
+        extents: Vec<Extent>,
+        mtime: Timestamp,
+        times: Option<Times>,
+        token: Option<u64>,
+        release: bool,
+    },
     /// Writes at the end of the file, after recalling any other holder. Gives [`Detail::Appended`].
     Append { ino: Ino, data: Data },
     /// Makes `from..to` a hole, keeping the size. Recalls like a write.

@@ -48,7 +48,12 @@ impl Caches {
     }
 
     pub fn lifetimes(&self) -> Lifetimes<'_> {
-        Lifetimes { caches: self, now: self.host.now(), date: self.host.wall_clock(), start: Cell::new(None) }
+        Lifetimes {
+            caches: self,
+            now: self.host.now(),
+            date: self.host.wall_clock(),
+            start: Cell::new(None),
+        }
     }
 }
 

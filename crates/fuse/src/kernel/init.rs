@@ -21,12 +21,12 @@ const MAX_BACKGROUND: u16 = 8192;
 /// Without these, caches, locks or permissions would not hold between nodes. Linux 5.13 has them.
 const REQUIRED: u64 = AUTO_INVAL_DATA | POSIX_LOCKS | FLOCK_LOCKS | POSIX_ACL | SETXATTR_EXT;
 /// Not `ATOMIC_O_TRUNC`: the kernel checks only after that open whether the file is being executed.
+/// Nor `READDIRPLUS_AUTO`: `ls -l` reads a whole directory before its first `stat`, too late for that.
 const WANTED: u64 = REQUIRED
     | ASYNC_READ
     | BIG_WRITES
     | DONT_MASK
     | DO_READDIRPLUS
-    | READDIRPLUS_AUTO
     | PARALLEL_DIROPS
     | MAX_PAGES
     | CACHE_SYMLINKS

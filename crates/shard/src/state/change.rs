@@ -151,8 +151,11 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             tokens.iter().for_each(|token| content::release(draft, session, *token));
             Ok(Detail::Done)
         }
-        Change::Write { ino, extents, mtime, token, release } => {
-            content::write(draft, session, *ino, extents, *mtime, *token, *release)
+        Change::Write { ino, extents, mtime, times, token, release } => {
+            content::write(draft, session, *ino, extents, *mtime, *token, *release)?;
+            times.map_or(Ok(Detail::Done), |times| {
+                attributes::set_attr(draft, session, *ino, &times.into())
+            })
         }
         Change::Append { ino, data } => content::append(draft, session, *ino, data),
         Change::Punch { ino, from, to } => content::punch(draft, session, *ino, *from, *to),

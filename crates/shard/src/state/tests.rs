@@ -149,7 +149,14 @@ fn model(file: &mut Vec<Option<u8>>, chunks: &mut Vec<ChunkId>, ino: Ino, edit: 
     match edit {
         Edit::Write(runs) => {
             let extents = runs.into_iter().map(|(at, len, i)| write(file, at, len, i)).collect();
-            Change::Write { ino, extents, mtime: Timestamp::default(), token: None, release: false }
+            Change::Write {
+                ino,
+                extents,
+                mtime: Timestamp::default(),
+                times: None,
+                token: None,
+                release: false,
+            }
         }
         Edit::Append(len, inline) => {
             Change::Append { ino, data: write(file, file.len() as u64, len, inline).data }

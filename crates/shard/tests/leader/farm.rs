@@ -349,7 +349,7 @@ pub fn create(dir: Ino, label: &str, kind: Kind, write: bool) -> Change {
 pub fn buffered_write(token: WriteToken, text: &'static str, release: bool) -> Change {
     let extents = vec![Extent { offset: 0, data: Data::Inline(text.into()) }];
     let (ino, mtime) = (token.ino, Default::default());
-    Change::Write { ino, extents, mtime, token: Some(token.number), release }
+    Change::Write { ino, extents, mtime, times: None, token: Some(token.number), release }
 }
 
 pub fn attr_in(detail: &Detail) -> Attr {

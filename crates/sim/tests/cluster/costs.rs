@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 use baton_sim::name;
 use baton_wire::{
     NodeId, Role,
-    fs::{Kind, LockMode, RenameMode},
+    fs::{Kind, LockMode, RenameMode, SetAttr, SetTime, Timestamp},
     shard::{Ask, Query},
 };
 use baton_world::{DiskFaults, Verdict, Weather};
@@ -29,6 +29,7 @@ const BUDGET: &[(&str, [u64; 3])] = &[
     ("buffered write", [0, 0, 0]),
     ("create, write inline, close", [4, 2, 6]),
     ("create, write a chunk, close", [5, 5, 9]),
+    ("set the mtime of buffered writes", [2, 1, 3]),
     ("append", [2, 1, 3]),
     ("truncate what another caches", [3, 2, 3]),
     ("lock", [2, 1, 3]),
@@ -87,6 +88,10 @@ impl<'a> Meter<'a> {
         self.measure("cached absence", a.lookup(dir, &g)).await?;
         let (ino, handle) = self.measure("create", a.create(dir, &f, 0)).await?;
         self.measure("buffered write", a.write(ino, handle, 0, text("x"))).await?;
+        let set = SetAttr { mtime: Some(SetTime::To(Timestamp::default())), ..SetAttr::default() };
+        self.measure("set the mtime of buffered writes", a.set_attr(ino, set)).await?;
+        let attr = b.stat(ino).await?;
+        assert_eq!((attr.size, attr.mtime), (1, Timestamp::default()));
         a.close(handle).await?;
         let small = self
             .measure("create, write inline, close", a.put(dir, &name("s"), 0, text("x")))

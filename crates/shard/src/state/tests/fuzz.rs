@@ -22,7 +22,14 @@ fn fuzz_changes() {
     let (to_name, mode) = (name("g"), baton_wire::fs::RenameMode::Replace);
     let extents = vec![Extent { offset: 3, data: Data::Inline("abc".into()) }];
     let changes = [
-        Change::Write { ino, extents, mtime: Timestamp::default(), token: None, release: false },
+        Change::Write {
+            ino,
+            extents,
+            mtime: Timestamp::default(),
+            times: None,
+            token: None,
+            release: false,
+        },
         Change::Append { ino, data: Data::Inline("def".into()) },
         Change::Punch { ino, from: 4, to: 7 },
         Change::Link { dir, name: name("l"), ino },
