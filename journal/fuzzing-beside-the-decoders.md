@@ -23,6 +23,7 @@ about 3 s to the tests. The guided build takes over two minutes, which is why it
   trusted the header to look after itself. That part of it has no checksum, and with it changed redb reads *sound* pages as
   other pages, which our checksums cannot see. It happened to panic; it could have answered wrongly. The geometry now has a
   checksum of ours.
+- Guided: a setting whose value looked like one of the template's blanks made `init` write a file that it could not read.
 - By reading, on the way: we caught redb's panics on a bad header with `catch_unwind`, but the node's panic hook ends the
   process first. It worked only in tests.
 

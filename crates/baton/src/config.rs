@@ -164,14 +164,18 @@ impl Config {
         ];
         let quote = |text: &str| toml::Value::from(text).to_string();
         let seeds = self.seeds.iter().map(|(node, at)| format!("{node} = {}\n", quote(&at.0)));
-        let text = TEMPLATE.replace("{seeds}\n", &seeds.collect::<String>());
-        settings.into_iter().fold(text, |text, (key, value, example)| {
-            let line = match value {
-                Some(value) => format!("{key} = {}", quote(&value)),
-                None => format!("# {key} = {}", quote(example)),
-            };
-            text.replace(&format!("{key} = {{{key}}}"), &line)
-        })
+        let seeds: String = seeds.collect();
+        // Line by line, so that nothing in a value can be taken for a blank.
+        let fill = |line: &str| match settings
+            .iter()
+            .find(|(key, ..)| line == format!("{key} = {{{key}}}"))
+        {
+            Some((key, Some(value), _)) => format!("{key} = {}\n", quote(value)),
+            Some((key, None, example)) => format!("# {key} = {}\n", quote(example)),
+            None if line == "{seeds}" => seeds.clone(),
+            None => format!("{line}\n"),
+        };
+        TEMPLATE.lines().map(fill).collect()
     }
 
     pub fn seeds(&self) -> Vec<Seed> {
@@ -213,7 +217,7 @@ mod tests {
         let listen: SocketAddr = "127.0.0.9:7447".parse().unwrap();
         let seeds = [(0, listen.into()), (12, listen.into())].into();
         let config = Config::new(listen.into(), listen, "../a \"b\"".into(), seeds);
-        Config { rack: Some("r1".into()), ..config }
+        Config { rack: Some("http = {http}".into()), ..config }
     }
 
     #[test]

@@ -19,3 +19,15 @@ pub fn contain_panic<T>(work: impl FnOnce() -> T) -> Option<T> {
 pub fn is_panic_contained() -> bool {
     CONTAINING.get()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_is_contained_only_within() {
+        assert_eq!(contain_panic(is_panic_contained), Some(true));
+        assert_eq!(contain_panic(|| panic!("bad input")), None::<()>);
+        assert!(!is_panic_contained());
+    }
+}
