@@ -23,7 +23,8 @@ So there has to be a budget, and it should need no tuning.
 
 - **Waits pay for it.** Each miss earns the time that it took, and a MiB costs 0.5 ms. On a quick network that buys little, and
   on a slow one a lot. When misses stop, so does fetching, after 256 MiB at most.
-- **A miss earns at most twice the quickest recent fetch.** Otherwise an overloaded cluster would be sent more load.
+- **A miss earns at most twice the quickest fetch, and at most 1 ms.** If fetches take 2 ms longer than that on average, they are
+  queueing somewhere, and the savings are wiped out.
 - **Best first**: the fewest bytes for each miss seen, with a miss in the chunk itself counting as eight in its directory.
 - **Only in pauses** of 20 ms, in pieces of 256 KiB, resting for as long as a piece used the link. A mount that is never idle does none.
 
@@ -34,6 +35,12 @@ So there has to be a budget, and it should need no tuning.
 | no warming | 61, 79 | 104, 134 | 157 |
 | 2 ms a MiB (two runs, with other small differences) | 48, 78 and 52, 71 | 87, 128 and 91, 122 | 179, 184 |
 | **0.5 ms a MiB** | 43, 65 | 83, 112 | 198 |
+
+**A wrong guess.** The first version had only the cap of twice the quickest *recent* fetch, which we thought would keep load from
+earning anything. Then 1,040 nodes that shared some dozens of virtual machines started `shot` together. They fetched 1,052 GB
+to give their programs 81 GB, and filled the links, so that tasks took 3.3 s at the median. "Recent" had followed the queues up, and even
+an honest budget says nothing about whether capacity is idle. Warming now behaves as a background transfer protocol does: it
+watches for queueing and gives way at once.
 
 **What it costs.** A quarter more CPU at this pace, which is 2% of a core for each mount. The read cache now really fills its
 256 MiB, and the disk cache is written to more. We first priced a MiB at the CPU that it takes, 2 ms. But a waiting task holds

@@ -226,7 +226,7 @@ impl Parts {
 
     /// Fetches the blocks that neither cache has, for as long as that is paid for.
     async fn warm_chunk(&self, mut rest: Blocks) {
-        while rest.is_valid() {
+        while rest.is_valid() && self.warming.borrow().has_savings() {
             self.await_pause().await;
             self.spill.await_room().await;
             let lacks = |first| {
@@ -237,15 +237,18 @@ impl Parts {
             let limit = rest.end.min(first + WARM_BLOCKS);
             rest.first = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
             let run = self.cache.begin(Blocks { first, end: rest.first, ..rest });
-            let has_more = self.warming.borrow_mut().pay(run.blocks.span().len());
+            self.warming.borrow_mut().pay(run.blocks.span().len());
             let asked = self.host.now();
             self.fill(run.clone(), true).await;
-            let rest = self.warming.borrow().rest_after(self.host.now() - asked);
-            if rest > REST_MIN {
-                self.host.sleep(rest).await;
-            }
-            if !has_more || run.ready().is_none() {
+            if run.ready().is_none() {
                 return;
+            }
+            if !self.fetcher.is_local(rest.chunk) {
+                let now = self.host.now();
+                let idle = self.warming.borrow_mut().fetched(now - asked, now);
+                if idle > REST_MIN {
+                    self.host.sleep(idle).await;
+                }
             }
         }
     }

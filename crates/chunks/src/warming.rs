@@ -5,7 +5,8 @@
 //! before, or in a file beside one. Those are fetched in the program's pauses, likeliest bytes first.
 //!
 //! Fetching is paid for from the time that readers have waited, so it can never cost much more than
-//! the misses that it is to save. On a quick network that buys little, and on a slow one a lot.
+//! the misses that it is to save. On a quick network that buys little, and on a distant one a lot.
+//! It takes only capacity that is idle: once fetches begin to queue anywhere, the savings are gone.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -21,8 +22,12 @@ const OWN_MISS: u32 = 8;
 const CANDIDATES_MAX: usize = 16 * 1024;
 /// A chunk that nothing has pointed to for this long is given up. It may well have been replaced.
 const RELEVANT_FOR: Duration = Duration::from_secs(120);
-/// The quickest fetch is forgotten by this fraction at each slower one.
-const FORGETTING: u32 = 256;
+/// No miss buys more than 2 MiB.
+const EARNED_MAX: Duration = Duration::from_millis(1);
+/// Fetches are queueing if they take this much longer than twice the quickest.
+const QUEUEING: Duration = Duration::from_millis(2);
+/// After this long the quickest fetch is forgotten, in case the network has changed.
+const QUICKEST_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct Warming {
@@ -30,7 +35,38 @@ pub struct Warming {
     /// The best first.
     order: BTreeSet<(u32, ChunkId)>,
     savings: Duration,
-    quickest: Option<Duration>,
+    /// Apart, because warming asks for larger pieces than readers do.
+    readers: Gauge,
+    own: Gauge,
+}
+
+/// Tells distance from load, in the times that fetches take.
+#[derive(Default)]
+struct Gauge {
+    quickest: Option<(Duration, Time)>,
+    mean: Duration,
+}
+
+impl Gauge {
+    fn quickest(&self) -> Duration {
+        self.quickest.map_or(Duration::ZERO, |(took, _)| took)
+    }
+
+    fn limit(&self) -> Duration {
+        self.quickest() * 2 + QUEUEING
+    }
+
+    fn record(&mut self, took: Duration, now: Time) {
+        if self.quickest.is_none_or(|(least, at)| took < least || now - at > QUICKEST_FOR) {
+            self.quickest = Some((took, now));
+        }
+        // One fetch that had to open a connection is no sign of load.
+        self.mean = (self.mean * 7 + took.min(self.limit() * 2)) / 8;
+    }
+
+    fn is_queueing(&self) -> bool {
+        self.mean > self.limit()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,11 +92,13 @@ impl Warming {
     /// fetching would make either worse.
     pub fn missed(&mut self, chunk: ChunkRef, waited: Duration, is_remote: bool, now: Time) {
         if is_remote {
-            let remembered = self.quickest.map_or(waited, |time| time + time / FORGETTING);
-            self.quickest = Some(waited.min(remembered));
+            self.readers.record(waited, now);
         }
-        let earned = waited.min(self.quickest.unwrap_or_default() * 2);
-        self.savings = SAVINGS_MAX.min(self.savings + earned);
+        let earned = waited.min(self.readers.quickest() * 2).min(EARNED_MAX);
+        self.savings = match self.readers.is_queueing() {
+            true => Duration::ZERO,
+            false => SAVINGS_MAX.min(self.savings + earned),
+        };
         self.note(chunk, now, |candidate| candidate.own_misses += 1);
     }
 
@@ -70,7 +108,7 @@ impl Warming {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.savings.is_zero() && !self.order.is_empty()
+        self.has_savings() && !self.order.is_empty()
     }
 
     /// The next chunk to fetch, if anything is left to pay with.
@@ -85,16 +123,23 @@ impl Warming {
         None
     }
 
-    /// How long to rest after a fetch that took this long. Whatever it took beyond the round trip, it
-    /// was using a link or a store, and others get as long again.
-    pub fn rest_after(&self, took: Duration) -> Duration {
-        took.saturating_sub(self.quickest.unwrap_or_default())
-    }
-
-    /// False if that has used up the savings.
-    pub fn pay(&mut self, bytes: usize) -> bool {
+    pub fn pay(&mut self, bytes: usize) {
         let price = PRICE_PER_MIB.mul_f64(bytes as f64 / f64::from(1 << 20));
         self.savings = self.savings.saturating_sub(price);
+    }
+
+    /// Notes how long one of our own pieces took to come from another node, and gives how long to
+    /// rest. Whatever it took beyond a round trip it was using a link, and others get as long again.
+    pub fn fetched(&mut self, took: Duration, now: Time) -> Duration {
+        self.own.record(took, now);
+        if self.own.is_queueing() {
+            // The next savings buy a few pieces, which show whether it is still so.
+            (self.savings, self.own.mean) = (Duration::ZERO, self.own.limit() * 3 / 4);
+        }
+        took.saturating_sub(self.readers.quickest())
+    }
+
+    pub fn has_savings(&self) -> bool {
         !self.savings.is_zero()
     }
 

@@ -40,12 +40,12 @@ fn read_tiles(farm: &Farm, mount: &Mount, textures: &[Written], tile: usize) -> 
 
 #[test]
 fn on_a_slow_network_a_pause_brings_the_rest_of_each_texture_and_its_neighbours() {
-    let (farm, mount, written, received) = textures(12, ms(3));
+    let (farm, mount, written, received) = textures(7, ms(3));
     assert!(read_tiles(&farm, &mount, &written[..4], 5) > ms(12));
     written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, 4));
     farm.world.run_for(secs(1));
     assert_eq!(read_tiles(&farm, &mount, &written, 9), Duration::ZERO);
-    assert!(received.get() < 12 * MIB + 4 * KIB, "something was fetched twice");
+    assert!(received.get() < 7 * MIB + 4 * KIB, "something was fetched twice");
 }
 
 #[test]
@@ -71,4 +71,15 @@ fn no_more_is_fetched_than_the_waits_have_paid_for() {
         "{} after {waited:?}",
         received.get()
     );
+}
+
+#[test]
+fn nothing_extra_is_fetched_once_fetches_queue() {
+    let (farm, mount, written, received) = textures(30, ms(3));
+    read_tiles(&farm, &mount, &written[..10], 5);
+    farm.world.set_weather(Weather { delay: ms(8)..ms(9), ..Weather::default() });
+    read_tiles(&farm, &mount, &written[10..], 5);
+    farm.world.run_for(secs(5));
+    // A hedge may repeat a tile, but one piece of warming is four.
+    assert!(received.get() < 34 * TILE, "{}", received.get());
 }
