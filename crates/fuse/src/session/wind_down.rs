@@ -38,6 +38,7 @@ impl Session {
             Either::Right(Ok(())) => {}
         }
         let mut parked_at = host.now();
+        tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
             if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
                 return unmounted(ended);
@@ -48,6 +49,7 @@ impl Session {
             }
             let is_needed = filesystem.caches().has_helpers_at_work();
             if host.now() - parked_at > if is_needed { PARKED_BRIEFLY } else { PARKED_AT_MOST } {
+                tracing::debug!(obstacle, calls = self.parked.len(), "letting waiting calls through");
                 self.server.replay(std::mem::take(&mut self.parked));
                 parked_at = host.now();
             }
