@@ -19,13 +19,13 @@ their subject lines.
 - [A change is rehearsed to find out what to recall](rehearsing-changes.md)
 - [Transactions between shards](transactions-between-shards.md)
 - [Joining with a token](joining-with-a-token.md), and [what a certificate may do](what-a-certificate-may-do.md)
+- [A restart hands the mount over](restart-under-open-files.md)
 
 **Right answers**
 
 - [A mount keeps its tokens through its own changes](tokens-through-own-changes.md)
 - [Keeping the kernel's caches right](kernel-coherence.md), and [callers that wake late](callers-that-wake-late.md)
 - [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md), and [locks that end at close](locks-that-end-at-close.md)
-- [A fair lock queue can deadlock a correct program](lock-queues-and-deadlock.md)
 - [A buffered commit is never given up](commits-are-never-given-up.md)
 - [Checking a seat's disk when there is no council](a-council-with-nobody-to-check-it.md), and [a disk that is a moment old](a-disk-that-is-a-moment-old.md)
 - [Changing members from an old map](members-and-old-maps.md)

@@ -49,7 +49,11 @@ impl Session {
             }
             let is_needed = filesystem.caches().has_helpers_at_work();
             if host.now() - parked_at > if is_needed { PARKED_BRIEFLY } else { PARKED_AT_MOST } {
-                tracing::debug!(obstacle, calls = self.parked.len(), "letting waiting calls through");
+                tracing::debug!(
+                    obstacle,
+                    calls = self.parked.len(),
+                    "letting waiting calls through"
+                );
                 self.server.replay(std::mem::take(&mut self.parked));
                 parked_at = host.now();
             }
