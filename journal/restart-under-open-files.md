@@ -54,7 +54,7 @@ restart the node, and `baton dev kill` must stay a death. In 14 crashes under th
 
 - **A lock can guard another file.** After a gap longer than the lease we let writers carry on if nothing was unsaved and *their*
   file had no lock. Our real-mount tests demanded just that. The simulator's counters sometimes lock a second file, and lost an
-  update in 2 of the first 3,389 seeds. Now one lost lock fails every writer on the mount.
+  update in 2 of the first 3,389 seeds. Now one lost lock fails every writer on the mount, and the next 8,790 passed.
 - **Starting a program is a `close`.** The first tests hung: the child that was to restart the node inherited the test's descriptors,
   and closing them waited for the node. It also saved the buffers that we meant to test.
 - **A format number would have been forgotten.** The handed-over types changed three times in their first hour. The number is now a
@@ -66,3 +66,7 @@ On six Debian 12 containers, each with its own systemd, network and packages: `j
 first `mkdir` went to the directory beneath; `umount` found the mount busy with the daemon's own descriptors; and `import` reported
 0 bytes unless it had a terminal. Reading the code for the version tests, we saw that a disk in a later format was reported as
 failed, with the advice to empty it. All four are fixed.
+
+`baton warm` did not fill the cache, whose writer rests seven eighths of the time and skips the rest. It now asks the mount to keep
+everything for as long as it runs. Of 768 MiB on a workstation, on the same busy machine, 121 to 174 MiB had been kept, in 1.8 to 2.5 s
+(four runs). Now all of it is, in 3.1 to 4.1 s (three runs).

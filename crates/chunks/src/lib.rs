@@ -130,6 +130,11 @@ impl Chunks {
         self.0.writer.put(session, ino, &parts).await
     }
 
+    /// For this long, reading is slowed to the pace at which the disk cache can keep all of it.
+    pub fn keep_all_for(&self, time: std::time::Duration) {
+        self.0.spill.be_thorough_for(time);
+    }
+
     /// The number in the next chunk's name. A session's numbers must only rise.
     pub fn next_number(&self) -> u64 {
         self.0.writer.next_seq.get()
@@ -199,6 +204,9 @@ impl Parts {
     async fn fill(&self, run: Rc<Run>, ahead: bool) {
         if let Some(image) = self.spill.read(run.blocks).await {
             return self.cache.fill(&run, Ok(image), ahead);
+        }
+        if self.spill.is_thorough() {
+            self.spill.await_room().await;
         }
         let (chunk, asked) = (run.blocks.chunk, self.host.now());
         self.cache.fill(&run, self.fetcher.fetch(run.blocks).await, ahead);

@@ -2,7 +2,7 @@
 //!
 //! One task takes what was fetched and appends it to a sequence of files, of which the oldest goes
 //! first. It works at most a small share of the time and skips what it cannot keep up with, so no
-//! reader ever waits for it. It uses only space that nothing else is about to need.
+//! reader waits for it unless `baton warm` has asked for that. It uses only space that nothing else is about to need.
 
 mod file;
 mod index;
@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{File, Host, Signal};
+use baton_host::{File, Host, Signal, Time};
 use baton_wire::block::Blocks;
 use bytes::Bytes;
 
@@ -33,6 +33,8 @@ const FREE_SHARE: u64 = 10;
 const BATCH_GOAL: usize = 1 << 20;
 /// The most bytes that wait to be written. What is offered beyond that is not kept.
 const QUEUE_MAX: usize = 16 << 20;
+/// The same while all is to be kept. It leaves room for the fetches that are under way.
+const THOROUGH_QUEUE_MAX: usize = 128 << 20;
 /// After a batch, the writer rests this many times as long as that took.
 const REST_FACTOR: u32 = 7;
 /// How often the writer looks for a part of a batch to write, and at the free space.
@@ -59,12 +61,26 @@ pub struct Spill {
     newest: Cell<u64>,
     /// Reads that have timed out and are still with the disk.
     stuck: Rc<Cell<usize>>,
+    /// Until then the writer does not rest, and readers wait for it.
+    thorough_until: Cell<Time>,
 }
 
 impl Spill {
     pub fn new(host: Host, capacity: u64) -> Self {
-        let (index, queue, queued_bytes, queued, open, newest, stuck) = Default::default();
-        Self { host, capacity, index, queue, queued_bytes, queued, open, newest, stuck }
+        let (index, queue, queued_bytes, queued, open, newest, stuck, thorough_until) =
+            Default::default();
+        Self {
+            host,
+            capacity,
+            index,
+            queue,
+            queued_bytes,
+            queued,
+            open,
+            newest,
+            stuck,
+            thorough_until,
+        }
     }
 
     pub fn has(&self, blocks: Blocks) -> bool {
@@ -109,13 +125,22 @@ impl Spill {
 
     pub fn offer(&self, blocks: Blocks, image: Bytes) {
         let bytes = self.queued_bytes.get() + image.len();
-        if self.capacity > 0 && bytes <= QUEUE_MAX {
+        let limit = if self.is_thorough() { THOROUGH_QUEUE_MAX } else { QUEUE_MAX };
+        if self.capacity > 0 && bytes <= limit {
             self.queue.borrow_mut().push_back((blocks, image));
             self.queued_bytes.set(bytes);
             if bytes >= BATCH_GOAL {
                 self.queued.notify();
             }
         }
+    }
+
+    pub fn be_thorough_for(&self, time: Duration) {
+        self.thorough_until.set(self.host.now() + time);
+    }
+
+    pub fn is_thorough(&self) -> bool {
+        self.host.now() < self.thorough_until.get()
     }
 
     /// Holds back those who can wait, for a while, if the writer is falling behind.
@@ -136,7 +161,9 @@ impl Spill {
             if self.make_room().await && !batch.is_empty() {
                 self.write(batch).await;
             }
-            self.host.sleep((self.host.now() - started) * REST_FACTOR).await;
+            if !self.is_thorough() {
+                self.host.sleep((self.host.now() - started) * REST_FACTOR).await;
+            }
             let has_batch = self.queued.until(|| self.queued_bytes.get() >= BATCH_GOAL);
             let _ = self.host.timeout(TICK, has_batch).await;
         }

@@ -139,6 +139,11 @@ impl Client {
         self.0.session_changed.until(|| self.usable_session().is_some()).await;
     }
 
+    /// See [`Chunks::keep_all_for`].
+    pub fn keep_all_for(&self, time: std::time::Duration) {
+        self.0.chunks.keep_all_for(time);
+    }
+
     pub fn usage(&self) -> Usage {
         self.0.session.borrow().usage
     }

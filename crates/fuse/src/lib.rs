@@ -25,4 +25,5 @@ mod supervisor;
 pub use handover::format as handover_format;
 pub use kernel::mount::{abort, unmount};
 pub use life::{Options, Order, serve};
+pub use ops::{WARMING, WARMING_LASTS};
 pub use supervisor::{Supervisor, supervise};

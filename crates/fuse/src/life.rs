@@ -24,6 +24,8 @@ use crate::{
 const FIRST_VERSION: u64 = 1;
 /// How long a successor lets calls wait for the first renewal. Beyond that, each has its own limit.
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
+const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
+const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(45);
 /// A second crash sooner than this ends the mount: a request that is sent again may be the cause.
@@ -211,7 +213,7 @@ impl Mount {
     }
 
     async fn hand_over(&mut self) -> io::Result<()> {
-        self.caches.watch.borrow_mut().ensure_supervisor()?;
+        self.await_supervisor().await?;
         self.session.wind_down(HANDOVER_LIMIT).await?;
         // Nothing is awaited from here on.
         let handover = Handover {
@@ -223,6 +225,19 @@ impl Mount {
             is_after_crash: false,
         };
         self.caches.watch.borrow_mut().leave_behind(&handover.encode())
+    }
+
+    /// It may be new, or have been killed. If it does not come, the handover will say so.
+    async fn await_supervisor(&mut self) -> io::Result<()> {
+        let caches = &self.caches;
+        caches.watch.borrow_mut().ensure_supervisor()?;
+        let is_listening = async {
+            while !caches.watch.borrow().can_keep() {
+                caches.host.sleep(SUPERVISOR_POLL).await;
+            }
+        };
+        race(self.session.run(), caches.host.timeout(SUPERVISOR_LIMIT, is_listening)).await;
+        Ok(())
     }
 
     /// The locks go last: until the unmount, programs may believe that they hold them.

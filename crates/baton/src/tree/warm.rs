@@ -5,9 +5,11 @@ use std::{
     io::{self, BufReader},
     path::{Path, PathBuf},
     process::ExitCode,
+    thread,
 };
 
 use anyhow::{Context, Result};
+use baton_fuse::{WARMING, WARMING_LASTS};
 
 use super::{BLOCK, Pass};
 
@@ -23,7 +25,20 @@ pub struct Args {
 
 pub fn run(Args { path, jobs }: &Args) -> Result<ExitCode> {
     let root = path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
+    announce(&root);
+    let place = root.clone();
+    thread::spawn(move || {
+        loop {
+            thread::sleep(WARMING_LASTS / 4);
+            announce(&place);
+        }
+    });
     Ok(Pass::run(&root, *jobs, |pass| pass.note(&root, warm(pass, &root)))?.summarize("Read"))
+}
+
+/// Otherwise the disk cache skips what it cannot keep up with. The answer is always an error.
+fn announce(path: &Path) {
+    let _ = rustix::fs::getxattr(path, WARMING, &mut [0_u8; 0][..]);
 }
 
 fn warm(pass: &Pass, path: &Path) -> io::Result<()> {

@@ -36,6 +36,14 @@ fn everything_that_is_open_survives_each_kind_of_restart() {
     farm.run("baton dev restart . 0; ! grep 'standing in' log/0.log");
     frame.go_on();
 
+    // Nor does it matter if the supervisor has been killed.
+    farm.run(
+        "pid=$(cat pid/supervisor-0.pid); kill -KILL $pid
+        while grep -qs 'State:.[^Z]' /proc/$pid/status; do sleep 0.01; done
+        baton dev reload . 0",
+    );
+    frame.go_on();
+
     // As a package upgrade does, on all machines at once.
     farm.run(
         "cp $(which baton) upgraded
@@ -112,4 +120,18 @@ fn a_stop_saves_buffered_writes_and_frees_locks_at_once() {
     lock(&open(&path(1, "locked")), libc::F_OFD_SETLKW).unwrap();
     assert!(stopped.elapsed() < LEASE * 8 / 10, "{:?}", stopped.elapsed());
     assert!(unsynced.write_all(b"more").is_err());
+}
+
+#[test]
+fn all_that_was_warmed_is_on_the_disk_and_outlives_a_restart() {
+    let farm = Farm::up();
+    farm.run(
+        "baton dev add . --workstations; mkdir mnt/0/textures
+        for n in $(seq 16); do head -c 8M /dev/urandom > mnt/0/textures/$n; done
+        baton warm mnt/5/textures; waited=0
+        until [ $(du -sm --apparent-size data/5/cache | cut -f1) -ge 128 ]; do
+            [ $((waited += 1)) -lt 100 ]; sleep 0.1
+        done
+        baton dev reload . 5; [ $(du -sm --apparent-size data/5/cache | cut -f1) -ge 128 ]",
+    );
 }

@@ -20,6 +20,9 @@ const SETTLE_TRIES: usize = 64;
 const STATFS_BLOCK: u64 = 4096;
 /// The kernel's own namespace, in which we keep only access control lists.
 const SYSTEM: &[u8] = b"system.";
+/// Asking for this attribute, which no file has, says that the cache is being filled on purpose.
+pub const WARMING: &str = "system.baton.warming";
+pub const WARMING_LASTS: Duration = Duration::from_secs(2);
 const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
 
 impl Filesystem {
@@ -161,6 +164,9 @@ impl Filesystem {
     }
 
     pub(super) async fn get_xattr(&self, request: &Request, name: &Bytes, room: u32) -> Result {
+        if name == WARMING.as_bytes() {
+            self.client.keep_all_for(WARMING_LASTS);
+        }
         if is_foreign(name) {
             return Err(Errno::NOTSUP);
         }

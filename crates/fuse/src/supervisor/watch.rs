@@ -95,10 +95,14 @@ impl Watch {
         self.how.pid_file.iter().try_for_each(|file| fs::write(file, format!("{pid}\n")))
     }
 
+    pub fn can_keep(&self) -> bool {
+        self.shared.table().can_keep.load(SeqCst) != 0
+    }
+
     /// The supervisor will give this to the next daemon, once this one has gone.
     pub fn leave_behind(&mut self, handover: &[u8]) -> io::Result<()> {
         self.check();
-        if self.shared.table().can_keep.load(SeqCst) == 0 {
+        if !self.can_keep() {
             return Err(io::Error::other("the mount's supervisor is not there to keep it"));
         }
         self.shared.put_handover(handover)
