@@ -47,6 +47,7 @@ their subject lines.
 - [Following the caller](following-the-caller.md), and [wake-ups: what did not help](wake-ups.md)
 - [The first touch of memory](first-touch-of-memory.md), and [hedging and caches](hedging-and-caches.md)
 - [Does space come back on real disks?](space-comes-back.md)
+- [Why large writes stalled after a render](stalled-streams.md)
 - [Wider workloads](wider-workloads.md)
 - [Starting hundreds of nodes](starting-hundreds-of-nodes.md)
 
