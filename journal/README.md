@@ -9,7 +9,7 @@ their subject lines.
 1. [No token moves for a directory](no-directory-write-token.md), and [when not to grant at all](when-not-to-grant.md)
 2. [The kernel checks permissions](who-checks-permissions.md)
 3. [Segments, not a file for each chunk](chunk-layout.md)
-4. [24 trios for each node](trios-per-node.md)
+4. [24 to 40 trios for each node](trios-per-node.md)
 5. [Short kernel lifetimes, renewed in bulk](kernel-lifetimes.md)
 
 **Shape**

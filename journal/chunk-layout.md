@@ -48,7 +48,7 @@ disk alone: eight writers, each syncing 1 MiB every 8 ms, beside a probe that sy
 | overwrite old bytes, and write a slot | 3.0, 2.0 ms | 1.7, 1.2 ms |
 
 Hence vacancies: the place of a deleted chunk of 256 KiB or more is kept for ten seconds, up to 512 MiB a store, and a new chunk
-that fits to within an eighth takes it. This also simplified recovery. It had relied on only a segment's last batch being torn; now
+that fits to within an eighth takes it. (They are now [kept longer](stalled-streams.md).) This also simplified recovery. It had relied on only a segment's last batch being torn; now
 each slot is confirmed after its sync, and the unconfirmed ones are verified at start.
 
 ## The whole system
@@ -73,5 +73,5 @@ disk-only figures and the one longer run, in which about half of the bytes went 
 
 ## Not tried
 
-`O_DIRECT`. A quarter of the daemons' CPU in `stream` is the copy into the page cache, but that cache is also what serves other
+`O_DIRECT`, until [later](stalled-streams.md). A quarter of the daemons' CPU in `stream` is the copy into the page cache, but that cache is also what serves other
 nodes' first reads, and those are what the main job waits for.

@@ -4,7 +4,7 @@
 
 A fixed delay either waits too long for a dead store or repeats every write when the cluster is busy. The delay here is twice the
 recent mean plus four deviations, scaled by size, with floors of 25 ms for writes and 10 ms for reads. Hedges also come out of a budget
-that finished requests refill, one for every ten. A late store is pinged in the background and avoided, for twice as long each time.
+that finished requests refill: one read in ten, and one write in forty plus those that win ([why](stalled-streams.md)). A late store is pinged in the background and avoided, for twice as long each time.
 
 On simulated machines (`crates/store/tests/data_path`), and asserted there:
 
@@ -16,6 +16,18 @@ On simulated machines (`crates/store/tests/data_path`), and asserted there:
 
 The second test failed at first, with one write at 69 ms: I had started the mean at the floor, so a new mount's first hedge came
 three floors late. On real mounts at a load average of 100, `stream` left 3,078 MiB on the disks for 3,072 MiB of copies.
+
+## One slow node, on real mounts
+
+Fourteen two-core machines ran `shot --fsync` at 7 tasks a second. In every other run of 20 s, one node's daemon was stopped for 9 ms of every
+10. The figures are those of the other thirteen mounts, about 130 tasks a run.
+
+| p50 / p99, ms | all well | one node slow |
+|---|---|---|
+| first pair | 247 / 455 | 245 / 512 |
+| second pair | 230 / 533 | 244 / 494 |
+
+A first try warmed up for only 3 s, and then the tasks of the first second took 4 s in all four runs, slow node or not.
 
 ## Block size
 

@@ -37,15 +37,19 @@ the cluster's start, before the stores have compared their empty lists.
 
 ## Pacing
 
-Where programs have used the target or a source in the last three seconds, a store copies for a moment and rests four times as long.
+Where programs have used the target or a source in the last three seconds, a store copies for a moment and then rests in proportion.
 Contention makes the copying slower and so the rest longer, and there is no rate to tune. Last copies do not rest.
 
 My first version copied one chunk at a time. The test that swaps members under three steady writers of small chunks never finished:
 the writers were faster than the rebuild, so each swap took many times as long as the last. Bursts of 1 MiB fixed that.
 
-## Measured
+The rest was at first always four times the burst. That is too little where every node takes part, and too much where few do: a task
+reads from all the stores, so what it feels is the share of stores that are copying times the share of the time that they copy. That
+product is now held at 15%, and no store takes more than half its time. With 400 nodes, about 120 take part, so each takes half.
 
-Real nodes on one machine, all sharing one disk. A node is killed and drained; the time runs until every trio has three copies.
+## Measured on one machine
+
+Real nodes, all sharing one disk, with the first rule for resting. A node is killed and drained; the time runs until every trio has three copies.
 For time against cluster size, see [trios-per-node.md](trios-per-node.md).
 
 | Idle cluster | rebuilt | rate | `dd` with a sync, just after |
@@ -69,14 +73,38 @@ p99 stayed within 1.4 times in every pair. But the quiet run's median rose fourf
 each take a fifth of the time take more than all of a disk that they share, and the drain moves shard replicas too, which is not paced.
 Those rebuilds took 6 to 12 s, about 13 to 23 MiB/s for each target.
 
+## Measured on separate machines
+
+`scripts/farm DIR rebuild 1200 --fsync --scale 0.2 --warmup 5 --rate R`, with half a task a second for each node: one run at each size.
+Each virtual machine had two cores, a disk that wrote 225 MB/s with syncs, and a link that carried 71 to 191 MB/s of plain TCP (median
+156). Each node held about 4 GB. The times include up to a second's wait for the council, and moving the shard replicas.
+
+| Nodes | idle: s, MB/s | under `shot`: s, MB/s | `shot` before: p50 / p99 ms | during |
+|---|---|---|---|---|
+| 8 | 9.1, 419 | 56.9, 72 | 297 / 613 | 262 / 467 |
+| 16 | 4.2, 898 | 32.1, 129 | 348 / 602 | 342 / 627 |
+| 32 | 3.0, 1,253 | 19.4, 202 | 338 / 1,172 | 414 / 1,163 |
+| 8, built to copy half the time | 7.6, 496 | 28.2, 160 | 279 / 575 | 305 / 1,451 |
+
+No call failed and no answer was wrong. Each p99 rests on 60 to 310 tasks. At 32 nodes the longest task took 4.7 s before the rebuild and
+2.4 s during it.
+
+- **Under load, p99 moved by 4% at most**, and the fourfold median did not come back. It probably came from eight stores sharing one disk.
+- **At half the time, one task took 2.5 times the longest before it**, though the median rose only a tenth. That run is harsher than a large
+  cluster, where no node is a source and a target at once, but it is the only evidence, and it does not show that 1.5 times holds there.
+- **Idle, the targets got only 33 to 46% of their links**, against a goal of 70. A rebuild lasts as long as its slowest target, some have
+  twice the trios of others, the links differed by a factor of 2.7, and two cores also ran TLS and the network's tunnels. We did not
+  separate those.
+
 ## A projection, not a measurement
 
-At Kestrel, 400 nodes with 24 trios each, a dead node's data goes to 24 targets. A full 4 TB node is 167 GB for each.
+At Kestrel, 400 nodes with 40 trios each, a full 4 TB node is 100 GB for each of 40 targets. Take each to use the same share of a 10 Gb/s
+link (1,180 MB/s) as it did above, which assumes that its disk and processors keep up.
 
-- **Idle, or for last copies:** one store wrote 650 to 900 MB/s on a busy disk (`chunk-layout.md`), which is within a 10 Gb/s link.
-  That gives **3 to 4.5 minutes**, after the minute that the node has to return.
-- **In use, as a farm always is:** a 4 MiB chunk should take about 10 ms to read, send and sync, and is followed by 40 ms of rest.
-  That is 84 MB/s, and **33 minutes, which misses the target of 10**. At the 450 GB a node that Kestrel holds today it is 4 minutes.
+| | share of the link | for each target | the rebuild, after the minute that the node has to return |
+|---|---|---|---|
+| idle, or last copies | 39% | 460 MB/s | **3.6 minutes** |
+| in use, copying half the time | 17% | 200 MB/s | **8.3 minutes** |
+| in use, as it was: 24 trios and a fifth of the time | 7% | 80 MB/s | 35 minutes |
 
-To meet the target with full disks under load, a node needs about three times as many trios, or the rest must be shorter. The second
-is one constant, but should be chosen by measuring on machines that each have their own disk, which has not been done.
+At the rates that the small machines really reached, the second row would be an hour.

@@ -1,4 +1,4 @@
-# Each node is in 24 trios (trade-off 4)
+# Each node is in 24 trios, or up to 40 in a large cluster (trade-off 4)
 
 **Problem.** A trio is copied whole, to one new member. So a dead node's rebuild runs on at most as many disks as it had
 trios. But every distinct trio is one more way for three deaths to lose data.
@@ -33,6 +33,11 @@ as long as each target sustains 280 MB/s.
 
 It stops falling once there are more nodes than trios per node. "By the whole cluster" is therefore true only up to about
 25 targets and 48 sources.
+
+**Later: more in a large cluster.** Under load a target sustains less than 280 MB/s, and the risk falls with the square of the cluster's size.
+So from 192 nodes on, a node is in one trio for every eight nodes, up to 40. At 400 nodes three random deaths share a trio 0.05% of the
+time, and the map has 5,333 trios instead of 3,200. Going further would make every node's copy of the map larger for no target that we have.
+No rebuild has been timed above 40 nodes; [the projection](repair-from-the-map.md) takes it to be in proportion.
 
 **A wrong guess.** We first sent each trio to the node in the fewest trios. Three deaths in turn took 5.2, **10.5** and 5.9 s:
 twice the time, as when a node that is behind the rest is handed two trios. A rebuild lasts as long as its busiest
