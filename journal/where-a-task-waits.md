@@ -23,6 +23,9 @@ another 20 to 40 µs between one request and the next, because a task that comes
   150 ms while programs are making requests. One run each: p99 165 ms before, on a host that was busy just then, and 134 after.
   With warming on, standing back could not be told from not doing so (148 on the busy host, and 128). It stays because a level
   round still takes 12 ms, but its gain is reasoned, not measured.
+- **Upper directories lapsed.** We see that a directory is in use only by its misses, and those near the root have none. About
+  every half minute one task made 475 or 515 lookups instead of 320. A miss now keeps the whole path to it renewed, and in the same
+  count over a minute, no task made more than 346 once its mount had run a few.
 - **A short scheduler slice.** A render node's cores are never idle. With a spinning process on each of the 32, one run each:
 
   | | p50 ms | p99 ms |
@@ -43,6 +46,9 @@ another 20 to 40 µs between one request and the next, because a task that comes
 - **Absent names** could keep a lifetime of a minute, since every walk first checks the directory's short-lived attributes. That would
   save about 5 ms. But a rename that holds a directory's lock during a recall waits until such lifetimes end, which would
   turn a rare 2 s stall into a minute.
+- **A texture that is being rewritten** has no token for those few milliseconds, so each `stat` of it goes to the shard. The tasks
+  that start with the publisher, one in four, make 10 to 50 such calls. That is much of what is left between p50 and p99. A token for
+  attributes alone would cure it, at the price of a second recall for every commit of a file that is being written.
 - **The kernel's own read-ahead** turns many 64 KiB tiles into 128 KiB requests. Limiting it to 32 KiB changed nothing (91 and 122 ms).
 - **Flat out**, a mount's one thread is the limit, at 172 tasks a second for eight. A third of its time is the interrupt that wakes each
   caller on another virtual CPU. Only fewer requests would help.

@@ -167,6 +167,24 @@ impl Names {
         }
     }
 
+    /// Keeps the name of a directory renewed for about as long as the names in it. False if that
+    /// was so already, or if nothing is to be renewed there.
+    pub fn passed_through(&mut self, (dir, name): (Node, &Name), child: Node, now: Time) -> bool {
+        let until = self.directories.get(&child).map_or(now, |child| child.renew_until);
+        let Some(directory) = self.directories.get_mut(&dir) else { return false };
+        let (Some((_, last)), Some(lease)) =
+            (&mut directory.visits, directory.leases.get_mut(name))
+        else {
+            return false;
+        };
+        let is_behind = lease.renew_until.max(now) + RENEW_FOR / 2 < until;
+        if is_behind {
+            (*last, lease.renew_until) = (now, until);
+            directory.renew_until = directory.renew_until.max(until);
+        }
+        is_behind
+    }
+
     /// This mount is changing the directory, and so holds its lock much of the time.
     pub fn stop_renewing(&mut self, dir: Node) {
         if let Some(directory) = self.directories.get_mut(&dir) {
@@ -261,6 +279,19 @@ mod tests {
         names.sought(Node(2), &name, start + REVISIT_AFTER);
         assert!(is_renewed(&names, start + RENEW_FOR));
         assert!(!is_renewed(&names, start + REVISIT_AFTER + RENEW_FOR * 2));
+    }
+
+    #[test]
+    fn the_way_to_a_renewed_directory_is_renewed_too() {
+        let (mut names, name, start) = (Names::default(), Name::new(b"a").unwrap(), Time(0));
+        names.record(Node(1), &name, Lease::default());
+        let later = start + RENEW_FOR;
+        for (dir, time) in [(1, start), (2, start), (2, later)] {
+            names.sought(Node(dir), &name, time);
+        }
+        assert!(names.passed_through((Node(1), &name), Node(2), later));
+        assert!(!names.passed_through((Node(1), &name), Node(2), later));
+        assert!(names.directories[&Node(1)].is_renewed(later + RENEW_FOR / 2));
     }
 
     #[test]

@@ -30,8 +30,18 @@ const DEPTH_MAX: usize = 256;
 impl Caches {
     /// Notes a lookup that has been answered.
     pub fn sought(&self, request: &Request, name: &Name) {
-        if !self.renewer.is_thread(request.pid) {
-            self.names.borrow_mut().sought(request.node, name, self.host.now());
+        if self.renewer.is_thread(request.pid) {
+            return;
+        }
+        let (mut names, nodes, now) =
+            (self.names.borrow_mut(), self.nodes.borrow(), self.host.now());
+        names.sought(request.node, name, now);
+        // The walk came through the directories above, where nothing may ever be missed.
+        let mut dir = request.node;
+        while let Some((parent, name)) = nodes.place_of(dir)
+            && names.passed_through((*parent, name), dir, now)
+        {
+            dir = *parent;
         }
     }
 
