@@ -27,5 +27,7 @@ about 3 s to the tests. The guided build takes over two minutes, which is why it
 - By reading, on the way: we caught redb's panics on a bad header with `catch_unwind`, but the node's panic hook ends the
   process first. It worked only in tests.
 
+Each of the 23 targets has run guided for 200 s, on a busy machine. The small ones took millions of inputs.
+
 **What is weak.** The two targets that start a whole simulated cluster for each input manage about ten inputs a second. They
 are there for what lies behind the decoders, and need hours to be worth much.
