@@ -9,6 +9,7 @@ mod atlas;
 mod cache;
 mod fetch;
 mod hedge;
+mod pauses;
 mod peers;
 mod place;
 mod spill;
@@ -18,14 +19,13 @@ mod write;
 use std::{
     cell::{Cell, RefCell},
     rc::Rc,
-    time::Duration,
 };
 
 use baton_host::{Gate, Host, Permit, Signal, Time};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks};
 use bytes::Bytes;
-use futures::future::{join, join3};
+use futures::future::join3;
 
 use crate::{
     atlas::Atlas,
@@ -39,13 +39,6 @@ use crate::{
 
 /// The most bytes that are being read ahead at once.
 const PREFETCH_MAX: u64 = 32 << 20;
-/// Programs count as pausing once they have made no call for this long.
-const PAUSE: Duration = Duration::from_millis(20);
-/// Warming fetches this many blocks at a time (256 KiB), which is all that a program coming out of
-/// its pause can find in its way. Two such pieces are in flight, to cover the round trip.
-const WARM_BLOCKS: u32 = 8;
-/// A timer cannot keep a shorter rest, and a fetch as quick as that was in nobody's way.
-const REST_MIN: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -106,7 +99,7 @@ impl Chunks {
         rpc.host().spawn(async move {
             let warm = async {
                 if config.memory_bytes > 0 {
-                    join(keeper.warm(), keeper.warm()).await;
+                    keeper.keep_warming().await;
                 }
             };
             join3(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher), warm).await;
@@ -218,52 +211,6 @@ impl Parts {
         if !ahead {
             self.warming.borrow_mut().missed(chunk, now - asked, is_remote, now);
             self.missed.notify();
-        }
-    }
-
-    async fn warm(&self) {
-        loop {
-            self.missed.until(|| self.warming.borrow().has_work()).await;
-            self.await_pause().await;
-            let next = self.warming.borrow_mut().next(self.host.now());
-            if let Some(chunk) = next {
-                self.warm_chunk(Blocks::all(chunk)).await;
-            }
-        }
-    }
-
-    /// Fetches the blocks that neither cache has, for as long as that is paid for.
-    async fn warm_chunk(&self, mut rest: Blocks) {
-        while rest.is_valid() && self.warming.borrow().has_savings() {
-            self.await_pause().await;
-            self.spill.await_room().await;
-            let lacks = |first| {
-                let block = Blocks { first, end: first + 1, ..rest };
-                !self.cache.has(block.chunk.id, first) && !self.spill.has(block)
-            };
-            let Some(first) = (rest.first..rest.end).find(|block| lacks(*block)) else { return };
-            let limit = rest.end.min(first + WARM_BLOCKS);
-            rest.first = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
-            let run = self.cache.begin(Blocks { first, end: rest.first, ..rest });
-            self.warming.borrow_mut().pay(run.blocks.span().len());
-            let asked = self.host.now();
-            self.fill(run.clone(), true).await;
-            if run.ready().is_none() {
-                return;
-            }
-            if !self.fetcher.is_local(rest.chunk) {
-                let now = self.host.now();
-                let idle = self.warming.borrow_mut().fetched(now - asked, now);
-                if idle > REST_MIN {
-                    self.host.sleep(idle).await;
-                }
-            }
-        }
-    }
-
-    async fn await_pause(&self) {
-        while self.host.now() < self.used_at.get() + PAUSE {
-            self.host.sleep_until(self.used_at.get() + PAUSE).await;
         }
     }
 
