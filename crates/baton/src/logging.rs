@@ -11,6 +11,8 @@ use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitEx
 
 /// `EX_SOFTWARE`.
 const PANICKED: i32 = 70;
+/// What a shell reports for a death by `SIGPIPE`.
+const UNREAD: i32 = 141;
 
 /// Logs to standard error, at the level in `BATON_LOG` or else at this one.
 pub fn start(default_level: &str) {
@@ -19,6 +21,19 @@ pub fn start(default_level: &str) {
     let subscriber = subscriber.with_ansi(stderr().is_terminal()).finish();
     // A second call changes nothing.
     let _ = subscriber.with(throttle::Throttle::default()).try_init();
+}
+
+/// `println!` panics when its reader has gone, as in `baton status | head`. Leaving that to
+/// `SIGPIPE` instead would let any peer that hangs up end the process.
+pub fn end_quietly_when_unread() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let message = panic.payload_as_str().unwrap_or_default();
+        if message.starts_with("failed printing to stdout: Broken pipe") {
+            std::process::exit(UNREAD);
+        }
+        report(panic);
+    }));
 }
 
 /// A role that has panicked has broken an invariant, and half a node is worse than none: the

@@ -79,6 +79,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    logging::end_quietly_when_unread();
     let result = match Cli::parse().command {
         Command::Init(args) => enrol::init(&args),
         Command::Invite(args) => enrol::invite(&args),

@@ -197,6 +197,7 @@ fn an_idle_node_is_small_and_unmounts_on_sigterm() {
     within(TAKEOVER, || (process_figure(pid, "Threads") <= 16).then_some(()));
     assert!(process_figure(pid, "RssAnon") <= 64 * 1024);
 
+    cluster.sh("{ sleep 0.2; baton status 2>complaint || true; } | true; [ ! -s complaint ]");
     cluster.sh("kill -TERM $(cat pid/node-0.pid)");
     within(TAKEOVER, || (mounts(&cluster) == 4).then_some(()));
 }
