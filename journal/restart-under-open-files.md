@@ -55,6 +55,9 @@ restart the node, and `baton dev kill` must stay a death. In 14 crashes under th
 - **A lock can guard another file.** After a gap longer than the lease we let writers carry on if nothing was unsaved and *their*
   file had no lock. Our real-mount tests demanded just that. The simulator's counters sometimes lock a second file, and lost an
   update in 2 of the first 3,389 seeds. Now one lost lock fails every writer on the mount, and the next 8,790 passed.
+- **An open directory is more than its offset.** Cookies let a listing go on from anywhere, so we passed nothing. But up to 512 names
+  are promised as one instant, and the checker saw 513 and 510 of 512, on quiet machines. Our own run of it, on a busy one, had passed.
+  The handle's page now goes along, and after a crash such a listing fails.
 - **Starting a program is a `close`.** The first tests hung: the child that was to restart the node inherited the test's descriptors,
   and closing them waited for the node. It also saved the buffers that we meant to test.
 - **A format number would have been forgotten.** The handed-over types changed three times in their first hour. The number is now a
@@ -65,7 +68,13 @@ restart the node, and `baton dev kill` must stay a death. In 14 crashes under th
 On six Debian 12 containers, each with its own systemd, network and packages: `join` returned before the mount was there, so the
 first `mkdir` went to the directory beneath; `umount` found the mount busy with the daemon's own descriptors; and `import` reported
 0 bytes unless it had a terminal. Reading the code for the version tests, we saw that a disk in a later format was reported as
-failed, with the advice to empty it. All four are fixed.
+failed, with the advice to empty it. All four are fixed. Under that systemd a program that held a lock and wrote without pause had no
+error through `reload`, `restart`, an upgrade of the package, or all five nodes doing those at once. It waited 3.1 s when the restart met
+a typo in the settings or a truncated binary, and otherwise at most 1.8 s.
+
+On five one-core virtual machines (Linux 7.3, no systemd), the nodes were mounted within two seconds of the `join` commands. They were then
+upgraded with `dpkg` one by one, and reloaded all at once, under `render` and that program. None of 1,546 tasks failed, a reload took
+0.24 to 0.34 s, and the program's longest wait was 0.5 s. `baton status | head` panicked there, and no longer does.
 
 `baton warm` did not fill the cache, whose writer rests seven eighths of the time and skips the rest. It now asks the mount to keep
 everything for as long as it runs. Of 768 MiB on a workstation, on the same busy machine, 121 to 174 MiB had been kept, in 1.8 to 2.5 s

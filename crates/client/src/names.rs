@@ -8,6 +8,7 @@ use baton_wire::{
     token::{Token, WriteToken},
 };
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Client, Handle, Result,
@@ -18,7 +19,7 @@ use crate::{
 const LOOKUP_TRIES: usize = 16;
 
 /// Part of a directory at one instant, in the order of [`Name::cookie`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listing {
     pub entries: Vec<(Name, Entry)>,
     /// No entry follows these.

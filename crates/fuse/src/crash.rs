@@ -19,7 +19,7 @@ use crate::{
     cache,
     handover::Handover,
     kernel::{device::Device, request},
-    ops::{self, OpenFile},
+    ops::{self, Listings, OpenFile},
 };
 
 /// Run it in the supervisor, once the daemon's mount thread has gone. `daemon` is its process id
@@ -58,7 +58,7 @@ pub fn salvage(
     Ok(Some(Handover {
         features,
         caches: cache::Handover::after_crash(door, &entries, callers, unused_number),
-        handles: ops::Handover { files, last_directory_handle: unused_number },
+        handles: ops::Handover { files, listings: Listings::after_crash(unused_number) },
         client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
         requests,
         is_after_crash: true,

@@ -15,6 +15,7 @@ use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, activity::Activity};
 pub use files::OpenFile;
+pub use listing::Listings;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -33,17 +34,16 @@ pub struct Filesystem {
     caches: Rc<Caches>,
     activity: Rc<RefCell<Activity>>,
     files: RefCell<Map<u64, OpenFile>>,
-    listings: RefCell<listing::Listings>,
+    listings: RefCell<Listings>,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
 }
 
-/// An open directory needs nothing more: its offsets are cookies.
 #[derive(Serialize, Deserialize)]
 #[serde(rename = "Handles")]
 pub struct Handover {
     pub files: Map<u64, OpenFile>,
-    pub last_directory_handle: u64,
+    pub listings: Listings,
 }
 
 impl Filesystem {
@@ -71,8 +71,7 @@ impl Filesystem {
     }
 
     pub fn hand_over(&self) -> Handover {
-        let last_directory_handle = self.listings.borrow().last_handle;
-        Handover { files: self.files.borrow().clone(), last_directory_handle }
+        Handover { files: self.files.borrow().clone(), listings: self.listings.borrow().clone() }
     }
 
     pub fn take_over(&self, from: Handover) {
@@ -82,7 +81,7 @@ impl Filesystem {
         }
         self.caches.review_stakes(&self.client);
         self.files.replace(from.files);
-        self.listings.borrow_mut().last_handle = from.last_directory_handle;
+        self.listings.replace(from.listings);
     }
 
     /// Whether the request comes from our own renewal of lifetimes, rather than from a program.

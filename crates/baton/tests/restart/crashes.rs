@@ -15,11 +15,11 @@ use crate::{
     frame::{Mapping, Shell, first_byte, lock, open},
 };
 
-const START: &str = "BATON_SURVIVE_CRASHES=true baton dev restart . 0";
+pub const START: &str = "BATON_SURVIVE_CRASHES=true baton dev restart . 0";
 /// Long enough for a write to be committed, and for the ledger to say so.
 const SAVED_AFTER: Duration = Duration::from_secs(2);
 
-fn is_eio<T>(outcome: io::Result<T>) -> bool {
+pub fn is_eio<T>(outcome: io::Result<T>) -> bool {
     outcome.is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
 }
 

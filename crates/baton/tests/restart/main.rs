@@ -135,3 +135,23 @@ fn all_that_was_warmed_is_on_the_disk_and_outlives_a_restart() {
         baton dev reload . 5; [ $(du -sm --apparent-size data/5/cache | cut -f1) -ge 128 ]",
     );
 }
+
+#[test]
+fn a_listing_that_is_under_way_stays_one_instant_or_fails() {
+    let farm = Farm::up();
+    // The names are long enough to take several calls.
+    farm.run(&format!("{}; mkdir mnt/1/d; cd mnt/1/d; touch $(seq -f %0250g 200)", crashes::START));
+    let begin = || {
+        let mut listing = fs::read_dir(farm.mount(0).join("d")).unwrap();
+        listing.next().unwrap().unwrap();
+        listing
+    };
+    let (through_reload, through_crash) = (begin(), begin());
+    farm.run("baton dev reload . 0; rm mnt/1/d/*[0-4]");
+    assert_eq!(through_reload.map(Result::unwrap).count(), 199);
+
+    farm.end(0, "KILL");
+    farm.run(crashes::START);
+    assert!(crashes::is_eio(through_crash.collect::<std::io::Result<Vec<_>>>()));
+    assert_eq!(begin().count(), 99);
+}

@@ -13,6 +13,7 @@ use baton_wire::{
     shard::SMALL_DIRECTORY,
 };
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::{Filesystem, Result, names::Occasion};
@@ -25,12 +26,21 @@ use crate::{
 const DOT: u64 = 1;
 const DOT_DOT: u64 = 2;
 
-#[derive(Default)]
-pub(super) struct Listings {
-    pub last_handle: u64,
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Listings {
+    last_handle: u64,
     pages: Map<u64, Rc<Page>>,
+    /// The handles below this number lost their pages in a crash.
+    lost_below: u64,
 }
 
+impl Listings {
+    pub fn after_crash(unused_handle: u64) -> Self {
+        Self { last_handle: unused_handle, lost_below: unused_handle, ..Self::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
 struct Page {
     after: u64,
     listing: Listing,
@@ -102,6 +112,13 @@ impl Filesystem {
 
     async fn page(&self, dir: Ino, args: &abi::IoIn) -> Result<Rc<Page>> {
         let kept = self.listings.borrow().pages.get(&args.handle).cloned();
+        if kept.is_none()
+            && args.offset > DOT_DOT
+            && args.handle < self.listings.borrow().lost_below
+        {
+            tracing::warn!(%dir, "EIO: the daemon crashed in the middle of this listing");
+            return Err(Errno::IO);
+        }
         if let Some(page) = kept.filter(|page| page.serves(args.offset)) {
             return Ok(page);
         }
