@@ -138,10 +138,15 @@ impl Mount {
     /// As a walk through a directory sees it: only the mode and owner are current.
     pub async fn permissions(&self, ino: Ino) -> Outcome<Attr> {
         self.request("permissions", ino, async |daemon, ino| {
-            let Some(attr) = daemon.client.cached_permissions(ino) else {
-                return daemon.client.stat(ino).await;
+            let attr = match daemon.client.cached_permissions(ino) {
+                Some(attr) => {
+                    daemon.client.walked(ino);
+                    attr
+                }
+                None => daemon.client.stat(ino).await?,
             };
-            daemon.client.walked(ino);
+            // It is a GETATTR like any other, so its reply replaces what the kernel had.
+            daemon.kernel.learn_attr(attr, daemon.client.trust_attr(&attr));
             Ok(attr)
         })
         .await
