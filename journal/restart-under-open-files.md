@@ -43,12 +43,18 @@ We took the two-second cases for a fault in the parking. In `tail` they are the 
 only after its purge, which waited until the new leader served, so the notice settled when the window ended. Any change of leader can
 cost that. We did not trace the one in `publish`.
 
+## A stop
+
+`SIGTERM` winds down in the same way, unmounts, and then tells the council that the session is over and its kernel empty. With a lock
+held and six bytes unsynced, another node used to get the lock after 10.1 s and find the file empty. It now gets it after 0.12 to
+0.17 s, with the bytes (three runs each, on the same machine).
+
 ## A crash
 
 A dead daemon writes no handover. We thought of adopting ids as the kernel used them, but a reference count that is too low forgets
 an inode whose attributes still have a lifetime. So the daemon keeps a ledger in shared memory, of 32 bytes for each id, handle and
 file with something to lose, and the supervisor makes an ordinary handover from it. It is an option because something must then
-restart the node, and `baton dev kill` must stay a death. In 14 crashes under the checker's programs, no answer was wrong.
+restart the node, and `baton dev kill` must stay a death. In 25 crashes under the checker's programs, no answer was wrong.
 
 ## What we got wrong
 
