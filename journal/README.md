@@ -49,6 +49,7 @@ their subject lines.
 - [Does space come back on real disks?](space-comes-back.md)
 - [Why large writes stalled after a render](stalled-streams.md)
 - [Wider workloads](wider-workloads.md)
+- [Busy directories](busy-directories.md)
 - [Starting hundreds of nodes](starting-hundreds-of-nodes.md)
 
 **Evidence**

@@ -25,6 +25,7 @@ have the classic design's good case.
 
 **What is left.** With eight mounts a create takes 4 ms, against 1.5 ms alone. The kernel makes one create at a time in a
 directory, and in a busy one each is preceded by two `GETATTR`s and a `LOOKUP` that go to the leader.
+[Those have since gone](busy-directories.md).
 
 **A wrong guess on the way.** At first a busy directory gave out no tokens at all, not even for entries that nobody was
 touching. `ls -l` of 5,000 entries that were being added to then cost two round trips an entry, and ran at a quarter of

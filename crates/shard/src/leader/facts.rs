@@ -23,6 +23,8 @@ pub struct Report<'a> {
     session: SessionId,
     may_grant: bool,
     pub heeds_heat: bool,
+    /// An earlier report for this request was thrown away, so the session lacks what that granted.
+    pub follows_unsent: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -40,6 +42,7 @@ impl<'a> Report<'a> {
             session,
             may_grant: may_grant && !leader.fitness.is_detouring(session.node, now),
             heeds_heat: true,
+            follows_unsent: false,
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,
@@ -105,11 +108,11 @@ impl<'a> Report<'a> {
         let mut found = self.records.entries(dir.attr.ino, after, limit + 1);
         let last = found.len() <= limit;
         found.truncate(limit);
-        let is_large = dir.parts > limit as u64;
+        let may_omit = dir.parts > limit as u64 && !self.follows_unsent;
         let mut entries = Vec::with_capacity(found.len());
         for (name, entry) in found {
             let tokens = [Token::Name(dir.attr.ino, name.clone()), Token::Inode(entry.ino)];
-            let [has_name, has_view] = tokens.map(|token| is_large && self.holds(&token));
+            let [has_name, has_view] = tokens.map(|token| may_omit && self.holds(&token));
             let granted = !has_name && self.grant_name(dir, &name);
             if !has_view && self.may_grant && entry.ino.shard() == self.leader.shard {
                 self.view_if_granted(entry.ino);

@@ -74,6 +74,7 @@ impl Leader {
                     if self.clear(sender, &draft.footprint, &mut pins).await.is_empty() {
                         pins = self.pins();
                         let mut report = Report::new(self, session, may_grant);
+                        report.follows_unsent = has_lifted;
                         let outcome = found.and_then(|()| fill(&mut report, &mut draft, query));
                         let inos = std::mem::take(&mut report.withheld);
                         if inos.is_empty() || has_lifted || self.phase.get() != Phase::Serving {

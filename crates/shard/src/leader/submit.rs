@@ -31,7 +31,8 @@ impl Leader {
         let receipt = match self.records().receipt(session, seq) {
             Some(receipt) => receipt,
             None => {
-                let work = self.clone().carry_out(submit);
+                // Boxed, because each task that wraps it would hold it twice, and copy it.
+                let work = Box::pin(self.clone().carry_out(submit));
                 self.changes.join_or_start(&self, (session, seq), work).await?
             }
         };
@@ -88,7 +89,7 @@ impl Leader {
                 Some(Stall::Fenced) => return Err(Refusal::Fenced),
                 Some(Stall::Abandoned) => return Ok(Receipt::bare(Err(Errno::IO))),
                 Some(Stall::Writer(ino, writer)) => self.await_writer(ino, writer).await,
-                Some(stall) => coordinator.overcome(stall, &mut order).await?,
+                Some(stall) => Box::pin(coordinator.overcome(stall, &mut order)).await?,
             }
         }
     }

@@ -7,6 +7,7 @@ use baton_sim::name;
 use baton_wire::{
     NodeId, Role,
     fs::{Kind, LockMode, RenameMode, SetAttr, SetTime, Timestamp},
+    shard::PAGE_ENTRIES,
     shard::{Ask, Query},
 };
 use baton_world::{DiskFaults, Verdict, Weather};
@@ -172,5 +173,38 @@ fn a_contended_lock_brings_the_file_with_it_and_joining_its_queue_costs_no_sync(
         assert!(*reads.borrow() < increments / 4, "{reads:?} reads");
         assert!(syncs < increments * 8, "{syncs} syncs, where two commits take six");
         assert_eq!(s.a.get(ino).await.unwrap(), [increments as u8]);
+    });
+}
+
+#[test]
+fn a_walk_through_a_busy_directory_asks_nobody() {
+    play_once(0, async |stage| {
+        let dir = stage.far_directory().await;
+        for (number, mount) in [&stage.a, &stage.b].repeat(3).into_iter().enumerate() {
+            mount.put(dir, &name(&number.to_string()), 0, text("x")).await.unwrap();
+        }
+        let meter = Meter::new(stage);
+        stage.a.permissions(dir).await.unwrap();
+        assert_eq!(meter.requests.take(), 0);
+    });
+}
+
+#[test]
+fn listing_a_large_directory_brings_its_attributes_to_every_mount_the_leaders_too() {
+    play_once(0, async |stage| {
+        let (dir, count) = (stage.far_directory().await, 2 * PAGE_ENTRIES);
+        for (number, mount) in [&stage.a, &stage.b].into_iter().cycle().take(count).enumerate() {
+            mount.make(dir, &name(&number.to_string()), Kind::File, 0).await.unwrap();
+        }
+        let meter = Meter::new(stage);
+        for mount in (0..5).map(|node| stage.mount(NodeId(node))) {
+            let entries = mount.list(dir).await.unwrap();
+            meter.requests.take();
+            for (name, _) in entries {
+                mount.lookup(dir, &name).await.unwrap();
+            }
+            let requests = meter.requests.take();
+            assert!(requests < 10, "{requests} requests");
+        }
     });
 }
