@@ -89,7 +89,7 @@ Each virtual machine had two cores, a disk that wrote 225 MB/s with syncs, and a
 No call failed and no answer was wrong. Each p99 rests on 60 to 310 tasks. At 32 nodes the longest task took 4.7 s before the rebuild and
 2.4 s during it.
 
-- **Under load, p99 moved by 4% at most**, and the fourfold median did not come back. It probably came from eight stores sharing one disk.
+- **Under load, p99 rose by 4% at most**, and the fourfold median did not come back. It probably came from eight stores sharing one disk.
 - **At half the time, one task took 2.5 times the longest before it**, though the median rose only a tenth. That run is harsher than a large
   cluster, where no node is a source and a target at once, but it is the only evidence, and it does not show that 1.5 times holds there.
 - **Idle, the targets got only 33 to 46% of their links**, against a goal of 70. A rebuild lasts as long as its slowest target, some have

@@ -38,6 +38,22 @@ The runs far below 150 had two more things in common, which `/sys/block/*/stat` 
   budget. On a slow disk that is every write. Hedges are now paid for by the MiB and refunded only when they win, a second counts as
   overdue only if that is unusual, and a store does not write an image again because it was sent again.
 
+The code before these changes and the next section's, and that of an hour later, alternately. Other changes came in between.
+
+| | before | after |
+|---|---|---|
+| `stream` writes after a render, MB/s | 335, 69, 68 | 1,112, 192, 176 |
+| the same: p99 of a write, ms | 250, 1,560, 1,661 | 68, 449, 432 |
+| the same: GB written, rounded down | 7, 10, 9 | 6, 6, 5 |
+| the same: time in discards, s | 11, 36, 31 | 0.1, 0.9, 1.0 |
+| `stream` writes on a fresh cluster | 748, 912, 835 | 1,022, 879, 806 |
+| `stream` reads after a render | 3,156, 3,845, 3,683 | 3,313, 3,634, 3,510 |
+| `render --fsync` with 500 assets, tasks/s | 395, 410, 427 | 467, 425, 433 |
+
+The run at 1,112 stayed within the burst, and is 83% of a third of the bare disk's 4,000. The other two ran at what the disk then allows.
+A fresh cluster is no faster than it was. The 171 to 315 above came from a first version, which still hedged every write that was a second
+old; in that comparison the old code won, and we cannot rule out that keeping space longer spends the burst sooner.
+
 ## The page cache
 
 A profile put 37% of the daemons' CPU in the copy into new pages of the page cache. In the bare test above, the steps of about 4,000 MB/s
