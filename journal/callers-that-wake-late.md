@@ -6,7 +6,7 @@ believed the third fixed. They have one cause. Writing a reply only wakes its ca
 gets a CPU, and we had gone on as if it had acted already.
 
 **Reproducing them** needed no overload, only a slow caller: a `SCHED_BATCH` thread that shares its CPU with a spinning one
-(`coherence/sleepers.rs`). On a 32-core VM at load 40, the link and both zeros tests failed within about 2 s in each of three
+(`coherence/sleepers.rs`). On a 32-core VM at load 40, the link and both zeros tests failed within seconds in each of three
 runs. The blank inode, which needs no sleeper, showed in two of three runs of 15 s. After the fixes all four ran for 60 s.
 
 **The tool** is the kernel's own locks. A caller holds its directory's or its file's lock until it has acted on the reply, so
