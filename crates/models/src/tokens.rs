@@ -83,7 +83,7 @@ pub enum Rule {
     PromiseOnlyWhenServing,
     /// No leader grants what is withheld.
     GrantNothingWithheld,
-    /// Nor does it show it to that mount without a quorum's confirmation.
+    /// Nor does it show it to that mount without a quorum's recent confirmation.
     ConfirmWhatIsWithheld,
     /// A promise binds from its proposal on.
     HonourPromiseInFlight,
@@ -91,6 +91,8 @@ pub enum Rule {
     LiftPromiseInLog,
     /// A new leader relies on it only when its notice has settled for everyone else.
     OthersSettleFirst,
+    /// And only when the old leader's last confirmation has lapsed.
+    OutlastConfirmations,
 }
 
 /// What may happen in a run, each at most once.

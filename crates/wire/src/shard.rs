@@ -5,7 +5,7 @@
 //! caches. So a mount that is inside its window and has heard of no later term knows that no later
 //! leader has shown anyone anything newer, and can believe an answer that no quorum confirmed.
 //! The exception is what the log promises to withhold from that very mount. No leader answers it
-//! about those things without a quorum, so a new one need not wait for it.
+//! about those things without a quorum's recent word, so a new one need not wait for it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -163,7 +163,8 @@ impl Tokens {
         let leader = &mut state.leaders[term];
         let query: &mut Query = state.mounts[who].query.as_mut()?;
         let is_withheld = self.withholds(leader, who);
-        let confirms = query.confirm || is_withheld && self.obeys(Rule::ConfirmWhatIsWithheld);
+        let needs_quorum = is_withheld && !leader.promise.is_confirmed;
+        let confirms = query.confirm || needs_quorum && self.obeys(Rule::ConfirmWhatIsWithheld);
         when(self.may_show(leader) && query.answer.is_none() && (!confirms || term == state.term))?;
         when(!(who == WRITER && leader.has_fence))?;
         when(!query.knew_expiry || leader.has_fence || !self.obeys(Rule::ExpiryInRequests))?;

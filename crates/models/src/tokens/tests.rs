@@ -83,6 +83,7 @@ fn every_rule_of_withholding_is_needed() {
         (ConfirmWhatIsWithheld, READER),
         (HonourPromiseInFlight, READER),
         (LiftPromiseInLog, READER),
+        (OutlastConfirmations, READER),
         (OthersSettleFirst, WRITER),
     ];
     for (rule, who) in cases {

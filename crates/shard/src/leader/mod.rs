@@ -83,6 +83,8 @@ pub struct Leader {
     transactions: Transactions,
     suspects: Suspects,
     activity: Activity,
+    /// Until then no later leader relies on this one's promises.
+    confirmed_until: Cell<Time>,
     /// When a change last carried the mark of how far the log is calm.
     calm_marked_at: Cell<Time>,
     /// Work that goes on between a request's retries.
@@ -139,6 +141,7 @@ impl Leader {
             transactions: Transactions::default(),
             suspects: Suspects::default(),
             activity: Activity::default(),
+            confirmed_until: Cell::default(),
             calm_marked_at: Cell::default(),
             changes: Flights::default(),
             prepares: Flights::default(),
@@ -215,7 +218,9 @@ impl Leader {
 
     async fn find_straggler(self: Rc<Self>) {
         let ask = FindStraggler { shard: self.shard, term: self.term };
+        let outlasted = self.host().now() + withholding::CONFIRMATIONS_END;
         if let Some(straggler) = self.map.council().call(&ask).await {
+            self.host().sleep_until(outlasted).await;
             self.know_expiry(straggler.expiry).await;
             if self.phase.get() == Phase::Announcing {
                 self.phase.set(Phase::Straggling(straggler.node));
@@ -263,7 +268,10 @@ impl Leader {
 
     /// Makes sure that the table holds all that any leader had committed before this call.
     async fn confirm(&self) -> Result<(), Refusal> {
-        self.group.confirm(self.term).await.map_err(|_| self.deposed())
+        let until = self.host().now() + withholding::CONFIRMED_FOR;
+        self.group.confirm(self.term).await.map_err(|_| self.deposed())?;
+        self.confirmed_until.update(|earlier| earlier.max(until));
+        Ok(())
     }
 
     /// Waits until the fences up to this expiry number are in the log (I3).

@@ -65,7 +65,7 @@ impl Leader {
                 Ok(_) if !self.may_show_all(&draft.footprint.seen) => {
                     self.phase_changed.wait().await
                 }
-                Ok(_) if !is_confirmed && self.withholds_any(&draft, session.node) => {
+                Ok(_) if !is_confirmed && self.needs_quorum(&draft, session.node) => {
                     self.confirm().await?;
                     is_confirmed = true;
                 }

@@ -3,13 +3,13 @@
 //! A node that dies takes a leader and a mount with it. Every other mount acknowledges the next
 //! term within milliseconds, but that one's kernel may use its tokens until its window ends. So
 //! whenever a change leaves its own node's mount without a token for an inode, a leader logs a
-//! promise to keep it so: that mount is granted nothing of the inode, and is shown it only with a
-//! quorum's confirmation. Once that mount is the last straggler, a new leader can show and change
-//! whatever is so withheld from it (I4).
+//! promise to keep it so: that mount is granted nothing of the inode, and is shown it only just
+//! after a quorum's confirmation. Once that mount is the last straggler, a new leader can show and
+//! change whatever is so withheld from it (I4).
 //!
 //! If the mount wants a token after all, the promise is lifted first, which costs it a commit.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_host::Map;
 use baton_wire::{Ino, NodeId, SessionId, fs::Kind, token::Token};
@@ -20,6 +20,12 @@ use crate::state::{
     inode::Inode,
     promises::{Promise, Promises},
 };
+
+/// How long a quorum's confirmation is good for, from when it was asked for. Any later leader was
+/// elected after that.
+pub const CONFIRMED_FOR: Duration = Duration::from_millis(20);
+/// So one that has been in office for this long has outlasted it, whatever the clocks' rates.
+pub const CONFIRMATIONS_END: Duration = Duration::from_millis(25);
 
 /// How many promises for each inode are on their way through the log. They bind already, since a
 /// successor may find them there.
@@ -58,9 +64,11 @@ impl Leader {
             || self.proposed.0.borrow().contains_key(&(inode.attr.ino, node))
     }
 
-    /// Whether anything that the draft has read is withheld from that node's mount.
-    pub(super) fn withholds_any(&self, draft: &Draft, node: NodeId) -> bool {
-        !cfg!(sabotage = "promise") && draft.inodes().any(|inode| self.withholds(inode, node))
+    /// Whether a quorum must confirm this leader before that node's mount sees what the draft read.
+    pub(super) fn needs_quorum(&self, draft: &Draft, node: NodeId) -> bool {
+        !cfg!(sabotage = "promise")
+            && self.host().now() >= self.confirmed_until.get()
+            && draft.inodes().any(|inode| self.withholds(inode, node))
     }
 
     /// Whether a request may go on although the notice of this term has not settled.
