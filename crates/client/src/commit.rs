@@ -75,9 +75,7 @@ impl Client {
     /// The last writer has gone. If all is saved, the token lingers: returning it is a commit of its
     /// own, which would hold up the rename that usually follows.
     pub(crate) fn give_back_soon(&self, file: &Rc<File>) {
-        if baton_wire::experiment("hasty")
-            || file.buffer.borrow().as_ref().is_none_or(|buffer| buffer.unsaved().is_some())
-        {
+        if file.buffer.borrow().as_ref().is_none_or(|buffer| buffer.unsaved().is_some()) {
             return self.give_back(file);
         }
         let file = file.clone();

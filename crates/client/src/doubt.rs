@@ -25,9 +25,7 @@ impl Client {
                 host.sleep_until(channel.quiet_since.get() + DOUBT_AFTER).await;
             }
             channel.quiet_since.set(host.now());
-            if !baton_wire::experiment("undoubted") {
-                self.doubt(channel.shard, leader);
-            }
+            self.doubt(channel.shard, leader);
             pending().await
         };
         let reply = race(reply, doubt).await.into_inner();

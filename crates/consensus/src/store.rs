@@ -193,13 +193,7 @@ impl Store {
         let mut ring = self.ring.take()?;
         let (records, last, saved) = (self.pending.take(), self.recorded(), self.saved.get());
         let taken_bytes = self.pending_bytes.get();
-        let job = move || ring.append(&records, saved).map(|n| (ring, n));
-        let syncing = if baton_wire::experiment("inline") {
-            let sent = self.host.sleep(std::time::Duration::ZERO);
-            futures::future::Either::Left(futures::FutureExt::map(sent, |()| job()))
-        } else {
-            futures::future::Either::Right(self.host.blocking(job))
-        };
+        let syncing = self.host.blocking(move || ring.append(&records, saved).map(|n| (ring, n)));
         let store = self.clone();
         Some(async move {
             let Some((ring, written)) = store.health.check(syncing.await) else { return };

@@ -24,9 +24,3 @@ pub use ids::*;
 
 /// Peers with different versions refuse each other when they connect.
 pub const WIRE_VERSION: u32 = 1;
-
-/// Whether `BATON_EXPERIMENT` names this variant.
-pub fn experiment(name: &str) -> bool {
-    static NAMES: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    NAMES.get_or_init(|| std::env::var("BATON_EXPERIMENT").unwrap_or_default()).contains(name)
-}

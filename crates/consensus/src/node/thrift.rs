@@ -129,8 +129,7 @@ impl Node {
 
     fn is_spare(&self, peer: ReplicaId) -> bool {
         let progress = self.raw.raft.prs().get(raft_id(peer));
-        !baton_wire::experiment("everyone")
-            && self.thrift.ranking.iter().skip(self.quorum()).any(|spare| *spare == peer)
+        self.thrift.ranking.iter().skip(self.quorum()).any(|spare| *spare == peer)
             && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
     }
 

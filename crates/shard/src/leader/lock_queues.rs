@@ -22,8 +22,7 @@ const COMPANY_WITHIN: Duration = Duration::from_millis(2);
 impl Leader {
     /// Whether the order will only queue behind other waiters.
     pub(super) fn only_queues(&self, order: &Order, outcome: &Result<Detail, Errno>) -> bool {
-        !baton_wire::experiment("alone")
-            && matches!(outcome, Ok(Detail::Queued { .. }))
+        matches!(outcome, Ok(Detail::Queued { .. }))
             && matches!(order.change, Change::Lock { ino, .. } if self.records().has_queue(ino))
     }
 
@@ -48,9 +47,7 @@ impl Leader {
     /// however contended that is.
     pub(super) fn grant_with_lock(&self, session: SessionId, ino: Ino, may_grant: bool) -> Answer {
         let mut report = Report::new(self, session, may_grant);
-        if !baton_wire::experiment("tokenless")
-            && self.records().locks(ino).held.iter().all(|held| held.session == session)
-        {
+        if self.records().locks(ino).held.iter().all(|held| held.session == session) {
             report.heeds_heat = false;
             report.view_if_granted(ino);
         }

@@ -92,9 +92,6 @@ impl Leader {
         sender: SessionId,
         cleared: &Footprint,
     ) -> Promises {
-        if baton_wire::experiment("unpromised") {
-            return Promises::default();
-        }
         let inodes = cleared.changed.iter().filter(|token| matches!(token, Token::Inode(_)));
         let (node, changed): (_, Vec<_>) = match self.phase.get() {
             // This leader does not know what the straggler holds, so it only repeats what was said.
