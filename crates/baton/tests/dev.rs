@@ -139,12 +139,13 @@ fn a_ruined_disk_is_taken_out_of_service_while_its_mount_goes_on() {
     cluster.sh("find data/2/shard -type f -exec shred --iterations 1 --exact {} +");
     cluster.dev("restart", &["2"]);
     let log = || fs::read_to_string(cluster.dir().join("log/2.log")).unwrap();
-    within(TAKEOVER, || log().contains("has stopped storing data").then_some(()));
+    within(TAKEOVER, || log().contains("taking this disk out of service").then_some(()));
     let frame = "pixels ".repeat(100_000);
     write(&cluster, 2, "frame", &frame);
     assert!(read(&cluster, 2, "scene") == "v1" && read(&cluster, 0, "frame") == frame);
 
-    // As the runbook says.
+    // It needs no operator, but emptying the disk as the runbook says must work too.
+    cluster.sh("baton fsck --wait 120 && test -s data/2/damaged/shard/state");
     cluster
         .sh("baton dev kill . 2; baton dev wipe . 2; baton dev restart . 2; baton fsck --wait 120");
 }
