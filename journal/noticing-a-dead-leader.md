@@ -19,7 +19,8 @@ Now a leader answers any campaign with a heartbeat.
 | idle for 10 s | 400 ms | every second one | twice that (under 2.1 s in 30 simulated power cuts) |
 
 The second row alone took the idle node to 1.08% (shard thread 0.70), on 20 nodes and a busy machine, one run each. The
-third is affordable because changes wait 2.1 s for the dead node's window in any case; only reads are delayed.
+third was affordable because changes waited 2.1 s for the dead node's window in any case. They no longer do, so a mount that is
+kept waiting [has the followers look for themselves](the-mount-that-died-with-the-leader.md#a-silent-death).
 With it, 20 nodes on a quiet machine idled at 0.63% (shard thread 0.35).
 
 **Not chosen.** Stopping heartbeats altogether, and letting the council's view of liveness start elections, would be cheaper

@@ -31,5 +31,6 @@ though it needs three. And syncs get in each other's way: one process alone sync
 **The price, and what we do not know.** A commit now waits for the slowest of three disks, not the third fastest of five,
 until it is late. When a follower dies, one commit takes a few milliseconds longer (under 7 in the simulator). All nodes
 here share one disk, which flatters option 2; we have not compared the two on separate machines.
-Nor on a quiet one, where [the final figures](../docs/benchmarks.md) for these three loads were below one earlier run of the
-baseline. They were separate runs and much else had changed, so that proves nothing, but it is the next thing to measure.
+
+**Measured again on a quiet machine**, option 2 [kept its place](what-a-commit-costs.md): `locks` was 7% faster in each of three
+rounds, for over a quarter less CPU. Flat out, `append` and `render --fsync` showed no steady difference.

@@ -21,6 +21,7 @@ its mtime, so the listing and the attributes are always recalled together, and w
 that are present get tokens of their own, in bulk. Otherwise a create in `/` would drop every sibling from the kernel, and
 dropping a name makes `getcwd` fail beneath it.
 
-**Recalls do not compare numbers.** The design numbers grants so that a recall can kill one in flight. The mount does
-something cruder: a recall kills that token in every answer to a request that was already sent. At worst it throws away a
-good grant, and it also covers the mount's own changes and whole-session revocations, which have no number to compare.
+**Recalls did not compare numbers.** The design numbers grants so that a recall can kill one in flight. The mount first did
+something cruder: a recall killed that token in every answer to a request that was already sent. That threw away every grant that
+[comes with a lock](what-a-commit-costs.md), whose request is old by then. So recalls and the mount's own changes now spare grants
+with later stamps. Revocations and evictions, which have no number to compare, still kill them all.
