@@ -32,5 +32,5 @@ though it needs three. And syncs get in each other's way: one process alone sync
 until it is late. When a follower dies, one commit takes a few milliseconds longer (under 7 in the simulator). All nodes
 here share one disk, which flatters option 2; we have not compared the two on separate machines.
 
-**Measured again on a quiet machine**, option 2 [kept its place](what-a-commit-costs.md): `locks` was 7% faster in each of three
+**Measured again on a quiet machine**, option 2 [kept its place](what-a-commit-costs.md): `locks` was 6 or 7% faster in each of three
 rounds, for over a quarter less CPU. Flat out, `append` and `render --fsync` showed no steady difference.

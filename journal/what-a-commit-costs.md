@@ -5,7 +5,7 @@ two commits, one after another in the whole cluster.
 
 Unless it says otherwise, everything here ran on eight nodes of a quiet 32-core VM with one virtual disk (ext4 without a journal). All
 variants were in one build, the commit "Experiment: switches for each way of making a commit cheaper", and took turns in random order,
-2 s each. There were three rounds; the host was slower in the third.
+1 or 2 s each. There were three rounds; the host was slower in the third.
 
 ## The sync is not ours to speed up
 
