@@ -152,3 +152,44 @@ fn disks_of_different_sizes_fill_evenly() {
     });
     cluster.sh("baton fsck");
 }
+
+/// Kills the three nodes that hold one of the files, such that every Raft group keeps its quorum.
+fn kill_a_trio(cluster: &Cluster, mount: usize) {
+    for file in 0..20 {
+        let about = cluster.sh(&format!("baton explain --json mnt/{mount}/fill/{file}"));
+        let about: Value = serde_json::from_str(&about).unwrap();
+        let copies = about["data"][0]["copies"].as_array().unwrap();
+        let nodes: Vec<_> = copies.iter().map(|copy| copy["node"].to_string()).collect();
+        let nodes: Vec<_> = nodes.iter().map(String::as_str).collect();
+        cluster.dev("kill", &nodes);
+        sleep(5 * SECOND);
+        let voters = status(cluster)["groups_by_voters"].clone();
+        if (0..3).all(|count| voters[count] == 0) {
+            return;
+        }
+        cluster.dev("restart", &nodes);
+        expect(cluster, 60, is_well);
+    }
+    panic!("every trio that was tried is the majority of some group");
+}
+
+#[test]
+fn when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them() {
+    let cluster = Cluster::up_with(&["--nodes", "20", "--mounts", "21"]);
+    fill(&cluster, 40);
+    kill_a_trio(&cluster, 20);
+    expect(&cluster, 90, |status| !status["stranded_trios"].as_array().unwrap().is_empty());
+    cluster.sh("baton write-off --yes");
+    expect(&cluster, 90, is_well);
+    cluster.sh(r#"for i in $(seq 0 199); do
+            if cat mnt/20/fill/$i > copy 2> error; then
+                cmp copy filler
+            else
+                grep -q 'Input/output error' error
+                echo ./fill/$i
+            fi
+        done > failed
+        baton fsck --lost > listed && exit 1
+        test -s failed && test $(wc -l < failed) -lt 20
+        diff <(sort failed) <(sort listed)"#);
+}
