@@ -53,7 +53,7 @@ heartbeats carry the leader's. Comparing terms is not enough: in seed 6337200 tw
 differs stops, says that acknowledged changes may be lost, and leaves its disk as it is.
 
 **Measured**, in the simulator, with a [new mix of faults](simulator.md) in which disks go back by as little as a millisecond:
-29 of 978 seeds failed before the change, and none of 1,146 after it.
+29 of 978 seeds failed before the change, and none of 139,091 after it, once two bugs in the change itself had been found.
 
 Chunks need no such care. A store that lacks one says so, the reader goes to another, and 45 s after each start a store compares
 its lists with the other members'.

@@ -22,7 +22,7 @@ how the simulator works; this says why, and how it went.
 ## Runs
 
 The first three ran on the shared build machine, at low priority under a load average of 70 to 130, which gave 40 seeds
-a second at best and 7 at worst. The others ran on 16 virtual machines of 8 cores, at about 1,000 seeds a second.
+a second at best and 7 at worst. The others ran on 12 to 24 virtual machines of 8 cores, at 750 to 1,500 seeds a second.
 
 | Run | Seeds | Failed | Of those, the simulator's own fault | Since the run before |
 |---|---|---|---|---|
@@ -36,16 +36,19 @@ a second at best and 7 at worst. The others ran on 16 virtual machines of 8 core
 | 8 | 121,028 | 1 | 0 | The modelled kernel bars a locked directory |
 | 9 | 254,988 | 2 | 0 | |
 | 10 | 123,016 | 2 | 0 | |
-
-**No run of 100,000 seeds has been free of failures.** The last two, on nearly the same code, failed 4 of 378,004.
+| 11 | 150,398 | 59 | 0 | The four seeds of runs 9 and 10 fixed; 82,264 of these were upheavals |
+| 12 | 317,558 | 0 | | Two mistakes in those fixes mended; 139,091 were upheavals |
 
 | Removed safeguard | Caught by |
 |---|---|
-| The fence | seed 15, after it was first missed: see below |
-| The recall | seed 1 |
-| The table of duplicates | seed 0 |
-| The third sync | seed 199 |
-| The kernel's invalidation | more than ten of the coherence tests on real mounts |
+| The fence | seed 38, after it was first missed: see below |
+| The recall | seed 3 |
+| A leader's promise to withhold things from its own mount | seed 402 |
+| The table of duplicates | seed 15 |
+| The third sync | seed 132 |
+| The kernel's invalidation | more than twenty of the coherence tests on real mounts |
+
+These are from the commit "Say what an operator sees and does when replicas have come to differ".
 
 ## Upheavals
 
@@ -53,6 +56,13 @@ The four seeds that runs 9 and 10 left had the same shape: members changed, some
 rolled back. Chaos draws five of 29 kinds of fault, so that came up once in 100,000 seeds. A mix with nothing else in it, and with
 rollbacks too short for any stamp, failed 29 of its first 978 seeds on the same code. It has seeds of its own, from 1,000,000,000,
 so that the others keep their meaning.
+
+It paid for itself a second time at once. Our fix passed every script and 1,146 upheavals, and had two bugs, which run 11 found:
+
+- A restarted replica judged its peers' answers by the members in its checkpoint, not those at the end of its log, and could stay
+  mute for good. That was about one upheaval in 1,500, and none of the 68,134 ordinary seeds.
+- We had also made the state file's size prove itself, so that a truncation always shows. But a power cut can leave a growing
+  file at any size, and a good disk was then taken out of service. The file now records a size that it is known to have reached.
 
 ## Bugs in the system
 
@@ -88,6 +98,8 @@ within the promises.
   while its own unlink or mkdir is in progress, and does nothing at all for a rename between two links to one inode.
 - The modelled kernel waited out a name's lifetime where the real adapter bars the directory after 50 ms. That added 2 s to
   some calls, and was the rest of the long waits. The model now assumes the bar, which only real mounts test.
+- The modelled kernel kept its cached attributes after a walk had fetched newer ones, which Linux does not. That looked like a stale
+  read, in two seeds.
 - We gave two deaths ten seconds apart the limit for two at once. If the second is the council's leader, the first one's
   lease starts afresh, and its files waited 20.4 s. The leader now tells the other seats which sessions are silent, and its
   successor counts on from there, after listening for 3 s itself. In a script with the second death at 9.5 s, the expiry settles
