@@ -40,6 +40,7 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct Memory {
     pub read_cache_mib: Option<u32>,
+    pub cached_files: Option<std::num::NonZeroU32>,
     pub metadata_cache_mib: Option<std::num::NonZeroU32>,
     pub dirty_mib: Option<std::num::NonZeroU32>,
 }

@@ -218,3 +218,27 @@ fn each_node_serves_its_health_and_metrics() {
     cluster.dev("isolate", &["1"]);
     within(TAKEOVER, || get("/health").starts_with("HTTP/1.1 503").then_some(()));
 }
+
+#[test]
+fn a_mount_that_has_seen_many_files_keeps_only_as_many_as_it_may() {
+    let cluster = Cluster::up();
+    cluster.sh("sed -i 's/^# cached_files.*/cached_files = 200/' conf/1/node.toml");
+    cluster.dev("restart", &["1"]);
+    let name = |file: usize| format!("frame{file}");
+    (0..600).for_each(|file| write(&cluster, 1, &name(file), "old"));
+    let held_open = fs::File::open(cluster.mount(1).join(name(0))).unwrap();
+    let inodes = || {
+        let metrics = http_get(&cluster.web_address(1), "/metrics");
+        metrics.lines().find_map(|line| line.strip_prefix("baton_mount_inodes ")?.parse().ok())
+    };
+    // The figure is brought up to date once a second.
+    std::thread::sleep(Duration::from_millis(1100));
+    within(TAKEOVER, || inodes().filter(|count: &usize| *count <= 200));
+
+    (0..600).step_by(50).for_each(|file| write(&cluster, 2, &name(file), "new"));
+    assert_eq!(std::io::read_to_string(held_open).unwrap(), "new");
+    for file in 0..600 {
+        let text = read(&cluster, 1, &name(file));
+        assert_eq!(text, if file % 50 == 0 { "new" } else { "old" });
+    }
+}

@@ -50,6 +50,9 @@ pub use names::{Expected, Listing};
 
 type Result<T> = std::result::Result<T, Errno>;
 
+/// One for its name, and one for its inode.
+pub const TOKENS_PER_FILE: usize = 2;
+
 #[derive(Clone)]
 pub struct Config {
     pub seeds: Vec<Seed>,
@@ -146,6 +149,11 @@ impl Client {
 
     pub fn usage(&self) -> Usage {
         self.0.session.borrow().usage
+    }
+
+    /// About how many files its tokens can cover.
+    pub fn files_max(&self) -> usize {
+        self.0.config.tokens / TOKENS_PER_FILE
     }
 
     pub fn shard_traffic(&self) -> ShardTraffic {

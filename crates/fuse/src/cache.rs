@@ -17,6 +17,7 @@ mod names;
 mod nodes;
 mod pages;
 mod permissions;
+mod pruning;
 mod recall;
 mod renewal;
 mod renewer;
@@ -83,6 +84,7 @@ pub struct Caches {
     /// Separate, because the jobs of one kind may wait for those of another.
     name_threads: Pool,
     page_threads: Pool,
+    prune_threads: Pool,
 }
 
 impl Caches {
@@ -110,6 +112,7 @@ impl Caches {
             progress: Signal::default(),
             name_threads: Pool::new("fuse-names", device.clone()),
             page_threads: Pool::new("fuse-pages", device.clone()),
+            prune_threads: Pool::new("fuse-prune", device.clone()),
             host,
             device,
             features,

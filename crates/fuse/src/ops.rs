@@ -100,6 +100,8 @@ impl Filesystem {
                     caches.door.hold();
                 }
                 caches.tidy();
+                caches.prune(filesystem.client.files_max());
+                filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
             }
         })

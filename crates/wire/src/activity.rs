@@ -26,6 +26,8 @@ pub struct Activity {
     /// Requests that failed with `EIO`.
     pub failures: u64,
     pub traffic: ShardTraffic,
+    /// How many the kernel has cached.
+    pub inodes: u64,
     /// Indexed by [`Work`].
     pub times: [Times; Work::ALL.len()],
 }

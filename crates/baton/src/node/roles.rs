@@ -119,6 +119,9 @@ pub fn start_mount(
     if let Some(mib) = config.memory.dirty_mib {
         client.dirty_bytes = u64::from(mib.get()) * MIB;
     }
+    if let Some(files) = config.memory.cached_files {
+        client.tokens = files.get() as usize * baton_client::TOKENS_PER_FILE;
+    }
     if let Some(mib) = config.memory.read_cache_mib {
         client.chunks.memory_bytes = u64::from(mib) * MIB;
     }

@@ -56,6 +56,7 @@ impl Caches {
     pub fn has_helpers_at_work(&self) -> bool {
         self.is_purging()
             || self.name_threads.is_busy()
+            || self.prune_threads.is_busy()
             || self.door.is_busy()
             || self.renewer.is_busy()
             || self.names.borrow().directories.values().any(|directory| directory.evictions > 0)

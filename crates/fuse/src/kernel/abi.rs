@@ -49,6 +49,7 @@ pub mod notify {
     pub const INVAL_INODE: i32 = 2;
     pub const INVAL_ENTRY: i32 = 3;
     pub const RESEND: i32 = 7;
+    pub const PRUNE: i32 = 9;
 }
 
 /// Marks the unique number of a request that is being sent again.

@@ -88,6 +88,14 @@ impl Device {
         self.send(0, notify::INVAL_ENTRY, [args.as_bytes(), b".\0"]) != Err(OsError::ACCESS)
     }
 
+    /// Lets go of those of these inodes that are not in use. False if the kernel cannot.
+    pub fn prune(&self, nodes: &[Node]) -> bool {
+        // A count, and three words of padding.
+        let args = [nodes.len() as u32, 0, 0, 0];
+        let ids: Vec<u64> = nodes.iter().map(|node| node.0).collect();
+        self.send(0, notify::PRUNE, [args.as_bytes(), ids.as_bytes()]).is_ok()
+    }
+
     /// Puts the requests that have been read and not answered back into the queue.
     pub fn resend(&self) -> Result<(), OsError> {
         self.send(0, notify::RESEND, [&[], &[]])

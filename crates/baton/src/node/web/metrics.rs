@@ -41,6 +41,11 @@ fn add_mount(page: &mut Page, activity: &Activity) {
     page.counter("baton_mount_read_bytes_total", "Read into the kernel.", activity.bytes_read);
     page.counter("baton_mount_written_bytes_total", "Written by programs.", activity.bytes_written);
     page.counter("baton_mount_failures_total", "Requests that gave EIO.", activity.failures);
+    page.gauge(
+        "baton_mount_inodes",
+        "Files and directories in the kernel's cache.",
+        activity.inodes,
+    );
     let ShardTraffic { requests, recalls } = activity.traffic;
     page.counter("baton_mount_shard_requests_total", "Sent to shards' leaders.", requests);
     page.counter("baton_mount_recalls_total", "Times that a leader took tokens back.", recalls);
