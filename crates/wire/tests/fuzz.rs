@@ -18,9 +18,9 @@ fn fuzz_messages() {
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
-            council::Relay, council::Leave, council::ResignCouncil);
+            council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);
         values!(bytes => council::Nudge, council::DiskFailed, council::StoreLoad,
-            council::DiskRolledBack);
+            council::DiskRolledBack, shard::Doubt);
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
