@@ -51,7 +51,7 @@ their subject lines.
 - [Why large writes stalled after a render](stalled-streams.md)
 - [Wider workloads](wider-workloads.md)
 - [Busy directories](busy-directories.md)
-- [Starting hundreds of nodes](starting-hundreds-of-nodes.md)
+- [Starting hundreds of nodes](starting-hundreds-of-nodes.md), and [what broke at 400](what-broke-at-400.md)
 
 **Evidence**
 

@@ -21,7 +21,7 @@ ten 200 KB files a second, and 35 nodes join.
 **What does not stay even.** A writer favours its own trios, so it keeps a third of all the bytes that it causes. With three
 writers among forty nodes, the fullest node had reached 2.5 times the mean when balancing started again and brought it to 1.19.
 We wait two minutes before acting on such skew, unless a node has just joined, because it often evens out by itself and
-copying competes with programs.
+copying competes with programs. It must also be half a percent of the disk, [as 400 nodes showed](what-broke-at-400.md).
 
 So now each store's receipt for a chunk says how much it holds, and a writer stops favouring its own trios once it is 5% ahead of the
 others and half a percent of its disk. That needs nothing from the council. The price is a third copy over the network. In the

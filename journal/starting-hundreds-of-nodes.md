@@ -17,8 +17,11 @@ and disk were busy. Each row is one run.
 In the last run a node had 22 MiB resident (7 private), 10 threads and 56 descriptors, and the council's leader 52 MiB and
 1,459 descriptors. The 39% was taken while leaders were still being moved back to the nodes that had started late.
 
-**1,000 real nodes have never become ready.** At the time they needed about 13 cores just to idle, and had 12, so those runs
-cannot separate the design from the machine. The last build has not been tried at that size. In the simulator, with the real
+**Later, on 32 quiet cores,** 400 nodes were ready in 4.2 and 5.0 s, and 1,000 in 35 s, with 1,122 warnings that we did not read.
+[docs/scale.md](../docs/scale.md) has the rest.
+
+**On 12 cores, 1,000 never became ready.** At the time they needed about 13 cores just to idle, and had 12, so those runs
+cannot separate the design from the machine. In the simulator, with the real
 agents and council and scripted mounts, 1,000 nodes start, cost the council 9,100 packets and 250 KB a second, and all have
 their windows 3 s after its leader dies (`COUNCIL_NODES=1000`, `crates/council/tests/cluster/scale.rs`).
 
