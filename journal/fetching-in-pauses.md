@@ -42,6 +42,19 @@ to give their programs 81 GB, and filled the links, so that tasks took 3.3 s at 
 an honest budget says nothing about whether capacity is idle. Warming now behaves as a background transfer protocol does: it
 watches for queueing and gives way at once.
 
-**What it costs.** A quarter more CPU at this pace, which is 2% of a core for each mount. The read cache now really fills its
+**On separate machines it gains far less than the model said.** Three clusters of eight two-core virtual machines, with round trips
+of 2 to 3 ms through tunnels that use those cores. Each ran `baton bench shot --fsync --rate 4` for 30 s with warming and without,
+the second in the other order.
+
+| | p50 ms | p99 ms | MB fetched | daemons' CPU, s |
+|---|---|---|---|---|
+| without | 379, 363, 358 | 545, 586, 614 | 761, 760, 768 | 33, 32, 30 |
+| with | **346, 315, 338** | 586, 545, 541 | 1,960, 2,059, 1,479 | 48, 45, 39 |
+
+That is a tenth off the median and nothing sure off the p99, for 40% more CPU. It fetched about 9 MB more for each task, where the model
+assumed 60. We believe, but did not confirm, that the tunnels' jitter looks like queueing. At 400 nodes on starved machines it
+fetched next to nothing, which is as it should be. The figures for loopback above are from before it learnt to give way.
+
+**What it costs.** On loopback, a quarter more CPU at this pace, which is 2% of a core for each mount. The read cache now really fills its
 256 MiB, and the disk cache is written to more. We first priced a MiB at the CPU that it takes, 2 ms. But a waiting task holds
 up more than one core, and a node may use a quarter of one, so the lower price is the better trade.
