@@ -37,8 +37,9 @@ impl Victim {
     fn assert_unharmed(&self, memory_max_mib: u64) {
         for node in 0..STORAGE_NODES as usize {
             let log = self.cluster.log(node);
-            let is_grave =
-                |line: &&str| line.contains("panicked") || line.contains("stopped storing");
+            // A node rebuilds damaged metadata by itself, but it has lost it all the same.
+            let signs = ["panicked", "stopped storing", "out of service", "will be rebuilt"];
+            let is_grave = |line: &&str| signs.iter().any(|sign| line.contains(sign));
             let grave: Vec<_> = log.lines().skip_while(|line| !is_grave(line)).take(20).collect();
             assert!(grave.is_empty(), "node {node}:\n{}", grave.join("\n"));
             assert!(log.len() < 4 << 20, "node {node} logged {} bytes", log.len());

@@ -15,13 +15,15 @@ const UNIT: usize = 8;
 
 pub struct Attributes {
     registers: Vec<Register>,
+    /// A directory that is also added to and walked through. It is apart from the others, because
+    /// both keep the kernel's attributes fresh, which would hide a failure to drop them.
+    busy: Register,
 }
 
 #[derive(Clone, Copy)]
 struct Register {
     inode: Shared,
     is_extended: bool,
-    is_directory: bool,
 }
 
 impl Attributes {
@@ -29,16 +31,34 @@ impl Attributes {
         let mut registers = Vec::new();
         for number in 0..program.rng.within(1..5) {
             let kind = program.rng.pick(&[Kind::File, Kind::Dir]);
-            let ino = program.make(dir, &number.to_string(), kind).await?;
-            let is_extended = program.rng.chance(0.5);
-            let (inode, is_directory) = (Shared { ino, unit: UNIT }, kind == Kind::Dir);
-            registers.push(Register { inode, is_extended, is_directory });
+            registers.push(Register::new(program, dir, &number.to_string(), kind).await?);
         }
-        Ok(Self { registers })
+        Ok(Self { registers, busy: Register::new(program, dir, "busy", Kind::Dir).await? })
+    }
+
+    async fn use_busy(&self, program: &mut Program) -> Result<(), Errno> {
+        if !program.only_watches && program.rng.chance(0.3) {
+            let name = program.number().to_string();
+            return program.make(self.busy.inode.ino, &name, Kind::File).await.map(drop);
+        }
+        let walks = program.rng.chance(0.5);
+        self.busy.set_or_get(program, walks).await
     }
 }
 
 impl Register {
+    async fn new(program: &mut Program, dir: Ino, name: &str, kind: Kind) -> Result<Self, Errno> {
+        let ino = program.make(dir, name, kind).await?;
+        Ok(Self { inode: Shared { ino, unit: UNIT }, is_extended: program.rng.chance(0.5) })
+    }
+
+    async fn set_or_get(self, program: &mut Program, walks: bool) -> Result<(), Errno> {
+        match !program.only_watches && program.rng.chance(0.25) {
+            true => self.set(program).await,
+            false => self.get(program, walks).await,
+        }
+    }
+
     async fn set(self, program: &Program) -> Result<(), Errno> {
         let (start, id, ino) = (program.now(), program.number(), self.inode.ino);
         let outcome = match self.is_extended {
@@ -51,12 +71,12 @@ impl Register {
         outcome.map(|()| self.inode.mark_saved(program, [place]))
     }
 
-    async fn get(self, program: &mut Program) -> Result<(), Errno> {
+    async fn get(self, program: &Program, walks: bool) -> Result<(), Errno> {
         let (start, ino) = (program.now(), self.inode.ino);
         let row = match self.is_extended {
             true => program.mount.xattr(ino).await.map(|value| cells::parse(&value, UNIT)),
             false => {
-                let attr = match program.rng.chance(0.5) {
+                let attr = match walks {
                     true => program.mount.permissions(ino).await,
                     false => program.mount.stat(ino).await,
                 };
@@ -70,24 +90,19 @@ impl Register {
 
 impl Workload for Attributes {
     fn step<'a>(&'a self, program: &'a mut Program) -> LocalBoxFuture<'a, Result<(), Errno>> {
-        let register = program.rng.pick(&self.registers);
-        if register.is_directory && !program.only_watches && program.rng.chance(0.3) {
-            // A busy directory is known by its permissions alone.
-            let name = program.number().to_string();
-            return Box::pin(async move {
-                program.make(register.inode.ino, &name, Kind::File).await.map(drop)
-            });
-        }
-        match !program.only_watches && program.rng.chance(0.25) {
-            true => Box::pin(register.set(program)),
-            false => Box::pin(register.get(program)),
-        }
+        Box::pin(async move {
+            program.rng.pick(&self.registers).set_or_get(program, false).await?;
+            match program.rng.chance(0.5) {
+                true => self.use_busy(program).await,
+                false => Ok(()),
+            }
+        })
     }
 
     fn audit<'a>(&'a self, program: &'a mut Program) -> LocalBoxFuture<'a, Result<(), Errno>> {
         Box::pin(async move {
-            for register in &self.registers {
-                register.get(program).await?;
+            for register in self.registers.iter().chain([&self.busy]) {
+                register.get(program, false).await?;
             }
             Ok(())
         })
