@@ -37,7 +37,7 @@ pub fn set_attr(
     if let Some(size) = set.size {
         content::truncate(draft, session, ino, size)?;
     }
-    if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() {
+    if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() || set.drop_set_group {
         change_access(draft, ino)?;
     }
     let (records, now) = (draft.records, draft.now);
