@@ -38,6 +38,10 @@ a second at best and 7 at worst. The others ran on 12 to 24 virtual machines of 
 | 10 | 123,016 | 2 | 0 | |
 | 11 | 150,398 | 59 | 0 | The four seeds of runs 9 and 10 fixed; 82,264 of these were upheavals |
 | 12 | 317,558 | 0 | | Two mistakes in those fixes mended; 139,091 were upheavals |
+| 13 | 198,672 | 0 | | Shorter waits after a death, tokens for a directory's permissions, restarts that keep a session |
+
+Run 13 was at the commit "Recall a directory's access token when it loses its set-group-id bit", on seeds that had never been run:
+124,388 ordinary ones, 19,596 upheavals, 24,315 turmoils and 30,373 upgrades.
 
 | Removed safeguard | Caught by |
 |---|---|
