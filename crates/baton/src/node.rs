@@ -31,6 +31,8 @@ use crate::{
 pub const STOPPED_STORING: &str = "this node has stopped storing data";
 /// How long the node's last process may take to exit.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a supervisor that is alive may take to set a killed daemon's threads free.
+const SUPERVISOR_PATIENCE: Duration = Duration::from_secs(2);
 const EXIT_POLL: Duration = Duration::from_millis(10);
 
 const SIGNALS: &str = "\
@@ -136,7 +138,10 @@ fn occupy(
     };
     let mut outcome = attempt();
     if outcome.is_err() && !is_stand_in {
-        control::displace_stand_in(credentials);
+        match control::has_remains(credentials) {
+            true => clear_remains(config, credentials)?,
+            false => control::displace_stand_in(credentials),
+        }
         let deadline = Instant::now() + EXIT_PATIENCE;
         while outcome.is_err() && Instant::now() < deadline {
             thread::sleep(EXIT_POLL);
@@ -144,6 +149,20 @@ fn occupy(
         }
     }
     outcome
+}
+
+/// A killed daemon's thread cannot exit while it waits for its own mount, and until then the daemon
+/// keeps the data directory and the port. Its supervisor sees to that, unless it was killed too.
+fn clear_remains(config: &Config, credentials: &Credentials) -> Result<()> {
+    let deadline = Instant::now() + SUPERVISOR_PATIENCE;
+    while control::has_remains(credentials) {
+        if Instant::now() > deadline {
+            tracing::warn!("ending the mount of a daemon that was killed while it waited for it");
+            return Ok(config.mount.as_deref().map_or(Ok(()), baton_fuse::abort)?);
+        }
+        thread::sleep(EXIT_POLL);
+    }
+    Ok(())
 }
 
 async fn serve(

@@ -78,6 +78,25 @@ fn mistakes_are_refused_clearly() {
 }
 
 #[test]
+fn a_node_starts_again_after_both_of_its_processes_were_killed_in_a_call_on_its_own_mount() {
+    let cluster = Cluster::up();
+    // The first open makes the daemon walk through the root, and that waits for the paused nodes.
+    cluster.sh("
+        mkdir mnt/0/sub; echo v1 > mnt/0/sub/scene
+        (cd mnt/4/sub; sleep 3; stat scene; chmod 775 $OLDPWD/mnt/1
+         kill -STOP $(cat $OLDPWD/pid/*-[0-3].pid); timeout -s KILL 5 cat scene) >/dev/null 2>&1 &
+        until grep -q ') T' /proc/$(cat pid/supervisor-3.pid)/stat; do sleep 0.05; done; sleep 0.5
+        kill -KILL $(cat pid/supervisor-4.pid) $(cat pid/*-4.pid) || true
+        kill -CONT $(cat pid/*-[0-3].pid); sleep 0.5");
+    let config = cluster.dir().join("conf/4/node.toml");
+    let mut node = Command::new(BATON).args(["node", "--config"]).arg(config).spawn().unwrap();
+    cluster.sh("timeout -s KILL 30 sh -c 'until grep -qs v1 mnt/4/sub/scene; do sleep 0.2; done'");
+    node.kill().unwrap();
+    cluster.sh("umount --force --lazy mnt/4");
+    node.wait().unwrap();
+}
+
+#[test]
 fn restart_mounts_again_while_a_program_pins_the_old_mount() {
     let cluster = Cluster::up();
     write(&cluster, 1, "scene", "v1");

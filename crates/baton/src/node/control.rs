@@ -96,6 +96,17 @@ pub fn displace_stand_in(credentials: &Credentials) {
     let _ = ask(owner(credentials), &Request::GiveWay);
 }
 
+/// Whether the node's socket is still held by a process that has been killed.
+pub fn has_remains(credentials: &Credentials) -> bool {
+    let status = || {
+        let node = UnixStream::connect_addr(&address(owner(credentials))?)?;
+        let pid = socket_peercred(&node)?.pid.as_raw_nonzero();
+        std::fs::read_to_string(format!("/proc/{pid}/stat"))
+    };
+    // The state follows the name, which is in brackets.
+    status().is_ok_and(|line| line.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('Z')))
+}
+
 /// A number that no other node has, of any cluster.
 pub fn owner(credentials: &Credentials) -> u64 {
     xxhash_rust::xxh3::xxh3_64(credentials.certificate.as_bytes())
