@@ -69,6 +69,18 @@ noisy host, is of no use: its faults came while caches were still cold, and its 
 1,932 to 5,656 without. In the simulator, with a victim that also leads the council, a whole task takes 92 to 110 ms after a kill and 662
 to 1,045 after a pause (60 seeds each).
 
+Later, at full size and over the whole minute after the fault, with the victim leading the output directory's shard. Each run has
+210 tasks on survivors, none failed and no answer was wrong. The machine was shared, and grew quieter from run to run.
+
+| Fault | Load average | p50 ms | p99 ms | Longest task | Longest publish |
+|---|---|---|---|---|---|
+| killed | 29 to 39 | 178 | 332 | 479 | 858 |
+| stopped | 30 | 187 | 340 | 481 | 2,025 |
+| killed | 12 to 29 | 99 | 174 | 188 | 1,878 |
+| stopped | 5 to 11 | 99 | 257 | 508 | 1,987 |
+
+The publisher still waits out the window, since it changes files that the dead node had cached.
+
 **What still waits.** Whatever the dead mount really had cached; transactions; things that had not been changed since this leader
 took office, or since its mount last read something new; and everything on the shard if a second node dies too. If the dead node led
 the council as well, a silent death also waits for that election.
