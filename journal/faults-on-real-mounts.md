@@ -21,7 +21,7 @@ The power cut is sharp: with `fsync` and `fdatasync` turned into functions that 
 listed; a lock held from start to end; and programs killed while they wait for locks. `twin.rs` makes each random call on a mount
 and on tmpfs, and compares the answers.
 
-**What they found**, in their first hour. All are fixed.
+**What they found**. All are fixed.
 
 | Breach | Needed | Cause |
 |---|---|---|
@@ -29,9 +29,10 @@ and on tmpfs, and compares the answers.
 | **`fsync` returned 0 for data that was lost** | A pause past the lease | Only the descriptors that were open at the fence failed. Linux tells the next `fsync`, through any descriptor |
 | A name gave a file that never had it | No fault | The kernel moved its entry for a rename's source, which another node had just replaced |
 | A name stayed old after another node's rename had returned | No fault | A rename between two links of one file changes nothing at the shard, but moved a lifetime in the kernel to a name with no token |
+| A listing showed 513 of 512 names | A restart of the daemon during it | The open directory's entries were not handed over |
 | `ESTALE` from `rename`, in 2 of 9 trials | No fault | Another thread used up the reservation that the second try relied on |
 
-The two names were found on quiet machines or busy ones alike, at about one trial in ten. The first two breaches needed both a
+The wrong names showed in 3 of about 35 trials, on quiet machines and busy ones. The first two breaches needed both a
 new program and a fault: neither would have shown alone.
 
 **Wrong guesses.**
@@ -48,4 +49,5 @@ new program and a fault: neither would have shown alone.
 we ran 20 trials, overlapping faults and stalled holders among them. With one node failing, no call on another file waited over 3.0 s.
 With two, the longest was 4.6 s. Where nodes died, no task on a healthy node took over 3.4 s. On a machine at load 200 we then saw a task take 15.3 s
 in a trial in which no recorded call waited long, and none of the render job's was seen to sleep for 3 s. A task is timed from when it was due, so that is a
-queue for the CPU. We take the 13 s to have been the same.
+queue for the CPU. We take the 13 s to have been the same, but cannot prove it. The closing check saw it again with a
+cut link, on the slowest of its machines: a task of 32 s, and no recorded call over 2.4 s.
