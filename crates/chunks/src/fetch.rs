@@ -1,15 +1,15 @@
 //! Reading blocks from whichever holder of their trio gives a good copy first.
 
-use std::{cell::Cell, time::Duration};
+use std::{rc::Rc, time::Duration};
 
-use baton_host::{Gate, Time};
+use baton_host::{Either, Gate, Time, race};
 use baton_rpc::Rpc;
 use baton_wire::{
     NodeId,
     block::Blocks,
     fs::ChunkRef,
     store::{BorrowBlocks, IsGone, Purpose, ReadBlocks, ReadRefusal},
-    timing::{HOLD, PATIENCE},
+    timing::PATIENCE,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -18,6 +18,7 @@ use crate::{
     ReadError,
     atlas::Atlas,
     hedge::{Hedger, Terms},
+    loans::{Loans, loan_time},
     peers::{Health, Peers},
 };
 
@@ -28,17 +29,10 @@ const HEDGING: Terms = Terms { floor: Duration::from_millis(10), price: 10, burs
 /// How long a store has to answer in the first round. It doubles with each round.
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(4);
-const BULK_LOAN_TIME: Duration = Duration::from_secs(2);
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(320);
 /// When every copy is damaged, the stores get this long to piece a good one together.
 const MENDING_TIME: Duration = Duration::from_secs(2);
-
-/// A lender may be waiting for a lender of its own, on links that the whole crowd is filling. If its
-/// borrowers gave up on bulk as soon as on a small piece, they would all fall on the stores.
-pub fn loan_time(blocks: Blocks) -> Duration {
-    if blocks.is_bulk() { BULK_LOAN_TIME } else { HOLD }
-}
 
 pub struct Fetcher {
     rpc: Rpc,
@@ -46,6 +40,7 @@ pub struct Fetcher {
     peers: Peers,
     hedger: Hedger,
     in_flight: Gate,
+    loans: Rc<Loans>,
 }
 
 /// What the holders said in a round that brought no good copy.
@@ -63,7 +58,7 @@ struct Round {
 impl Fetcher {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
         let (hedger, in_flight) = (Hedger::new(HEDGING), Gate::new(IN_FLIGHT_MAX));
-        Self { rpc, atlas, peers, hedger, in_flight }
+        Self { loans: Loans::new(rpc.clone()), rpc, atlas, peers, hedger, in_flight }
     }
 
     /// Gives the blocks' image, verified.
@@ -126,25 +121,24 @@ impl Fetcher {
         let (len, started) = (blocks.span().len(), self.now());
         let mut round = Round { unheard: holders.clone(), ..Round::default() };
         let mut holders = holders.into_iter();
-        let borrowing = &Cell::new(false);
+        let is_borrowing = || self.loans.lender_of(blocks).is_some();
         let mut replies = FuturesUnordered::new();
         let (mut latest, mut may_ask) = (None, true);
         loop {
             if may_ask && let Some(node) = holders.next() {
                 latest = Some(node);
-                replies
-                    .push(async move { (node, self.ask(node, request, timeout, borrowing).await) });
+                replies.push(async move { (node, self.ask(node, request, timeout).await) });
             }
             match self.rpc.host().timeout(self.hedger.delay(len), replies.next()).await {
                 Ok(Some((_, Ok(image)))) => return Ok(image),
                 Ok(Some((node, Err(refusal)))) => {
                     round.note(node, refusal, epoch);
-                    may_ask = !borrowing.get();
+                    may_ask = !is_borrowing();
                 }
                 Ok(None) => return Err(round),
                 Err(_) if self.proves_absence(&round) => return Err(round),
                 // The store is not the one that is late, and a second loan would only add load.
-                Err(_) if borrowing.get() => may_ask = false,
+                Err(_) if is_borrowing() => may_ask = false,
                 Err(_) => {
                     let late = latest.filter(|node| round.unheard.contains(node));
                     late.inspect(|node| self.peers.suspect(*node));
@@ -162,18 +156,19 @@ impl Fetcher {
         node: NodeId,
         request: &ReadBlocks,
         timeout: Duration,
-        borrowing: &Cell<bool>,
     ) -> Result<Bytes, ReadRefusal> {
         let (blocks, asked) = (request.blocks, self.now());
         let image = match self.ask_store(node, request.clone(), timeout).await {
             // If this fails, the next holder names another peer, and in the next round one serves.
             Err(ReadRefusal::AskPeer(peer)) if blocks.is_bulk() => {
-                if borrowing.replace(true) {
+                if self.loans.lender_of(blocks).is_some() {
                     return Err(ReadRefusal::Busy);
                 }
-                let image = self.borrow(peer, blocks).await;
-                borrowing.set(false);
-                return image.ok_or(ReadRefusal::Busy);
+                let loan = self.loans.begin(blocks, peer);
+                return match race(self.borrow(peer, blocks), loan.circular()).await {
+                    Either::Left(Some(image)) => Ok(image),
+                    _ => Err(ReadRefusal::Busy),
+                };
             }
             Err(ReadRefusal::AskPeer(peer)) => match self.borrow(peer, blocks).await {
                 Some(image) => image,

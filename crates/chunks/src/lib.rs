@@ -9,6 +9,7 @@ mod atlas;
 mod cache;
 mod fetch;
 mod hedge;
+mod loans;
 mod pauses;
 mod peers;
 mod place;
@@ -220,7 +221,7 @@ impl Parts {
         let has_all =
             blocks.is_valid() && blocks.chunk == run.blocks.chunk && blocks.end <= run.blocks.end;
         has_all.then_some(())?;
-        let image = self.host.timeout(fetch::loan_time(blocks), run.image()).await.ok()?.ok()?;
+        let image = self.host.timeout(loans::loan_time(blocks), run.image()).await.ok()?.ok()?;
         let skip = blocks.span().start - run.blocks.span().start;
         Some(image.slice(skip..skip + blocks.span().len()))
     }

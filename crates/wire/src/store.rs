@@ -95,6 +95,17 @@ pub struct BorrowBlocks {
 }
 call!(406, Mount, BorrowBlocks => ());
 
+/// Asks a mount whether it is waiting for the borrower to lend it these blocks, directly or through
+/// others. It asks its own lender in turn.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TraceLoan {
+    pub blocks: Blocks,
+    pub borrower: NodeId,
+    /// How many mounts have passed this on.
+    pub hops: u8,
+}
+call!(408, Mount, TraceLoan => bool);
+
 /// Asks whether a complete member lacks the chunk, which nearly always means that it was deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsGone {

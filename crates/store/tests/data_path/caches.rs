@@ -144,3 +144,26 @@ fn on_crowded_links_the_readers_share_the_sending_of_a_large_scene() {
     let times = mounts[199].times(1, |_| read_all(&mounts[150..]));
     assert!(times[0] < secs(7), "{times:?}");
 }
+
+/// A store names readers that may since have dropped the piece, or that other stores have sent
+/// elsewhere. Those can be waiting for the very reader that is sent to them.
+#[test]
+fn readers_that_are_sent_to_each_other_do_not_wait_for_each_other() {
+    let farm = Farm::new(1, 33, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(4, 512 * KIB);
+    let forgetful = Config { memory_bytes: MIB as u64, disk_bytes: 0 };
+    let mounts: Vec<_> = (3..33).map(|n| farm.mount_with(NodeId(n), forgetful.clone())).collect();
+    farm.world.set_weather(Weather { delay: ms(1)..ms(10), ..Weather::default() });
+    let readers = mounts.iter().map(async |mount| {
+        let mut slowest = ms(0);
+        for _ in 0..4 {
+            let (chunk, data) = &written[farm.world.rng().below(4) as usize];
+            let began = farm.world.now();
+            assert!(mount.chunks.get(*chunk, 0, chunk.len).await.unwrap().concat() == *data);
+            slowest = slowest.max(farm.world.now() - began);
+        }
+        slowest
+    });
+    let slowest = farm.world.block_on(join_all(readers));
+    assert!(slowest.iter().all(|took| *took < ms(500)), "{slowest:?}");
+}
