@@ -14,19 +14,23 @@ use baton_wire::{
 };
 use futures::future::join_all;
 
-use crate::{Checker, Problem, Progress, Report, is_silent, namespace::Namespace};
+use crate::{
+    Checker, Problem, Progress, Report, catalogue::Catalogue, is_silent, namespace::Namespace,
+};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How many chunks a store is asked to verify at once, and how long that may take.
 const VERIFY_BATCH: usize = 32;
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How many chunks are shared out among the stores at a time.
+const VERIFY_SLICE: usize = 1 << 18;
 const ATTEMPTS: usize = 3;
 
 /// What the stores say that they have.
 #[derive(Default)]
 pub struct Stock {
-    /// How many of its trio's holders list each chunk that a file names.
-    listed: BTreeMap<ChunkId, usize>,
+    /// How many of its trio's holders list each chunk of the catalogue.
+    listed: Vec<u8>,
     garbage_bytes: u64,
     /// With their lengths.
     leaks: BTreeMap<(NodeId, ChunkId), u32>,
@@ -51,13 +55,14 @@ fn holders(info: &TrioInfo) -> impl Iterator<Item = (NodeId, bool)> {
 }
 
 impl Checker<'_> {
-    pub async fn take_stock(&self, map: &ClusterMap, namespace: &Namespace) -> Stock {
-        let stock = RefCell::new(Stock::default());
+    pub async fn take_stock(&self, map: &ClusterMap, catalogue: &Catalogue) -> Stock {
+        let stock =
+            RefCell::new(Stock { listed: vec![0; catalogue.all().len()], ..Stock::default() });
         let listings = map.trios.iter().map(async |(trio, info)| {
             for (node, _) in holders(info) {
                 let is_there = !is_silent(map, node) && !stock.borrow().unreachable.contains(&node);
                 let note =
-                    |it| stock.borrow_mut().note(node, it, namespace, self.options.leak_after);
+                    |it| stock.borrow_mut().note(node, it, catalogue, self.options.leak_after);
                 if !is_there || self.list(node, *trio, note).await.is_none() {
                     stock.borrow_mut().unreachable.insert(node);
                 }
@@ -82,27 +87,31 @@ impl Checker<'_> {
     pub async fn count_copies(
         &self,
         map: &ClusterMap,
-        namespace: &Namespace,
+        catalogue: &Catalogue,
         stock: &Stock,
     ) -> Shortfalls {
-        let is_listed =
-            |chunk: &ChunkRef| stock.listed.get(&chunk.id).is_some_and(|n| *n >= COPIES);
-        let chunks = namespace.chunks.values().map(|(chunk, _)| *chunk);
-        let doubtful = chunks.filter(|chunk| !self.options.quick || !is_listed(chunk));
-        let mut tallies = self.verify(map, doubtful).await;
-        tallies.retain(|_, tally| tally.good < COPIES);
-        Shortfalls(tallies)
+        let mut doubtful = (catalogue.all().iter().zip(&stock.listed))
+            .filter(|(_, listed)| !self.options.quick || usize::from(**listed) < COPIES)
+            .map(|((chunk, _), _)| *chunk)
+            .peekable();
+        let (advance, mut shortfalls) = (self.verifying(doubtful.clone().count()), BTreeMap::new());
+        while doubtful.peek().is_some() {
+            let tallies = self.verify(map, doubtful.by_ref().take(VERIFY_SLICE), &advance).await;
+            shortfalls.extend(tallies.into_iter().filter(|(_, tally)| tally.good < COPIES));
+        }
+        Shortfalls(shortfalls)
     }
 
     /// Looks again at those that are still named: the rest were deleted as they were looked at.
     pub async fn recount_copies(
         &self,
         map: &ClusterMap,
-        namespace: &Namespace,
+        catalogue: &Catalogue,
         earlier: Shortfalls,
     ) -> Shortfalls {
-        let named = earlier.0.keys().filter_map(|id| namespace.chunks.get(id));
-        let mut tallies = self.verify(map, named.map(|(chunk, _)| *chunk)).await;
+        let named = earlier.0.keys().filter_map(|id| catalogue.get(*id));
+        let mut tallies =
+            self.verify(map, named.map(|(chunk, _)| chunk), &self.verifying(earlier.0.len())).await;
         tallies.retain(|id, tally| {
             // The chunk may be deleted under this look too, so only what was seen before counts as harm.
             let before = earlier.0.get(id).copied().unwrap_or_default();
@@ -112,11 +121,21 @@ impl Checker<'_> {
         Shortfalls(tallies)
     }
 
+    /// Shows the progress of verifying that many chunks, when told of each batch of copies.
+    fn verifying(&self, chunks: usize) -> impl Fn(usize) {
+        let (done, total) = (Cell::new(0), (chunks * COPIES) as u64);
+        move |copies| {
+            done.set(total.min(done.get() + copies as u64));
+            (self.progress)(Progress { stage: "verifying copies", done: done.get(), total });
+        }
+    }
+
     /// Has all the holders read their copies, all nodes at once.
     async fn verify(
         &self,
         map: &ClusterMap,
         chunks: impl Iterator<Item = ChunkRef>,
+        advance: &dyn Fn(usize),
     ) -> BTreeMap<ChunkId, Tally> {
         let mut tallies = BTreeMap::new();
         let mut shares: BTreeMap<NodeId, Vec<ChunkRef>> = BTreeMap::new();
@@ -128,12 +147,7 @@ impl Checker<'_> {
                 shares.entry(node).or_default().push(chunk);
             }
         }
-        let (done, total) = (Cell::new(0), shares.values().map(|share| share.len() as u64).sum());
-        let advance = |count: usize| {
-            done.set(done.get() + count as u64);
-            (self.progress)(Progress { stage: "verifying copies", done: done.get(), total });
-        };
-        let verdicts = shares.iter().map(|(node, share)| self.verify_on(*node, share, &advance));
+        let verdicts = shares.iter().map(|(node, share)| self.verify_on(*node, share, advance));
         let verdicts = join_all(verdicts).await;
         // A store that has since left the trio was right to drop its copy.
         let latest = self.map().await.unwrap_or_else(|_| map.clone());
@@ -186,10 +200,10 @@ impl Checker<'_> {
 }
 
 impl Stock {
-    fn note(&mut self, node: NodeId, stored: Stored, namespace: &Namespace, leak_after: Duration) {
+    fn note(&mut self, node: NodeId, stored: Stored, catalogue: &Catalogue, leak_after: Duration) {
         let Stored { chunk, age } = stored;
-        if namespace.chunks.contains_key(&chunk.id) {
-            *self.listed.entry(chunk.id).or_default() += 1;
+        if let Some(place) = catalogue.place_of(chunk.id) {
+            self.listed[place] = self.listed[place].saturating_add(1);
             return;
         }
         self.garbage_bytes += u64::from(chunk.len);
@@ -226,12 +240,16 @@ impl Shortfalls {
         self.0.is_empty()
     }
 
+    pub fn files(&self, catalogue: &Catalogue) -> impl Iterator<Item = Ino> {
+        self.0.keys().filter_map(|id| catalogue.get(*id)).map(|(_, ino)| ino)
+    }
+
     /// One problem for each file, the worst files first.
-    pub fn describe(&self, namespace: &Namespace) -> Vec<Problem> {
+    pub fn describe(&self, catalogue: &Catalogue, namespace: &Namespace) -> Vec<Problem> {
         let mut files: BTreeMap<Ino, (usize, u64)> = BTreeMap::new();
         for (id, tally) in &self.0 {
-            let Some((chunk, ino)) = namespace.chunks.get(id) else { continue };
-            let (copies, lost) = files.entry(*ino).or_insert((COPIES, 0));
+            let Some((chunk, ino)) = catalogue.get(*id) else { continue };
+            let (copies, lost) = files.entry(ino).or_insert((COPIES, 0));
             *copies = tally.good.min(*copies);
             *lost += if tally.good == 0 { u64::from(chunk.len) } else { 0 };
         }

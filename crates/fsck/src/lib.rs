@@ -4,20 +4,28 @@
 //! that is being changed can look wrong. Each suspicion therefore carries the version of what it is
 //! about, and counts only if three surveys in a row have it. The middle one then ran from start to
 //! end while that thing stood still. A cluster in which nothing looks wrong is surveyed once.
+//!
+//! A survey remembers directories and chunks, but of the files only those that an earlier one found
+//! suspicious. So a flaw in a file takes one more survey, to begin with.
 
+mod catalogue;
 mod copies;
 mod namespace;
 mod replicas;
 mod report;
 mod scan;
+mod sieve;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, time::Duration};
 
+use baton_host::Set;
 use baton_rpc::{CouncilLink, Rpc};
-use baton_wire::{NodeId, ShardId, admin::GetMap, map::ClusterMap, timing::PATIENCE};
+use baton_wire::{Ino, NodeId, ShardId, admin::GetMap, map::ClusterMap, timing::PATIENCE};
 use futures::{StreamExt, stream};
 
-use crate::{copies::Shortfalls, namespace::Namespace};
+use crate::{catalogue::Catalogue, copies::Shortfalls, namespace::Namespace, scan::Reading};
 pub use report::{Problem, Report};
 
 const NODES_PER_JOB: usize = 8;
@@ -67,7 +75,7 @@ struct Checker<'a> {
 }
 
 /// Checks the whole cluster. It changes nothing, though a store mends any bad copy that it is
-/// asked about. The names and attributes of all files are held in memory meanwhile.
+/// asked about.
 pub async fn check(
     rpc: &Rpc,
     council: &CouncilLink,
@@ -75,11 +83,11 @@ pub async fn check(
     progress: &dyn Fn(Progress),
 ) -> Result<Report, Error> {
     let checker = Checker { rpc, council, options, progress };
-    let mut survey = checker.survey(None).await?;
-    for _ in 1..SURVEYS {
+    let mut survey = checker.first_survey().await?;
+    for _ in usize::from(survey.suspects.is_empty())..SURVEYS {
         if survey.is_suspicious() {
             rpc.host().sleep(BETWEEN_SURVEYS).await;
-            survey = checker.survey(Some(survey)).await?;
+            survey = checker.next_survey(survey).await?;
         }
     }
     let mut report = survey.into_report();
@@ -90,27 +98,38 @@ pub async fn check(
 /// What this survey saw, and the suspicions that every survey so far has shared.
 struct Survey {
     namespace: Namespace,
+    catalogue: Catalogue,
+    /// Files that the first survey could not clear, and that no other has looked at yet.
+    suspects: Set<Ino>,
     flaws: BTreeSet<namespace::Flaw>,
     shortfalls: Shortfalls,
     stock: copies::Stock,
 }
 
 impl Checker<'_> {
-    async fn survey(&self, earlier: Option<Survey>) -> Result<Survey, Error> {
-        let earlier = earlier.map(|survey| (survey.flaws, survey.shortfalls, survey.stock));
-        let namespace = self.scan().await?;
-        let map = self.map().await?;
+    async fn first_survey(&self) -> Result<Survey, Error> {
+        let Reading { namespace, sieve, chunks } = self.scan(Set::default()).await?;
+        let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
+        let (suspects, flaws) = (sieve.suspects(), namespace.flaws());
+        let stock = self.take_stock(&map, &catalogue).await;
+        let shortfalls = self.count_copies(&map, &catalogue, &stock).await;
+        Ok(Survey { namespace, catalogue, suspects, flaws, shortfalls, stock })
+    }
+
+    async fn next_survey(&self, earlier: Survey) -> Result<Survey, Error> {
+        let mut watched = earlier.suspects.clone();
+        watched.extend(earlier.flaws.iter().map(namespace::Flaw::ino));
+        watched.extend(earlier.shortfalls.files(&earlier.catalogue));
+        drop((earlier.namespace, earlier.catalogue));
+
+        let Reading { namespace, chunks, .. } = self.scan(watched).await?;
+        let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
         let mut flaws = namespace.flaws();
-        let mut stock = self.take_stock(&map, &namespace).await;
-        let shortfalls = match earlier {
-            None => self.count_copies(&map, &namespace, &stock).await,
-            Some((old_flaws, old_shortfalls, old_stock)) => {
-                flaws.retain(|flaw| old_flaws.contains(flaw));
-                stock.keep_common(&old_stock);
-                self.recount_copies(&map, &namespace, old_shortfalls).await
-            }
-        };
-        Ok(Survey { namespace, flaws, shortfalls, stock })
+        flaws.retain(|flaw| earlier.flaws.contains(flaw) || earlier.suspects.contains(&flaw.ino()));
+        let mut stock = self.take_stock(&map, &catalogue).await;
+        stock.keep_common(&earlier.stock);
+        let shortfalls = self.recount_copies(&map, &catalogue, earlier.shortfalls).await;
+        Ok(Survey { namespace, catalogue, suspects: Set::default(), flaws, shortfalls, stock })
     }
 
     /// Does a stage's jobs, each of which keeps a few nodes busy. A large cluster takes several at
@@ -143,13 +162,18 @@ impl Checker<'_> {
 
 impl Survey {
     fn is_suspicious(&self) -> bool {
-        !self.flaws.is_empty() || !self.shortfalls.is_empty() || self.stock.is_suspicious()
+        !self.suspects.is_empty()
+            || !self.flaws.is_empty()
+            || !self.shortfalls.is_empty()
+            || self.stock.is_suspicious()
     }
 
     fn into_report(self) -> Report {
         let mut report = self.namespace.census();
+        report.chunks = self.catalogue.all().len() as u64;
+        report.chunk_bytes = self.catalogue.all().iter().map(|(it, _)| u64::from(it.len)).sum();
         report.problems.extend(self.flaws.iter().map(|flaw| self.namespace.describe(flaw)));
-        report.problems.extend(self.shortfalls.describe(&self.namespace));
+        report.problems.extend(self.shortfalls.describe(&self.catalogue, &self.namespace));
         self.stock.add_to(&mut report);
         report
     }

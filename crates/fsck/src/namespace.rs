@@ -1,12 +1,13 @@
-//! The tree as one survey saw it, and the rules that it should obey.
+//! The directories as one survey saw them, with the files that it watched, and the rules that they
+//! should obey.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use baton_host::{Map, Set};
 use baton_wire::{
-    ChunkId, Ino,
+    Ino,
     audit::Record,
-    fs::{ChunkRef, Entry, Kind, Name},
+    fs::{Attr, Entry, Kind, Name},
 };
 
 use crate::{Problem, Report};
@@ -26,12 +27,14 @@ struct Link {
 
 #[derive(Default)]
 pub struct Namespace {
+    /// Other files are only counted.
+    watched: Set<Ino>,
+    census: Report,
     inodes: Map<Ino, Inode>,
     /// By the inode that they name.
     links: Map<Ino, Vec<Link>>,
     subdirectories: Map<Ino, u32>,
-    /// With the file that has each.
-    pub chunks: BTreeMap<ChunkId, (ChunkRef, Ino)>,
+    with_extents: Set<Ino>,
 }
 
 /// A broken rule. Two are equal only if the inode has not changed between them.
@@ -43,23 +46,49 @@ pub enum Flaw {
     StrayExtents { ino: Ino },
 }
 
+impl Flaw {
+    pub fn ino(&self) -> Ino {
+        let (Self::DanglingName { ino, .. }
+        | Self::LinkCount { ino, .. }
+        | Self::Detached { ino, .. }
+        | Self::StrayExtents { ino }) = self;
+        *ino
+    }
+}
+
 impl Namespace {
+    pub fn watching(watched: Set<Ino>) -> Self {
+        Self { watched, ..Self::default() }
+    }
+
     pub fn add(&mut self, record: Record) {
         match record {
-            Record::Inode(attr) => {
-                let (kind, nlink, parent, version) =
-                    (attr.kind, attr.nlink, attr.parent, attr.version);
-                self.inodes.insert(attr.ino, Inode { kind, nlink, parent, version });
+            Record::Inode(Attr { ino, kind, nlink, parent, version, .. }) => {
+                match (nlink, kind) {
+                    (0, _) => self.census.orphans += 1,
+                    (_, Kind::Dir) => self.census.directories += 1,
+                    _ => self.census.files += 1,
+                }
+                if self.keeps(ino, kind) {
+                    self.inodes.insert(ino, Inode { kind, nlink, parent, version });
+                }
             }
-            Record::Name { dir, name, entry: Entry { ino, kind } } => {
+            Record::Name { dir, name, entry: Entry { ino, kind } } if self.keeps(ino, kind) => {
                 if kind == Kind::Dir {
                     *self.subdirectories.entry(dir).or_default() += 1;
                 }
                 let links = self.links.entry(ino).or_insert_with(|| Vec::with_capacity(1));
                 links.push(Link { dir, name, kind });
             }
-            Record::Chunk { ino, chunk } => drop(self.chunks.insert(chunk.id, (chunk, ino))),
+            Record::Chunk { ino, .. } if self.watched.contains(&ino) => {
+                self.with_extents.insert(ino);
+            }
+            _ => {}
         }
+    }
+
+    fn keeps(&self, ino: Ino, kind: Kind) -> bool {
+        kind == Kind::Dir || self.watched.contains(&ino)
     }
 
     pub fn flaws(&self) -> BTreeSet<Flaw> {
@@ -80,15 +109,18 @@ impl Namespace {
                 flaws.insert(Flaw::LinkCount { ino, version, recorded, counted });
             }
         }
-        let owners = self.chunks.values().map(|(_, ino)| *ino);
-        let gone = owners.filter(|ino| !self.inodes.contains_key(ino));
-        flaws.extend(gone.map(|ino| Flaw::StrayExtents { ino }));
+        let gone = self.with_extents.iter().filter(|ino| !self.inodes.contains_key(ino));
+        flaws.extend(gone.map(|&ino| Flaw::StrayExtents { ino }));
         flaws
     }
 
     fn is_sound(&self, ino: Ino, link: &Link) -> bool {
         self.inodes.get(&ino).is_some_and(|inode| inode.kind == link.kind)
-            && self.inodes.get(&link.dir).is_some_and(|dir| dir.kind == Kind::Dir && dir.nlink > 0)
+            && self.is_live_directory(link.dir)
+    }
+
+    pub fn is_live_directory(&self, ino: Ino) -> bool {
+        self.inodes.get(&ino).is_some_and(|dir| dir.kind == Kind::Dir && dir.nlink > 0)
     }
 
     fn links_to(&self, ino: Ino) -> &[Link] {
@@ -143,74 +175,8 @@ impl Namespace {
         }
     }
 
-    /// A report with only the counts filled in.
+    /// A report with only the counts of inodes filled in.
     pub fn census(&self) -> Report {
-        let mut report = Report { chunks: self.chunks.len() as u64, ..Report::default() };
-        report.chunk_bytes = self.chunks.values().map(|(chunk, _)| u64::from(chunk.len)).sum();
-        for inode in self.inodes.values() {
-            match inode {
-                Inode { nlink: 0, .. } => report.orphans += 1,
-                Inode { kind: Kind::Dir, .. } => report.directories += 1,
-                _ => report.files += 1,
-            }
-        }
-        report
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Inodes are `(number, kind, nlink, parent)`, and names are `(directory, name, number, kind)`.
-    fn problems(inodes: &[(u64, Kind, u32, u64)], names: &[(u64, &str, u64, Kind)]) -> Vec<String> {
-        let mut namespace = Namespace::default();
-        for &(ino, kind, nlink, parent) in inodes {
-            namespace
-                .inodes
-                .insert(Ino(ino), Inode { kind, nlink, parent: Ino(parent), version: 1 });
-        }
-        for &(dir, name, ino, kind) in names {
-            let (name, entry) =
-                (Name::new(name.as_bytes()).unwrap(), Entry { ino: Ino(ino), kind });
-            namespace.add(Record::Name { dir: Ino(dir), name, entry });
-        }
-        namespace.flaws().iter().map(|flaw| namespace.describe(flaw).to_string()).collect()
-    }
-
-    const D: Kind = Kind::Dir;
-    const F: Kind = Kind::File;
-
-    #[test]
-    fn hard_links_and_orphans_are_in_order() {
-        let inodes = [(1, D, 3, 1), (2, D, 2, 1), (3, F, 2, 3), (4, F, 0, 4), (5, D, 0, 1)];
-        assert_eq!(problems(&inodes, &[(1, "d", 2, D), (1, "f", 3, F), (2, "g", 3, F)]), [""; 0]);
-    }
-
-    #[test]
-    fn names_and_inodes_must_match() {
-        assert_eq!(
-            problems(
-                &[(1, D, 2, 1), (3, F, 2, 3), (4, F, 1, 4)],
-                &[(1, "f", 3, F), (1, "g", 9, F)]
-            ),
-            [
-                "./g: names inode 9, wrongly",
-                "./f: its link count is 2, but should be 1",
-                "<inode 4>: its link count is 1, but should be 0",
-            ]
-        );
-    }
-
-    #[test]
-    fn two_directories_inside_each_other_are_detached() {
-        let inodes = [(1, D, 2, 1), (2, D, 3, 3), (3, D, 4, 2), (4, D, 2, 3)];
-        assert_eq!(
-            problems(&inodes, &[(2, "b", 3, D), (3, "a", 2, D), (3, "c", 4, D)]),
-            [
-                "<inode 2>/b/a: is detached from the tree",
-                "<inode 3>/a/b: is detached from the tree"
-            ]
-        );
+        self.census.clone()
     }
 }

@@ -5,37 +5,69 @@ use std::{
     time::Duration,
 };
 
+use baton_host::Set;
 use baton_wire::{
-    NodeId, ShardId,
-    audit::{Scan, Scanned},
+    Ino, NodeId, ShardId,
+    audit::{Record, Scan, Scanned},
+    fs::ChunkRef,
     timing::PATIENCE,
 };
 use bytes::Bytes;
 
-use crate::{Checker, Error, namespace::Namespace};
+use crate::{
+    Checker, Error,
+    namespace::Namespace,
+    sieve::{Roll, Sieve},
+};
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// What is kept of the records.
+#[derive(Default)]
+pub struct Reading {
+    pub namespace: Namespace,
+    pub sieve: Sieve,
+    pub chunks: Vec<(ChunkRef, Ino)>,
+}
+
+impl Reading {
+    pub fn watching(files: Set<Ino>) -> Self {
+        Self { namespace: Namespace::watching(files), ..Self::default() }
+    }
+
+    pub fn add(&mut self, records: Vec<Record>, roll: &mut Roll) {
+        for record in records {
+            self.sieve.add(&record, roll, &self.namespace);
+            if let Record::Chunk { ino, chunk } = record {
+                self.chunks.push((chunk, ino));
+            }
+            self.namespace.add(record);
+        }
+    }
+}
+
 impl Checker<'_> {
-    pub async fn scan(&self) -> Result<Namespace, Error> {
-        let (map, namespace) = (self.map().await?, RefCell::new(Namespace::default()));
+    pub async fn scan(&self, watched: Set<Ino>) -> Result<Reading, Error> {
+        let (map, reading) = (self.map().await?, RefCell::new(Reading::watching(watched)));
         // One shard that cannot be read spoils the survey, so the rest are not waited for.
         let failure = Cell::new(None);
         let scans = map.shards.iter().map(async |(shard, info)| {
-            let (mut leader, mut next) = (info.leader, Some(Bytes::new()));
+            let (mut leader, mut next, mut roll) =
+                (info.leader, Some(Bytes::new()), Roll::default());
             while let Some(from) = next.take().filter(|_| failure.get().is_none()) {
                 match self.page(*shard, from, &mut leader).await {
                     Ok(page) => {
-                        page.records.into_iter().for_each(|it| namespace.borrow_mut().add(it));
+                        reading.borrow_mut().add(page.records, &mut roll);
                         next = page.next;
                     }
                     Err(error) => failure.set(Some(error)),
                 }
             }
+            reading.borrow_mut().sieve.end_shard(roll);
         });
         self.stage("reading shards", &map, scans).await;
-        failure.get().map_or(Ok(namespace.into_inner()), Err)
+        failure.get().map_or(Ok(reading.into_inner()), Err)
     }
 
     async fn page(

@@ -11,8 +11,8 @@ use crate::{
     shard::Refusal,
 };
 
-/// Asks a shard's leader for the next page of all that it holds, in any fixed order. Each page is
-/// read at one moment, but the shard goes on changing between pages.
+/// Asks a shard's leader for the next page of all that it holds: inodes by number, then names, then
+/// chunks. Each page is read at one moment, but the shard goes on changing between pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub shard: ShardId,
