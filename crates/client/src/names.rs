@@ -65,13 +65,20 @@ impl Client {
             match (entry, attr) {
                 (None, _) => return Ok(None),
                 (_, Some(attr)) => return Ok(Some(attr)),
-                (Some(entry), None) => match self.stat(entry.ino).await {
+                (Some(entry), None) => match self.stat_on_the_way(entry).await {
                     Err(Errno::STALE) => {}
                     found => return found.map(Some),
                 },
             }
         }
         Err(Errno::STALE)
+    }
+
+    async fn stat_on_the_way(&self, Entry { ino, kind }: Entry) -> Result<Attr> {
+        match kind {
+            Kind::Dir => self.attr_by(ino, Query::Enter { dir: ino }).await,
+            _ => self.stat(ino).await,
+        }
     }
 
     /// Gives the attributes too, if they came with the name.

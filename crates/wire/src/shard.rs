@@ -64,6 +64,9 @@ pub enum Query {
     /// The same from a mount that keeps passing through a directory without changing it. It gets
     /// [`Token::Inode`] however busy the directory is, unless a change is under way.
     Frequent { dir: Ino },
+    /// `Stat` of a directory that a walk is about to go through. A small quiet one also gives its
+    /// [`Facts::page`], which spares the lookup that would come next.
+    Enter { dir: Ino },
     /// Recalls another session's write token, then gives a view whose layout starts at `offset`
     /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
     Read { ino: Ino, offset: u64, len: u64 },

@@ -13,6 +13,7 @@ use super::{Leader, Phase, facts::Report, tokens::Sender};
 use crate::state::{
     Command,
     draft::{Draft, Halt, Stall, verdict},
+    inode::Inode,
     locks::Claim,
 };
 
@@ -95,7 +96,9 @@ impl Leader {
     /// Reads all that the answer must show, which leaves its footprint in the draft.
     fn survey(&self, draft: &mut Draft, session: SessionId, query: &Query) -> Result<(), Halt> {
         match *query {
-            Query::Stat { ino } | Query::Read { ino, .. } if self.suspects.is_doomed(ino) => {
+            Query::Stat { ino } | Query::Enter { dir: ino } | Query::Read { ino, .. }
+                if self.suspects.is_doomed(ino) =>
+            {
                 return Err(Stall::Claimed(ino).into());
             }
             Query::Lookup { dir, ref name, .. } => {
@@ -114,7 +117,10 @@ impl Leader {
                 self.look_at(draft, session, ino)?;
                 draft.exclude_writers(ino, session)?;
             }
-            Query::Stat { ino } | Query::Xattrs { ino } | Query::Frequent { dir: ino } => {
+            Query::Stat { ino }
+            | Query::Enter { dir: ino }
+            | Query::Xattrs { ino }
+            | Query::Frequent { dir: ino } => {
                 self.look_at(draft, session, ino)?;
             }
             _ => {}
@@ -197,6 +203,10 @@ fn fill(report: &mut Report, draft: &mut Draft, query: &Query) -> Result<Detail,
         Query::List { dir, after } => report.page(draft.load(dir)?, after, PAGE_ENTRIES),
         Query::Read { ino, offset, len } => report.view_for_read(draft.load(ino)?, offset, len),
         Query::Stat { ino } => report.view(draft.load(ino)?),
+        Query::Enter { dir } => match draft.load(dir)? {
+            dir if may_come_whole(report, dir) => report.page(dir, 0, SMALL_DIRECTORY),
+            dir => report.view(dir),
+        },
         Query::Frequent { dir } => report.view_despite_heat(draft.load(dir)?),
         Query::Xattrs { ino } => {
             let inode = draft.load(ino)?;
@@ -206,6 +216,10 @@ fn fill(report: &mut Report, draft: &mut Draft, query: &Query) -> Result<Detail,
         _ => {}
     }
     Ok(Detail::Done)
+}
+
+fn may_come_whole(report: &Report, dir: &Inode) -> bool {
+    dir.attr.kind == Kind::Dir && dir.parts <= SMALL_DIRECTORY as u64 && report.is_quiet(dir)
 }
 
 fn look_up(
@@ -221,7 +235,7 @@ fn look_up(
     }
     let dir = draft.load(dir)?;
     report.binding(dir, name, entry);
-    if whole && dir.parts <= SMALL_DIRECTORY as u64 && report.is_quiet(dir) {
+    if whole && may_come_whole(report, dir) {
         report.page(dir, 0, SMALL_DIRECTORY);
     }
     Ok(())

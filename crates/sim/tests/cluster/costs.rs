@@ -21,6 +21,7 @@ const DISK: Duration = Duration::from_micros(10);
 /// mounts and shard leaders send for it, and the syncs on all disks together.
 const BUDGET: &[(&str, [u64; 3])] = &[
     ("first lookup", [1, 1, 0]),
+    ("first walk through a directory", [1, 1, 0]),
     ("cached absence", [0, 0, 0]),
     ("cached stat", [0, 0, 0]),
     ("cached read", [0, 0, 0]),
@@ -118,6 +119,12 @@ impl<'a> Meter<'a> {
         }
         a.put(dir, &f, 0, text("x")).await?;
         self.measure("rename across shards", a.rename((dir, &f), (far, &g), replace)).await?;
+        let inner = c.make(far, &f, Kind::Dir, 0).await?;
+        c.put(inner, &g, 0, text("x")).await?;
+        self.stage.world.sleep(SECOND).await;
+        b.lookup(far, &g).await?;
+        let walk = async { b.lookup(far, &f).await.and(b.lookup(inner, &g).await) };
+        self.measure("first walk through a directory", walk).await?;
         Ok(())
     }
 }
