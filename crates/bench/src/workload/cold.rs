@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use super::{Worker, Workload};
 use crate::Args;
-use crate::content::mix;
+use crate::content::{Content, mix};
 use crate::farm::Farm;
 use crate::flaw::{Checked, During, require};
 
@@ -37,6 +37,11 @@ fn size_of(file: usize) -> usize {
     SIZES.start + mix(file as u64, 0) as usize % SIZES.len()
 }
 
+/// It does not follow from the seed, so that another seed makes fresh choices in the same tree.
+fn content_of(file: usize) -> Content {
+    Content(mix(file as u64, 2))
+}
+
 impl Tree {
     /// Ten layers to a shot, twenty shots to a sequence, and twenty sequences to a show.
     fn dir(self, file: usize) -> PathBuf {
@@ -61,7 +66,7 @@ impl Tree {
                 farm.make_dir(mount, self.dir(file))?;
             }
             let path = self.path(farm, mount, file);
-            let bytes = farm.content("small", file as u64).bytes(0, size_of(file));
+            let bytes = content_of(file).bytes(0, size_of(file));
             farm.write_and_close(File::create(&path).during("create", &path)?, &path, &bytes)?;
         }
         Ok(files.len() as u64)
@@ -90,7 +95,7 @@ impl Cold {
         let path = self.tree.path(farm, mount, file);
         let data = fs::read(&path).during("read", &path)?;
         require(data.len() == size_of(file), "wrong size", &path)?;
-        farm.content("small", file as u64).check(&path, 0, &data)
+        content_of(file).check(&path, 0, &data)
     }
 }
 
