@@ -119,26 +119,22 @@ impl fmt::Display for Episode {
     }
 }
 
-/// `FAULT:NODE,NODE:FROM:UNTIL`, with Unix times in seconds.
+/// `FAULT:NODE,NODE:FROM[:LIFTED]:UNTIL`, with Unix times in seconds.
 impl FromStr for Episode {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let [fault, victims, from, until] = text.split(':').collect::<Vec<_>>()[..] else {
-            bail!("expected FAULT:NODE,NODE:FROM:UNTIL");
+        let (fault, victims, from, lifted, until) = match text.split(':').collect::<Vec<_>>()[..] {
+            [fault, victims, from, until] => (fault, victims, from, until, until),
+            [fault, victims, from, lifted, until] => (fault, victims, from, lifted, until),
+            _ => bail!("expected FAULT:NODE,NODE:FROM[:LIFTED]:UNTIL"),
         };
         let time =
             |text: &str| text.parse::<f64>().map(|seconds| (seconds * SECOND as f64) as Time);
-        let (from, until) = (time(from)?, time(until)?);
-        anyhow::ensure!(from <= until, "it ends before it starts");
+        let (from, lifted, until) = (time(from)?, time(lifted)?, time(until)?);
+        anyhow::ensure!([from, lifted, until].is_sorted(), "it ends before it starts");
         let victims = victims.split_terminator(',').map(str::parse).collect::<Result<_, _>>();
         let fault = Fault::from_str(fault, true).map_err(anyhow::Error::msg)?;
-        Ok(Self {
-            fault,
-            victims: victims.context("reading the nodes")?,
-            from,
-            lifted: until,
-            until,
-        })
+        Ok(Self { fault, victims: victims.context("reading the nodes")?, from, lifted, until })
     }
 }

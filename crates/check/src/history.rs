@@ -157,6 +157,7 @@ impl History {
             Some(Ok(Answer::Records(records))) => format!("{} records", records.len()),
             Some(Ok(Answer::Inventory(files))) => format!("{} files", files.len()),
             Some(Ok(Answer::Roster(names))) => format!("{} names", names.len()),
+            Some(Ok(Answer::Census(names))) => format!("{} names", names.len()),
             Some(Ok(answer)) => format!("{answer:?}"),
             Some(Err(errno)) => io::Error::from_raw_os_error(*errno).to_string(),
         };

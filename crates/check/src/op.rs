@@ -85,6 +85,18 @@ pub enum Op {
     Inventory {
         node: u32,
     },
+
+    /// Creates, lengthens or unlinks a file in a hall, and closes it.
+    Advance(Guest, Stage),
+    /// Finds its stage, with `stat` or by reading it.
+    Meet {
+        guest: Guest,
+        reads: bool,
+    },
+    /// Lists a hall.
+    Census {
+        hall: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +112,8 @@ pub enum Answer {
     /// `None` is a torn record.
     Records(Vec<Option<Version>>),
     Inventory(Vec<Saved>),
+    Stage(Stage),
+    Census(Vec<Version>),
 }
 
 /// An answer, or an errno.
@@ -121,6 +135,10 @@ impl Op {
             }
             Self::Set(..) | Self::Get(_) | Self::DirTime { .. } => Holder::Nobody,
             Self::Succeed(_) | Self::Roster | Self::Sentry => Holder::Nobody,
+            Self::Advance(..) | Self::Census { .. } | Self::Meet { reads: false, .. } => {
+                Holder::Nobody
+            }
+            Self::Meet { reads: true, .. } => Holder::Anyone,
             Self::Open(holder) => *holder,
             Self::Lock(_) | Self::Unlock(_) | Self::ReadRange(_) | Self::WriteRange { .. } => {
                 Holder::Anyone
@@ -248,6 +266,25 @@ pub struct Saved {
     pub node: u32,
     pub version: Version,
     pub size: u64,
+}
+
+/// A file in a hall: a directory to which all nodes add hundreds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Guest {
+    pub hall: u64,
+    /// Its name, and its content.
+    pub version: Version,
+}
+
+/// What a guest goes through, in order. None is ever made `Damaged`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    Unborn,
+    Empty,
+    Short,
+    Long,
+    Gone,
+    Damaged,
 }
 
 /// Two directories and a few names, in use for a short time. Each is searched on its own, which

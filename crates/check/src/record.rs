@@ -5,6 +5,7 @@
 //! while closing the descriptors that it inherited.
 
 mod attributes;
+mod crowds;
 mod files;
 mod hoard;
 mod listings;
@@ -119,6 +120,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 files::audit,
                 logs::audit,
                 saves::audit,
+                crowds::audit,
                 hoard::audit,
             ],
         ),
@@ -165,6 +167,7 @@ fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
             files::prepare,
             logs::prepare,
             saves::prepare,
+            crowds::prepare,
         ],
     )?;
     let programs = [
@@ -175,6 +178,7 @@ fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
         files::programs(),
         logs::programs(),
         saves::programs(),
+        crowds::programs(),
     ];
     let mut seeds =
         fastrand::Rng::with_seed(recorder.args.seed ^ u64::from(recorder.args.node) << 32);

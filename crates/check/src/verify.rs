@@ -5,6 +5,7 @@
 mod appends;
 mod attributes;
 mod availability;
+mod crowds;
 mod durability;
 mod fencing;
 mod freshness;
@@ -37,8 +38,9 @@ pub struct Args {
     /// History files, or directories that hold them.
     #[arg(required = true)]
     pub histories: Vec<PathBuf>,
-    /// A fault that was injected by other means, as FAULT:NODE,NODE:FROM:UNTIL. FAULT is kill, power-cut,
-    /// isolate, deafen, mute, sever, split, flap, pause, blink, slow-disk or clock-jump. The times are Unix seconds, from just before it until the nodes served again.
+    /// A fault that was injected by other means, as FAULT:NODE,NODE:FROM[:LIFTED]:UNTIL. FAULT is
+    /// kill, power-cut, isolate, deafen, mute, sever, split, flap, pause, blink, slow-disk or
+    /// clock-jump. The times are Unix seconds, from just before it until the nodes served again.
     #[arg(long = "episode")]
     pub episodes: Vec<Episode>,
     /// Judge answers only, because the times of the faults are not known.
@@ -83,6 +85,7 @@ pub fn judge(history: &History) -> Verdict {
     let checkers = [
         names::check,
         listings::check,
+        crowds::check,
         locks::check,
         freshness::check,
         attributes::check,

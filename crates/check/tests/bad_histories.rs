@@ -5,8 +5,8 @@ use baton_check::content::{Seen, Version};
 use baton_check::episode::{Episode, Fault};
 use baton_check::history::{Call, History};
 use baton_check::op::{
-    Answer, Arena, Attribute, Dir, File, LockFile, Log, NameOp, Op, Outcome, Place, RANGE, Range,
-    RenameMode, SEATS, Saved, Seat, Style,
+    Answer, Arena, Attribute, Dir, File, Guest, LockFile, Log, NameOp, Op, Outcome, Place, RANGE,
+    Range, RenameMode, SEATS, Saved, Seat, Stage, Style,
 };
 use baton_check::verify::judge;
 use libc::{EEXIST, EIO, ENOENT};
@@ -310,4 +310,30 @@ fn a_split_may_cost_a_call_but_not_a_lease() {
     };
     assert!(fails(Fault::Split, Op::Prepare) && fails(Fault::Kill, Op::Sentry));
     assert!(!fails(Fault::Split, Op::Sentry) && !fails(Fault::Flap, Op::Prepare));
+}
+
+#[test]
+fn a_large_directory_shows_each_file_once_and_as_it_is() {
+    use Stage::{Damaged, Empty, Gone, Long, Short};
+    let guest = Guest { hall: 0, version: 7 };
+    let life = |last| {
+        [(3, Short, DONE), (13, Long, DONE), (23, Gone, last)]
+            .map(|(at, stage, outcome)| call(0, at, at + 4, Op::Advance(guest, stage), outcome))
+    };
+    let look = |last, at, op, answer| {
+        keeps("busy directory", &[&life(last), &[call(1, at, at + 1, op, Ok(answer))]])
+    };
+    let meets = |at, stage| look(DONE, at, Op::Meet { guest, reads: true }, Answer::Stage(stage));
+    assert!(meets(1, Gone) && meets(4, Gone) && meets(4, Empty) && meets(4, Short));
+    assert!(meets(14, Short) && meets(14, Long) && meets(24, Long) && meets(30, Gone));
+    assert!(!meets(10, Gone) && !meets(10, Empty) && !meets(20, Short) && !meets(30, Long));
+    assert!(!meets(1, Empty) && !meets(10, Long) && !meets(24, Damaged));
+
+    let lists = |last, at, names: &[Version]| {
+        look(last, at, Op::Census { hall: 0 }, Answer::Census(names.into()))
+    };
+    assert!(lists(DONE, 4, &[]) && lists(DONE, 4, &[7]) && lists(DONE, 24, &[]));
+    assert!(lists(Err(EIO), 30, &[]) && lists(Err(EIO), 30, &[7]));
+    assert!(!lists(DONE, 10, &[]) && !lists(DONE, 10, &[7, 7]) && !lists(DONE, 10, &[7, 8]));
+    assert!(!lists(DONE, 1, &[7]) && !lists(DONE, 30, &[7]));
 }

@@ -177,8 +177,12 @@ impl Cluster {
     /// Takes a copy of a stopped node's disk.
     pub fn copy_disk(&self, node: u32) -> anyhow::Result<()> {
         let (disk, copy) = self.disk_and_copy(node);
+        self.copy_tree(node, &disk, &copy)
+    }
+
+    fn copy_tree(&self, node: u32, from: &Path, to: &Path) -> anyhow::Result<()> {
         let output = self.path(&format!("output/copy-disk-{node}.out"));
-        Process::start(Command::new("cp").arg("-aT").arg(disk).arg(copy), output)?
+        Process::start(Command::new("cp").arg("-aT").arg(from).arg(to), output)?
             .finish(PATIENCE)
             .map(drop)
     }
@@ -186,6 +190,13 @@ impl Cluster {
     /// Puts that copy in the place of a stopped node's disk.
     pub fn restore_disk(&self, node: u32) -> anyhow::Result<()> {
         let (disk, copy) = self.disk_and_copy(node);
+        if let Some(device) = self.disks.get(node as usize) {
+            device.replace()?;
+            self.copy_tree(node, &copy, &disk)?;
+            // Or a later power cut would damage the copy.
+            rustix::fs::syncfs(fs::File::open(&disk)?)?;
+            return Ok(fs::remove_dir_all(copy)?);
+        }
         fs::remove_dir_all(&disk)
             .and_then(|()| fs::rename(copy, &disk))
             .with_context(|| format!("replacing {}", disk.display()))

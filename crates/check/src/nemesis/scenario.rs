@@ -1,5 +1,6 @@
 //! Scenarios: which faults strike which nodes, and for how long.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::episode::{Fault, TOLERATED};
@@ -71,6 +72,8 @@ pub enum Scenario {
     Random,
     /// Pairs of faults, the second striking while the cluster deals with the first.
     Overlap,
+    /// Every fault that needs no new node, at random, on one cluster. Give it half an hour.
+    Soak,
 }
 
 #[derive(Clone, Debug)]
@@ -115,7 +118,7 @@ impl Scenario {
     }
 
     pub fn needs_disks(self) -> bool {
-        matches!(self, Self::PowerCut | Self::SlowDisk | Self::BadDisks)
+        matches!(self, Self::PowerCut | Self::SlowDisk | Self::BadDisks | Self::Soak)
     }
 
     /// `targets` is every node, the most wanted victim first. Only a blackout strikes the last.
@@ -192,6 +195,7 @@ impl Scenario {
             ],
             Self::Saturate => vec![Blow::new(Fault::Saturate, &[], seconds)],
             Self::Random => random(targets, Duration::from_secs(seconds), rng),
+            Self::Soak => soak(targets, Duration::from_secs(seconds), rng),
         }
     }
 }
@@ -271,4 +275,74 @@ fn random(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Blo
         _ => {}
     }
     plan
+}
+
+/// Deals from a shuffled deck, so that a run of ten minutes meets every kind of fault.
+fn soak(targets: &[u32], length: Duration, rng: &mut fastrand::Rng) -> Vec<Blow> {
+    let (mut plan, mut deck) = (Vec::<Blow>::new(), Vec::new());
+    let loses_disk =
+        |blow: &Blow| matches!(blow.fault, Fault::Wipe | Fault::RollBack) || !blow.wiped.is_empty();
+    let span = |blow: &Blow| match blow.timing {
+        Timing::Into(_) => Duration::ZERO,
+        _ => blow.length + CALM,
+    };
+    while plan.iter().map(span).sum::<Duration>() < length {
+        if deck.is_empty() {
+            deck = every_kind(targets, rng);
+            rng.shuffle(&mut deck);
+        }
+        let mut blows = deck.pop().unwrap_or_default();
+        // Any fault before a lost disk is rebuilt could be a third.
+        if plan.last().is_some_and(loses_disk) {
+            blows[0].timing = Timing::AfterRepair;
+        }
+        plan.extend(blows);
+    }
+    plan
+}
+
+/// Each item is one blow, or a few that belong together.
+fn every_kind(targets: &[u32], rng: &mut fastrand::Rng) -> Vec<Vec<Blow>> {
+    use Fault::*;
+    let all_but_one = targets.len() - 1;
+    let mut blow = |fault, victims: RangeInclusive<usize>, seconds: RangeInclusive<u64>| {
+        let mut pool = targets[..all_but_one].to_vec();
+        rng.shuffle(&mut pool);
+        Blow::new(fault, &pool[..rng.usize(victims)], rng.u64(seconds))
+    };
+    let (one, some, two) = (|| 1..=1, || 1..=TOLERATED, || TOLERATED..=TOLERATED);
+    let (any_time, stall) = (|| 1..=PAST_PATIENCE, LONG_STALL.as_secs());
+    let wiped = blow(Wipe, two(), 0..=0).victims;
+    let rolled_back = blow(RollBack, some(), 0..=0).victims;
+    let alone = [
+        blow(Kill, some(), 0..=STALL),
+        blow(PowerCut, one(), 0..=STALL),
+        blow(PowerCut, two(), 0..=STALL),
+        Blow::new(PowerCut, targets, BRIEFLY),
+        Blow { wiped, ..Blow::new(PowerCut, targets, BRIEFLY) },
+        blow(Crash, one(), 0..=STALL),
+        blow(Stop, some(), 0..=BLINK),
+        blow(Isolate, one(), any_time()),
+        blow(Isolate, two(), any_time()),
+        blow(Deafen, one(), any_time()),
+        blow(Mute, one(), any_time()),
+        blow(Sever, two(), any_time()),
+        blow(SeverOneWay, two(), any_time()),
+        blow(Split, all_but_one..=all_but_one, any_time()),
+        Blow::new(Tangle, targets, PAST_PATIENCE),
+        blow(Flap, one(), BLINK..=STALL),
+        blow(Pause, some(), BLINK + 1..=STALL),
+        blow(Blink, one(), 1..=BLINK),
+        blow(Cancel, some(), 0..=0),
+        blow(Reload, one(), 0..=0),
+        blow(Restart, one(), 0..=0),
+        blow(Evict, one(), BRIEFLY..=BRIEFLY),
+        blow(SlowDisk, one(), stall..=stall + BLINK),
+        blow(Wipe, some(), BRIEFLY..=BRIEFLY),
+    ];
+    let mut pool = targets[..all_but_one].to_vec();
+    rng.shuffle(&mut pool);
+    pool.push(targets[all_but_one]);
+    let together = [overlap(&pool, CALM, rng), roll_back(&rolled_back)];
+    alone.into_iter().map(|blow| vec![blow]).chain(together).collect()
 }

@@ -109,7 +109,11 @@ impl Trial<'_> {
         } else {
             CALM
         });
-        for together in plan.chunk_by(|_, next| matches!(next.timing, Timing::Into(_))) {
+        // A soak's plan leaves out the time that nodes take to return, so it is longer than need be.
+        let end = Instant::now() + Duration::from_secs(self.args.seconds.into());
+        let is_over = || self.args.scenario == Scenario::Soak && Instant::now() > end;
+        let rounds = plan.chunk_by(|_, next| matches!(next.timing, Timing::Into(_)));
+        for together in rounds.take_while(|_| !is_over()) {
             self.strike_together(together)?;
             thread::sleep(CALM);
         }

@@ -58,7 +58,10 @@ fn append_one(site: &Site, log: Log, kept: Option<File>, keep: bool) -> Step<Opt
 
 fn append_huge(site: &mut Site) -> Step {
     site.sleep_until(site.now().next_multiple_of(HUGE_EVERY));
-    append_one(site, Log::Huge, None, false).map(drop)
+    if site.may_be_lavish() {
+        append_one(site, Log::Huge, None, false)?;
+    }
+    Ok(())
 }
 
 /// A POSIX lock belongs to the process, so only this thread may use the file.

@@ -14,7 +14,10 @@ const LARGEST: usize = 5 << 20;
 const WRITE_SIZE: usize = 100_000;
 
 pub fn programs() -> Vec<Program> {
-    let saver = |site: &mut Site| save(site, LARGEST).map(|()| site.rest(100.0, 1000.0));
+    let saver = |site: &mut Site| {
+        let largest = if site.may_be_lavish() { LARGEST } else { WRITE_SIZE };
+        save(site, largest).map(|()| site.rest(100.0, 1000.0))
+    };
     vec![program(saver), program(load_some)]
 }
 

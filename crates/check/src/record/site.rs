@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, OFlags};
 
-use super::{Args, TICK};
+use super::{Args, Job, TICK};
 use crate::clock::{Clock, SECOND, Time};
 use crate::content::{Seen, WORD};
 use crate::history::{Line, Writer};
@@ -20,6 +20,9 @@ pub type Step<T = ()> = io::Result<T>;
 
 /// A watch notes every call that takes this long, and one call in each such span.
 const NOTABLE: Time = SECOND / 4;
+/// After this long, only one large write in so many is made, or a long run would fill the disks.
+const LAVISH_FOR: Duration = Duration::from_secs(180);
+const THRIFT: u8 = 16;
 const READ_SIZE: usize = 256 << 10;
 
 pub struct Recorder {
@@ -28,19 +31,18 @@ pub struct Recorder {
     clock: Clock,
     writer: Writer,
     next_id: AtomicU64,
-    deadline: Instant,
+    started: Instant,
 }
 
 impl Recorder {
     pub fn new(args: Args, clock: Clock, writer: Writer) -> Self {
-        let deadline = Instant::now() + Duration::from_secs(args.seconds.into());
         Self {
             args,
             stopping: AtomicBool::new(false),
             clock,
             writer,
             next_id: AtomicU64::new(0),
-            deadline,
+            started: Instant::now(),
         }
     }
 
@@ -50,7 +52,7 @@ impl Recorder {
     }
 
     pub fn wanted(&self) -> bool {
-        Instant::now() < self.deadline
+        self.started.elapsed().as_secs() < self.args.seconds.into()
             && self.args.while_exists.as_ref().is_none_or(|marker| marker.exists())
     }
 
@@ -157,9 +159,12 @@ impl<'a> Site<'a> {
         }
     }
 
-    /// Waits until this thread's next call cannot be taken to overlap its last.
+    /// Waits until this thread's next call cannot be taken to overlap its last. An audit only reads,
+    /// after all changes have ended, so the order of its calls does not matter.
     fn keep_order(&self) {
-        thread::sleep(Duration::from_nanos(2 * self.recorder.clock.error()));
+        if self.recorder.args.job != Job::Audit {
+            thread::sleep(Duration::from_nanos(2 * self.recorder.clock.error()));
+        }
     }
 
     /// Sleeps for a log-uniform time, so that bursts and lulls both happen.
@@ -177,6 +182,11 @@ impl<'a> Site<'a> {
     /// A file size: as often inline as a page, as often a page as many, and seldom aligned.
     pub fn some_size(&mut self, most: usize) -> u64 {
         (self.log_uniform(1.0, (most / WORD) as f64) as usize * WORD) as u64
+    }
+
+    /// Whether there is room for megabytes that will stay until the end.
+    pub fn may_be_lavish(&mut self) -> bool {
+        self.recorder.started.elapsed() < LAVISH_FOR || self.rng.u8(..THRIFT) == 0
     }
 
     fn log_uniform(&mut self, least: f64, most: f64) -> f64 {
