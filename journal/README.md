@@ -37,7 +37,7 @@ their subject lines.
 - [Detours to a leader](detours-to-a-leader.md), and [connections after a partition](connections-after-a-partition.md)
 - [Repair has no plan](repair-from-the-map.md), and [evening out](evening-out.md)
 - [Damaged metadata is set aside and rebuilt](damaged-metadata.md)
-- [Freeing unlinked files](freeing-unlinked-files.md), and [how space comes back](space-comes-back.md)
+- [Freeing unlinked files](freeing-unlinked-files.md), [truncating in steps](truncating-in-steps.md), and [how space comes back](space-comes-back.md)
 
 **Speed**
 

@@ -152,11 +152,11 @@ impl Client {
         }
     }
 
-    /// Renews once, then waits until the next renewal is due.
     pub fn is_renewing(&self) -> bool {
         self.0.session.borrow().renewed.is_some_and(|sent| self.0.host.now() < sent + WINDOW)
     }
 
+    /// Renews once, then waits until the next renewal is due.
     async fn renew(&self, id: SessionId) {
         let sent = self.0.host.now();
         let acknowledged = self.0.session.borrow().acknowledged;

@@ -27,12 +27,15 @@ pub use role::run;
 pub struct Config {
     /// The most read tokens that one shard's leader has out at a time.
     pub tokens: usize,
+    /// The most extents that one entry removes for a truncation or a hole, which bounds how long
+    /// it holds up the shard.
+    pub cut_max: usize,
     pub consensus: baton_consensus::Config,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { tokens: 1 << 20, consensus: Default::default() }
+        Self { tokens: 1 << 20, cut_max: 2048, consensus: Default::default() }
     }
 }
 

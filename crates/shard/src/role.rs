@@ -45,8 +45,13 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
         Ok(groups) => groups,
         Err(error) => return error.into(),
     };
-    let around =
-        Surroundings { rpc, map: map.clone(), tokens_max: config.tokens, fitness: Rc::default() };
+    let around = Surroundings {
+        rpc,
+        map: map.clone(),
+        tokens_max: config.tokens,
+        cut_max: config.cut_max,
+        fitness: Rc::default(),
+    };
     let host = around.rpc.host().clone();
     let _watcher = host.spawn_owned(around.fitness.clone().watch_disk(host.clone(), map.clone()));
     let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas: RefCell::default() });

@@ -305,7 +305,7 @@ impl Tuning {
     fn shard(self) -> baton_shard::Config {
         let mut config = baton_shard::Config::default();
         if self == Self::Cramped {
-            config.tokens = 40;
+            (config.tokens, config.cut_max) = (40, 1);
             let log = &mut config.consensus;
             (log.checkpoint_bytes, log.catch_up_bytes, log.piece_bytes) = (100_000, 20_000, 4000);
             log.checkpoint_every = Duration::from_secs(4);

@@ -59,6 +59,7 @@ impl Leader {
         // Earlier leaders may have committed transactions without telling everyone.
         self.records().decisions().for_each(|(txn, decision)| self.spread(txn, decision));
         self.spawn(self.clone().collect_garbage());
+        self.spawn(self.clone().finish_cuts());
         self.spawn(self.clone().reap_orphans());
         self.spawn(self.clone().discard_unused_orphans());
         self.spawn(self.clone().chase_intents());
@@ -97,6 +98,16 @@ impl Leader {
         }
         let through = map.expiry_settled.min(logged.fenced);
         (through > logged.released).then_some(Command::Settle { through })
+    }
+
+    async fn finish_cuts(self: Rc<Self>) -> Result<(), Refusal> {
+        loop {
+            while self.records().first_cut().is_some() {
+                self.propose(Command::Cut { limit: self.cut_max }).await?;
+            }
+            self.may_have_cuts.set(false);
+            self.cut_left.wait().await;
+        }
     }
 
     async fn collect_garbage(self: Rc<Self>) -> Result<(), Refusal> {

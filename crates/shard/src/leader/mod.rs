@@ -61,6 +61,7 @@ pub struct Surroundings {
     pub rpc: Rpc,
     pub map: MapWatch,
     pub tokens_max: usize,
+    pub cut_max: usize,
     pub fitness: Rc<Fitness>,
 }
 
@@ -71,6 +72,7 @@ pub struct Leader {
     routes: Routes,
     shard: ShardId,
     term: u64,
+    cut_max: usize,
     group: Group<ShardMachine>,
     phase: Cell<Phase>,
     phase_changed: Signal,
@@ -103,6 +105,10 @@ pub struct Leader {
     proposing: Signal,
     /// Notified when fences have been logged.
     fenced: Signal,
+    /// Notified when an entry has left a cut.
+    cut_left: Signal,
+    /// While it is false, no answer has to look for one.
+    may_have_cuts: Cell<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -130,6 +136,7 @@ impl Leader {
             fitness: around.fitness,
             shard,
             term,
+            cut_max: around.cut_max,
             group,
             phase: Cell::new(Phase::Announcing),
             phase_changed: Signal::default(),
@@ -152,6 +159,8 @@ impl Leader {
             yielding: RefCell::default(),
             proposing: Signal::default(),
             fenced: Signal::default(),
+            cut_left: Signal::default(),
+            may_have_cuts: Cell::new(true),
         });
         leader.spawn(leader.clone().take_office());
         leader.spawn(leader.clone().find_straggler());
@@ -263,6 +272,10 @@ impl Leader {
         let outcome = self.group.propose(self.term, &command).await.map_err(|_| self.deposed())?;
         outcome.freed.iter().for_each(|ino| self.inode_waits.notify(ino));
         outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));
+        if outcome.left_cut {
+            self.may_have_cuts.set(true);
+            self.cut_left.notify();
+        }
         Ok(outcome)
     }
 

@@ -108,6 +108,7 @@ impl Leader {
             evidence: Evidence {
                 home,
                 is_cramped: self.fitness.is_cramped(),
+                cut_max: self.cut_max,
                 ..Evidence::default()
             },
             cleared: Footprint::default(),
@@ -163,6 +164,10 @@ impl Leader {
         }
     }
 
+    fn has_cut(&self, token: &Token) -> bool {
+        self.may_have_cuts.get() && self.records().inode(token.ino()).is_some_and(|it| it.has_cut)
+    }
+
     /// Answers a change. The answer shows the state now, which others may have changed again.
     async fn acknowledge(
         self: &Rc<Self>,
@@ -171,6 +176,10 @@ impl Leader {
     ) -> Result<Answer, Refusal> {
         if !self.may_show_all(&subjects) {
             self.ready().await?;
+        }
+        // Otherwise its sender would go on to buffer writes that cannot be committed yet.
+        while let Some(file) = subjects.iter().find(|token| self.has_cut(token)) {
+            self.inode_waits.wait(file.ino()).await;
         }
         let shown = Footprint { seen: subjects, ..Footprint::default() };
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;

@@ -42,6 +42,8 @@ pub struct Evidence {
     pub home: Option<ShardId>,
     /// The leader's disk has room only for deleting things.
     pub is_cramped: bool,
+    /// The leader's [`Config::cut_max`](crate::Config::cut_max).
+    pub cut_max: usize,
     pub sighting: Option<Sighting>,
     pub ancestry: Option<Ancestry>,
     pub prepared: Option<Prepared>,
@@ -109,7 +111,7 @@ pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, St
     if order.seq < if order.change.is_buffered() { floors.change } else { floors.unbuffered } {
         return Err(Stall::Abandoned);
     }
-    draft.now = order.now;
+    (draft.now, draft.cut_max) = (order.now, order.evidence.cut_max);
     let outcome = verdict(dispatch(draft, order))?;
     // A flock that cannot be converted is lost all the same, as it is on a local file system.
     if outcome.is_err() && !matches!(order.change, Change::Lock { .. }) {

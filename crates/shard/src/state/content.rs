@@ -136,7 +136,8 @@ pub fn compact(
     if inode.attr.kind != Kind::File || extent.data.size() == 0 {
         return Err(Errno::INVAL.into());
     }
-    if !(inode.rewritten..=inode.attr.content_version).contains(&content_version)
+    if inode.has_cut
+        || !(inode.rewritten..=inode.attr.content_version).contains(&content_version)
         || extent.end() > size
     {
         return Err(Errno::AGAIN.into());

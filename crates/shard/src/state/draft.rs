@@ -13,7 +13,7 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Outcome,
+    Outcome, cuts,
     extents::{self, Splice},
     inode::{Inode, Writer, advance},
     records::{Key, Records, Space},
@@ -67,7 +67,7 @@ pub enum Stall {
     Fenced,
     /// The session has given up on this change.
     Abandoned,
-    /// A prepared transaction holds this inode, or a name in it.
+    /// A prepared transaction holds this inode, or a name in it. Or it has a cut.
     Claimed(Ino),
     /// Another session has this file's write token.
     Writer(Ino, Writer),
@@ -116,6 +116,8 @@ pub struct Draft<'a> {
     /// The command's place in the log. Being unique, it also numbers whatever the command makes.
     pub index: u64,
     pub now: Timestamp,
+    /// The most extents that a hole removes. It leaves a cut for the rest.
+    pub cut_max: usize,
     pub footprint: Footprint,
     pub outcome: Outcome,
     inodes: BTreeMap<Ino, Loaded>,
@@ -131,7 +133,7 @@ struct Loaded {
 impl<'a> Draft<'a> {
     pub fn new(records: Records<'a>, shard: ShardId, index: u64) -> Self {
         let (now, footprint, outcome, inodes, writes, splice) = Default::default();
-        Self { records, shard, index, now, footprint, outcome, inodes, writes, splice }
+        Self { records, shard, index, now, cut_max: 0, footprint, outcome, inodes, writes, splice }
     }
 
     /// The number of the inode that this command makes, if it makes one. Indexes count from 1.
@@ -253,7 +255,13 @@ impl<'a> Draft<'a> {
         if let Some(splice) = self.splice
             && let Some(loaded) = self.inodes.get_mut(&splice.ino)
         {
-            extents::splice(self.records, self.index, &mut loaded.inode, splice);
+            let inode = &mut loaded.inode;
+            if let Some(rest) =
+                extents::splice(self.records, self.index, inode, splice, self.cut_max)
+            {
+                cuts::leave(self.records, inode, rest);
+                self.outcome.left_cut = true;
+            }
         }
         for (ino, loaded) in self.inodes.iter_mut().filter(|(_, loaded)| loaded.dirty) {
             loaded.inode.changed_at = self.index;

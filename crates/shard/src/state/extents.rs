@@ -1,7 +1,7 @@
 //! A file's extents: reading a part of the map, and laying new data or holes over it.
 //!
-//! Extents never overlap and never reach beyond the file's size. Each chunk has a count of the
-//! extents that name it, and joins the garbage when that falls to zero.
+//! Extents never overlap and never reach beyond the file's size, unless it has a cut. Each chunk
+//! has a count of the extents that name it, and joins the garbage when that falls to zero.
 
 use std::collections::BTreeMap;
 
@@ -38,7 +38,7 @@ pub enum Piece {
     Hole(u64, u64),
 }
 
-/// Pieces to lay over a file, in order.
+/// Pieces to lay over a file, in order. A hole must be the last.
 pub struct Splice {
     pub ino: Ino,
     /// The file's size beforehand.
@@ -92,13 +92,20 @@ impl Records<'_> {
     }
 }
 
-pub fn splice(records: Records, index: u64, inode: &mut Inode, splice: Splice) {
-    let mut editor = Editor::new(records, splice.ino, splice.size);
+/// Gives the rest of a hole that covers more than `cut_max` extents.
+pub fn splice(
+    records: Records,
+    index: u64,
+    inode: &mut Inode,
+    splice: Splice,
+    cut_max: usize,
+) -> Option<(u64, u64)> {
+    let (mut editor, mut rest) = (Editor::new(records, splice.ino, splice.size), None);
     for piece in splice.pieces {
         match piece {
-            Piece::Hole(from, to) => editor.cut(from, to),
+            Piece::Hole(from, to) => rest = editor.cut(from, to, cut_max).map(|next| (next, to)),
             Piece::Data(extent) => {
-                editor.cut(extent.offset, extent.end());
+                editor.cut(extent.offset, extent.end(), usize::MAX);
                 editor.insert_merging(extent);
             }
         }
@@ -107,6 +114,7 @@ pub fn splice(records: Records, index: u64, inode: &mut Inode, splice: Splice) {
     inode.inline = inode.inline.saturating_add_signed(editor.inline);
     inode.attr.allocated = inode.attr.allocated.saturating_add_signed(editor.allocated);
     editor.settle_counts(index);
+    rest
 }
 
 /// Removes up to `limit` extents of a file that nobody can read any more. Gives how many.
@@ -136,9 +144,10 @@ impl<'a> Editor<'a> {
         Self { records, ino, end, parts: 0, inline: 0, allocated: 0, counts: BTreeMap::new() }
     }
 
-    fn cut(&mut self, from: u64, to: u64) {
+    /// Clears `from..to`, or stops after `limit` extents that start there and says where the next is.
+    fn cut(&mut self, from: u64, to: u64, mut limit: usize) -> Option<u64> {
         if from >= to.min(self.end) {
-            return;
+            return None;
         }
         let ino = self.ino;
         if let Some(extent) = self.records.extent_before(ino, from).filter(|e| e.end() > from) {
@@ -148,11 +157,12 @@ impl<'a> Editor<'a> {
         let mut next = from;
         loop {
             let batch = self.records.extents(ino, next, to, BATCH);
-            batch.iter().for_each(|extent| self.trim(extent, from, to));
-            match batch.last() {
-                Some(last) if batch.len() == BATCH => next = last.end(),
-                _ => return,
+            batch.iter().take(limit).for_each(|extent| self.trim(extent, from, to));
+            if let Some(kept) = batch.get(limit) {
+                return Some(kept.offset);
             }
+            next = batch.last().filter(|_| batch.len() == BATCH)?.end();
+            limit -= BATCH;
         }
     }
 

@@ -27,6 +27,8 @@ pub struct Inode {
     /// The cookies of the names in this directory that prepared transactions will change. Such
     /// changes commute, so a busy directory can take part in many transactions at once.
     pub claimed_names: Vec<u64>,
+    /// Some of its extents have yet to be removed: see `cuts`.
+    pub has_cut: bool,
     /// How many names a directory has, or how many extents anything else.
     pub parts: u64,
     /// The bytes that inline extents cover.
@@ -76,6 +78,7 @@ impl Inode {
             writer: None,
             claimed: false,
             claimed_names: Vec::new(),
+            has_cut: false,
             parts: 0,
             inline: 0,
             tail: 0,
@@ -87,9 +90,10 @@ impl Inode {
         }
     }
 
-    /// Some prepared transaction may already have changed this inode's attributes.
+    /// Some prepared transaction may already have changed this inode's attributes, or a cut is
+    /// still changing them.
     pub fn is_in_doubt(&self) -> bool {
-        self.claimed || !self.claimed_names.is_empty()
+        self.claimed || self.has_cut || !self.claimed_names.is_empty()
     }
 
     /// Some prepared transaction may already have changed the name with this cookie.

@@ -8,6 +8,7 @@ mod acl;
 mod attributes;
 pub mod change;
 mod content;
+mod cuts;
 pub mod draft;
 pub mod extents;
 pub mod inode;
@@ -74,6 +75,8 @@ pub enum Command {
     Calm { through: u64 },
     /// Ends the promises that withhold these inodes from a mount, and perhaps others.
     Lift { inos: Vec<Ino> },
+    /// Removes up to `limit` more of the extents that a large truncation or hole has left.
+    Cut { limit: usize },
 }
 
 /// What the leader learns from an applied command.
@@ -81,8 +84,9 @@ pub enum Command {
 pub struct Outcome {
     /// None if the change has not taken effect, because something moved since its rehearsal.
     pub receipt: Option<Receipt>,
-    /// Inodes that lost a writer or a claim.
+    /// Inodes that lost a writer, a claim or a cut.
     pub freed: Vec<Ino>,
+    pub left_cut: bool,
     /// Tickets that left a lock's queue.
     pub served: Vec<u64>,
 }
@@ -115,6 +119,7 @@ impl Machine for ShardMachine {
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
+            Command::Cut { limit } => cuts::go_on(&mut draft, limit),
         }
         draft.commit()
     }

@@ -52,6 +52,8 @@ pub enum Space {
     Calm = 16,
     /// The index up to which promises have been lifted, apart from lasting ones.
     Lifted = 17,
+    /// Inode: a range that has become a hole, and whose extents have yet to be removed.
+    Cut = 18,
 }
 
 const NUMBERS_MAX: usize = 4;

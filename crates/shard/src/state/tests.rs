@@ -15,6 +15,7 @@ use proptest::prelude::*;
 use super::{change::Evidence, sessions::Expired, *};
 
 const SESSION: SessionId = SessionId { node: NodeId(1), incarnation: 1 };
+const CUT_MAX: usize = 2;
 const ROOT_USER: Caller = Caller { uid: 0, gid: 0 };
 
 /// A shard whose log commits at once, and whose wall clock stands still.
@@ -44,8 +45,11 @@ impl Shard {
     }
 
     fn rehearse(&self, change: Change) -> Box<Order> {
-        let (now, cleared, evidence) =
-            (Default::default(), Default::default(), Evidence::default());
+        let (now, cleared, evidence) = (
+            Default::default(),
+            Default::default(),
+            Evidence { cut_max: CUT_MAX, ..Evidence::default() },
+        );
         let seq = self.index;
         let order = Order {
             session: SESSION,
@@ -65,7 +69,11 @@ impl Shard {
     }
 
     fn change(&mut self, change: Change) -> Result<Detail, Errno> {
-        self.apply(Command::Change(self.rehearse(change))).receipt.unwrap().outcome
+        let receipt = self.apply(Command::Change(self.rehearse(change))).receipt;
+        while self.records().first_cut().is_some() {
+            self.apply(Command::Cut { limit: CUT_MAX });
+        }
+        receipt.unwrap().outcome
     }
 
     fn make(&mut self, dir: Ino, label: &str, kind: Kind, caller: Caller) -> Ino {
