@@ -10,6 +10,11 @@ In 100 simulated kills the next commit always came within 70 ms. Our first versi
 packets break their connection: a follower stayed leaderless until the next heartbeat, long enough for three to coincide.
 Now a leader answers any campaign with a heartbeat.
 
+That test had one seed, and 16 of 600 others failed it. The test was right. A follower that has been made a
+[spare](three-syncs-a-commit.md) hears nothing until the next tick, so one whose connection broke stayed free to vote until its own turn to
+stand, up to 50 ms later, and under load three still coincided. Now it hails its leader at once, which a dead leader's followers can do
+at no cost. None of 1,500 seeds fails, and the test runs 60.
+
 **Heartbeats slow down with their group.**
 
 | Group | Heartbeat | Answered | A silent death is noticed after |

@@ -165,6 +165,7 @@ impl<M: Machine> Engine<M> {
                 replica.transfers.note_receipt(from, attempt, next);
             }
             Body::Receipt { .. } => {}
+            Body::Hail => replica.node.borrow_mut().reassure(),
             Body::Inquiry { nonce } => replica.node.borrow_mut().answer_inquiry(from, nonce),
             Body::Position(position) => {
                 replica.node.borrow_mut().note_position(from, envelope.term, *position);
@@ -187,6 +188,7 @@ impl<M: Machine> Engine<M> {
     /// If the replica follows a leader on that node, it stands for election when its turn comes.
     pub fn give_up_on(self: &Rc<Self>, replica: &Rc<Replica<M>>, node: NodeId) {
         let Some(turn) = replica.node.borrow_mut().lose_contact(node) else { return };
+        self.flush_soon();
         let (engine, replica) = (self.clone(), replica.clone());
         self.host().spawn(async move {
             engine.host().sleep(turn).await;

@@ -52,6 +52,8 @@ pub(crate) enum Body {
         nonce: u64,
     },
     Position(Box<Position>),
+    /// A follower that has lost touch asks its leader for a heartbeat.
+    Hail,
 }
 
 /// Answers an inquiry.

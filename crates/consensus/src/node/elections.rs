@@ -9,7 +9,7 @@ use baton_wire::NodeId;
 use raft::StateRole;
 
 use super::{Node, pace::Pace};
-use crate::membership::replica_id;
+use crate::{membership::replica_id, message::Body};
 
 /// For this many ticks after hearing from a leader, a follower votes for no one else.
 pub const LOYAL_TICKS: usize = 5;
@@ -32,9 +32,11 @@ impl Node {
     }
 
     /// A connection to that node has broken. If it was the leader, this replica is free to vote,
-    /// and says when to call [`Self::take_turn`].
+    /// and says when to call [`Self::take_turn`]. The leader may be alive and not have noticed, and
+    /// a spare hears from it only at the next tick, so it is hailed at once.
     pub fn lose_contact(&mut self, node: NodeId) -> Option<Duration> {
-        self.leader().filter(|leader| leader.node == node && !self.is_leader())?;
+        let leader = self.leader().filter(|leader| leader.node == node && !self.is_leader())?;
+        self.unsent.push(self.envelope(leader, self.term(), Body::Hail));
         self.raw.raft.leader_id = raft::INVALID_ID;
         let log = self.stored.log.borrow();
         let heirs = || log.applied.membership.voters.iter().filter(|voter| voter.node != node);
@@ -52,10 +54,17 @@ impl Node {
         self.heard.retain(|peer, _| replica_id(*peer).node != node);
         let is_due = self.heard.len() < heard && self.is_leader();
         if is_due {
+            self.reassure();
+        }
+        is_due
+    }
+
+    /// A follower has lost touch. The sooner it is back, the fewer can be lost at once.
+    pub fn reassure(&mut self) {
+        if self.is_leader() {
             self.wants_answers = true;
             self.raw.ping();
         }
-        is_due
     }
 
     /// Whether a busy leader would have been heard from by now.

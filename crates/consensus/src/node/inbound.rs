@@ -35,10 +35,8 @@ impl Node {
         if self.is_leader() && term == self.term() && self.raw.raft.prs().get(from).is_some() {
             self.note_answer(from);
         }
-        if matches!(message, Raft::Campaign { .. }) && self.is_leader() {
-            // A follower has lost touch. The sooner it is back, the fewer can be lost at once.
-            self.wants_answers = true;
-            self.raw.ping();
+        if matches!(message, Raft::Campaign { .. }) {
+            self.reassure();
         }
         match message {
             _ if term < self.term() => {}

@@ -66,12 +66,15 @@ fn a_leader_whose_process_dies_is_replaced_at_once() {
 
 #[test]
 fn broken_connections_to_a_live_leader_cause_no_election() {
-    let cluster = Cluster::new(8, 1, Config::default());
-    let before = cluster.await_leader(0);
-    cluster.world.set_weather(Weather { loss: 0.02, reset: 1.0, ..Weather::default() });
-    cluster.write(0, 2000);
-    cluster.world.run_for(60 * SECOND);
-    assert_eq!(cluster.await_leader(0), before);
+    for seed in 0..60 {
+        let cluster = Cluster::new(seed, 1, Config::default());
+        let before = cluster.await_leader(0);
+        cluster.world.set_weather(Weather { loss: 0.02, reset: 1.0, ..Weather::default() });
+        cluster.write(0, 2000);
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.await_leader(0), before, "seed {seed}");
+        cluster.world.shutdown();
+    }
 }
 
 #[test]
