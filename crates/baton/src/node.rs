@@ -138,9 +138,9 @@ fn occupy(
     };
     let mut outcome = attempt();
     if outcome.is_err() && !is_stand_in {
-        match control::has_remains(credentials) {
-            true => clear_remains(config, credentials)?,
-            false => control::displace_stand_in(credentials),
+        match control::remains(credentials) {
+            Some(_) => clear_remains(config, credentials)?,
+            None => control::displace_stand_in(credentials),
         }
         let deadline = Instant::now() + EXIT_PATIENCE;
         while outcome.is_err() && Instant::now() < deadline {
@@ -155,9 +155,10 @@ fn occupy(
 /// keeps the data directory and the port. Its supervisor sees to that, unless it was killed too.
 fn clear_remains(config: &Config, credentials: &Credentials) -> Result<()> {
     let deadline = Instant::now() + SUPERVISOR_PATIENCE;
-    while control::has_remains(credentials) {
+    while let Some(pid) = control::remains(credentials) {
         if Instant::now() > deadline {
             tracing::warn!("ending the mount of a daemon that was killed while it waited for it");
+            baton_fuse::abort_remains(pid);
             return Ok(config.mount.as_deref().map_or(Ok(()), baton_fuse::abort)?);
         }
         thread::sleep(EXIT_POLL);

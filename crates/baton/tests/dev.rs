@@ -79,6 +79,17 @@ fn mistakes_are_refused_clearly() {
 
 #[test]
 fn a_node_starts_again_after_both_of_its_processes_were_killed_in_a_call_on_its_own_mount() {
+    start_again_after_a_kill_in_a_call_and("true");
+}
+
+#[test]
+fn a_node_starts_again_even_if_that_mount_has_been_detached() {
+    start_again_after_a_kill_in_a_call_and(
+        "umount --lazy --no-canonicalize --internal-only $PWD/mnt/4",
+    );
+}
+
+fn start_again_after_a_kill_in_a_call_and(command: &str) {
     let cluster = Cluster::up();
     // The first open makes the daemon walk through the root, and that waits for the paused nodes.
     cluster.sh("
@@ -88,6 +99,7 @@ fn a_node_starts_again_after_both_of_its_processes_were_killed_in_a_call_on_its_
         until grep -q ') T' /proc/$(cat pid/supervisor-3.pid)/stat; do sleep 0.05; done; sleep 0.5
         kill -KILL $(cat pid/supervisor-4.pid) $(cat pid/*-4.pid) || true
         kill -CONT $(cat pid/*-[0-3].pid); sleep 0.5");
+    cluster.sh(command);
     let config = cluster.dir().join("conf/4/node.toml");
     let mut node = Command::new(BATON).args(["node", "--config"]).arg(config).spawn().unwrap();
     cluster.sh("timeout -s KILL 30 sh -c 'until grep -qs v1 mnt/4/sub/scene; do sleep 0.2; done'");

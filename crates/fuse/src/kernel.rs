@@ -9,4 +9,5 @@ pub mod guard;
 pub mod init;
 pub mod mount;
 pub mod pool;
+pub mod remains;
 pub mod request;

@@ -23,7 +23,10 @@ mod session;
 mod supervisor;
 
 pub use handover::format as handover_format;
-pub use kernel::mount::{abort, unmount};
+pub use kernel::{
+    mount::{abort, unmount},
+    remains::abort_remains,
+};
 pub use life::{Options, Order, serve};
 pub use ops::{WARMING, WARMING_LASTS};
 pub use supervisor::{Supervisor, supervise};

@@ -96,15 +96,13 @@ pub fn displace_stand_in(credentials: &Credentials) {
     let _ = ask(owner(credentials), &Request::GiveWay);
 }
 
-/// Whether the node's socket is still held by a process that has been killed.
-pub fn has_remains(credentials: &Credentials) -> bool {
-    let status = || {
-        let node = UnixStream::connect_addr(&address(owner(credentials))?)?;
-        let pid = socket_peercred(&node)?.pid.as_raw_nonzero();
-        std::fs::read_to_string(format!("/proc/{pid}/stat"))
-    };
+/// The process that holds the node's socket, if it has been killed.
+pub fn remains(credentials: &Credentials) -> Option<u32> {
+    let node = UnixStream::connect_addr(&address(owner(credentials)).ok()?).ok()?;
+    let pid = socket_peercred(&node).ok()?.pid.as_raw_nonzero().get() as u32;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The state follows the name, which is in brackets.
-    status().is_ok_and(|line| line.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('Z')))
+    status.rsplit_once(") ")?.1.starts_with('Z').then_some(pid)
 }
 
 /// A number that no other node has, of any cluster.

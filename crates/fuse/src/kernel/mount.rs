@@ -18,7 +18,10 @@ use std::{
 use rustix::{
     fs::{Mode, OFlags},
     io::Errno as OsError,
-    mount::{MountFlags, UnmountFlags},
+    mount::{
+        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, UnmountFlags, fsconfig_create,
+        fsmount, fsopen,
+    },
     net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags},
     process::geteuid,
 };
@@ -122,9 +125,21 @@ pub fn abort_connection(path: &Path, connection: u32) -> io::Result<()> {
     }
 }
 
-/// Does nothing where the control file system is not mounted.
-fn abort_by_number(connection: u32) {
-    let _ = fs::write(format!("/sys/fs/fuse/connections/{connection}/abort"), "1");
+/// Where the control file system is not mounted, only root can do this.
+pub fn abort_by_number(connection: u32) {
+    let switch = format!("{connection}/abort");
+    // This mount is attached nowhere, and ends with its descriptor.
+    let by_own_mount = || {
+        let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+        fsconfig_create(&control)?;
+        let root = fsmount(control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+        let switch =
+            rustix::fs::openat(root, &switch, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+        rustix::io::write(switch, b"1")
+    };
+    if fs::write(Path::new("/sys/fs/fuse/connections").join(&switch), "1").is_err() {
+        let _ = by_own_mount();
+    }
 }
 
 /// The number of the topmost mount at a resolved path, if that is one of ours.
