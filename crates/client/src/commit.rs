@@ -238,9 +238,12 @@ impl Client {
 
     /// Submits a change that is safe to repeat, until it has an outcome or the session ends.
     pub(crate) async fn insist(&self, session: SessionId, ino: Ino, change: Change) {
-        while self.session_is(session)
-            && self.submit_in_turn(session, ino, Vec::new(), change.clone()).await.is_err()
-        {
+        while self.session_is(session) {
+            let answer = self.submit_in_turn(session, ino, Vec::new(), change.clone()).await;
+            // `EIO` says that it was cancelled along with a later change.
+            if answer.is_ok_and(|answer| answer.outcome != Err(Errno::IO)) {
+                return;
+            }
             self.0.host.sleep(RETRY_PAUSE).await;
         }
     }

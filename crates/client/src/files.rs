@@ -17,7 +17,10 @@ use baton_wire::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, OpenHandle, Result, buffer::Buffer, locks::HeldLocks, read_ahead::ReadAhead};
+use crate::{
+    Client, OpenHandle, Result, buffer::Buffer, handoff::LockCalls, locks::HeldLocks,
+    read_ahead::ReadAhead,
+};
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
 const FIRST_READ: u64 = 16 << 20;
@@ -59,12 +62,13 @@ pub(crate) struct File {
     pub(crate) locks: RefCell<HeldLocks>,
     /// How many closed handles have yet to drop their locks.
     pub(crate) releasing: Cell<usize>,
+    pub(crate) lock_calls: RefCell<LockCalls>,
     pub(crate) writers: Cell<usize>,
     /// How often buffered data has been lost, and why it last was.
     losses: Cell<(u64, Errno)>,
     /// Rises whenever some of the buffer has been stored or committed, or has moved up in line.
     pub(crate) progress: Cell<u64>,
-    /// Notified when the buffer changes, and when a closed handle has dropped its locks.
+    /// Notified when the buffer changes, when a closed handle has dropped its locks, and when a lock call ends.
     pub(crate) changed: Signal,
 }
 
@@ -223,6 +227,7 @@ impl Client {
             contended_until: Cell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
+            lock_calls: RefCell::default(),
             writers: Cell::default(),
             losses: Cell::new((0, Errno::IO)),
             progress: Cell::default(),

@@ -68,6 +68,10 @@ pub(crate) struct Waiters {
 }
 
 impl Waiters {
+    pub(crate) fn has_inherited(&self) -> bool {
+        !self.inherited.is_empty()
+    }
+
     pub(crate) fn claim(&mut self, handle: Handle, lock: &Lock) -> Option<Waiter> {
         let at = self.inherited.iter().position(|it| it.handle == handle && it.lock == *lock)?;
         Some(self.inherited.swap_remove(at))
@@ -80,7 +84,9 @@ impl Client {
     pub fn save_all(&self) -> bool {
         let files = self.0.files.borrow().all();
         files.iter().for_each(|file| self.give_back(file));
-        files.iter().all(|file| file.buffer.borrow().is_none())
+        files
+            .iter()
+            .all(|file| file.buffer.borrow().is_none() && !file.lock_calls.borrow().has_final())
             && self.0.channels.borrow().values().all(|it| it.done_below() == it.next_seq())
     }
 

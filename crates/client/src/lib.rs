@@ -19,6 +19,7 @@ mod commit;
 mod detour;
 mod doubt;
 mod files;
+mod handoff;
 mod handover;
 mod kernel;
 mod line;

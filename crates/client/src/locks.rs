@@ -7,7 +7,7 @@ use baton_host::{Either, race};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Lock, LockFamily, LockMode},
-    shard::{Answer, Change, Detail, Query, ticket},
+    shard::{Change, Detail, Query, ticket},
     timing::HOLD,
     token::AwaitReleases,
 };
@@ -17,7 +17,7 @@ use crate::{
     Client, Handle, Result, files::File, handover::Waiter, patience::Patience, request::unexpected,
 };
 
-type Owner = (LockFamily, u64);
+pub(crate) type Owner = (LockFamily, u64);
 
 /// The locks that this mount holds on one file, or may hold.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub(crate) struct HeldLocks {
     by_owner: BTreeMap<Owner, Held>,
     /// The tickets of waiters whose callers have given up. They may be in the queue still.
     strays: Vec<u64>,
+    /// The tickets that were granted early, and that the log may not show as granted yet.
+    pub(crate) early: Vec<u64>,
     /// How many locks have been granted so far.
     grants: u64,
 }
@@ -106,37 +108,34 @@ impl Client {
         wait: bool,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
-        if let Some((file, waiter)) = self.inherited_waiter(handle, &lock).await {
-            let outcome = self.await_lock(file.ino, waiter, interrupted).await;
-            return self.note_outcome(&file, waiter, true, 0, outcome);
+        let file = &self.0.files.borrow().file_of(handle).ok_or(Errno::BADF)?;
+        let call = self.begin_lock_call(file, (lock.family, lock.owner)).await?;
+        if let Some(waiter) = self.inherited_waiter(handle, &lock).await {
+            let outcome = self.await_lock(file, waiter, interrupted).await;
+            return self.note_outcome(file, waiter, true, 0, outcome);
         }
         let open = self.handle(handle)?;
-        let file = &open.file;
         self.await_releases(file).await?;
         // Whoever gets the range next must find what was written before, even if we die.
         self.drain(file).await?;
         let session = self.session().await?;
         open.check()?;
         self.cancel_strays(session, file).await?;
-        let (ino, pending) = (file.ino, self.begin(session, file.ino.shard(), Vec::new()));
+        let pending = self.begin(session, file.ino.shard(), Vec::new());
         let (ticket, grants) = (ticket(session, pending.seq), file.locks.borrow().grants);
         let waiter = Waiter { handle, lock, session, ticket };
-        let outcome = match self.finish(pending, Change::Lock { ino, lock, wait }).await {
-            Ok(Answer { outcome: Ok(Detail::Queued { .. }), .. }) => {
-                self.await_lock(ino, waiter, interrupted).await
-            }
-            Ok(answer) => answer.outcome.map(drop),
-            Err(abandoned) => Err(abandoned.into()),
+        let outcome = match self.submit_lock(session, pending, &call, lock, wait).await {
+            Ok(Detail::Queued { .. }) => self.await_lock(file, waiter, interrupted).await,
+            outcome => outcome.map(drop),
         };
         self.note_outcome(file, waiter, wait, grants, outcome)
     }
 
     /// This call's place in the queue, if it had one before a restart and the session has lasted.
-    async fn inherited_waiter(&self, handle: Handle, lock: &Lock) -> Option<(Rc<File>, Waiter)> {
+    async fn inherited_waiter(&self, handle: Handle, lock: &Lock) -> Option<Waiter> {
         let waiter = self.0.waiters.borrow_mut().claim(handle, lock)?;
-        let file = self.0.files.borrow().file_of(handle)?;
         let _may_not_know_yet = self.session().await;
-        self.session_is(waiter.session).then_some((file, waiter))
+        self.session_is(waiter.session).then_some(waiter)
     }
 
     pub(crate) fn inherit_locks(&self, session: SessionId, ino: Ino, locks: HeldLocks) {
@@ -178,9 +177,11 @@ impl Client {
     pub async fn test_lock(&self, handle: Handle, lock: Lock) -> Result<Option<Lock>> {
         let open = self.handle(handle)?;
         self.await_releases(&open.file).await?;
+        self.await_final_unlocks(&open.file).await?;
         let (ino, mut asked) = (open.file.ino, vec![self.0.host.node()]);
         loop {
-            let answer = self.ask(ino.shard(), Query::TestLock { ino, lock }).await?;
+            let after = open.file.locks.borrow().early.clone();
+            let answer = self.ask(ino.shard(), Query::TestLock { ino, lock, after }).await?;
             let Ok(Detail::Conflict(conflict)) = answer.outcome else {
                 return Err(unexpected(&answer));
             };
@@ -221,7 +222,7 @@ impl Client {
         let (ino, strays) = (file.ino, file.locks.borrow().strays.clone());
         for ticket in strays {
             let pending = self.begin(session, ino.shard(), Vec::new());
-            self.finish(pending, Change::CancelLock { ino, ticket }).await?;
+            self.finish(pending, Change::CancelLock { ino, ticket }).await?.outcome?;
             file.locks.borrow_mut().strays.retain(|stray| *stray != ticket);
         }
         Ok(())
@@ -229,17 +230,20 @@ impl Client {
 
     async fn await_lock(
         &self,
-        ino: Ino,
+        file: &File,
         waiter: Waiter,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
-        let Waiter { session, ticket, .. } = waiter;
+        let (ino, Waiter { session, ticket, .. }) = (file.ino, waiter);
         self.0.waiters.borrow_mut().queued.insert(ticket, waiter);
         let granted = self.ask(ino.shard(), Query::AwaitLock { ino, ticket });
         let ending = race(granted, interrupted).await;
         self.0.waiters.borrow_mut().queued.remove(&ticket);
         if let Either::Left(answer) = ending {
-            return answer.map(drop).map_err(|_| Errno::IO);
+            if answer.map_err(|_| Errno::IO)?.outcome == Ok(Detail::GrantedEarly) {
+                file.locks.borrow_mut().early.push(ticket);
+            }
+            return Ok(());
         }
         let pending = self.begin(session, ino.shard(), Vec::new());
         match self.finish(pending, Change::CancelLock { ino, ticket }).await?.outcome? {
@@ -274,14 +278,14 @@ impl Client {
     async fn unlock_all(&self, file: &Rc<File>, (family, owner): Owner) -> Result<()> {
         let held = file.locks.borrow().by_owner.get(&(family, owner)).map(|held| held.handle);
         let Some(handle) = held else { return Ok(()) };
+        let call = self.begin_lock_call(file, (family, owner)).await?;
         self.drain(file).await?;
         let session = self.session().await?;
         self.cancel_strays(session, file).await?;
         let lock = Lock { family, owner, pid: 0, mode: LockMode::Unlock, start: 0, end: u64::MAX };
         let pending = self.begin(session, file.ino.shard(), Vec::new());
         let grants = file.locks.borrow().grants;
-        // Any outcome will do: if the file has gone, so have its locks.
-        self.finish(pending, Change::Lock { ino: file.ino, lock, wait: false }).await?;
+        self.submit_lock(session, pending, &call, lock, false).await?;
         file.locks.borrow_mut().record(handle, &lock, grants);
         Ok(())
     }

@@ -182,10 +182,11 @@ impl Client {
         Pending { client: self, channel, touched, seq }
     }
 
-    /// Goes on with a predecessor's numbering. All of its changes had been answered.
+    /// Goes on with a predecessor's numbering. All of its changes had been answered or abandoned.
     pub(crate) fn inherit_channel(&self, session: SessionId, shard: ShardId, next_seq: u64) {
         let channel = self.channel(session, shard);
         channel.next_seq.set(next_seq);
+        channel.abandoned_below.set(next_seq);
         channel.reporting.set(true);
         self.spawn(|client| client.report_seen(channel));
     }

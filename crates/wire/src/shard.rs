@@ -74,10 +74,10 @@ pub enum Query {
     List { dir: Ino, after: u64 },
     /// Gives the inode's view and [`Detail::Xattrs`].
     Xattrs { ino: Ino },
-    /// Gives [`Detail::Conflict`].
-    TestLock { ino: Ino, lock: Lock },
-    /// Succeeds once the session's queued lock with this ticket is no longer waiting. The inode's
-    /// view comes too if it is granted.
+    /// Gives [`Detail::Conflict`], once the tickets in `after` have left the queue.
+    TestLock { ino: Ino, lock: Lock, after: Vec<u64> },
+    /// Succeeds once the session's queued lock with this ticket is no longer waiting, or before that
+    /// with [`Detail::GrantedEarly`]. The inode's view comes too if it is granted.
     AwaitLock { ino: Ino, ticket: u64 },
     /// Restarts the grace period of those that are orphans.
     KeepAlive { inos: Vec<Ino> },
@@ -158,9 +158,21 @@ pub enum Change {
     Compact { ino: Ino, content_version: u64, extent: Extent },
     /// Takes, converts or releases a lock. On a conflict: `EAGAIN`, or with `wait`
     /// [`Detail::Queued`]. Waiters are served in order, by the entry that frees their range.
-    Lock { ino: Ino, lock: Lock, wait: bool },
+    Lock { ino: Ino, lock: Lock, wait: bool, handoff: Handoff },
     /// Leaves the queue. Gives [`Detail::Cancelled`], or nothing if the lock was granted first.
     CancelLock { ino: Ino, ticket: u64 },
+}
+
+/// What lets a waiter have a lock before the unlock that frees it has been logged. See
+/// `journal/passing-a-lock-early.md`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handoff {
+    /// The unlock is *final*: its owner has no other request under way for the file, and makes none
+    /// until this one or a repeat of it has succeeded. The number is the latest term that the sender
+    /// knows, since an earlier leader may not have seen all of the owner's earlier requests.
+    pub final_in: Option<u64>,
+    /// The sender's tickets that were granted early. The request waits until they have left the queue.
+    pub after: Vec<u64>,
 }
 
 impl Change {
@@ -278,6 +290,9 @@ pub enum Detail {
         ticket: u64,
     },
     Cancelled,
+    /// The lock's holder has let go for good, and whatever happens the log will give it to this
+    /// waiter next. See [`Handoff::after`].
+    GrantedEarly,
 }
 
 /// A store asks which of these long-stored chunks are garbage. Before it names one, the shard

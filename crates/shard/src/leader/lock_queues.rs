@@ -1,7 +1,8 @@
-//! Passing a contended lock on quickly. This affects speed, never answers.
+//! Passing a contended lock on quickly.
 //!
-//! Each holder in turn reads, writes and unlocks, and everyone else waits for that. So the file's
-//! read token travels with the lock, and those who only join the queue stay out of the log's way.
+//! Each holder in turn reads, writes and unlocks, and everyone else waits for that. So the next one
+//! starts while the unlock is still being logged, the file's read token travels with the lock, and
+//! the unlock and those who only join the queue share the sync of the next write.
 
 use std::{rc::Rc, time::Duration};
 
@@ -13,13 +14,55 @@ use baton_wire::{
     token::Token,
 };
 
-use super::{Leader, facts::Report};
-use crate::state::change::Order;
+use super::{Leader, Phase, facts::Report, waits::Waiting};
+use crate::state::{change::Order, locks::Claim};
 
-/// How long a request that can only join a queue waits to share a sync.
+/// How long a request that nobody else is waiting for waits to share a sync.
 const COMPANY_WITHIN: Duration = Duration::from_millis(2);
 
 impl Leader {
+    /// What a lock request goes through before it is carried out. If it gives a ticket, that may be
+    /// granted early for as long as the result is kept.
+    pub(super) async fn hand_off(self: &Rc<Self>, order: &Order) -> Option<Waiting<'_, u64>> {
+        let Change::Lock { ino, ref handoff, .. } = order.change else { return None };
+        self.await_early_grants(ino, &handoff.after).await;
+        let ticket = self.heir_of(order)?;
+        let heir = self.heirs.join(ticket);
+        self.ticket_waits.notify(&ticket);
+        self.recall_from_holder(order);
+        // In a file that holders take turns to change, the heir's write is about to come.
+        if self.heat.borrow().has_rivals(ino, self.host().now()) {
+            self.await_company().await;
+        }
+        Some(heir)
+    }
+
+    /// The waiter that will get the lock next even if this entry is lost with its leader. The sender
+    /// of a final unlock repeats it for as long as its session lasts, and then loses the lock anyway.
+    fn heir_of(&self, order: &Order) -> Option<u64> {
+        let Change::Lock { ino, lock, ref handoff, .. } = order.change else { return None };
+        if lock.mode != LockMode::Unlock || handoff.final_in != Some(self.term) {
+            return None;
+        }
+        // Above this floor, a write that the holder gave up on could still land behind the heir's read.
+        let floor = self.records().floors(order.session).unbuffered;
+        let is_next = (order.abandoned_below..=order.seq).contains(&floor);
+        let may_pass = is_next && self.phase.get() == Phase::Serving && self.check().is_ok();
+        may_pass.then(|| self.records().locks(ino).heir(&Claim { session: order.session, lock }))?
+    }
+
+    /// Waits until the log shows these early grants, so that their holder's next request finds them.
+    pub(super) async fn await_early_grants(&self, ino: Ino, tickets: &[u64]) {
+        for &ticket in tickets {
+            let is_logged = || self.records().locks(ino).waiter(ticket).is_none();
+            if !is_logged() {
+                // The unlock before it need wait for no company now.
+                self.proposing.notify();
+                self.ticket_waits.join(ticket).signal.until(is_logged).await;
+            }
+        }
+    }
+
     /// Whether the order will only queue behind other waiters.
     pub(super) fn only_queues(&self, order: &Order, outcome: &Result<Detail, Errno>) -> bool {
         matches!(outcome, Ok(Detail::Queued { .. }))
@@ -32,11 +75,14 @@ impl Leader {
         race(self.proposing.wait(), self.host().sleep(COMPANY_WITHIN)).await;
     }
 
-    /// If the order passes a lock on, recalls its sender's token while it commits.
-    pub(super) fn recall_with_unlock(self: &Rc<Self>, order: &Order) {
-        if let Change::Lock { ino, lock, .. } = order.change
-            && lock.mode == LockMode::Unlock
-            && self.heat.borrow().has_rivals(ino, self.host().now())
+    /// Recalls a holder's token while its write or its unlock commits, so that it is free for the next.
+    pub(super) fn recall_from_holder(self: &Rc<Self>, order: &Order) {
+        let ino = match order.change {
+            Change::Lock { ino, lock, .. } if lock.mode == LockMode::Unlock => ino,
+            Change::Write { ino, token: None, .. } if self.records().has_queue(ino) => ino,
+            _ => return,
+        };
+        if self.heat.borrow().has_rivals(ino, self.host().now())
             && self.tokens.borrow().holds(&Token::Inode(ino), order.session)
         {
             self.recall(vec![(order.session, Token::Inode(ino))]);
@@ -45,12 +91,23 @@ impl Leader {
 
     /// Tells a waiter that it has the lock. If nobody else has one, it gets the file's token too,
     /// however contended that is.
-    pub(super) fn grant_with_lock(&self, session: SessionId, ino: Ino, may_grant: bool) -> Answer {
+    pub(super) fn grant_with_lock(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        how: Detail,
+        may_grant: bool,
+    ) -> Answer {
         let mut report = Report::new(self, session, may_grant);
-        if self.records().locks(ino).held.iter().all(|held| held.session == session) {
+        let held = self.records().locks(ino).held;
+        let is_alone = match how {
+            Detail::GrantedEarly => held.len() == 1,
+            _ => held.iter().all(|held| held.session == session),
+        };
+        if is_alone {
             report.heeds_heat = false;
             report.view_if_granted(ino);
         }
-        report.finish(Ok(Detail::Done))
+        report.finish(Ok(how))
     }
 }

@@ -99,6 +99,8 @@ pub struct Leader {
     starving: Waits<Ino>,
     /// Who waits for a ticket to leave a lock's queue.
     ticket_waits: Waits<u64>,
+    /// The tickets that may be granted early, while the unlocks before them are being logged.
+    heirs: Waits<u64>,
     /// Since when each of these tickets has been held up by nothing but the queue.
     yielding: RefCell<Map<u64, Time>>,
     /// Notified just before each proposal, so that whoever it wakes can share the sync.
@@ -156,6 +158,7 @@ impl Leader {
             inode_waits: Waits::default(),
             starving: Waits::default(),
             ticket_waits: Waits::default(),
+            heirs: Waits::default(),
             yielding: RefCell::default(),
             proposing: Signal::default(),
             fenced: Signal::default(),

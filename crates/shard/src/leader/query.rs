@@ -24,6 +24,9 @@ impl Leader {
     pub async fn ask(self: Rc<Self>, ask: Ask) -> Result<Answer, Refusal> {
         let session = ask.header.session;
         self.admit(&ask.header).await?;
+        if let Query::TestLock { ino, after, .. } = &ask.query {
+            self.await_early_grants(*ino, after).await;
+        }
         // A new leader passes locks on without waiting for every mount to hear of it.
         if ask.confirm || matches!(ask.query, Query::TestLock { .. }) {
             self.confirm().await?;
@@ -34,10 +37,10 @@ impl Leader {
             _ => {}
         }
         let outcome = match ask.query {
-            Query::TestLock { ino, lock } => Ok(self.test_lock(session, ino, lock)),
+            Query::TestLock { ino, lock, .. } => Ok(self.test_lock(session, ino, lock)),
             Query::AwaitLock { ino, ticket } => {
                 match self.await_lock(session, ino, ticket).await? {
-                    Ok(()) => return Ok(self.grant_with_lock(session, ino, !ask.confirm)),
+                    Ok(how) => return Ok(self.grant_with_lock(session, ino, how, !ask.confirm)),
                     Err(errno) => Err(errno),
                 }
             }
@@ -149,15 +152,18 @@ impl Leader {
         session: SessionId,
         ino: Ino,
         ticket: u64,
-    ) -> Result<Result<(), Errno>, Refusal> {
+    ) -> Result<Result<Detail, Errno>, Refusal> {
         let waiting = self.ticket_waits.join(ticket);
         loop {
             // A fence or the end of the file also empties the queue, and that is no grant.
             self.check_session(session)?;
             let locks = self.records().locks(ino);
             let Some(claim) = locks.waiter(ticket) else {
-                return Ok(self.records().inode(ino).map(drop).ok_or(Errno::STALE));
+                return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
             };
+            if self.heirs.has(&ticket) {
+                return Ok(Ok(Detail::GrantedEarly));
+            }
             if locks.obstacle(claim).is_none() {
                 self.overtake_when_due(ino, ticket);
             }

@@ -45,6 +45,7 @@ impl Leader {
         let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
         let (mut coordinator, mut has_had_company) = (Coordinator::new(&self), false);
+        let _heir = self.hand_off(&order).await;
         loop {
             self.check()?;
             if let Some(receipt) = self.settled_without_log(&order) {
@@ -81,7 +82,7 @@ impl Leader {
                 None => {
                     self.note_heat(order.session, &footprint, &std::mem::take(&mut recalled));
                     coordinator.before_commit(&order);
-                    self.recall_with_unlock(&order);
+                    self.recall_from_holder(&order);
                     if let Some(receipt) = self.log_order(&order, footprint).await? {
                         return Ok(receipt);
                     }

@@ -82,6 +82,27 @@ impl Locks {
         self.waiting.iter().find(|waiter| waiter.ticket == ticket).map(|waiter| &waiter.claim)
     }
 
+    /// The ticket of the waiter that is certain to hold next what this unlock frees, however the
+    /// holder loses it, provided that the holder asks for nothing else.
+    ///
+    /// An exclusive lock keeps everyone out until the entry that ends it, and that entry serves the
+    /// first waiter for the range. It must want just the same lock, so that nobody else can tell
+    /// which of the two holds it meanwhile.
+    pub fn heir(&self, unlock: &Claim) -> Option<u64> {
+        let shape = |Claim { lock, .. }: &Claim| (lock.start, lock.end, lock.mode);
+        let held =
+            self.held.iter().find(|held| held.same_owner(unlock) && held.overlaps(unlock))?;
+        let Waiter { ticket, claim, .. } =
+            self.waiting.iter().find(|it| it.claim.conflicts(held))?;
+        let is_certain = held.lock.mode == LockMode::Exclusive
+            && unlock.lock.start <= held.lock.start
+            && held.lock.end <= unlock.lock.end
+            && shape(claim) == shape(held)
+            && !self.waiting.iter().any(|waiter| waiter.claim.same_owner(unlock))
+            && !self.held.iter().any(|held| held.same_owner(claim));
+        is_certain.then_some(*ticket)
+    }
+
     /// Whether the claim can be granted with the first `ahead` waiters in front of it.
     fn admits(&self, claim: &Claim, ahead: usize) -> bool {
         self.obstacle(claim).is_none()
@@ -123,7 +144,8 @@ impl Locks {
     fn grant(&mut self, records: Records, position: usize, served: &mut Vec<u64>) {
         let Waiter { ticket, claim, .. } = self.waiting.remove(position);
         served.push(ticket);
-        if !records.is_fenced(claim.session) {
+        // A fenced waiter may have been granted the lock early, so it keeps it as a holder would (I3).
+        if !records.is_released(claim.session) {
             self.set(claim);
         }
     }
@@ -208,7 +230,7 @@ pub fn serve_all(draft: &mut Draft) {
     let records = draft.records;
     for (key, ()) in records.under(Space::Queue.key(), usize::MAX) {
         edit(draft, Ino(key.number(0)), |locks| {
-            locks.waiting.retain(|waiter| !records.is_fenced(waiter.claim.session));
+            locks.waiting.retain(|waiter| !records.is_released(waiter.claim.session));
         });
     }
 }

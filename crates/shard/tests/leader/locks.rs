@@ -6,7 +6,7 @@ use baton_wire::{
         Kind, Lock, LockFamily,
         LockMode::{self, Exclusive, Shared, Unlock},
     },
-    shard::{Change, Detail, Query},
+    shard::{Change, Detail, Handoff, Query},
     timing::LEASE,
 };
 
@@ -20,13 +20,17 @@ fn flock(mode: LockMode) -> Lock {
     Lock { family: LockFamily::Flock, ..range(mode, 0, u64::MAX) }
 }
 
+fn request(ino: Ino, lock: Lock, wait: bool) -> Change {
+    Change::Lock { ino, lock, wait, handoff: Handoff::default() }
+}
+
 async fn try_lock(mount: &Mount, ino: Ino, lock: Lock) -> Result<(), Errno> {
-    mount.submit(ino, Change::Lock { ino, lock, wait: false }).await.map(drop)
+    mount.submit(ino, request(ino, lock, false)).await.map(drop)
 }
 
 /// Asks for a lock that has to wait.
 async fn queue(farm: &Farm, mount: &Mount, ino: Ino, lock: Lock) -> (u64, Background<()>) {
-    let outcome = mount.submit(ino, Change::Lock { ino, lock, wait: true }).await;
+    let outcome = mount.submit(ino, request(ino, lock, true)).await;
     let Ok(Detail::Queued { ticket }) = outcome else { panic!("{outcome:?}") };
     let mount = mount.clone();
     let granted = async move { drop(mount.ask(ino, Query::AwaitLock { ino, ticket }).await) };
@@ -34,7 +38,7 @@ async fn queue(farm: &Farm, mount: &Mount, ino: Ino, lock: Lock) -> (u64, Backgr
 }
 
 async fn obstacle(mount: &Mount, ino: Ino, lock: Lock) -> Option<(LockMode, u64, u64)> {
-    let outcome = mount.ask(ino, Query::TestLock { ino, lock }).await.outcome;
+    let outcome = mount.ask(ino, Query::TestLock { ino, lock, after: Vec::new() }).await.outcome;
     let Ok(Detail::Conflict(lock)) = outcome else { panic!("{outcome:?}") };
     lock.map(|(_, lock)| (lock.mode, lock.start, lock.end))
 }
@@ -111,7 +115,7 @@ fn a_holder_does_not_queue_behind_one_that_waits_for_it() {
         let ([a, b, _], ino) = set_up(&farm).await;
         try_lock(&a, ino, range(Shared, 0, 0)).await.unwrap();
         queue(&farm, &b, ino, range(Exclusive, 0, 9)).await;
-        let upgrade = Change::Lock { ino, lock: range(Exclusive, 0, 9), wait: true };
+        let upgrade = request(ino, range(Exclusive, 0, 9), true);
         assert_eq!(a.submit(ino, upgrade).await, Ok(Detail::Done));
     });
 }

@@ -153,7 +153,7 @@ fn no_operation_costs_more_than_it_did() {
 }
 
 #[test]
-fn a_contended_lock_brings_the_file_with_it_and_joining_its_queue_costs_no_sync() {
+fn a_contended_lock_brings_the_file_with_it_and_only_the_write_under_it_costs_a_sync() {
     const ROUNDS: u64 = 20;
     play_once(0, async |s| {
         let ino = s.quiet_file("counter", vec![0].into()).await;
@@ -178,7 +178,7 @@ fn a_contended_lock_brings_the_file_with_it_and_joining_its_queue_costs_no_sync(
         futures::future::try_join_all([&s.a, &s.b, &s.c].map(count)).await.unwrap();
         let (increments, syncs) = (3 * ROUNDS, s.world.counters().syncs);
         assert!(*reads.borrow() < increments / 4, "{reads:?} reads");
-        assert!(syncs < increments * 8, "{syncs} syncs, where two commits take six");
+        assert!(syncs < increments * 5, "{syncs} syncs, where one commit takes three");
         assert_eq!(s.a.get(ino).await.unwrap(), [increments as u8]);
     });
 }
