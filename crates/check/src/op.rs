@@ -257,6 +257,8 @@ pub enum LockFile {
     Ofd,
     Posix,
     Flock,
+    /// One range that every node wants again as soon as it has let go, so that there is always a queue.
+    Thronged,
     /// This node holds an OFD lock here nearly all the time, and the next node waits for it.
     Squatted(u32),
 }

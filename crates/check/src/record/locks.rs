@@ -15,6 +15,8 @@ use crate::op::{Answer, Holder, LockFile, Op, RANGE, Range};
 
 const RANGES: u8 = 4;
 const DESCRIPTOR_LIFE: Time = 10 * SECOND;
+/// A throng lasts this long, and then rests as long. Faults begin at any point of that.
+const THRONG: Time = 3 * SECOND / 2;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Mode {
@@ -30,6 +32,7 @@ pub fn programs() -> Vec<Program> {
         contended.map(|file| program(move |site| contend(site, file, 0.1))).into();
     programs.push(program(|site| contend(site, LockFile::Squatted(site.node), 500.0)));
     programs.push(program(|site| contend(site, LockFile::Squatted(site.next_node()), 0.1)));
+    programs.push(program(throng));
     programs.push(program(stand_sentry));
     programs
 }
@@ -50,13 +53,13 @@ fn path(file: LockFile) -> String {
     format!("locks/{file:?}")
 }
 
-fn files_in_use(site: &Site) -> [LockFile; 5] {
-    use LockFile::{Flock, Ofd, Posix, Squatted};
-    [Ofd, Posix, Flock, Squatted(site.node), Squatted(site.next_node())]
+fn files_in_use(site: &Site) -> [LockFile; 6] {
+    use LockFile::{Flock, Ofd, Posix, Squatted, Thronged};
+    [Ofd, Posix, Flock, Thronged, Squatted(site.node), Squatted(site.next_node())]
 }
 
 fn ranges(file: LockFile) -> u8 {
-    if matches!(file, LockFile::Squatted(_)) { 1 } else { RANGES }
+    if matches!(file, LockFile::Squatted(_) | LockFile::Thronged) { 1 } else { RANGES }
 }
 
 pub fn prepare(site: &mut Site) -> Step {
@@ -88,6 +91,22 @@ fn contend(site: &mut Site, name: LockFile, hold_ms: f64) -> Step {
         }
         site.act(Op::Unlock(range), || lock(&file, range, Mode::Unlocked))?;
         site.rest(1.0, 200.0);
+    }
+    Ok(())
+}
+
+/// Increments a counter, in effect, as fast as the lock goes round.
+fn throng(site: &mut Site) -> Step {
+    site.sleep_until(site.now().next_multiple_of(2 * THRONG));
+    let range = Range(LockFile::Thronged, 0);
+    let (file, until) = (open(site, range.0)?, site.now() + THRONG);
+    while site.now() < until && !site.stopping() {
+        site.act(Op::Lock(range), || lock(&file, range, Mode::Exclusive))?;
+        let (old, new) = (read(site, &file, range)?.only().unwrap_or(0), fresh_version());
+        site.act(Op::WriteRange { range, old, new }, || {
+            file.write_all_at(&encode(new, RANGE), offset(range))
+        })?;
+        site.act(Op::Unlock(range), || lock(&file, range, Mode::Unlocked))?;
     }
     Ok(())
 }
@@ -127,7 +146,7 @@ fn lock(file: &File, range: Range, mode: Mode) -> io::Result<()> {
     let command = match range.0 {
         LockFile::Flock => return Ok(rustix::fs::flock(file, flock)?),
         LockFile::Posix => libc::F_SETLKW,
-        LockFile::Ofd | LockFile::Squatted(_) => libc::F_OFD_SETLKW,
+        LockFile::Ofd | LockFile::Thronged | LockFile::Squatted(_) => libc::F_OFD_SETLKW,
     };
     let request = libc::flock {
         l_type: kind as libc::c_short,
