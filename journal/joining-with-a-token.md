@@ -26,7 +26,7 @@ Otherwise a second `join` could found a fresh disk under a number that had alrea
 - We took it that the council's refusal kept a removed node out. Its certificate could still administer and read chunks, so
   the transport now refuses removed numbers too.
 - We took it that checking a connection's role against the certificate was enough to keep workstations in their place. The
-  first long run of `tests/hostile.rs` (seed 3) showed that mounts took recalls from anyone. A forged one with a huge term
+  first long run of `tests/hostile` (seed 3) showed that mounts took recalls from anyone. A forged one with a huge term
   made a mount refuse every later answer from that shard. `Rpc::restrict` closed it. Four more seeds of 1,500 rounds each
   found nothing else.
 - A local cluster's commands used node 0's certificate, which stopped working once node 0 could be removed. They now have

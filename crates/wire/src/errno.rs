@@ -14,7 +14,6 @@ impl Errno {
     pub const AGAIN: Self = Self(libc::EAGAIN);
     pub const BADF: Self = Self(libc::EBADF);
     pub const BUSY: Self = Self(libc::EBUSY);
-    pub const DEADLK: Self = Self(libc::EDEADLK);
     pub const EXIST: Self = Self(libc::EEXIST);
     pub const FBIG: Self = Self(libc::EFBIG);
     pub const INTR: Self = Self(libc::EINTR);
@@ -31,7 +30,6 @@ impl Errno {
     pub const NOTDIR: Self = Self(libc::ENOTDIR);
     pub const NOTEMPTY: Self = Self(libc::ENOTEMPTY);
     pub const NOTSUP: Self = Self(libc::EOPNOTSUPP);
-    pub const NXIO: Self = Self(libc::ENXIO);
     pub const PERM: Self = Self(libc::EPERM);
     pub const RANGE: Self = Self(libc::ERANGE);
     pub const STALE: Self = Self(libc::ESTALE);

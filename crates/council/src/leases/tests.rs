@@ -1,3 +1,5 @@
+//! Windows, leases and settling, with no cluster around them.
+
 use baton_wire::map::{MapChange, SessionInfo};
 
 use super::*;
