@@ -7,8 +7,8 @@ and the leader were both healthy and in touch with the council.
 **Options.** The leader counts recalls that fail, which says nothing of a mount that holds no token. Or mounts complain to the
 council, which helps only when they are many. Or the mount sends the request itself through another member of the shard.
 
-**Choice.** The last. One mount is served at the price of a hop, and the leader can count those that come that way. They get
-no tokens, since recalls would not reach them. When a quarter of the mounts have done so for 2 s, the node hands over all its
+**Choice.** The last. One mount is served at the price of a hop, and the leader can count those that come that way. At first
+they got no tokens, since recalls would not reach them. When a quarter of the mounts have done so for 2 s, the node hands over all its
 shards and declines to lead for a minute; without that, the council's preference would bring them straight back.
 
 **Wrong first version.** A detour was kept for 5 s. So a leader that merely stalled for a second sent every mount round it,
@@ -26,4 +26,13 @@ Sharing the mount's code would have brought along its probes, which exist becaus
 
 **Choice.** After one silent attempt, a leader makes each call twice at once: directly, and through a member of its own shard
 (`shard/src/relay.rs`). It stops when the direct answer comes first. All of these calls could already arrive twice, so there is
-nothing to probe and no timer. A cut costs 0.6 s once. Read tokens need no relay: the council revokes them.
+nothing to probe and no timer. A cut costs 0.6 s once.
+
+## Tokens on a detour
+
+**Wrong guess.** We thought that read tokens needed no relay, since the council can revoke them, and that a mount could do without
+for the length of a cut. No call failed that way. But every step of every path then cost that mount a relayed round trip, and on a full machine its
+render tasks queued for up to 32 s while the median stayed at 0.2 s.
+
+**Choice.** Read recalls take the relay too, and a request that comes by a detour is granted what any other would be. It also tells the leader
+to use a relay for that mount from the first recall on. If neither path gets through, the council revokes as before.

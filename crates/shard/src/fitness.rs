@@ -8,7 +8,7 @@ use std::{
 
 use baton_host::{Host, Map, Space, Time};
 use baton_rpc::MapWatch;
-use baton_wire::{NodeId, timing::HOLD};
+use baton_wire::NodeId;
 
 /// A mount counts as out of reach once it has taken detours for this long, with no longer gap.
 const DETOUR_COUNTS: Duration = Duration::from_secs(2);
@@ -46,11 +46,6 @@ impl Fitness {
     /// A log that cannot be written takes its node out of service, so nothing may grow any more.
     pub fn is_cramped(&self) -> bool {
         self.is_cramped.get()
-    }
-
-    /// Whether a request of this mount's that is being answered now may have come by a detour.
-    pub fn is_detouring(&self, mount: NodeId, now: Time) -> bool {
-        self.detours.borrow().get(&mount).is_some_and(|(_, last)| now - *last < HOLD)
     }
 
     /// One of so many `mounts` has sent a request through another node.

@@ -11,7 +11,7 @@ use baton_wire::{Address, Call, NodeId, Role, ShardId, timing::HOLD};
 use serde::{Deserialize, Serialize};
 
 /// Whoever is called answers within [`HOLD`], so silence for this long means that it is not there.
-pub const ATTEMPT: Duration = HOLD.saturating_mul(2);
+const ATTEMPT: Duration = HOLD.saturating_mul(2);
 
 /// Asks a shard role to make this call, and to pass back the reply if one comes.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +72,13 @@ impl Routes {
             self.choose_relay(peer);
         }
         reply
+    }
+
+    /// Spares the next call its silent attempt.
+    pub fn expect_cut(&self, peer: Address) {
+        if !self.relays.borrow().contains_key(&peer) {
+            self.choose_relay(peer);
+        }
     }
 
     /// Takes the shard's own members in turn, since a leader is in touch with most of them.

@@ -12,7 +12,7 @@ use baton_wire::{
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Doubt, Header, Refusal, ResignShards, Submit},
     timing::HOLD,
-    token::RecallWrite,
+    token::{Recall, RecallWrite},
 };
 use futures::future::join_all;
 
@@ -119,6 +119,7 @@ impl ShardRole {
         relay::serve::<Propose>(&rpc);
         relay::serve::<Finish>(&rpc);
         relay::serve::<Resolve>(&rpc);
+        relay::serve::<Recall>(&rpc);
         relay::serve::<RecallWrite>(&rpc);
 
         self.around.rpc.serve(move |from, detour: Detour| {

@@ -305,7 +305,7 @@ pub struct Condemn {
 call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);
 
 /// A mount that cannot reach a leader sends this to another member of the shard, which passes it
-/// on. The leader grants no token that way, since its recalls would not get through either.
+/// on. The leader's recalls then take a detour too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Detour {
     pub leader: NodeId,

@@ -40,7 +40,7 @@ impl<'a> Report<'a> {
             leader,
             records: leader.records(),
             session,
-            may_grant: may_grant && !leader.fitness.is_detouring(session.node, now),
+            may_grant,
             heeds_heat: true,
             follows_unsent: false,
             serial: leader.tokens.borrow_mut().next_serial(),

@@ -16,10 +16,7 @@ use baton_wire::{
 };
 
 use super::{Leader, tokens::Sender};
-use crate::{
-    relay::ATTEMPT,
-    state::{Command, draft::Footprint, inode::Writer},
-};
+use crate::state::{Command, draft::Footprint, inode::Writer};
 
 /// How long a mount may work on a recall before the council is asked to void its tokens.
 const WORKING_MAX: Duration = Duration::from_secs(3);
@@ -159,12 +156,9 @@ impl Leader {
                 self.revoke(session, recall.stamp.serial);
                 std::future::pending().await
             };
-            match race(self.rpc.call(session.node, recall, ATTEMPT), give_up_early)
-                .await
-                .into_inner()
-            {
-                Ok(Progress::Done { expiry }) => return self.know_expiry(expiry).await,
-                Ok(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}
+            match race(self.routes.call(session.node, recall), give_up_early).await.into_inner() {
+                Some(Progress::Done { expiry }) => return self.know_expiry(expiry).await,
+                Some(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}
                 _ => self.revoke(session, recall.stamp.serial),
             }
             self.host().sleep_until(pause).await;

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use baton_wire::{
-    NodeId,
+    Address, NodeId, Role,
     council::ReportSeats,
     map::Standing,
     shard::{Answer, Detour, Refusal, Request},
@@ -22,6 +22,7 @@ impl Leader {
     pub async fn detour(self: Rc<Self>, detour: Detour) -> Result<Answer, Refusal> {
         let (mount, mounts) = (detour.request.header().session.node, self.map.get().sessions.len());
         self.fitness.note_detour(mount, mounts, self.host().now());
+        self.routes.expect_cut(Address { node: mount, role: Role::Mount });
         match detour.request {
             Request::Ask(ask) => self.ask(ask).await,
             Request::Submit(submit) => self.submit(submit).await,

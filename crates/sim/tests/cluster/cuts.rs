@@ -115,6 +115,28 @@ fn a_writer_that_its_leader_cannot_reach_is_recalled_and_loses_nothing() {
 }
 
 #[test]
+fn a_mount_that_its_leader_cannot_reach_goes_on_caching() {
+    for is_one_way in [false, true] {
+        play(async |s| {
+            let leader = s.leader_of(ROOT).await;
+            match is_one_way {
+                true => s.world.partition_one_way(&[A], &[leader]),
+                false => s.world.partition(&[A], &[leader]),
+            }
+            let ino = s.quiet_file("f", text("old")).await;
+            assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(Some(ino)));
+            let asked = s.world.now();
+            assert_eq!(s.a.get(ino).await.unwrap(), b"old");
+            assert!(s.world.now() - asked < MILLI / 100, "it had to ask");
+
+            s.within(100 * MILLI, s.b.remove(ROOT, &name("f"), false)).await.unwrap();
+            assert_eq!(s.a.lookup(ROOT, &name("f")).await, Ok(None));
+            assert_eq!(s.map().await.sessions[&A].revocations, 0);
+        });
+    }
+}
+
+#[test]
 fn waiting_behind_other_files_on_slow_disks_loses_nothing() {
     const FILES: usize = 5000;
     play_once(0, async |s| {
