@@ -78,7 +78,8 @@ impl Fetcher {
             let is_final = round.unheard.is_empty() && !round.is_behind;
             let left = started + if is_final { MENDING_TIME } else { PATIENCE } - self.now();
             if left.is_zero() {
-                tracing::error!(chunk = ?blocks.chunk, ?round, "found no good copy of a chunk");
+                // Nobody may be waiting for it, and whoever is may find that it has been replaced.
+                tracing::debug!(chunk = ?blocks.chunk, ?round, "found no good copy of a chunk");
                 return Err(ReadError::Unavailable);
             }
             if round.is_behind {

@@ -7,6 +7,7 @@ use baton_wire::{
     Errno, Ino,
     fs::{Attr, Data, Kind, Layout},
     shard::Query,
+    timing::HOLD,
     token::Token,
 };
 use bytes::Bytes;
@@ -57,11 +58,19 @@ impl Client {
                     failed_version = Some(attr.content_version);
                     self.0.cache.borrow_mut().shard(ino.shard()).void(&[Token::Inode(ino)]);
                 }
+                // A store that is out of reach cannot confirm that.
+                Err(ReadError::Unavailable) if self.is_replaced(&attr).await => {}
                 Err(_) => break,
             }
         }
         tracing::error!(%ino, offset, "EIO: no store could supply a good copy of a chunk");
         Err(Errno::IO)
+    }
+
+    /// It is asked when the caller's patience has run out already, so it does not wait long.
+    async fn is_replaced(&self, old: &Attr) -> bool {
+        let now = self.0.host.timeout(HOLD, self.stat(old.ino)).await;
+        matches!(now, Ok(Ok(attr)) if attr.content_version != old.content_version)
     }
 
     /// The committed attributes, and the size and extents with the buffered writes laid over them.

@@ -1,10 +1,13 @@
 //! One link is cut, one kind of message is lost or the disks crawl, and nobody gets an error for it.
 
+use std::{cell::Cell, rc::Rc};
+
 use baton_sim::name;
 use baton_wire::{
     Errno, Ino, NodeId, Role,
     fs::{Kind, RenameMode},
     shard::{Answer, Detour, Refusal, Submit},
+    store::ReadBlocks,
     timing::{CUT_OFF, PATIENCE},
 };
 use baton_world::{DiskFaults, Envelope, Verdict};
@@ -134,6 +137,29 @@ fn a_mount_that_its_leader_cannot_reach_goes_on_caching() {
             assert_eq!(s.map().await.sessions[&A].revocations, 0);
         });
     }
+}
+
+#[test]
+fn a_read_outlives_its_chunk_although_one_store_cannot_say_that_it_has_gone() {
+    play(async |s| {
+        let ino = s.quiet_file("f", big(1)).await;
+        let (first, is_late) = (Cell::new(None), Rc::new(Cell::new(true)));
+        let is_still_late = is_late.clone();
+        s.intercept(Verdict::Drop, move |packet| {
+            let Some(read) = packet.request::<ReadBlocks>() else { return false };
+            let (chunk, store) = first.get().unwrap_or((read.blocks.chunk, packet.to.node));
+            first.set(Some((chunk, store)));
+            read.blocks.chunk == chunk && (is_still_late.get() || packet.to.node == store)
+        });
+        let replace = async {
+            s.world.sleep(100 * MILLI).await;
+            let handle = s.b.open(ino, true).await.unwrap();
+            s.b.write(ino, handle, 0, big(2)).await.and(s.b.close(handle).await).unwrap();
+            s.world.sleep(5 * SECOND).await;
+            is_late.set(false);
+        };
+        assert_eq!(join(s.a.get(ino), replace).await.0.unwrap(), big(2));
+    });
 }
 
 #[test]
