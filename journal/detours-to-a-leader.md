@@ -36,3 +36,6 @@ render tasks queued for up to 32 s while the median stayed at 0.2 s.
 
 **Choice.** Read recalls take the relay too, and a request that comes by a detour is granted what any other would be. It also tells the leader
 to use a relay for that mount from the first recall on. If neither path gets through, the council revokes as before.
+
+**What it bought.** `baton check run cut-link`, old and new side by side, in unoptimised builds on a machine with several times more work than cores: the
+slowest task took 39 and 23 s before, and 18 and 14 s after. So it helps, but a machine that is full before the cut still falls behind during it.
