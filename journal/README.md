@@ -45,7 +45,7 @@ their subject lines.
 - [Reads without a quorum](reads-without-a-quorum.md), and [three syncs a commit](three-syncs-a-commit.md)
 - [What a commit costs](what-a-commit-costs.md)
 - [Where a task's time goes](where-a-task-waits.md), and [fetching in pauses](fetching-in-pauses.md)
-- [Following the caller](following-the-caller.md), and [wake-ups: what did not help](wake-ups.md)
+- [Following the caller](following-the-caller.md), [standing aside for it](standing-aside.md), and [wake-ups: what did not help](wake-ups.md)
 - [The first touch of memory](first-touch-of-memory.md), and [hedging and caches](hedging-and-caches.md)
 - [Does space come back on real disks?](space-comes-back.md)
 - [Why large writes stalled after a render](stalled-streams.md)

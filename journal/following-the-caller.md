@@ -40,6 +40,8 @@ That table flatters the change. Its first row was also the first run on a fresh 
 busy host, following made no difference that we could see (p50 203 ms with it, 191 without). So the gain is clear on the toy
 server. End to end it later showed [only with every core busy](where-a-task-waits.md), where it is worth about a tenth.
 
+We found the reason later: [the scheduler moves the caller away](standing-aside.md).
+
 **Limits.** It does nothing for several busy threads on one mount, whose requests interleave.
 
 **A bug found by the same counting.** One mount made 3,200 lookups a task instead of 1,100. It held the root's listing but

@@ -1,7 +1,8 @@
 //! Running on the caller's CPU while one thread makes requests in quick succession.
 //!
 //! A request between two CPUs wakes each from idle once, which costs ten times as much as serving
-//! it. On one CPU it is two context switches. This affects speed, never answers.
+//! it. On one CPU it is two context switches. If the scheduler then moves the caller away from us,
+//! we [stand aside](aside) for it. This affects speed, never answers.
 
 use std::{
     cell::{Cell, RefCell},
@@ -13,7 +14,10 @@ use std::{
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::kernel::request::{Op, Request};
+use crate::kernel::{
+    aside,
+    request::{Op, Request},
+};
 
 /// A thread is followed once it has made this many requests with no other thread's between them.
 const STREAK_MIN: u32 = 8;
@@ -23,6 +27,9 @@ const LOOK_EVERY: u32 = 16;
 const GAP_MAX: Duration = Duration::from_millis(1);
 /// From this size on, copying in parallel with the caller is worth more than the wake-ups.
 const BULK: u32 = 256 * 1024;
+/// A request that is read this soon after we get the CPU back was waiting for us.
+const AT_ONCE: Duration = Duration::from_micros(100);
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 /// The field of `/proc/PID/stat` that names the CPU, counting from the one after the command.
 const PROCESSOR_FIELD: usize = 36;
 
@@ -36,6 +43,10 @@ pub struct Follower {
     /// The caller's `/proc/PID/stat`.
     status: RefCell<Option<(u32, File)>>,
     pinned_to: Cell<Option<usize>>,
+    /// Callers leave the CPU that we join them on, so there are idle ones, and we must stand aside.
+    is_shunned: Cell<bool>,
+    /// Until then we do not: it would give the CPU to a third thread.
+    crowded_until: Cell<Option<Instant>>,
 }
 
 impl Follower {
@@ -43,6 +54,11 @@ impl Follower {
     pub fn arrived(self: &Rc<Self>, request: &Request, op: &Op, now: Instant) {
         if request.pid == 0 || matches!(op, Op::Forget(_) | Op::Release { .. }) {
             return;
+        }
+        if aside::take_rescue().is_some_and(|back_at| now - back_at < AT_ONCE) {
+            // This request was waiting while some other thread had the CPU.
+            self.is_shunned.set(false);
+            self.crowded_until.set(Some(now + CROWDED_FOR));
         }
         let is_bulk = matches!(op, Op::Read(io) | Op::Write(io, _) if io.size >= BULK);
         let is_late = self.last_active.replace(Some(now)).is_none_or(|last| now - last > GAP_MAX);
@@ -55,7 +71,7 @@ impl Follower {
         if self.streak.get() >= STREAK_MIN {
             match self.next_look.get().checked_sub(1) {
                 Some(left) => self.next_look.set(left),
-                None => self.join_caller(),
+                None => self.join_caller(now),
             }
         }
     }
@@ -68,7 +84,7 @@ impl Follower {
         self.last_active.set(Some(Instant::now()));
     }
 
-    fn join_caller(self: &Rc<Self>) {
+    fn join_caller(self: &Rc<Self>, now: Instant) {
         self.next_look.set(LOOK_EVERY);
         let Some(cpu) = self.callers_cpu().filter(|cpu| Some(*cpu) != self.pinned_to.get()) else {
             return;
@@ -79,6 +95,10 @@ impl Follower {
         }
         let mut only = CpuSet::new();
         only.set(cpu);
+        if self.pinned_to.get().is_some() && self.crowded_until.get().is_none_or(|end| end < now) {
+            self.is_shunned.set(true);
+        }
+        aside::want(self.is_shunned.get());
         if sched_setaffinity(None, &only).is_ok() && self.pinned_to.replace(Some(cpu)).is_none() {
             tokio::task::spawn_local(self.clone().unpin_when_quiet());
         }
@@ -107,6 +127,7 @@ impl Follower {
 
     fn unpin(&self) {
         if self.pinned_to.take().is_some() {
+            aside::want(false);
             run_anywhere();
         }
     }

@@ -1,6 +1,7 @@
 //! The `/dev/fuse` protocol: mounting, requests, replies and notifications.
 
 pub mod abi;
+pub mod aside;
 pub mod caller;
 pub mod connection;
 pub mod convert;

@@ -14,6 +14,7 @@ use zerocopy::IntoBytes;
 
 use super::{
     abi::{self, flag, notify},
+    aside,
     request::Node,
 };
 
@@ -34,11 +35,11 @@ impl Device {
     }
 
     pub fn reply(&self, unique: u64, body: &[u8]) {
-        report(self.send(unique, 0, [body, &[]]));
+        report(aside::for_reply(|| self.send(unique, 0, [body, &[]])));
     }
 
     pub fn fail(&self, unique: u64, error: Errno) {
-        report(self.send(unique, -error.0, [&[], &[]]));
+        report(aside::for_reply(|| self.send(unique, -error.0, [&[], &[]])));
     }
 
     pub fn reply_in_parts(&self, unique: u64, parts: &[impl AsRef<[u8]>]) {
@@ -49,7 +50,8 @@ impl Device {
         let len = HEADER_LEN + parts.iter().map(|part| part.as_ref().len()).sum::<usize>();
         let header = abi::OutHeader { len: len as u32, error: 0, unique };
         let parts = std::iter::once(header.as_bytes()).chain(parts.iter().map(AsRef::as_ref));
-        report(rustix::io::writev(self, &parts.map(IoSlice::new).collect::<Vec<_>>()).map(drop));
+        let parts: Vec<_> = parts.map(IoSlice::new).collect();
+        report(aside::for_reply(|| rustix::io::writev(self, &parts)).map(drop));
     }
 
     /// Makes the kernel ask again for attributes, and discard the replies that are on their way.

@@ -20,7 +20,7 @@ use rustix::io::Errno as OsError;
 use zerocopy::IntoBytes;
 
 use super::{
-    abi,
+    abi, aside,
     device::{self, Device},
 };
 
@@ -100,11 +100,14 @@ impl Guard {
             libc::iovec { iov_base: after_length.as_ptr() as _, iov_len: after_length.len() },
             libc::iovec { iov_base: body.as_ptr() as _, iov_len: body.len() },
         ];
-        // SAFETY: all three parts outlive the call, which only reads them.
-        if unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as i32) } >= 0 {
-            return true;
-        }
-        let error = OsError::from_io_error(&io::Error::last_os_error()).unwrap_or(OsError::IO);
+        let failure = aside::for_reply(|| {
+            // SAFETY: all three parts outlive the call, which only reads them.
+            let len =
+                unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as i32) };
+            (len < 0).then(io::Error::last_os_error)
+        });
+        let Some(failure) = failure else { return true };
+        let error = OsError::from_io_error(&failure).unwrap_or(OsError::IO);
         if error != OsError::INVAL {
             device::report(Err(error));
         }
