@@ -75,6 +75,8 @@ impl Client {
         if !file.buffer.borrow_mut().as_mut().is_some_and(|buffer| buffer.set_times(times)) {
             return Ok(false);
         }
+        // Another write would undo them, so none is likely, and the token may as well go back too.
+        self.give_back(&file);
         self.drain(&file).await?;
         if file.losses() > losses { Err(Errno::IO) } else { Ok(true) }
     }
