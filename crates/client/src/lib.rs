@@ -23,6 +23,7 @@ mod handoff;
 mod handover;
 mod kernel;
 mod line;
+mod listing;
 mod locks;
 mod names;
 mod patience;
@@ -42,12 +43,13 @@ use std::{
 use baton_chunks::Chunks;
 use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
-use baton_wire::{Errno, ShardId, activity::ShardTraffic, council::Usage, token::Token};
+use baton_wire::{Errno, Ino, ShardId, activity::ShardTraffic, council::Usage, token::Token};
 
 pub use files::{Access, Handle};
 pub use handover::{Handover, OpenHandle, Stake};
 pub use kernel::{Kernel, NoKernel};
-pub use names::{Expected, Listing};
+pub use listing::Listing;
+pub use names::Expected;
 
 type Result<T> = std::result::Result<T, Errno>;
 
@@ -92,6 +94,7 @@ struct Mount {
     channels: RefCell<Map<ShardId, Rc<request::Channel>>>,
     bypasses: RefCell<Map<ShardId, detour::Bypass>>,
     cache: RefCell<cache::Cache>,
+    scans: RefCell<Map<Ino, listing::Scan>>,
 
     /// The two names of each rename in flight.
     renames: RefCell<Vec<[Token; 2]>>,
@@ -124,6 +127,7 @@ impl Client {
             channels: RefCell::default(),
             bypasses: RefCell::default(),
             cache: RefCell::default(),
+            scans: RefCell::default(),
             renames: RefCell::default(),
             files: RefCell::default(),
             waiters: RefCell::default(),

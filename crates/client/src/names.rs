@@ -1,4 +1,4 @@
-//! Looking up, listing, making, removing and renaming names.
+//! Looking up, making, removing and renaming names.
 
 use baton_host::Time;
 use baton_wire::{
@@ -7,25 +7,14 @@ use baton_wire::{
     shard::{Answer, Change, Detail, Query},
     token::{Token, WriteToken},
 };
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Access, Client, Handle, Result,
-    request::{Abandoned, Pending, attr_of, unexpected},
+    request::{Abandoned, Pending, unexpected},
 };
 
 /// How often a lookup starts again because the inode went between finding and reading it.
 const LOOKUP_TRIES: usize = 16;
-
-/// Part of a directory at one instant, in the order of [`Name::cookie`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listing {
-    pub entries: Vec<(Name, Entry)>,
-    /// No entry follows these.
-    pub last: bool,
-    pub parent: Ino,
-}
 
 /// What the caller takes a rename's names to mean. If that is wrong, the rename gives `ESTALE`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,36 +82,11 @@ impl Client {
         };
         let binding = answer.facts.names.iter().find(|binding| binding.name == *name);
         let entry = binding.ok_or_else(|| unexpected(&answer))?.entry;
+        entry.inspect(|_| self.catch_up_after(dir, name));
         let view = answer.facts.views.iter().find(|v| entry.is_some_and(|e| e.ino == v.attr.ino));
         // One of our own commits may have overtaken the answer, and taken its buffer with it.
         let view = view.filter(|v| v.attr.kind != Kind::File || commits == self.0.commits.get());
         Ok((entry, view.map(|view| self.with_unsaved(view.attr, None))))
-    }
-
-    /// A directory's whole listing, if it is cached and no longer than this.
-    pub fn cached_entries(&self, dir: Ino, most: usize) -> Option<Vec<(Name, Entry)>> {
-        self.cached(dir, |inode| {
-            let entries = inode.entries.as_ref().filter(|entries| entries.len() <= most)?;
-            Some(entries.iter().map(|((_, name), entry)| (name.clone(), *entry)).collect())
-        })
-    }
-
-    /// The entries whose cookies exceed `after`.
-    pub async fn list(&self, dir: Ino, after: u64) -> Result<Listing> {
-        let cached = self.cached(dir, |inode| {
-            let first = (after.saturating_add(1), Name(Bytes::new()));
-            let entries = inode.entries.as_ref()?.range(first..);
-            let entries = entries.map(|((_, name), entry)| (name.clone(), *entry)).collect();
-            Some(Listing { entries, last: true, parent: inode.attr.parent })
-        });
-        if let Some(listing) = cached {
-            return Ok(listing);
-        }
-        let mut answer = self.ask(dir.shard(), Query::List { dir, after }).await?;
-        let parent = attr_of(&answer, dir)?.parent;
-        let page = answer.facts.page.take().ok_or_else(|| unexpected(&answer))?;
-        let entries = page.entries.into_iter().map(|listed| (listed.name, listed.entry)).collect();
-        Ok(Listing { entries, last: page.last, parent })
     }
 
     /// Makes a directory, symlink or special file, or a file that is not to be opened.

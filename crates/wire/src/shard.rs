@@ -70,8 +70,9 @@ pub enum Query {
     /// Recalls another session's write token, then gives a view whose layout starts at `offset`
     /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
     Read { ino: Ino, offset: u64, len: u64 },
-    /// Gives the [`Facts::page`] of entries whose cookies exceed `after`.
-    List { dir: Ino, after: u64 },
+    /// Gives the [`Facts::page`] of entries whose cookies exceed `after`. Unless it is to have
+    /// `names_only`, their tokens and views come too.
+    List { dir: Ino, after: u64, names_only: bool },
     /// Gives the inode's view and [`Detail::Xattrs`].
     Xattrs { ino: Ino },
     /// Gives [`Detail::Conflict`], once the tickets in `after` have left the queue.

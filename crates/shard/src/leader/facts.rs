@@ -25,6 +25,8 @@ pub struct Report<'a> {
     pub heeds_heat: bool,
     /// An earlier report for this request was thrown away, so the session lacks what that granted.
     pub follows_unsent: bool,
+    /// A page is to grant nothing for its entries.
+    pub names_only: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -43,6 +45,7 @@ impl<'a> Report<'a> {
             may_grant,
             heeds_heat: true,
             follows_unsent: false,
+            names_only: false,
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,
@@ -111,6 +114,10 @@ impl<'a> Report<'a> {
         let may_omit = dir.parts > limit as u64 && !self.follows_unsent;
         let mut entries = Vec::with_capacity(found.len());
         for (name, entry) in found {
+            if self.names_only {
+                entries.push(Listed { name, entry, granted: false });
+                continue;
+            }
             let tokens = [Token::Name(dir.attr.ino, name.clone()), Token::Inode(entry.ino)];
             let [has_name, has_view] = tokens.map(|token| may_omit && self.holds(&token));
             let granted = !has_name && self.grant_name(dir, &name);

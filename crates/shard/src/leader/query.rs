@@ -206,7 +206,10 @@ fn fill(report: &mut Report, draft: &mut Draft, query: &Query) -> Result<Detail,
     let records = draft.records;
     match *query {
         Query::Lookup { dir, ref name, whole } => look_up(report, draft, dir, name, whole)?,
-        Query::List { dir, after } => report.page(draft.load(dir)?, after, PAGE_ENTRIES),
+        Query::List { dir, after, names_only } => {
+            report.names_only = names_only;
+            report.page(draft.load(dir)?, after, PAGE_ENTRIES);
+        }
         Query::Read { ino, offset, len } => report.view_for_read(draft.load(ino)?, offset, len),
         Query::Stat { ino } => report.view(draft.load(ino)?),
         Query::Enter { dir } => match draft.load(dir)? {

@@ -322,7 +322,12 @@ impl Mount {
     pub async fn list(&self, dir: Ino) -> BTreeMap<Name, Entry> {
         let (mut entries, mut after) = (BTreeMap::new(), 0);
         loop {
-            let page = self.ask(dir, Query::List { dir, after }).await.facts.page.unwrap();
+            let page = self
+                .ask(dir, Query::List { dir, after, names_only: false })
+                .await
+                .facts
+                .page
+                .unwrap();
             after = page.entries.last().map_or(after, |listed| listed.name.cookie());
             entries.extend(page.entries.into_iter().map(|listed| (listed.name, listed.entry)));
             if page.last {

@@ -215,3 +215,29 @@ fn listing_a_large_directory_brings_its_attributes_to_every_mount_the_leaders_to
         }
     });
 }
+
+#[test]
+fn a_large_directory_is_listed_again_by_names_alone_and_still_shows_every_change() {
+    play_once(0, async |stage| {
+        let (dir, count) = (stage.far_directory().await, 3 * PAGE_ENTRIES);
+        let names: Vec<_> = (0..count).map(|number| name(&number.to_string())).collect();
+        let made = names.iter().map(|name| stage.a.make(dir, name, Kind::File, 0));
+        futures::future::try_join_all(made).await.unwrap();
+        stage.b.list(dir).await.unwrap();
+        let bare_pages = Rc::new(RefCell::new(0));
+        let counter = bare_pages.clone();
+        stage.world.set_filter(move |packet| {
+            let query = packet.request::<Ask>().map(|ask| ask.query);
+            let is_bare = matches!(query, Some(Query::List { names_only: true, .. }));
+            *counter.borrow_mut() += u64::from(is_bare);
+            Verdict::Pass
+        });
+        for old in names.iter().step_by(100) {
+            stage.a.put(dir, &name("new"), 0, text("x")).await.unwrap();
+            stage.a.rename((dir, &name("new")), (dir, old), RenameMode::Replace).await.unwrap();
+        }
+        let entries = stage.b.list(dir).await.unwrap();
+        assert_eq!(bare_pages.take(), 2);
+        assert_eq!(entries, stage.c.list(dir).await.unwrap());
+    });
+}
