@@ -30,7 +30,7 @@ create itself finds out. We do this only for `O_EXCL`: without it, a caller who 
 Three things made `ls -l` slow beside a writer, and none was the listing itself.
 
 - After any recall in a directory, none of its names got a lifetime, so each `stat` was a request. Now a name whose inode has
-  not changed for five seconds gets one, until such a name is itself recalled.
+  not changed for five seconds gets one, until such a name is itself recalled. ([Later](wider-workloads.md), young names too.)
 - Every page carried the attributes of all its entries again. Now it leaves out those whose tokens the mount has.
 - With `READDIRPLUS_AUTO` the kernel asks for attributes only once it has seen a `stat`, and `ls` reads all names first. It is off.
 

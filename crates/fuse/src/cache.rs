@@ -22,6 +22,7 @@ mod recall;
 mod renewal;
 mod renewer;
 mod retries;
+mod unrest;
 mod victims;
 
 use std::{

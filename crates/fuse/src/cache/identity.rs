@@ -103,7 +103,7 @@ impl Caches {
 
     /// Call it before answering any change to a name. The kernel updates only the id that it used.
     pub fn changed_name(self: &Rc<Self>, (dir, name): (Node, &Name)) {
-        self.names.borrow_mut().stop_renewing(dir);
+        self.names.borrow_mut().changed_here(dir, self.host.now());
         let own = self.own_node(self.ino_of(dir));
         if own == dir {
             return;

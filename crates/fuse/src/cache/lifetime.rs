@@ -79,7 +79,7 @@ impl Lifetimes<'_> {
     ) -> Duration {
         let entry = attr.map(|attr| Entry { ino: attr.ino, kind: attr.kind });
         let age = |attr: &Attr| self.date.secs.saturating_sub(attr.ctime.secs).max(0) as u64;
-        let unchanged_for = Duration::from_secs(attr.map_or(0, age));
+        let unchanged_for = attr.map(age).map(Duration::from_secs);
         let mut names = self.caches.names.borrow_mut();
         // A name that is missed for the first time is most likely about to be created.
         let worthwhile = (entry.is_some() || names.was_sought(dir, name))

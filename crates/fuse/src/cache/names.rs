@@ -1,18 +1,13 @@
 //! The names whose lifetimes may be running in the kernel. This is bookkeeping alone, with no I/O.
-//!
-//! Dropping a name needs its directory's lock, which a local change holds while it waits for the
-//! shard. So names that are likely to be recalled get no lifetime in the first place.
 
 use std::time::Duration;
 
 use baton_host::{Map, Set, Time};
 use baton_wire::fs::{Entry, Name};
 
-use super::{AFTERLIFE, WAKE_MARGIN, nodes};
+use super::{AFTERLIFE, WAKE_MARGIN, nodes, unrest::Unrest};
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
-/// How long after a recall a directory's names go without lifetimes.
-const COOL_DOWN: Duration = Duration::from_secs(5);
 /// How many names are remembered as sought, at most.
 const SOUGHT_MAX: usize = 1 << 17;
 /// A lookup this long after a directory's first is a second visit.
@@ -46,9 +41,7 @@ pub struct Directory {
     pub leases: Map<Name, Lease>,
     /// The latest [`Lease::absent_until`] among them, or later.
     absent_until: Time,
-    hot_until: Time,
-    /// Until when even its old names are not to be trusted to stay.
-    restless_until: Time,
+    unrest: Unrest,
     /// When a program first and last looked a name up here.
     visits: Option<(Time, Time)>,
     /// Until when its lifetimes are to be renewed, and when those of the last renewal end.
@@ -78,7 +71,7 @@ impl Directory {
     }
 
     pub fn is_renewed(&self, now: Time) -> bool {
-        self.renew_until > now && self.hot_until <= now
+        self.renew_until > now && !self.unrest.is_hot(now)
     }
 }
 
@@ -102,27 +95,20 @@ impl Default for Names {
 }
 
 impl Names {
-    fn is_hot(&self, dir: Node, now: Time) -> bool {
-        self.directories.get(&dir).is_some_and(|directory| directory.hot_until > now)
-    }
-
-    /// Whether a name is likely to be recalled. In a directory that is being added to, most are not:
-    /// those whose inodes have not changed for this long.
-    pub fn is_at_risk(&self, dir: Node, unchanged_for: Duration, now: Time) -> bool {
-        self.directories.get(&dir).is_some_and(|directory| {
-            directory.restless_until > now || directory.hot_until > now && unchanged_for < COOL_DOWN
+    /// Whether a name is likely to be recalled. `unchanged_for` is its inode's age, if it has one.
+    pub fn is_at_risk(&self, dir: Node, unchanged_for: Option<Duration>, now: Time) -> bool {
+        self.directories.get(&dir).is_some_and(|Directory { unrest, .. }| match unchanged_for {
+            Some(age) => unrest.threatens_name(age, now),
+            None => unrest.threatens_absence(now),
         })
     }
 
     /// One name is recalled. Gives its lease.
     pub fn recalled_name(&mut self, dir: Node, name: &Name, now: Time) -> Option<Lease> {
-        let was_hot = self.is_hot(dir, now);
-        let directory = self.recalled(dir, now);
-        let lease = directory.leases.remove(name)?;
-        if was_hot && lease.entry.is_some() {
-            directory.restless_until = directory.hot_until;
-        }
-        Some(lease)
+        let directory = self.directories.entry(dir).or_default();
+        let lease = directory.leases.remove(name);
+        directory.unrest.recalled_name(lease.is_some_and(|lease| lease.entry.is_some()), now);
+        lease
     }
 
     pub fn is_barred(&self, dir: Node) -> bool {
@@ -141,7 +127,7 @@ impl Names {
 
     pub fn recalled(&mut self, dir: Node, now: Time) -> &mut Directory {
         let directory = self.directories.entry(dir).or_default();
-        directory.hot_until = now + COOL_DOWN;
+        directory.unrest.recalled(now);
         directory
     }
 
@@ -186,10 +172,10 @@ impl Names {
     }
 
     /// This mount is changing the directory, and so holds its lock much of the time.
-    pub fn stop_renewing(&mut self, dir: Node) {
-        if let Some(directory) = self.directories.get_mut(&dir) {
-            (directory.visits, directory.renew_until) = Default::default();
-        }
+    pub fn changed_here(&mut self, dir: Node, now: Time) {
+        let directory = self.directories.entry(dir).or_default();
+        (directory.visits, directory.renew_until) = Default::default();
+        directory.unrest.changed_here(now);
     }
 
     pub fn handed(&mut self, thread: u32, place: (Node, &Name), now: Time) {
@@ -253,7 +239,7 @@ impl Names {
             !directory.leases.is_empty()
                 || directory.evictions > 0
                 || directory.closures > 0
-                || directory.hot_until > now
+                || !directory.unrest.is_forgotten(now)
                 || directory.visits.is_some()
         });
     }
@@ -266,7 +252,7 @@ fn fingerprint(dir: Node, name: &Name) -> (usize, u32) {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::unrest::COOL_DOWN, *};
 
     #[test]
     fn only_a_directory_that_is_revisited_is_renewed_and_only_for_a_while() {
@@ -305,26 +291,14 @@ mod tests {
     }
 
     #[test]
-    fn old_names_in_a_busy_directory_are_trusted_until_one_of_them_is_recalled() {
-        let (mut names, [a, b]) = (Names::default(), [b"a", b"b"].map(|n| Name::new(n).unwrap()));
-        let at_risk = |names: &Names, age| names.is_at_risk(Node(2), age, Time(0));
-        let entry = Some(Entry { ino: baton_wire::Ino(7), kind: baton_wire::fs::Kind::File });
-        names.record(Node(2), &a, Lease { entry, ..Lease::default() });
-        names.recalled_name(Node(2), &b, Time(0));
-        assert!(at_risk(&names, Duration::ZERO) && !at_risk(&names, COOL_DOWN));
-        names.recalled_name(Node(2), &a, Time(0));
-        assert!(at_risk(&names, COOL_DOWN));
-    }
-
-    #[test]
     fn a_directory_is_forgotten_once_it_has_cooled_and_its_lifetimes_are_over() {
         let (mut names, start) = (Names::default(), Time(0));
         let lease = Lease { until: start + COOL_DOWN, ..Lease::default() };
         names.record(Node(2), &Name::new(b"a").unwrap(), lease);
         names.recalled(Node(2), start);
-        assert!(names.is_hot(Node(2), start));
+        assert!(names.is_at_risk(Node(2), None, start));
         names.sweep(start + COOL_DOWN);
-        assert!(!names.is_hot(Node(2), start + COOL_DOWN) && !names.directories.is_empty());
+        assert!(!names.directories.is_empty());
         names.sweep(start + COOL_DOWN + AFTERLIFE);
         assert!(names.directories.is_empty());
     }
