@@ -49,6 +49,18 @@ fn young_names_and_absences_are_cached_soon_after_a_recall_and_still_go_at_once(
 }
 
 #[test]
+fn a_name_that_another_mount_looks_at_as_soon_as_it_is_made_is_cached_by_its_maker() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::write(here.join("module"), "").unwrap();
+    assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
+    let repeat = || (0..REPEATS).for_each(|_| assert!(here.join("module").exists()));
+    within(SOON, || (rise_of(&cluster, LOOKS, repeat) < REPEATS / 2).then_some(()));
+    fs::remove_file(there.join("module")).unwrap();
+    assert!(!here.join("module").exists());
+}
+
+#[test]
 fn a_young_name_is_replaced_while_both_mounts_add_to_its_directory() {
     let cluster = Cluster::up();
     rounds(|round| {

@@ -8,7 +8,7 @@ use baton_wire::{
     fs::{Attr, Entry, Kind, Name, Timestamp},
 };
 
-use super::{Caches, WAKE_MARGIN, names::Lease};
+use super::{Caches, WAKE_MARGIN, names::Lease, unrest::News};
 use crate::kernel::request::{Node, Request};
 
 /// The lifetimes of one reply. Nothing may be awaited between making it and sending it, so that no
@@ -76,14 +76,19 @@ impl Lifetimes<'_> {
         (dir, name): (Node, &Name),
         attr: Option<&Attr>,
         trusted: Option<Time>,
+        is_made: bool,
     ) -> Duration {
         let entry = attr.map(|attr| Entry { ino: attr.ino, kind: attr.kind });
         let age = |attr: &Attr| self.date.secs.saturating_sub(attr.ctime.secs).max(0) as u64;
-        let unchanged_for = attr.map(age).map(Duration::from_secs);
+        let news = match attr {
+            None => News::Absent,
+            Some(_) if is_made => News::Made,
+            Some(attr) => News::Found(Duration::from_secs(age(attr))),
+        };
         let mut names = self.caches.names.borrow_mut();
         // A name that is missed for the first time is most likely about to be created.
         let worthwhile = (entry.is_some() || names.was_sought(dir, name))
-            && !names.is_at_risk(dir, unchanged_for, self.now)
+            && !names.is_at_risk(dir, news, self.now)
             && self.caches.features.drop_names
             && !self.caches.is_spare(dir)
             && !self.caches.retries.borrow().withholds((dir, name));
@@ -92,7 +97,12 @@ impl Lifetimes<'_> {
             return Duration::ZERO;
         };
         let absent_until = if entry.is_none() { until } else { Time::default() };
-        names.record(dir, name, Lease { until, absent_until, entry, ..Lease::default() });
+        let was_found = matches!(news, News::Found(_));
+        names.record(
+            dir,
+            name,
+            Lease { until, absent_until, entry, was_found, ..Lease::default() },
+        );
         self.until(until)
     }
 

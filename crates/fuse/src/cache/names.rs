@@ -5,7 +5,10 @@ use std::time::Duration;
 use baton_host::{Map, Set, Time};
 use baton_wire::fs::{Entry, Name};
 
-use super::{AFTERLIFE, WAKE_MARGIN, nodes, unrest::Unrest};
+use super::{
+    AFTERLIFE, WAKE_MARGIN, nodes,
+    unrest::{News, Unrest},
+};
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// How many names are remembered as sought, at most.
@@ -25,6 +28,8 @@ pub struct Lease {
     pub absent_until: Time,
     /// What the name was last said to mean, unless that was nothing.
     pub entry: Option<Entry>,
+    /// That was by a lookup or a listing, and not by making it.
+    pub was_found: bool,
     pub renew_until: Time,
 }
 
@@ -33,6 +38,7 @@ impl Lease {
         self.until = self.until.max(other.until);
         self.absent_until = self.absent_until.max(other.absent_until);
         self.entry = other.entry.or(self.entry);
+        self.was_found = other.was_found;
     }
 }
 
@@ -95,19 +101,16 @@ impl Default for Names {
 }
 
 impl Names {
-    /// Whether a name is likely to be recalled. `unchanged_for` is its inode's age, if it has one.
-    pub fn is_at_risk(&self, dir: Node, unchanged_for: Option<Duration>, now: Time) -> bool {
-        self.directories.get(&dir).is_some_and(|Directory { unrest, .. }| match unchanged_for {
-            Some(age) => unrest.threatens_name(age, now),
-            None => unrest.threatens_absence(now),
-        })
+    /// Whether a name is likely to be recalled.
+    pub fn is_at_risk(&self, dir: Node, news: News, now: Time) -> bool {
+        self.directories.get(&dir).is_some_and(|directory| directory.unrest.threatens(news, now))
     }
 
     /// One name is recalled. Gives its lease.
     pub fn recalled_name(&mut self, dir: Node, name: &Name, now: Time) -> Option<Lease> {
         let directory = self.directories.entry(dir).or_default();
         let lease = directory.leases.remove(name);
-        directory.unrest.recalled_name(lease.is_some_and(|lease| lease.entry.is_some()), now);
+        directory.unrest.recalled_name(lease.is_some_and(|lease| lease.was_found), now);
         lease
     }
 
@@ -296,7 +299,7 @@ mod tests {
         let lease = Lease { until: start + COOL_DOWN, ..Lease::default() };
         names.record(Node(2), &Name::new(b"a").unwrap(), lease);
         names.recalled(Node(2), start);
-        assert!(names.is_at_risk(Node(2), None, start));
+        assert!(names.is_at_risk(Node(2), News::Absent, start));
         names.sweep(start + COOL_DOWN);
         assert!(!names.directories.is_empty());
         names.sweep(start + COOL_DOWN + AFTERLIFE);

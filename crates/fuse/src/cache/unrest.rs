@@ -13,6 +13,16 @@ pub const COOL_DOWN: Duration = Duration::from_secs(5);
 /// After this long with no recall, other nodes may have finished adding names.
 const PAUSE: Duration = Duration::from_millis(500);
 
+/// What a reply says of a name.
+#[derive(Clone, Copy)]
+pub enum News {
+    Absent,
+    /// This mount has just made it.
+    Made,
+    /// It exists, and its inode has not changed for this long.
+    Found(Duration),
+}
+
 #[derive(Default)]
 pub struct Unrest {
     recalled_at: Option<Time>,
@@ -27,10 +37,11 @@ impl Unrest {
         self.recalled_at = Some(now);
     }
 
-    /// One name is recalled. Those that are at risk are not cached, and must keep the alarm up too.
-    pub fn recalled_name(&mut self, was_cached: bool, now: Time) {
+    /// One name is recalled. A name that was made here rather than found says little by that: it is
+    /// recalled as soon as another node looks. Names at risk are not cached, but keep the alarm up.
+    pub fn recalled_name(&mut self, was_found: bool, now: Time) {
         self.recalled(now);
-        if was_cached || is_within(self.lost_at, COOL_DOWN, now) {
+        if was_found || is_within(self.lost_at, COOL_DOWN, now) {
             self.lost_at = Some(now);
         }
     }
@@ -47,14 +58,16 @@ impl Unrest {
         !self.is_hot(now) && !self.is_changed_here(now)
     }
 
-    pub fn threatens_absence(&self, now: Time) -> bool {
-        is_within(self.recalled_at, if self.is_changed_here(now) { COOL_DOWN } else { PAUSE }, now)
-    }
-
-    /// A directory that is only being added to threatens none of its names, however young.
-    pub fn threatens_name(&self, unchanged_for: Duration, now: Time) -> bool {
-        is_within(self.lost_at, COOL_DOWN, now)
-            && (unchanged_for < COOL_DOWN || self.is_changed_here(now))
+    /// A directory that is only being added to threatens no name that is found there, however young.
+    pub fn threatens(&self, news: News, now: Time) -> bool {
+        let is_changed_here = self.is_changed_here(now);
+        match news {
+            News::Absent if !is_changed_here => is_within(self.recalled_at, PAUSE, now),
+            News::Absent | News::Made => self.is_hot(now),
+            News::Found(age) => {
+                is_within(self.lost_at, COOL_DOWN, now) && (age < COOL_DOWN || is_changed_here)
+            }
+        }
     }
 
     fn is_changed_here(&self, now: Time) -> bool {
@@ -76,10 +89,11 @@ mod tests {
     fn names_are_trusted_until_one_goes_and_old_ones_until_this_mount_joins_in() {
         let mut unrest = Unrest::default();
         let threatened = |unrest: &Unrest| {
-            [Duration::ZERO, COOL_DOWN].map(|age| unrest.threatens_name(age, START))
+            [Duration::ZERO, COOL_DOWN].map(|age| unrest.threatens(News::Found(age), START))
         };
         unrest.recalled_name(false, START);
         assert_eq!(threatened(&unrest), [false, false]);
+        assert!(unrest.threatens(News::Made, START));
         unrest.recalled_name(true, START);
         assert_eq!(threatened(&unrest), [true, false]);
         unrest.changed_here(START);
@@ -91,16 +105,18 @@ mod tests {
         let mut unrest = Unrest::default();
         unrest.recalled_name(true, START);
         unrest.recalled_name(false, START + PAUSE);
-        assert!(unrest.threatens_name(Duration::ZERO, START + COOL_DOWN));
-        assert!(!unrest.threatens_name(Duration::ZERO, START + PAUSE + COOL_DOWN));
+        assert!(unrest.threatens(News::Found(Duration::ZERO), START + COOL_DOWN));
+        assert!(!unrest.threatens(News::Found(Duration::ZERO), START + PAUSE + COOL_DOWN));
     }
 
     #[test]
     fn absences_are_trusted_after_a_pause_unless_this_mount_changes_the_directory() {
         let mut unrest = Unrest::default();
         unrest.recalled(START);
-        assert!(unrest.threatens_absence(START) && !unrest.threatens_absence(START + PAUSE));
+        assert!(
+            unrest.threatens(News::Absent, START) && !unrest.threatens(News::Absent, START + PAUSE)
+        );
         unrest.changed_here(START);
-        assert!(unrest.threatens_absence(START + PAUSE));
+        assert!(unrest.threatens(News::Absent, START + PAUSE));
     }
 }

@@ -91,13 +91,13 @@ impl Filesystem {
         self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
         let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
         let Some(attr) = attr else {
-            let ttl = lifetimes.of_name(place, None, trusted);
+            let ttl = lifetimes.of_name(place, None, trusted, false);
             return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
         };
         let node =
             self.caches.name(place, attr, (occasion == Occasion::Found).then_some(request.pid));
-        let name_ttl =
-            lifetimes.of_name(place, Some(attr), trusted.filter(|_| !self.caches.is_spare(node)));
+        let trusted = trusted.filter(|_| !self.caches.is_spare(node));
+        let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
         if occasion == Occasion::Found && !name_ttl.is_zero() {
             lifetimes.hand_to(request.pid, place);
         }
