@@ -92,6 +92,17 @@ fn import_keeps_everything_resumes_and_finds_damage() {
 }
 
 #[test]
+fn selinux_labels_are_refused_and_do_not_stop_an_import() {
+    Cluster::up().sh(r#"
+        mkdir tree && touch tree/file mnt/0/file
+        setfattr -n security.selinux -v system_u:object_r:etc_t:s0 tree/file
+        baton import tree mnt/1/tree
+        (setfattr -n security.selinux -v x mnt/0/file || true) 2>&1 | grep -q 'not supported'
+        (getfattr -n security.selinux mnt/0/file || true) 2>&1 | grep -q 'not supported'
+    "#);
+}
+
+#[test]
 fn a_parallel_make_builds_a_program_that_runs_from_other_mounts() {
     Cluster::up().sh(r#"
         mkdir mnt/0/src; top=$PWD; cd mnt/0/src

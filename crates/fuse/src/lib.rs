@@ -28,5 +28,5 @@ pub use kernel::{
     remains::abort_remains,
 };
 pub use life::{Options, Order, serve};
-pub use ops::{WARMING, WARMING_LASTS};
+pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 pub use supervisor::{Supervisor, supervise};

@@ -10,7 +10,7 @@ mod names;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
-pub use attrs::{WARMING, WARMING_LASTS};
+pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, activity::Activity};

@@ -97,7 +97,8 @@ fn extended_attributes(from: &Path, to: &Path) -> io::Result<()> {
         Err(Errno::OPNOTSUPP) => 0,
         result => result?,
     };
-    for name in names[..len].split(|byte| *byte == 0).filter(|name| !name.is_empty()) {
+    let is_kept = |name: &&[u8]| !name.is_empty() && *name != baton_fuse::SELINUX_LABEL;
+    for name in names[..len].split(|byte| *byte == 0).filter(is_kept) {
         let len = lgetxattr(from, name, &mut value[..])?;
         lsetxattr(to, name, &value[..len], XattrFlags::empty()).map_err(|error| {
             io::Error::other(format!("cannot copy {}: {error}", String::from_utf8_lossy(name)))

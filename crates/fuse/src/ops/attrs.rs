@@ -23,6 +23,8 @@ const SYSTEM: &[u8] = b"system.";
 /// Asking for this attribute, which no file has, says that the cache is being filled on purpose.
 pub const WARMING: &str = "system.baton.warming";
 pub const WARMING_LASTS: Duration = Duration::from_secs(2);
+/// `ls -l` asks for this of every file, unless it is told that there is no such thing here.
+pub const SELINUX_LABEL: &[u8] = b"security.selinux";
 const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
 
 impl Filesystem {
@@ -220,5 +222,5 @@ impl Filesystem {
 }
 
 fn is_foreign(name: &[u8]) -> bool {
-    name.starts_with(SYSTEM) && !ACLS.contains(&name)
+    name.starts_with(SYSTEM) && !ACLS.contains(&name) || name == SELINUX_LABEL
 }
