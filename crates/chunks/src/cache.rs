@@ -52,6 +52,11 @@ impl Run {
         self.image.get()?.clone().ok()
     }
 
+    fn finish(&self, image: Result<Bytes, ReadError>) {
+        self.image.get_or_init(|| image);
+        self.filled.notify();
+    }
+
     fn key(&self) -> (ChunkId, u32) {
         (self.blocks.chunk.id, self.blocks.first)
     }
@@ -79,6 +84,10 @@ impl Cache {
     pub fn new(capacity: u64) -> Self {
         let (used, runs, clock, on_trial, trial_used, dismissed) = Default::default();
         Self { capacity, used, runs, clock, on_trial, trial_used, dismissed }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.capacity > 0
     }
 
     /// The runs that hold these blocks, in order. `load` gets each new one, and must see to it that
@@ -112,8 +121,13 @@ impl Cache {
         } else {
             self.runs.borrow_mut().remove(&run.key());
         }
-        run.image.get_or_init(|| image);
-        run.filled.notify();
+        run.finish(image);
+    }
+
+    /// Wakes the run's readers, and does not keep it.
+    pub fn pass_on(&self, run: &Run, image: Bytes) {
+        self.runs.borrow_mut().remove(&run.key());
+        run.finish(Ok(image));
     }
 
     /// The run that holds this block, or will.

@@ -26,7 +26,8 @@ use baton_host::{Gate, Host, Permit, Signal, Time};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks};
 use bytes::Bytes;
-use futures::future::join3;
+use futures::future::join;
+pub use pauses::Recipient;
 
 use crate::{
     atlas::Atlas,
@@ -98,12 +99,7 @@ impl Chunks {
         });
         let keeper = parts.clone();
         rpc.host().spawn(async move {
-            let warm = async {
-                if config.memory_bytes > 0 {
-                    keeper.keep_warming().await;
-                }
-            };
-            join3(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher), warm).await;
+            join(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher)).await;
         });
         let lender = parts.clone();
         rpc.serve_with(move |_, BorrowBlocks { blocks }, _| {
@@ -176,6 +172,14 @@ impl Chunks {
         self.0.missed.notify();
     }
 
+    /// Fetches in programs' pauses what they are likely to read next. What `recipient` does not
+    /// take is cached here.
+    pub async fn keep_warming(&self, recipient: &dyn Recipient) {
+        if self.0.cache.has_capacity() {
+            self.0.keep_warming(recipient).await;
+        }
+    }
+
     /// A program is using the mount, so warming must keep out of its way.
     pub fn note_use(&self) {
         self.0.used_at.set(self.0.host.now());
@@ -202,15 +206,15 @@ impl Parts {
         if self.spill.is_thorough() {
             self.spill.await_room().await;
         }
-        let (chunk, asked) = (run.blocks.chunk, self.host.now());
+        let asked = self.host.now();
         self.cache.fill(&run, self.fetcher.fetch(run.blocks).await, ahead);
         let Some(image) = run.ready() else { return };
-        let (is_remote, now) = (!self.fetcher.is_local(chunk), self.host.now());
+        let (is_remote, now) = (!self.fetcher.is_local(run.blocks.chunk), self.host.now());
         if is_remote {
             self.spill.offer(run.blocks, image);
         }
         if !ahead {
-            self.warming.borrow_mut().missed(chunk, now - asked, is_remote, now);
+            self.warming.borrow_mut().missed(run.blocks, now - asked, is_remote, now);
             self.missed.notify();
         }
     }
@@ -225,4 +229,12 @@ impl Parts {
         let skip = blocks.span().start - run.blocks.span().start;
         Some(image.slice(skip..skip + blocks.span().len()))
     }
+}
+
+pub fn bx(name: &'static str, default: u32) -> u32 {
+    thread_local!(static ALL: Vec<(String, u32)> = {
+        let node = std::env::args().filter(|a| a.starts_with('/')).last().and_then(|a| a.chars().rev().find(|c| c.is_ascii_digit())).map_or(0, |c| c as usize - 48);
+        std::env::vars().filter(|v| v.0.starts_with("BX_")).map(|(k, v)| { let all: Vec<u32> = v.split(':').map(|x| x.parse().unwrap()).collect(); (k, all[node / 4 % all.len()]) }).collect()
+    });
+    ALL.with(|all| all.iter().find(|v| v.0 == name).map_or(default, |v| v.1))
 }

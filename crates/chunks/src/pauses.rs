@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_wire::block::Blocks;
+use bytes::Bytes;
 use futures::future::join;
 
 use crate::Parts;
@@ -15,25 +16,33 @@ const WARM_BLOCKS: u32 = 8;
 /// A timer cannot keep a shorter rest, and a fetch as quick as that was in nobody's way.
 const REST_MIN: Duration = Duration::from_millis(1);
 
+/// A cache that is nearer to the programs than ours: the kernel's.
+pub trait Recipient {
+    /// Offers it these blocks' verified image. False if it has not taken them.
+    fn offer(&self, blocks: Blocks, image: &Bytes) -> bool;
+}
+
 impl Parts {
     /// Two pieces are in flight, to cover the round trip.
-    pub(crate) async fn keep_warming(&self) {
-        join(self.warm(), self.warm()).await;
+    pub(crate) async fn keep_warming(&self, recipient: &dyn Recipient) {
+        let n = crate::bx("BX_LANES", 2);
+        futures::future::join_all((0..n).map(|_| self.warm(recipient))).await;
+        join(self.warm(recipient), self.warm(recipient)).await;
     }
 
-    async fn warm(&self) {
+    async fn warm(&self, recipient: &dyn Recipient) {
         loop {
             self.missed.until(|| self.warming.borrow().has_work()).await;
             self.await_pause().await;
             let next = self.warming.borrow_mut().next(self.host.now());
-            if let Some(chunk) = next {
-                self.warm_chunk(Blocks::all(chunk)).await;
+            if let Some(blocks) = next {
+                self.warm_chunk(blocks, recipient).await;
             }
         }
     }
 
     /// Fetches the blocks that neither cache has, for as long as that is paid for.
-    async fn warm_chunk(&self, mut rest: Blocks) {
+    async fn warm_chunk(&self, mut rest: Blocks, recipient: &dyn Recipient) {
         while rest.is_valid() && self.warming.borrow().has_savings() {
             self.await_pause().await;
             self.spill.await_room().await;
@@ -44,21 +53,37 @@ impl Parts {
             let Some(first) = (rest.first..rest.end).find(|block| lacks(*block)) else { return };
             let limit = rest.end.min(first + WARM_BLOCKS);
             rest.first = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
-            let run = self.cache.begin(Blocks { first, end: rest.first, ..rest });
-            self.warming.borrow_mut().pay(run.blocks.span().len());
-            let asked = self.host.now();
-            self.fill(run.clone(), true).await;
-            if run.ready().is_none() {
-                return;
-            }
-            if !self.fetcher.is_local(rest.chunk) {
-                let now = self.host.now();
-                let idle = self.warming.borrow_mut().fetched(now - asked, now);
-                if idle > REST_MIN {
-                    self.host.sleep(idle).await;
-                }
+            match self.warm_piece(Blocks { first, end: rest.first, ..rest }, recipient).await {
+                Some(idle) if idle > REST_MIN => self.host.sleep(idle).await,
+                Some(_) => {}
+                None => return,
             }
         }
+    }
+
+    /// Gives how long to rest, or `None` if the blocks could not be had.
+    async fn warm_piece(&self, blocks: Blocks, recipient: &dyn Recipient) -> Option<Duration> {
+        let (run, asked) = (self.cache.begin(blocks), self.host.now());
+        self.warming.borrow_mut().pay(run.blocks.span().len());
+        let fetched = self.fetcher.fetch(run.blocks).await;
+        let (is_remote, now) = (!self.fetcher.is_local(blocks.chunk), self.host.now());
+        let Ok(image) = fetched else {
+            self.cache.fill(&run, fetched, true);
+            return None;
+        };
+        let mut warming = self.warming.borrow_mut();
+        if crate::bx("BX_STORE", 1) == 1 && warming.may_hand_on(blocks.chunk) && recipient.offer(run.blocks, &image) {
+            warming.handed_on(run.blocks);
+            self.cache.pass_on(&run, image);
+            warming.stat[0] += run.blocks.span().len() as u64;
+        } else {
+            warming.stat[1] += run.blocks.span().len() as u64;
+            self.cache.fill(&run, Ok(image.clone()), true);
+            if is_remote {
+                self.spill.offer(run.blocks, image);
+            }
+        }
+        Some(if is_remote { warming.fetched(now - asked, now) } else { Duration::ZERO })
     }
 
     async fn await_pause(&self) {

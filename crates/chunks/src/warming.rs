@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use baton_host::{Map, Time};
-use baton_wire::{ChunkId, fs::ChunkRef};
+use baton_wire::{ChunkId, block::Blocks, fs::ChunkRef};
 
 /// Moving one MiB into a cache takes about 2 ms of one core. A task that waits holds up several.
 const PRICE_PER_MIB: Duration = Duration::from_micros(500);
@@ -20,6 +20,8 @@ const SAVINGS_MAX: Duration = Duration::from_millis(128);
 /// A miss in a chunk says this many times as much about it as a miss in its directory does.
 const OWN_MISS: u32 = 8;
 const CANDIDATES_MAX: usize = 16 * 1024;
+/// How many chunks are remembered as having gone to the kernel.
+const HANDED_MAX: usize = 64 * 1024;
 /// A chunk that nothing has pointed to for this long is given up. It may well have been replaced.
 const RELEVANT_FOR: Duration = Duration::from_secs(120);
 /// No miss buys more than 2 MiB.
@@ -35,9 +37,20 @@ pub struct Warming {
     /// The best first.
     order: BTreeSet<(u32, ChunkId)>,
     savings: Duration,
+    handed: Map<ChunkId, Handed>,
+    pub stat: [u64; 6],
     /// Apart, because warming asks for larger pieces than readers do.
     readers: Gauge,
     own: Gauge,
+}
+
+/// What has become of a chunk that went to the kernel, whose cache we cannot see into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Handed {
+    /// It was given what it lacked before this block.
+    Below(u32),
+    /// A reader has missed there since. Memory is short, or the file is read past the page cache.
+    InVain,
 }
 
 /// Tells distance from load, in the times that fetches take.
@@ -53,7 +66,7 @@ impl Gauge {
     }
 
     fn limit(&self) -> Duration {
-        self.quickest() * 2 + QUEUEING
+        self.quickest() * 2 + QUEUEING * crate::bx("BX_Q", 2) / 2
     }
 
     fn record(&mut self, took: Duration, now: Time) {
@@ -90,7 +103,19 @@ impl Warming {
     ///
     /// A wait counts only as far as distance explains it. The rest is load or a fault, and more
     /// fetching would make either worse.
-    pub fn missed(&mut self, chunk: ChunkRef, waited: Duration, is_remote: bool, now: Time) {
+    pub fn missed(&mut self, blocks: Blocks, waited: Duration, is_remote: bool, now: Time) {
+        let chunk = blocks.chunk;
+        self.stat[2] += 1;
+        self.stat[3] += u64::from(self.readers.is_queueing());
+        if self.stat[2] % 200 == 0 && crate::bx("BX_STATS", 0) == 1 {
+            tracing::info!("STATS {:?} q={:?} mean={:?} own={:?} {:?}", self.stat, self.readers.quickest(), self.readers.mean, self.own.quickest(), self.own.mean);
+        }
+        if let Some(handed) = self.handed.get_mut(&chunk.id)
+            && matches!(*handed, Handed::Below(end) if blocks.end <= end)
+        {
+            *handed = Handed::InVain;
+            self.stat[5] += 1;
+        }
         if is_remote {
             self.readers.record(waited, now);
         }
@@ -111,20 +136,35 @@ impl Warming {
         self.has_savings() && !self.order.is_empty()
     }
 
-    /// The next chunk to fetch, if anything is left to pay with.
-    pub fn next(&mut self, now: Time) -> Option<ChunkRef> {
+    /// What to fetch next, if anything is left to pay with.
+    pub fn next(&mut self, now: Time) -> Option<Blocks> {
         while self.has_work() {
             let (_, id) = self.order.pop_first()?;
             let candidate = self.candidates.remove(&id)?;
             if now - candidate.noted_at < RELEVANT_FOR {
-                return Some(candidate.chunk);
+                let first = match self.handed.get(&id) {
+                    Some(Handed::Below(end)) => *end,
+                    _ => 0,
+                };
+                return Some(Blocks { first, ..Blocks::all(candidate.chunk) });
             }
         }
         None
     }
 
+    pub fn may_hand_on(&self, chunk: ChunkRef) -> bool {
+        self.handed.get(&chunk.id) != Some(&Handed::InVain)
+    }
+
+    pub fn handed_on(&mut self, blocks: Blocks) {
+        if self.handed.len() >= HANDED_MAX {
+            self.handed.clear();
+        }
+        self.handed.insert(blocks.chunk.id, Handed::Below(blocks.end));
+    }
+
     pub fn pay(&mut self, bytes: usize) {
-        let price = PRICE_PER_MIB.mul_f64(bytes as f64 / f64::from(1 << 20));
+        let price = (PRICE_PER_MIB * crate::bx("BX_PRICE", 500) / 500).mul_f64(bytes as f64 / f64::from(1 << 20));
         self.savings = self.savings.saturating_sub(price);
     }
 
@@ -133,6 +173,7 @@ impl Warming {
     pub fn fetched(&mut self, took: Duration, now: Time) -> Duration {
         self.own.record(took, now);
         if self.own.is_queueing() {
+            self.stat[4] += 1;
             // The next savings buy a few pieces, which show whether it is still so.
             (self.savings, self.own.mean) = (Duration::ZERO, self.own.limit() * 3 / 4);
         }

@@ -80,6 +80,7 @@ pub(crate) struct Open {
     losses_before: Cell<u64>,
     fenced: Cell<bool>,
     pub(crate) appends: Cell<u32>,
+    pub(crate) has_written: Cell<bool>,
     pub(crate) read_ahead: Cell<ReadAhead>,
 }
 
@@ -132,9 +133,9 @@ impl Files {
 
     fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
         file.writers.update(|writers| writers + usize::from(access.write));
-        let (fenced, appends, read_ahead) = Default::default();
+        let (fenced, appends, has_written, read_ahead) = Default::default();
         let losses_before = Cell::new(file.losses.get().0);
-        let open = Open { file, access, losses_before, fenced, appends, read_ahead };
+        let open = Open { file, access, losses_before, fenced, appends, has_written, read_ahead };
         self.handles.insert(handle, Rc::new(open));
     }
 

@@ -1,7 +1,8 @@
 //! The second cache that tokens must keep coherent.
 
 use baton_host::Time;
-use baton_wire::{Ino, ShardId, token::Token};
+use baton_wire::{Ino, ShardId, fs::Attr, token::Token};
+use bytes::Bytes;
 use futures::future::{LocalBoxFuture, ready};
 
 /// Whatever caches the client's answers.
@@ -21,6 +22,12 @@ pub trait Kernel {
     /// Finishes once the client has been given every request that the kernel has queued by now.
     fn caught_up(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(ready(()))
+    }
+
+    /// Offers bytes of the file that has these attributes, which nobody has asked for yet. False if
+    /// they were not taken.
+    fn preload(&self, _attr: &Attr, _offset: u64, _parts: &[Bytes]) -> bool {
+        false
     }
 
     /// Called after each renewal.

@@ -12,6 +12,7 @@
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
 //! | a restart of the daemon under open files | `handover` |
 
+pub use baton_chunks::bx;
 mod attrs;
 mod buffer;
 mod cache;
@@ -139,6 +140,7 @@ impl Client {
         client.spawn(Self::keep_session);
         client.spawn(Self::return_idle_tokens);
         client.spawn(Self::keep_orphans_alive);
+        client.spawn(|client| async move { client.0.chunks.keep_warming(&client).await });
         client
     }
 

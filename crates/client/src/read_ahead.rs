@@ -1,9 +1,12 @@
 //! Guessing what will be read next: the rest of a stream, or the other files of a directory.
 
+use baton_chunks::Recipient;
 use baton_wire::{
     Ino,
+    block::{BLOCK, Blocks},
     fs::{Data, Extent},
 };
+use bytes::Bytes;
 
 use crate::{Client, cache::Inode, files::Open};
 
@@ -122,6 +125,29 @@ impl Client {
         if let Data::Chunk { chunk, skip, len } = extent.data {
             self.0.chunks.prefetch(chunk, skip, len);
         }
+    }
+}
+
+impl Recipient for Client {
+    /// Nothing is awaited, so the attributes and the extents are of one version, and it is current.
+    fn offer(&self, blocks: Blocks, image: &Bytes) -> bool {
+        let ino = blocks.chunk.id.ino;
+        let file = self.cached(ino, |file| Some((file.attr, file.layouts.clone())));
+        let Some((attr, layouts)) = file.filter(|_| self.unsaved(ino).is_none()) else {
+            return false;
+        };
+        let mut is_taken = false;
+        for extent in layouts.iter().flat_map(|layout| &layout.extents) {
+            let Data::Chunk { chunk, skip, len } = extent.data else { continue };
+            let from = skip.max(blocks.first * BLOCK as u32);
+            let to = skip.saturating_add(len).min(blocks.end * BLOCK as u32);
+            if chunk == blocks.chunk && from < to {
+                let parts: Vec<_> = blocks.bytes(image, from..to).collect();
+                let offset = extent.offset + u64::from(from - skip);
+                is_taken |= self.0.kernel.preload(&attr, offset, &parts);
+            }
+        }
+        is_taken
     }
 }
 

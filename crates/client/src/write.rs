@@ -5,7 +5,7 @@ use std::{rc::Rc, time::Duration};
 use baton_host::Permit;
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Times},
+    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, INLINE_MAX, Times},
     shard::{Answer, Change, Detail},
 };
 use bytes::Bytes;
@@ -116,7 +116,7 @@ impl Client {
         // A write inside a locked range must outlive its holder, so it is never buffered.
         let (from, to) = offset.map_or((0, u64::MAX), |offset| (offset, end));
         let through = open.access.sync || file.locks.borrow().covers_any(from, to);
-        let may_acquire = offset.is_some() || open.appends.get() >= APPENDS_THROUGH;
+        let may_acquire = is_worth_a_token(&open, offset, data.len());
         if !through && self.make_room(session, &open, data.len(), may_acquire).await? {
             return self.buffer(file, offset, data, memory);
         }
@@ -252,6 +252,15 @@ impl Client {
         let pending = self.begin(session, ino.shard(), Vec::new());
         let answer = self.finish(pending, Change::Compact { ino, content_version, extent }).await?;
         answer.outcome.map(drop)
+    }
+}
+
+/// Getting the write token is a commit, and so is writing a few bytes through. A handle that begins
+/// with a small patch inside a file often writes nothing else, and then its `close` needs no second one.
+fn is_worth_a_token(open: &Open, offset: Option<u64>, len: usize) -> bool {
+    match offset {
+        Some(offset) => open.has_written.replace(true) || offset == 0 || len > INLINE_MAX || crate::bx("BX_PATCH", 1) == 0,
+        None => open.appends.get() >= APPENDS_THROUGH,
     }
 }
 

@@ -21,10 +21,11 @@ use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
     cache::{Caches, DOOR},
-    kernel::request::{Node, Op, Request},
+    kernel::{pool::Pool, request::{Node, Op, Request}},
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
+const COPIERS_MAX: usize = 4;
 
 /// A handler either answers its request and returns `Ok`, or leaves the error to be sent.
 type Result<T = ()> = std::result::Result<T, Errno>;
@@ -33,6 +34,8 @@ pub struct Filesystem {
     client: Client,
     caches: Rc<Caches>,
     activity: Rc<RefCell<Activity>>,
+    /// These copy large replies, so that several callers' reads go on side by side.
+    copiers: Pool,
     files: RefCell<Map<u64, OpenFile>>,
     listings: RefCell<Listings>,
     /// The lock requests that a signal can end, by their unique numbers.
@@ -50,7 +53,8 @@ impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
         let (files, listings, lock_waiters) = Default::default();
         let activity = meter::publish(&client);
-        Rc::new(Self { client, caches, activity, files, listings, lock_waiters })
+        let copiers = Pool::new("fuse-copy", caches.device.clone()).at_most(COPIERS_MAX);
+        Rc::new(Self { client, caches, activity, copiers, files, listings, lock_waiters })
     }
 
     pub fn host(&self) -> &Host {

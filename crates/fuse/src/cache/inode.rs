@@ -230,6 +230,24 @@ impl Inode {
         self.is_paged = true;
     }
 
+    /// Whether pages of the file that has these attributes can be stored with nobody asking.
+    ///
+    /// The file must be closed, so that no page is locked by a request that we have yet to answer.
+    /// The kernel must surely have its size, or it would take the end of the pages for the file's.
+    pub fn takes_pages_of(&self, attr: &Attr) -> bool {
+        let is_still = self.readers == 0 && self.purging == 0 && self.knocks == 0 && !self.settling;
+        let is_current = self.newest == Content::of(attr) && !self.has_pages_older_than(attr);
+        is_still && is_current && (self.floor, self.ceiling) == (attr.size, attr.size)
+    }
+
+    /// Such pages are being stored, up to `end`.
+    pub fn preloaded(&mut self, end: u64) {
+        self.pages.get_or_insert(self.newest);
+        if end >= self.ceiling {
+            self.padded(end);
+        }
+    }
+
     /// A purge of the whole file begins. False if there is nothing for it to do.
     pub fn take_pages(&mut self) -> bool {
         self.pages.take().is_some()

@@ -9,6 +9,7 @@ use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
+use bytes::Bytes;
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
 use super::{Caches, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late};
@@ -258,6 +259,18 @@ impl Caches {
                 self.device.drop_pages(ino, 0, 0);
             }
         });
+    }
+
+    /// Puts bytes of a closed file into the page cache, so that reading them will need no request.
+    ///
+    /// They are recorded as a read's are, and nothing is awaited between the test and the store. So
+    /// the next open, or a write here, drops them if they have become old.
+    pub(super) fn preload(&self, attr: &Attr, offset: u64, parts: &[Bytes]) -> bool {
+        let end = offset + parts.iter().map(Bytes::len).sum::<usize>() as u64;
+        let is_wanted = self.with_inode(attr.ino, |inode| {
+            (end <= attr.size && inode.takes_pages_of(attr)).then(|| inode.preloaded(end)).is_some()
+        });
+        is_wanted == Some(true) && self.device.store_pages(attr.ino, offset, parts)
     }
 
     /// Counts a handle that can reach the file's pages. Settle the attributes before using it.

@@ -11,7 +11,8 @@ use std::{
 
 use baton_client::Kernel;
 use baton_host::{Map, Time};
-use baton_wire::{Ino, ShardId, fs::Kind, token::Token};
+use baton_wire::{Ino, ShardId, fs::{Attr, Kind}, token::Token};
+use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
 
 use super::{
@@ -69,6 +70,10 @@ impl Kernel for Link {
             Some(caches) => Box::pin(caches.door.knock(Ino::default()).map(drop)),
             None => Box::pin(async {}),
         }
+    }
+
+    fn preload(&self, attr: &Attr, offset: u64, parts: &[Bytes]) -> bool {
+        self.caches().is_some_and(|caches| caches.preload(attr, offset, parts))
     }
 
     fn window_moved(&self, until: Time) {

@@ -48,6 +48,7 @@ pub mod opcode {
 pub mod notify {
     pub const INVAL_INODE: i32 = 2;
     pub const INVAL_ENTRY: i32 = 3;
+    pub const STORE: i32 = 4;
     pub const RESEND: i32 = 7;
     pub const PRUNE: i32 = 9;
 }
@@ -160,5 +161,6 @@ layouts! {
         map_alignment: u16, more_flags: u32, unused: [u32; 7],
     }
     InvalInode { node: u64, offset: i64, len: i64 }
+    Store { node: u64, offset: u64, size: u32, padding: u32 }
     InvalEntry { dir: u64, name_len: u32, flags: u32 }
 }

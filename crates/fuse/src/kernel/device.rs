@@ -47,11 +47,8 @@ impl Device {
             let parts: Vec<&[u8]> = parts.iter().map(AsRef::as_ref).collect();
             return self.reply(unique, &parts.concat());
         }
-        let len = HEADER_LEN + parts.iter().map(|part| part.as_ref().len()).sum::<usize>();
-        let header = abi::OutHeader { len: len as u32, error: 0, unique };
-        let parts = std::iter::once(header.as_bytes()).chain(parts.iter().map(AsRef::as_ref));
-        let parts: Vec<_> = parts.map(IoSlice::new).collect();
-        report(aside::for_reply(|| rustix::io::writev(self, &parts)).map(drop));
+        let parts = parts.iter().map(AsRef::as_ref);
+        report(aside::for_reply(|| self.send_in_parts(unique, 0, parts)));
     }
 
     /// Makes the kernel ask again for attributes, and discard the replies that are on their way.
@@ -67,6 +64,15 @@ impl Device {
         let clamp = |number: u64| number.min(i64::MAX as u64) as i64;
         let args = abi::InvalInode { node: ino.0, offset: clamp(offset), len: clamp(len) };
         self.notify(notify::INVAL_INODE, [args.as_bytes(), &[]]);
+    }
+
+    /// Puts bytes into the page cache. It waits for those pages' reads to be answered, and raises the
+    /// kernel's size if they end beyond it. False if the kernel has no such inode, or no memory.
+    pub fn store_pages(&self, ino: Ino, offset: u64, parts: &[impl AsRef<[u8]>]) -> bool {
+        let size = parts.iter().map(|part| part.as_ref().len()).sum::<usize>() as u32;
+        let args = abi::Store { node: ino.0, offset, size, padding: 0 };
+        let body = std::iter::once(args.as_bytes()).chain(parts.iter().map(AsRef::as_ref));
+        self.send_in_parts(0, notify::STORE, body).is_ok()
     }
 
     /// Drops a name and all below it. It waits for whoever has the directory locked.
@@ -121,6 +127,19 @@ impl Device {
         let len = (HEADER_LEN + body[0].len() + body[1].len()) as u32;
         let header = abi::OutHeader { len, error, unique };
         rustix::io::writev(self, &[header.as_bytes(), body[0], body[1]].map(IoSlice::new)).map(drop)
+    }
+
+    fn send_in_parts<'a>(
+        &self,
+        unique: u64,
+        error: i32,
+        body: impl Iterator<Item = &'a [u8]> + Clone,
+    ) -> Result<(), OsError> {
+        let len = (HEADER_LEN + body.clone().map(<[u8]>::len).sum::<usize>()) as u32;
+        let header = abi::OutHeader { len, error, unique };
+        let mut slices = vec![IoSlice::new(header.as_bytes())];
+        slices.extend(body.map(|part| IoSlice::new(part)));
+        rustix::io::writev(self, &slices).map(drop)
     }
 }
 

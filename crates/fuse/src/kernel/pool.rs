@@ -18,7 +18,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 type Job = Box<dyn FnOnce(&Device) + Send>;
 
 /// Starts threads as they are needed. The callers bound the queue: one job per inode or directory.
-pub struct Pool(Arc<Shared>);
+pub struct Pool(Arc<Shared>, usize);
 
 struct Shared {
     name: &'static str,
@@ -36,7 +36,11 @@ struct State {
 
 impl Pool {
     pub fn new(name: &'static str, device: Arc<Device>) -> Self {
-        Self(Arc::new(Shared { name, device, state: Mutex::default(), arrived: Condvar::new() }))
+        Self(Arc::new(Shared { name, device, state: Mutex::default(), arrived: Condvar::new() }), THREADS_MAX)
+    }
+
+    pub fn at_most(self, threads: usize) -> Self {
+        Self(self.0, threads)
     }
 
     /// Starts the job now, whether or not anyone waits for it. `None` if it panicked.
@@ -47,7 +51,7 @@ impl Pool {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.0.lock();
         state.jobs.push_back(Box::new(move |device| drop(sender.send(job(device)))));
-        if state.jobs.len() > state.idle && state.threads < THREADS_MAX {
+        if state.jobs.len() > state.idle && state.threads < self.1 {
             let shared = self.0.clone();
             match thread::Builder::new().name(self.0.name.into()).spawn(move || shared.work()) {
                 Ok(_) => state.threads += 1,

@@ -149,7 +149,7 @@ impl Filesystem {
         }
         let recalled_at = self.caches.with_inode(attr.ino, |inode| inode.recalled_at).flatten();
         let is_hot = recalled_at.is_some_and(|time| self.host().now() - time < COOL_DOWN);
-        flags.writes() || is_hot || self.client.trust_attr(attr).is_none()
+        flags.writes() || is_hot && baton_client::bx("BX_HOT", 1) == 1 || self.client.trust_attr(attr).is_none()
     }
 
     pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {
@@ -158,8 +158,16 @@ impl Filesystem {
             0 => self.read_pages(request.ino, args).await?,
             _ => self.client.read(Handle(args.handle), args.offset, args.size).await?,
         };
-        self.caches.device.reply_in_parts(request.unique, &parts);
-        self.activity.borrow_mut().bytes_read += parts.iter().map(Bytes::len).sum::<usize>() as u64;
+        let len = parts.iter().map(Bytes::len).sum::<usize>();
+        self.activity.borrow_mut().bytes_read += len as u64;
+        // Only a short read into the page cache must land before anything else happens here.
+        let may_lag = len == args.size as usize || args.io_flags & flag::READ_LOCK_OWNER != 0;
+        if may_lag && len >= baton_client::bx("BX_BULK", 256) as usize * 1024 {
+            let unique = request.unique;
+            self.copiers.run(move |device| device.reply_in_parts(unique, &parts)).await;
+        } else {
+            self.caches.device.reply_in_parts(request.unique, &parts);
+        }
         Ok(())
     }
 
