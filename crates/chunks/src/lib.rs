@@ -230,11 +230,3 @@ impl Parts {
         Some(image.slice(skip..skip + blocks.span().len()))
     }
 }
-
-pub fn bx(name: &'static str, default: u32) -> u32 {
-    thread_local!(static ALL: Vec<(String, u32)> = {
-        let node = std::env::args().filter(|a| a.starts_with('/')).last().and_then(|a| a.chars().rev().find(|c| c.is_ascii_digit())).map_or(0, |c| c as usize - 48);
-        std::env::vars().filter(|v| v.0.starts_with("BX_")).map(|(k, v)| { let all: Vec<u32> = v.split(':').map(|x| x.parse().unwrap()).collect(); (k, all[node / 4 % all.len()]) }).collect()
-    });
-    ALL.with(|all| all.iter().find(|v| v.0 == name).map_or(default, |v| v.1))
-}

@@ -25,8 +25,6 @@ pub trait Recipient {
 impl Parts {
     /// Two pieces are in flight, to cover the round trip.
     pub(crate) async fn keep_warming(&self, recipient: &dyn Recipient) {
-        let n = crate::bx("BX_LANES", 2);
-        futures::future::join_all((0..n).map(|_| self.warm(recipient))).await;
         join(self.warm(recipient), self.warm(recipient)).await;
     }
 
@@ -72,12 +70,10 @@ impl Parts {
             return None;
         };
         let mut warming = self.warming.borrow_mut();
-        if crate::bx("BX_STORE", 1) == 1 && warming.may_hand_on(blocks.chunk) && recipient.offer(run.blocks, &image) {
+        if warming.may_hand_on(blocks.chunk) && recipient.offer(run.blocks, &image) {
             warming.handed_on(run.blocks);
             self.cache.pass_on(&run, image);
-            warming.stat[0] += run.blocks.span().len() as u64;
         } else {
-            warming.stat[1] += run.blocks.span().len() as u64;
             self.cache.fill(&run, Ok(image.clone()), true);
             if is_remote {
                 self.spill.offer(run.blocks, image);

@@ -30,6 +30,8 @@ const FILE_SIZE_MAX: u64 = 64 << 20;
 const RUNS_MAX: usize = 2 << 20;
 /// The cache shrinks while less than this share of the disk is free. Stores go on to half of that.
 const FREE_SHARE: u64 = 10;
+/// This much is room enough on any disk. A thinly provisioned one may never have its share free.
+const FREE_ENOUGH: u64 = 16 << 30;
 const BATCH_GOAL: usize = 1 << 20;
 /// The most bytes that wait to be written. What is offered beyond that is not kept.
 const QUEUE_MAX: usize = 16 << 20;
@@ -229,7 +231,9 @@ impl Spill {
                 )
             };
             match oldest {
-                _ if is_small && space.free > space.total / FREE_SHARE => return true,
+                _ if is_small && space.free > FREE_ENOUGH.min(space.total / FREE_SHARE) => {
+                    return true;
+                }
                 Some(oldest) => self.remove(oldest).await,
                 None => return false,
             }

@@ -3,6 +3,7 @@
 //! A program that reads tiles all over a set of textures waits for a round trip at each new one, and
 //! no read-ahead can guess which is next. But it is likely to be in a chunk that has been missed
 //! before, or in a file beside one. Those are fetched in the program's pauses, likeliest bytes first.
+//! They go straight into the kernel's cache if it will have them, and into ours otherwise.
 //!
 //! Fetching is paid for from the time that readers have waited, so it can never cost much more than
 //! the misses that it is to save. On a quick network that buys little, and on a distant one a lot.
@@ -38,7 +39,6 @@ pub struct Warming {
     order: BTreeSet<(u32, ChunkId)>,
     savings: Duration,
     handed: Map<ChunkId, Handed>,
-    pub stat: [u64; 6],
     /// Apart, because warming asks for larger pieces than readers do.
     readers: Gauge,
     own: Gauge,
@@ -66,7 +66,7 @@ impl Gauge {
     }
 
     fn limit(&self) -> Duration {
-        self.quickest() * 2 + QUEUEING * crate::bx("BX_Q", 2) / 2
+        self.quickest() * 2 + QUEUEING
     }
 
     fn record(&mut self, took: Duration, now: Time) {
@@ -105,16 +105,10 @@ impl Warming {
     /// fetching would make either worse.
     pub fn missed(&mut self, blocks: Blocks, waited: Duration, is_remote: bool, now: Time) {
         let chunk = blocks.chunk;
-        self.stat[2] += 1;
-        self.stat[3] += u64::from(self.readers.is_queueing());
-        if self.stat[2] % 200 == 0 && crate::bx("BX_STATS", 0) == 1 {
-            tracing::info!("STATS {:?} q={:?} mean={:?} own={:?} {:?}", self.stat, self.readers.quickest(), self.readers.mean, self.own.quickest(), self.own.mean);
-        }
         if let Some(handed) = self.handed.get_mut(&chunk.id)
             && matches!(*handed, Handed::Below(end) if blocks.end <= end)
         {
             *handed = Handed::InVain;
-            self.stat[5] += 1;
         }
         if is_remote {
             self.readers.record(waited, now);
@@ -164,7 +158,7 @@ impl Warming {
     }
 
     pub fn pay(&mut self, bytes: usize) {
-        let price = (PRICE_PER_MIB * crate::bx("BX_PRICE", 500) / 500).mul_f64(bytes as f64 / f64::from(1 << 20));
+        let price = PRICE_PER_MIB.mul_f64(bytes as f64 / f64::from(1 << 20));
         self.savings = self.savings.saturating_sub(price);
     }
 
@@ -173,7 +167,6 @@ impl Warming {
     pub fn fetched(&mut self, took: Duration, now: Time) -> Duration {
         self.own.record(took, now);
         if self.own.is_queueing() {
-            self.stat[4] += 1;
             // The next savings buy a few pieces, which show whether it is still so.
             (self.savings, self.own.mean) = (Duration::ZERO, self.own.limit() * 3 / 4);
         }

@@ -12,7 +12,6 @@
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
 //! | a restart of the daemon under open files | `handover` |
 
-pub use baton_chunks::bx;
 mod attrs;
 mod buffer;
 mod cache;

@@ -259,7 +259,7 @@ impl Client {
 /// with a small patch inside a file often writes nothing else, and then its `close` needs no second one.
 fn is_worth_a_token(open: &Open, offset: Option<u64>, len: usize) -> bool {
     match offset {
-        Some(offset) => open.has_written.replace(true) || offset == 0 || len > INLINE_MAX || crate::bx("BX_PATCH", 1) == 0,
+        Some(offset) => open.has_written.replace(true) || offset == 0 || len > INLINE_MAX,
         None => open.appends.get() >= APPENDS_THROUGH,
     }
 }

@@ -21,7 +21,10 @@ use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
     cache::{Caches, DOOR},
-    kernel::{pool::Pool, request::{Node, Op, Request}},
+    kernel::{
+        pool::Pool,
+        request::{Node, Op, Request},
+    },
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -53,7 +56,7 @@ impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
         let (files, listings, lock_waiters) = Default::default();
         let activity = meter::publish(&client);
-        let copiers = Pool::new("fuse-copy", caches.device.clone()).at_most(COPIERS_MAX);
+        let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
         Rc::new(Self { client, caches, activity, copiers, files, listings, lock_waiters })
     }
 

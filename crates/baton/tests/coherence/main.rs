@@ -9,6 +9,7 @@ mod common;
 mod lifetimes;
 mod names;
 mod pages;
+mod preloads;
 mod retries;
 mod sleepers;
 mod stopped;

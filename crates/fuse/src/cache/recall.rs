@@ -11,7 +11,11 @@ use std::{
 
 use baton_client::Kernel;
 use baton_host::{Map, Time};
-use baton_wire::{Ino, ShardId, fs::{Attr, Kind}, token::Token};
+use baton_wire::{
+    Ino, ShardId,
+    fs::{Attr, Kind},
+    token::Token,
+};
 use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
 

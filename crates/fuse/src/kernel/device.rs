@@ -138,7 +138,7 @@ impl Device {
         let len = (HEADER_LEN + body.clone().map(<[u8]>::len).sum::<usize>()) as u32;
         let header = abi::OutHeader { len, error, unique };
         let mut slices = vec![IoSlice::new(header.as_bytes())];
-        slices.extend(body.map(|part| IoSlice::new(part)));
+        body.for_each(|part| slices.push(IoSlice::new(part)));
         rustix::io::writev(self, &slices).map(drop)
     }
 }

@@ -1,4 +1,5 @@
-//! Threads for calls that wait on the kernel, which may in turn be waiting on us.
+//! Threads for calls that wait on the kernel, which may in turn be waiting on us, or that copy
+//! a lot into it.
 
 use std::{
     collections::VecDeque,
@@ -17,11 +18,13 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 
 type Job = Box<dyn FnOnce(&Device) + Send>;
 
-/// Starts threads as they are needed. The callers bound the queue: one job per inode or directory.
-pub struct Pool(Arc<Shared>, usize);
+/// Starts threads as they are needed. The callers bound the queue: one job per inode, directory
+/// or request.
+pub struct Pool(Arc<Shared>);
 
 struct Shared {
     name: &'static str,
+    threads_max: usize,
     device: Arc<Device>,
     state: Mutex<State>,
     arrived: Condvar,
@@ -36,11 +39,12 @@ struct State {
 
 impl Pool {
     pub fn new(name: &'static str, device: Arc<Device>) -> Self {
-        Self(Arc::new(Shared { name, device, state: Mutex::default(), arrived: Condvar::new() }), THREADS_MAX)
+        Self::at_most(THREADS_MAX, name, device)
     }
 
-    pub fn at_most(self, threads: usize) -> Self {
-        Self(self.0, threads)
+    pub fn at_most(threads_max: usize, name: &'static str, device: Arc<Device>) -> Self {
+        let (state, arrived) = Default::default();
+        Self(Arc::new(Shared { name, threads_max, device, state, arrived }))
     }
 
     /// Starts the job now, whether or not anyone waits for it. `None` if it panicked.
@@ -51,7 +55,7 @@ impl Pool {
         let (sender, receiver) = oneshot::channel();
         let mut state = self.0.lock();
         state.jobs.push_back(Box::new(move |device| drop(sender.send(job(device)))));
-        if state.jobs.len() > state.idle && state.threads < self.1 {
+        if state.jobs.len() > state.idle && state.threads < self.0.threads_max {
             let shared = self.0.clone();
             match thread::Builder::new().name(self.0.name.into()).spawn(move || shared.work()) {
                 Ok(_) => state.threads += 1,

@@ -29,6 +29,8 @@ const POLL_FIRST: Duration = Duration::from_millis(2);
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// How often a read starts again because the file grew or shrank under it.
 const READ_TRIES: usize = 64;
+/// Copying a reply of this size takes longer than handing it to another thread.
+const COPIED_APART: usize = 256 * 1024;
 /// The kernel's mark on the open that `execve` makes.
 const FOR_EXEC: i32 = 0x20;
 const CAPABILITIES: &[u8] = b"security.capability";
@@ -149,7 +151,7 @@ impl Filesystem {
         }
         let recalled_at = self.caches.with_inode(attr.ino, |inode| inode.recalled_at).flatten();
         let is_hot = recalled_at.is_some_and(|time| self.host().now() - time < COOL_DOWN);
-        flags.writes() || is_hot && baton_client::bx("BX_HOT", 1) == 1 || self.client.trust_attr(attr).is_none()
+        flags.writes() || is_hot || self.client.trust_attr(attr).is_none()
     }
 
     pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {
@@ -162,7 +164,7 @@ impl Filesystem {
         self.activity.borrow_mut().bytes_read += len as u64;
         // Only a short read into the page cache must land before anything else happens here.
         let may_lag = len == args.size as usize || args.io_flags & flag::READ_LOCK_OWNER != 0;
-        if may_lag && len >= baton_client::bx("BX_BULK", 256) as usize * 1024 {
+        if may_lag && len >= COPIED_APART {
             let unique = request.unique;
             self.copiers.run(move |device| device.reply_in_parts(unique, &parts)).await;
         } else {

@@ -24,8 +24,6 @@ const CHURN_RECALLS: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(200);
 /// A session that asks this often between two changes gains more than a recall will cost.
 const CHURN_ASKS: u32 = 3;
-/// It will most likely do the same after the next changes, so for this long it need not ask again.
-const KEEN_FOR: Duration = Duration::from_secs(1);
 
 /// After a write token was recalled, the file is written through for this long.
 const WANTED: Duration = Duration::from_secs(1);
@@ -42,8 +40,6 @@ struct Heat {
     recalls: u32,
     /// How often each session has been refused since the last change.
     asks: Map<SessionId, u32>,
-    /// When each session last earned a token in spite of churn.
-    keen: Map<SessionId, Time>,
     wanted_at: Option<Time>,
     read_here_at: Option<Time>,
 }
@@ -75,7 +71,6 @@ impl HeatMap {
         heat.recalls = if gap < PAUSE { heat.recalls } else { 0 }.saturating_add(recalled.into());
         heat.changed_at = now;
         heat.asks.clear();
-        heat.keen.retain(|_, earned_at| now - *earned_at < KEEN_FOR);
     }
 
     /// Notes that someone had to wait for a file's writer.
@@ -108,16 +103,12 @@ impl HeatMap {
         let Some(heat) = self.0.get_mut(token) else { return true };
         let needed = match (heat.has_rivals(now), heat.churns(now)) {
             (true, _) => RIVAL_ASKS,
-            (false, true) if !heat.keen.contains_key(&session) => CHURN_ASKS,
-            (false, _) => return true,
+            (false, true) => CHURN_ASKS,
+            (false, false) => return true,
         };
         let asks = heat.asks.entry(session).or_default();
         *asks = asks.saturating_add(1);
-        let is_earned = *asks >= needed;
-        if is_earned && needed == CHURN_ASKS && std::env::var_os("BX_NOKEEN").is_none() {
-            heat.keen.insert(session, now);
-        }
-        is_earned
+        *asks >= needed
     }
 
     pub fn favours_buffering(&self, ino: Ino, now: Time) -> bool {

@@ -62,6 +62,22 @@ pub struct Mount {
     world: World,
     session: SessionId,
     pub chunks: Chunks,
+    pub kernel: Rc<Kernel>,
+}
+
+/// Counts the warmed blocks that it is given, if it takes any.
+#[derive(Default)]
+pub struct Kernel {
+    pub takes: Cell<bool>,
+    pub blocks: Cell<u32>,
+}
+
+impl baton_chunks::Recipient for Kernel {
+    fn offer(&self, blocks: baton_wire::block::Blocks, image: &Bytes) -> bool {
+        assert!(blocks.verify(image));
+        self.blocks.update(|had| had + u32::from(self.takes.get()) * (blocks.end - blocks.first));
+        self.takes.get()
+    }
 }
 
 impl Farm {
@@ -133,8 +149,10 @@ impl Farm {
         let session = SessionId { node, incarnation: self.incarnation.get() + 1 };
         self.incarnation.set(session.incarnation);
 
-        let chunks = Chunks::new(rpc, map, config);
-        Mount { world: self.world.clone(), session, chunks }
+        let (chunks, kernel) = (Chunks::new(rpc.clone(), map, config), Rc::<Kernel>::default());
+        let (warmer, recipient) = (chunks.clone(), kernel.clone());
+        rpc.host().spawn(async move { warmer.keep_warming(&*recipient).await });
+        Mount { world: self.world.clone(), session, chunks, kernel }
     }
 
     pub fn call<C: Call>(&self, node: u32, request: &C) -> C::Reply {

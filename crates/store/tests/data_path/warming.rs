@@ -83,3 +83,20 @@ fn nothing_extra_is_fetched_once_fetches_queue() {
     // A hedge may repeat a tile, but one piece of warming is four.
     assert!(received.get() < 34 * TILE, "{}", received.get());
 }
+
+#[test]
+fn what_the_kernel_takes_is_fetched_once_and_kept_here_only_if_it_is_missed_again() {
+    let (farm, mount, written, received) = textures(2, ms(3));
+    mount.kernel.takes.set(true);
+    read_tiles(&farm, &mount, &written, 5);
+    farm.world.run_for(secs(1));
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, 4));
+    farm.world.run_for(secs(1));
+    assert_eq!(mount.kernel.blocks.get(), 60);
+    assert!(received.get() < 2 * MIB + 4 * KIB, "something was fetched twice");
+
+    assert!(read_tiles(&farm, &mount, &written, 9) > ms(6));
+    farm.world.run_for(secs(1));
+    assert_eq!(read_tiles(&farm, &mount, &written, 12), Duration::ZERO);
+    assert_eq!(mount.kernel.blocks.get(), 60);
+}
