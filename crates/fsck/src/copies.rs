@@ -15,7 +15,8 @@ use baton_wire::{
 use futures::future::join_all;
 
 use crate::{
-    Checker, Problem, Progress, Report, catalogue::Catalogue, is_silent, namespace::Namespace,
+    Checker, NODES_PER_JOB, Problem, Progress, Report, catalogue::Catalogue, is_silent,
+    namespace::Namespace,
 };
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,7 +69,7 @@ impl Checker<'_> {
                 }
             }
         });
-        self.stage("listing chunks", map, listings).await;
+        self.stage("listing chunks", map.nodes.len() / NODES_PER_JOB, listings).await;
         stock.into_inner()
     }
 

@@ -28,7 +28,10 @@ use futures::{StreamExt, stream};
 use crate::{catalogue::Catalogue, copies::Shortfalls, namespace::Namespace, scan::Reading};
 pub use report::{Problem, Report};
 
+/// How much of the cluster a stage may keep busy, as nodes for each job.
 const NODES_PER_JOB: usize = 8;
+/// Reading a shard keeps only its leader busy, and only between round trips.
+const NODES_PER_SCAN: usize = 2;
 const JOBS_MAX: usize = 32;
 const SURVEYS: usize = 3;
 /// The pause between surveys, in which stores mend what was found and transactions finish.
@@ -137,12 +140,11 @@ impl Checker<'_> {
     async fn stage<T>(
         &self,
         stage: &'static str,
-        map: &ClusterMap,
+        at_once: usize,
         jobs: impl ExactSizeIterator<Item = impl Future<Output = T>>,
     ) -> Vec<T> {
         let (total, mut results) = (jobs.len() as u64, Vec::new());
-        let at_once = (map.nodes.len() / NODES_PER_JOB).clamp(1, JOBS_MAX);
-        let mut jobs = stream::iter(jobs).buffer_unordered(at_once);
+        let mut jobs = stream::iter(jobs).buffer_unordered(at_once.clamp(1, JOBS_MAX));
         (self.progress)(Progress { stage, done: 0, total });
         while let Some(result) = jobs.next().await {
             results.push(result);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_wire::{NodeId, ShardId, audit::Digest};
 use futures::future::join_all;
 
-use crate::{Checker, Error, Problem, Report, is_silent};
+use crate::{Checker, Error, NODES_PER_JOB, Problem, Report, is_silent};
 
 /// A replica hashes all that it holds.
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,7 +25,8 @@ impl Checker<'_> {
             let nodes: Vec<_> = nodes.filter(|node| !is_silent(&map, *node)).collect();
             (shard, self.digests(shard, &nodes).await)
         });
-        for (shard, sightings) in self.stage("comparing replicas", &map, comparisons).await {
+        let at_once = map.nodes.len() / NODES_PER_JOB;
+        for (shard, sightings) in self.stage("comparing replicas", at_once, comparisons).await {
             report.shards_compared += u64::from(sightings.values().any(|seen| seen.len() > 1));
             let differ = |seen: &BTreeMap<_, u64>| seen.values().min() != seen.values().max();
             if let Some((index, seen)) = sightings.into_iter().find(|(_, seen)| differ(seen)) {

@@ -15,7 +15,7 @@ use baton_wire::{
 use bytes::Bytes;
 
 use crate::{
-    Checker, Error,
+    Checker, Error, NODES_PER_SCAN,
     namespace::Namespace,
     sieve::{Roll, Sieve},
 };
@@ -66,7 +66,7 @@ impl Checker<'_> {
             }
             reading.borrow_mut().sieve.end_shard(roll);
         });
-        self.stage("reading shards", &map, scans).await;
+        self.stage("reading shards", map.nodes.len() / NODES_PER_SCAN, scans).await;
         failure.get().map_or(Ok(reading.into_inner()), Err)
     }
 
