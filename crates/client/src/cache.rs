@@ -148,10 +148,9 @@ impl Cache {
         if times.is_empty() { Time(0) } else { *times.select_nth_unstable(place).1 }
     }
 
-    /// Voids the tokens last used at or before `time`, and lists them for each shard.
-    pub(crate) fn evict(&mut self, time: Time) -> Vec<(ShardId, Vec<(Token, Stamp)>)> {
-        let evicted = self.shards.iter_mut().map(|(id, shard)| (*id, shard.evict(time)));
-        evicted.filter(|(_, tokens)| !tokens.is_empty()).collect()
+    /// For each shard, the tokens last used at or before `time`.
+    pub(crate) fn unused_since(&self, time: Time) -> Vec<(ShardId, Vec<Token>)> {
+        self.shards.iter().map(|(id, shard)| (*id, shard.unused_since(time))).collect()
     }
 }
 
@@ -159,6 +158,10 @@ impl<T> Held<T> {
     fn touch(&self, now: Time) -> &T {
         self.used.set(now);
         &self.value
+    }
+
+    fn stamp_if_unused_since(&self, time: Time) -> Option<Stamp> {
+        (self.used.get() <= time).then_some(self.stamp)
     }
 }
 
@@ -238,19 +241,30 @@ impl ShardCache {
         inodes.chain(access).chain(self.names.values().map(|held| held.used.get()))
     }
 
-    fn evict(&mut self, time: Time) -> Vec<(Token, Stamp)> {
+    fn unused_since(&self, time: Time) -> Vec<Token> {
         let inodes = self.inodes.iter().filter(|(_, held)| held.used.get() <= time);
         let names = self.names.iter().filter(|(_, held)| held.used.get() <= time);
         let access = self.access.iter().filter(|(_, held)| held.used.get() <= time);
-        let idle: Vec<_> = inodes
-            .map(|(ino, held)| (Token::Inode(*ino), held.stamp))
-            .chain(access.map(|(dir, held)| (Token::Access(*dir), held.stamp)))
-            .chain(names.map(|((dir, name), held)| (Token::Name(*dir, name.clone()), held.stamp)))
-            .filter(|(token, _)| !self.changing.contains_key(token))
-            .collect();
+        inodes
+            .map(|(ino, _)| Token::Inode(*ino))
+            .chain(access.map(|(dir, _)| Token::Access(*dir)))
+            .chain(names.map(|((dir, name), _)| Token::Name(*dir, name.clone())))
+            .collect()
+    }
+
+    /// Voids a token and gives its stamp, if it is held and still has not been used after `time`.
+    pub(crate) fn evict(&mut self, token: &Token, time: Time) -> Option<Stamp> {
+        let stamp = match token {
+            Token::Inode(ino) => self.inodes.get(ino)?.stamp_if_unused_since(time),
+            Token::Access(dir) => self.access.get(dir)?.stamp_if_unused_since(time),
+            Token::Name(dir, name) => {
+                self.names.get(&(*dir, name.clone()))?.stamp_if_unused_since(time)
+            }
+        };
+        let stamp = stamp.filter(|_| !self.changing.contains_key(token))?;
         // An older answer still in flight must not bring back a token that is being returned.
-        idle.iter().for_each(|(token, _)| self.void(std::slice::from_ref(token)));
-        idle
+        self.void(std::slice::from_ref(token));
+        Some(stamp)
     }
 
     fn land(&mut self, flight: u64) {

@@ -19,7 +19,10 @@ const SWEEPS_PER_IDLE_CHECK: u32 = 60;
 const IDLE: Duration = Duration::from_secs(1800);
 /// Over the limit, the least recently used eighth goes back.
 const EVICTION_DIVISOR: usize = 8;
-const RETURN_BATCH: usize = 2048;
+const RETURN_BATCH: usize = 1024;
+/// Programs and renewals get a turn after each batch, unless the tokens are this many times too many.
+const OVERFLOW_FACTOR: usize = 2;
+const TURN: Duration = Duration::from_millis(1);
 
 impl Client {
     pub(crate) fn serve_recalls(&self) {
@@ -88,11 +91,11 @@ impl Client {
         for sweep in (1..=SWEEPS_PER_IDLE_CHECK).cycle() {
             self.0.host.sleep(SWEEP_EVERY).await;
             if sweep == SWEEPS_PER_IDLE_CHECK {
-                self.return_unused_since(self.0.host.now() - IDLE);
+                self.return_unused_since(self.0.host.now() - IDLE).await;
             }
             while self.0.cache.borrow().weight() > self.0.config.tokens {
                 let oldest = self.0.cache.borrow().oldest_part(EVICTION_DIVISOR);
-                if !self.return_unused_since(oldest) {
+                if !self.return_unused_since(oldest).await {
                     break;
                 }
             }
@@ -100,22 +103,38 @@ impl Client {
     }
 
     /// False if there was nothing to return.
-    fn return_unused_since(&self, time: baton_host::Time) -> bool {
-        let evicted = self.0.cache.borrow_mut().evict(time);
-        let any = !evicted.is_empty();
-        for (shard, tokens) in evicted {
+    async fn return_unused_since(&self, time: baton_host::Time) -> bool {
+        let (unused, mut any, mut this_turn) = (self.0.cache.borrow().unused_since(time), false, 0);
+        for (shard, tokens) in unused {
+            for batch in tokens.chunks(RETURN_BATCH) {
+                any |= self.return_if_unused(shard, batch, time);
+                this_turn += batch.len();
+                if this_turn >= RETURN_BATCH
+                    && self.0.cache.borrow().weight() < OVERFLOW_FACTOR * self.0.config.tokens
+                {
+                    this_turn = 0;
+                    self.0.host.sleep(TURN).await;
+                }
+            }
+        }
+        any
+    }
+
+    fn return_if_unused(&self, shard: ShardId, tokens: &[Token], time: baton_host::Time) -> bool {
+        let evict = |token: &Token| {
+            Some((token.clone(), self.0.cache.borrow_mut().shard(shard).evict(token, time)?))
+        };
+        let tokens: Vec<_> = tokens.iter().filter_map(evict).collect();
+        let any = !tokens.is_empty();
+        if any {
             self.spawn(|client| client.return_tokens(shard, tokens));
         }
         any
     }
 
     async fn return_tokens(self, shard: ShardId, tokens: Vec<(Token, Stamp)>) {
-        for batch in tokens.chunks(RETURN_BATCH) {
-            self.0.kernel.forget(batch.iter().map(|(token, _)| token.clone()).collect()).await;
-            // A token granted again meanwhile has a later stamp, so this does not return it.
-            if self.ask(shard, Query::Return { tokens: batch.to_vec() }).await.is_err() {
-                return;
-            }
-        }
+        self.0.kernel.forget(tokens.iter().map(|(token, _)| token.clone()).collect()).await;
+        // A token granted again meanwhile has a later stamp, so this does not return it.
+        let _ = self.ask(shard, Query::Return { tokens }).await;
     }
 }
