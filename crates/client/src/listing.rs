@@ -51,6 +51,11 @@ pub(crate) struct Scan {
 }
 
 impl Client {
+    /// Whether [`Self::cached_entries`] would give any.
+    pub fn has_entries(&self, dir: Ino, most: usize) -> bool {
+        self.cached(dir, |inode| inode.entries.as_ref().map(|all| all.len() <= most)) == Some(true)
+    }
+
     /// A directory's whole listing, if it is cached and no longer than this.
     pub fn cached_entries(&self, dir: Ino, most: usize) -> Option<Vec<(Name, Entry)>> {
         self.cached(dir, |inode| {

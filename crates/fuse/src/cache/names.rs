@@ -50,6 +50,8 @@ pub struct Directory {
     unrest: Unrest,
     /// When a program first and last looked a name up here.
     visits: Option<(Time, Time)>,
+    /// At the last lookup it was cached whole, so all its names can be renewed.
+    is_listed: bool,
     /// Until when its lifetimes are to be renewed, and when those of the last renewal end.
     pub renew_until: Time,
     pub renewed_until: Time,
@@ -78,6 +80,11 @@ impl Directory {
 
     pub fn is_renewed(&self, now: Time) -> bool {
         self.renew_until > now && !self.unrest.is_hot(now)
+    }
+
+    /// In a large directory only the names that are sought again are renewed. Often there are none.
+    pub fn has_names_to_renew(&self, now: Time) -> bool {
+        self.is_listed || self.leases.values().any(|lease| lease.renew_until > now)
     }
 }
 
@@ -140,12 +147,12 @@ impl Names {
     }
 
     /// Notes a program's lookup, once it has been answered.
-    pub fn sought(&mut self, dir: Node, name: &Name, now: Time) {
+    pub fn sought(&mut self, dir: Node, name: &Name, is_listed: bool, now: Time) {
         let (slot, fingerprint) = fingerprint(dir, name);
         let again = std::mem::replace(&mut self.sought[slot], fingerprint) == fingerprint;
         let directory = self.directories.entry(dir).or_default();
         let first = directory.visits.map_or(now, |(first, _)| first);
-        directory.visits = Some((first, now));
+        (directory.visits, directory.is_listed) = (Some((first, now)), is_listed);
         if now - first < REVISIT_AFTER {
             return;
         }
@@ -261,13 +268,24 @@ mod tests {
     fn only_a_directory_that_is_revisited_is_renewed_and_only_for_a_while() {
         let (mut names, name, start) = (Names::default(), Name::new(b"a").unwrap(), Time(0));
         let is_renewed = |names: &Names, now| names.directories[&Node(2)].is_renewed(now);
-        names.sought(Node(2), &name, start);
-        names.sought(Node(2), &name, start + REVISIT_AFTER / 2);
+        names.sought(Node(2), &name, true, start);
+        names.sought(Node(2), &name, true, start + REVISIT_AFTER / 2);
         assert!(names.was_sought(Node(2), &name) && !names.was_sought(Node(3), &name));
         assert!(!is_renewed(&names, start + REVISIT_AFTER));
-        names.sought(Node(2), &name, start + REVISIT_AFTER);
+        names.sought(Node(2), &name, true, start + REVISIT_AFTER);
         assert!(is_renewed(&names, start + RENEW_FOR));
         assert!(!is_renewed(&names, start + REVISIT_AFTER + RENEW_FOR * 2));
+    }
+
+    #[test]
+    fn a_large_directory_has_nothing_to_renew_until_a_name_is_sought_again() {
+        let (mut names, [a, b]) = (Names::default(), [b"a", b"b"].map(|n| Name::new(n).unwrap()));
+        let later = Time(0) + REVISIT_AFTER;
+        for (name, now, is_due) in [(&a, Time(0), false), (&b, later, false), (&a, later, true)] {
+            names.record(Node(2), name, Lease::default());
+            names.sought(Node(2), name, false, now);
+            assert_eq!(names.directories[&Node(2)].has_names_to_renew(now), is_due);
+        }
     }
 
     #[test]
@@ -276,7 +294,7 @@ mod tests {
         names.record(Node(1), &name, Lease::default());
         let later = start + RENEW_FOR;
         for (dir, time) in [(1, start), (2, start), (2, later)] {
-            names.sought(Node(dir), &name, time);
+            names.sought(Node(dir), &name, true, time);
         }
         assert!(names.passed_through((Node(1), &name), Node(2), later));
         assert!(!names.passed_through((Node(1), &name), Node(2), later));

@@ -29,13 +29,13 @@ const DEPTH_MAX: usize = 256;
 
 impl Caches {
     /// Notes a lookup that has been answered.
-    pub fn sought(&self, request: &Request, name: &Name) {
+    pub fn sought(&self, request: &Request, name: &Name, is_listed: bool) {
         if self.renewer.is_thread(request.pid) {
             return;
         }
         let (mut names, nodes, now) =
             (self.names.borrow_mut(), self.nodes.borrow(), self.host.now());
-        names.sought(request.node, name, now);
+        names.sought(request.node, name, is_listed, now);
         // The walk came through the directories above, where nothing may ever be missed.
         let mut dir = request.node;
         while let Some((parent, name)) = nodes.place_of(dir)
@@ -53,6 +53,7 @@ impl Caches {
             .directories
             .iter_mut()
             .filter(|(_, directory)| until > now && directory.is_renewed(now))
+            .filter(|(_, directory)| directory.has_names_to_renew(now))
             .collect();
         if wanted.len() > DIRECTORIES_MAX {
             wanted.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.renew_until));

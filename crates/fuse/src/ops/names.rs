@@ -6,6 +6,7 @@ use baton_client::Expected;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name, NewInode, RenameMode},
+    shard::SMALL_DIRECTORY,
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
@@ -49,7 +50,7 @@ impl Filesystem {
             None => None,
         };
         self.answer_entry(request, name, attr.as_ref(), Occasion::Found, &[])?;
-        self.caches.sought(request, name);
+        self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
         Ok(())
     }
 
