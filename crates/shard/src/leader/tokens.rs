@@ -12,6 +12,9 @@ use baton_wire::{Ino, NodeId, SessionId, fs::Name, shard::Header, token::Token};
 
 use crate::state::draft::Footprint;
 
+/// The sweep finishes the lap that it is on, and makes a whole one.
+const LAPS: u8 = 2;
+
 /// The session that makes a request, and the tokens that it keeps if the request changes them.
 #[derive(Clone, Copy)]
 pub struct Sender {
@@ -96,6 +99,8 @@ pub struct TokenTable {
     sessions: Map<SessionId, SessionState>,
     /// Where the sweep goes on.
     swept: Option<Token>,
+    /// How often it must yet reach the end of the table, to have met every void grant.
+    laps_due: u8,
 }
 
 impl TokenTable {
@@ -107,6 +112,7 @@ impl TokenTable {
             capacity,
             count: 0,
             serial: 0,
+            laps_due: 0,
             holders,
             pins,
             ahead,
@@ -217,6 +223,7 @@ impl TokenTable {
     pub fn void(&mut self, session: SessionId, serial: u64) {
         let state = self.sessions.entry(session).or_default();
         state.void_through = state.void_through.max(serial);
+        self.laps_due = LAPS;
     }
 
     pub fn void_through(&self, session: SessionId) -> u64 {
@@ -375,6 +382,9 @@ impl TokenTable {
     /// gives the others, to be recalled.
     pub fn sweep(&mut self, limit: usize) -> Vec<(SessionId, Token)> {
         let is_crowded = self.count > self.capacity - self.capacity / 8;
+        if self.laps_due == 0 && !is_crowded {
+            return Vec::new();
+        }
         let from = self.swept.take().map_or(Bound::Unbounded, Bound::Excluded);
         let (mut void, mut evicted) = (Vec::new(), Vec::new());
         for (n, (token, holders)) in self.holders.range((from, Bound::Unbounded)).enumerate() {
@@ -390,6 +400,7 @@ impl TokenTable {
                 break;
             }
         }
+        self.laps_due = self.laps_due.saturating_sub(self.swept.is_none().into());
         for (holder, token) in void {
             self.give_back(&token, holder.session, holder.serial);
         }
@@ -401,6 +412,7 @@ impl TokenTable {
         let before = self.sessions.len();
         self.sessions.retain(|session, _| !is_gone(*session));
         if self.sessions.len() < before {
+            self.laps_due = LAPS;
             let sessions = &self.sessions;
             self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
             self.telltales.retain(|(_, session, _)| sessions.contains_key(session));
