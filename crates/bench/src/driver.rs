@@ -50,6 +50,8 @@ struct Run {
     workload: Arc<dyn Workload>,
     start: Instant,
     rate: Option<f64>,
+    /// Each mount's place in a round of arrivals.
+    places: Vec<u64>,
     /// For each mount, how many of its arrivals have been started.
     started: Vec<AtomicU64>,
     /// For each mount, held by the thread that waits for its next arrival.
@@ -72,6 +74,7 @@ pub fn drive(
         workload: workload.clone(),
         start: Instant::now(),
         rate: args.rate,
+        places: places(args, farm.mounts()),
         started: (0..farm.mounts()).map(|_| AtomicU64::new(0)).collect(),
         turns: (0..farm.mounts()).map(|_| Mutex::new(())).collect(),
         over: AtomicBool::new(false),
@@ -89,6 +92,15 @@ pub fn drive(
     samples.retain(|sample| sample.end >= from && sample.due < until);
     let background = lock(&run.background).clone();
     Ok(Timings { samples, background, readings, from, until })
+}
+
+/// A machine's mounts have neighbouring numbers. In that order its tasks would all start together.
+fn places(args: &Args, mounts: usize) -> Vec<u64> {
+    let mut places: Vec<_> = (0..mounts as u64).collect();
+    if args.machines > 1 {
+        fastrand::Rng::with_seed(args.seed).shuffle(&mut places);
+    }
+    places
 }
 
 impl Run {
@@ -159,7 +171,9 @@ impl Run {
     }
 
     fn due(&self, rate: f64, mount: usize, arrival: u64) -> Duration {
-        Duration::from_secs_f64((arrival * self.farm.mounts() as u64 + mount as u64) as f64 / rate)
+        Duration::from_secs_f64(
+            (arrival * self.farm.mounts() as u64 + self.places[mount]) as f64 / rate,
+        )
     }
 
     fn unserved(&self, until: Duration) -> Vec<Sample> {
