@@ -68,6 +68,8 @@ fn complaints(cluster: &Cluster) -> String {
 #[test]
 fn fsck_finds_wrong_names_and_a_replica_that_differs() {
     const CONTENT: &[u8] = b"small enough to be kept in a shard";
+    // On one shard the two have neighbouring numbers, and neither may be given the other's name.
+    const FAR: u64 = 64;
     let cluster = Cluster::up();
     cluster.sh("cd mnt/0 && mkdir -p shot/adrift && echo >shot/astray && ln shot/astray shot/twin");
     fs::write(cluster.mount(0).join("shot/small"), CONTENT).unwrap();
@@ -77,9 +79,9 @@ fn fsck_finds_wrong_names_and_a_replica_that_differs() {
         encode(&(Name::new(name.as_bytes()).unwrap(), Entry { ino: Ino(ino), kind }))
     };
     let records = [
-        (record("adrift", dir, Kind::Dir), record("adrift", dir ^ 1, Kind::Dir)),
+        (record("adrift", dir, Kind::Dir), record("adrift", dir ^ FAR, Kind::Dir)),
         (record("astray", file, Kind::File), record("astray", file, Kind::Symlink)),
-        (record("twin", file, Kind::File), record("twin", file ^ 1, Kind::File)),
+        (record("twin", file, Kind::File), record("twin", file ^ FAR, Kind::File)),
     ];
     checkpoint(&cluster, CONTENT);
     cluster.sh("baton fsck");
