@@ -9,7 +9,7 @@ use rustix::fs::{AtFlags, OFlags};
 use super::site::{Site, Step, close, read_whole};
 use super::{Program, mapping, program};
 use crate::clock::{SECOND, Time};
-use crate::content::{Seen, Version, encode, fresh_version};
+use crate::content::{Seen, Version, WORD, encode, fresh_version};
 use crate::op::{Answer, File, Op, Style};
 
 const LARGEST: usize = 600 << 10;
@@ -118,6 +118,10 @@ pub fn overwrite(
     if file.style() == Style::Mapped && opened.metadata()?.len() == size {
         mapping::write(&opened, &bytes)?;
     } else {
+        if matches!(file, File::Stripe(_)) && version.is_multiple_of(2) {
+            // A descriptor's first small patch may be saved at once, and only later ones buffered.
+            opened.write_all_at(&bytes[..WORD], offset(file))?;
+        }
         opened.write_all_at(&bytes, offset(file))?;
     }
     Ok(opened)

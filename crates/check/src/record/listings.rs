@@ -38,11 +38,9 @@ pub fn prepare(site: &mut Site) -> Step {
     }
     let draft = format!("{DIR}-{}", fresh_version());
     let files: Vec<_> = (0..SEATS).map(|seat| format!("{draft}/{}", name(Seat(seat, 0)))).collect();
-    site.act(Op::Prepare, || {
-        site.make_dir(&draft)?;
-        files.iter().try_for_each(|file| site.make_file(file))?;
-        Ok(rustix::fs::renameat(&site.root, &draft, &site.root, DIR)?)
-    })
+    site.act(Op::Prepare, || site.make_dir(&draft))?;
+    files.iter().try_for_each(|file| site.act(Op::Prepare, || site.make_file(file)))?;
+    site.act(Op::Prepare, || Ok(rustix::fs::renameat(&site.root, &draft, &site.root, DIR)?))
 }
 
 fn roster(site: &Site) -> Step<Vec<Seat>> {

@@ -105,11 +105,15 @@ impl<'a> Site<'a> {
 
     /// Makes a call and notes it.
     pub fn call(&self, op: Op, call: impl FnOnce() -> io::Result<Answer>) -> Step<Answer> {
+        // No checker orders a preparation, or the reads of an audit, among a thread's other calls.
+        let is_ordered = op != Op::Prepare && self.recorder.args.job != Job::Audit;
         let start = self.now();
         let id = self.recorder.begin(start, self.opened, op);
         let outcome = outcome(call());
         self.recorder.write(&Line::End { id, at: self.now(), outcome: outcome.clone() });
-        self.keep_order();
+        if is_ordered {
+            self.keep_order();
+        }
         outcome.map_err(io::Error::from_raw_os_error)
     }
 
@@ -159,12 +163,9 @@ impl<'a> Site<'a> {
         }
     }
 
-    /// Waits until this thread's next call cannot be taken to overlap its last. An audit only reads,
-    /// after all changes have ended, so the order of its calls does not matter.
+    /// Waits until this thread's next call cannot be taken to overlap its last.
     fn keep_order(&self) {
-        if self.recorder.args.job != Job::Audit {
-            thread::sleep(Duration::from_nanos(2 * self.recorder.clock.error()));
-        }
+        thread::sleep(Duration::from_nanos(2 * self.recorder.clock.error()));
     }
 
     /// Sleeps for a log-uniform time, so that bursts and lulls both happen.
