@@ -8,6 +8,7 @@
 //!  Switch::send -> Link's outbox -> dial, pump ==> handshake, greeting -> pump -> receiver
 //! ```
 
+mod couriers;
 mod dial;
 mod exchange;
 mod frame;

@@ -1,4 +1,4 @@
-//! Threads for one role's disk work, started on demand and ended when idle.
+//! Threads for one role's disk work or sockets, started on demand and ended when idle.
 //!
 //! The thread that went idle last is woken first. Its caches are warm, and the others time out.
 
@@ -47,7 +47,7 @@ impl Pool {
             match thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()) {
                 Ok(_) => state.threads += 1,
                 // The job waits for a running thread, or for the next attempt to start one.
-                Err(error) => tracing::warn!(%error, "cannot start a thread for disk work"),
+                Err(error) => tracing::warn!(%error, self.name, "cannot start a thread"),
             }
         }
     }

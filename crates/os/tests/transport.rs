@@ -6,12 +6,15 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Host, PACKET_MAX, Packet};
+use baton_host::{Host, NetEvent, PACKET_MAX, Packet};
 use baton_os::{Authority, Credentials, Identity, Machine, Rights, RoleThread};
 use baton_rpc::{CallError, Rpc};
 use baton_wire::{Address, NodeId, Role, call};
 use bytes::Bytes;
-use futures::future::{join_all, pending};
+use futures::{
+    StreamExt,
+    future::{join_all, pending},
+};
 use serde::{Deserialize, Serialize};
 
 const PATIENT: Duration = Duration::from_secs(30);
@@ -245,4 +248,55 @@ fn idle_strangers_and_garbage_keep_nobody_out() {
         let _ = stranger.write_all(&[22, 3, 3, index as u8, 255, 1, 2, 3][..index % 9]);
     }
     assert!(server.echo_from(&machine(&authority, 1, Rights::Storage), Role::Mount).is_ok());
+}
+
+/// The callers stop reading for a while, so some writes find their sockets full.
+#[test]
+fn a_crowd_gets_all_its_packets_in_order() {
+    const CALLERS: usize = 16;
+    const ROUNDS: usize = 500;
+    let bulk = |round: usize| Bytes::from(vec![round as u8; 15_000 - round]);
+    let authority = Authority::generate().unwrap();
+    let server = machine(&authority, SERVER.0, Rights::Storage);
+    let (address, _port) = listen(&server);
+    let inbox = |host: &Host| {
+        let (events, inbox) = futures::channel::mpsc::unbounded();
+        host.on_net_event(Box::new(move |event| drop(events.unbounded_send(event))));
+        inbox.map(|event| match event {
+            NetEvent::Packet { from, packet } => (from, packet.bulk),
+            NetEvent::Unreachable(peer) => panic!("lost {peer:?}"),
+        })
+    };
+    let (started, wait) = std::sync::mpsc::channel();
+    let _store = server.spawn(Role::Store, async move |host| {
+        let inbox = inbox(&host);
+        started.send(()).unwrap();
+        let callers: Vec<_> = inbox.take(CALLERS).collect().await;
+        for round in 0..ROUNDS {
+            for (caller, _) in &callers {
+                host.send(*caller, Packet { bulk: bulk(round), ..Packet::default() });
+            }
+            host.sleep(Duration::ZERO).await;
+        }
+        pending::<()>().await
+    });
+    wait.recv().unwrap();
+    let call = async |host: Host| {
+        let mut inbox = inbox(&host);
+        host.introduce(SERVER, &address.to_string());
+        host.send(Address { node: SERVER, role: Role::Store }, Packet::default());
+        for round in 0..ROUNDS {
+            let (_, got) = host.timeout(PATIENT, inbox.next()).await.unwrap().unwrap();
+            assert!(got == bulk(round), "round {round}");
+            if round == 0 {
+                std::thread::sleep(Duration::from_millis(400));
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for node in 1..=CALLERS {
+            let caller = machine(&authority, node as u32, Rights::Storage);
+            scope.spawn(move || caller.run(Role::Mount, call).unwrap());
+        }
+    });
 }

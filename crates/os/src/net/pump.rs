@@ -8,17 +8,23 @@ use std::{
     io::{self, BufRead, IoSlice, Write},
     pin::{Pin, pin},
     rc::Rc,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
 use tokio::{
     io::{AsyncRead, ReadBuf},
-    net::TcpStream,
+    net::{TcpStream, tcp::OwnedReadHalf},
     time::{Instant, Sleep, sleep},
 };
 
-use super::{Switch, frame::Decoder, link::Link};
+use super::{
+    Switch,
+    couriers::{Outlet, PARCEL_MAX},
+    frame::Decoder,
+    link::Link,
+};
 
 /// The most bytes that one connection moves each way before the role's other work has a turn.
 pub(super) const TURN_BYTES: usize = 256 * 1024;
@@ -32,7 +38,8 @@ const IDLE_ACCEPTED: Duration = Duration::from_secs(300);
 pub(super) struct Pump<'a> {
     switch: &'a Switch,
     link: &'a Rc<Link>,
-    socket: TcpStream,
+    inlet: OwnedReadHalf,
+    outlet: Arc<Outlet>,
     tls: rustls::Connection,
     decoder: Decoder,
     was_used: bool,
@@ -55,7 +62,9 @@ impl<'a> Pump<'a> {
         // It is given a turn's worth at a time, and only when it has sent the last.
         tls.set_buffer_limit(None);
         let (decoder, was_used, sent_close, got_close) = Default::default();
-        Self { switch, link, socket, tls, decoder, was_used, sent_close, got_close }
+        let (inlet, outlet) = socket.into_split();
+        let outlet = Outlet::new(outlet);
+        Self { switch, link, inlet, outlet, tls, decoder, was_used, sent_close, got_close }
     }
 
     pub(super) async fn run(mut self) -> io::Result<()> {
@@ -77,7 +86,9 @@ impl<'a> Pump<'a> {
     ) -> Poll<io::Result<Pause>> {
         self.watch_idleness(context, idle)?;
         let read_a_turn = self.poll_receive(context)?.is_ready();
-        let sent_a_turn = self.poll_send(context)?.is_ready();
+        let is_clear = self.outlet.poll_clear(context)?.is_ready();
+        let handed_over = is_clear && self.hand_over(context)?;
+        let sent_a_turn = is_clear && !handed_over && self.poll_send(context)?.is_ready();
         if self.got_close && self.sent_close && !self.tls.wants_write() {
             Poll::Ready(Ok(Pause::Closed))
         } else if read_a_turn || sent_a_turn {
@@ -117,7 +128,7 @@ impl<'a> Pump<'a> {
             }
             let mut scratch = self.switch.scratch();
             let mut buffer = ReadBuf::uninit(scratch.spare_capacity_mut());
-            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            ready!(Pin::new(&mut self.inlet).poll_read(context, &mut buffer))?;
             let mut bytes = buffer.filled();
             if bytes.is_empty() {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
@@ -155,13 +166,30 @@ impl<'a> Pump<'a> {
         Ok(())
     }
 
-    /// Ready once it has used up its turn.
+    /// Has a courier send all that is in the outbox, if that is little and the role is busy.
+    fn hand_over(&mut self, context: &Context<'_>) -> io::Result<bool> {
+        let len = self.link.outbox.borrow().len();
+        let is_simple = !self.tls.wants_write() && !self.link.retired.get();
+        if !(is_simple && (1..=PARCEL_MAX).contains(&len) && self.switch.couriers.want_next()) {
+            return Ok(false);
+        }
+        let mut bytes = Vec::new();
+        while self.encrypt()? > 0 {}
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut bytes)?;
+        }
+        self.switch.traffic().count_sent(bytes.len());
+        self.switch.couriers.carry(&self.outlet, bytes, context.waker().clone());
+        Ok(true)
+    }
+
+    /// Ready once it has used up its turn. The outlet must be clear.
     fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut moved = 0;
         loop {
             while self.tls.wants_write() {
-                ready!(self.socket.poll_write_ready(context))?;
-                match self.tls.write_tls(&mut NonBlocking(&self.socket)) {
+                ready!(self.outlet.socket().poll_write_ready(context))?;
+                match self.tls.write_tls(&mut NonBlocking(self.outlet.socket())) {
                     Ok(count) => self.switch.traffic().count_sent(count),
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                     Err(error) => return Poll::Ready(Err(error)),

@@ -18,13 +18,15 @@ use baton_wire::{Address, NodeId, Role};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
 use super::{
-    Exchange, Traffic, dial,
+    Exchange, Traffic,
+    couriers::Couriers,
+    dial,
     exchange::Arrival,
     link::Link,
     pump::{Pump, TURN_BYTES},
     tls,
 };
-use crate::clock;
+use crate::{clock, machine::thread_name};
 
 /// The least time between dials of a peer that nothing answers for. It is short because a call to
 /// a dead node waits this long to fail, and a refusal costs both ends next to nothing.
@@ -53,6 +55,7 @@ pub(crate) struct Switch {
     banished: RefCell<Set<NodeId>>,
     /// All connections read into this, so an idle one needs no buffer of its own.
     scratch: RefCell<Vec<u8>>,
+    pub(super) couriers: Couriers,
 }
 
 impl Switch {
@@ -71,6 +74,7 @@ impl Switch {
             complained,
             banished,
             scratch,
+            couriers: Couriers::new(format!("{}-net", thread_name(role))),
         });
         spawn_local(switch.clone().read_inbox(inbox));
         switch
