@@ -1,6 +1,7 @@
 //! `baton`: the daemon, and every command for running a cluster.
 
 mod admin;
+mod allocator;
 mod config;
 mod dev;
 mod durable;

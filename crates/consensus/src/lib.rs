@@ -38,6 +38,7 @@ pub use groups::{Group, Groups};
 pub use health::Error;
 pub use membership::Members;
 pub use table::Table;
+pub use view::Key;
 
 /// What a group replicates. All replicated state lives in the [`Table`].
 pub trait Machine: 'static {

@@ -8,16 +8,21 @@ use std::{
     sync::Arc,
 };
 
+use baton_host::Map;
 use bytes::Bytes;
 
 use crate::{
     Error,
     health::Health,
-    view::{Base, Layer, Order, Pair, View},
+    view::{Base, Key, Layer, Order, View},
 };
 
 /// What a recent write costs in memory beyond its key and value.
 const WRITE_OVERHEAD: usize = 96;
+/// A change reads the same few keys again and again, and most are in no layer, which is the slowest
+/// case. So the results for this many keys are kept, if they are small.
+const REMEMBERED_MAX: usize = 2048;
+const REMEMBERED_LEN_MAX: usize = 256;
 
 /// An ordered map of bytes. Clones are the same table.
 ///
@@ -28,6 +33,8 @@ pub struct Table(Rc<Contents>);
 
 struct Contents {
     view: RefCell<View>,
+    /// What `view` gave for keys that have not been written since.
+    remembered: RefCell<Map<Key, Option<Bytes>>>,
     recent_bytes: Cell<usize>,
     health: Health,
 }
@@ -39,7 +46,18 @@ impl Table {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.0.health.check(self.0.view.borrow().get(key)).flatten()
+        let mut remembered = self.0.remembered.borrow_mut();
+        if let Some(value) = remembered.get(key) {
+            return value.clone();
+        }
+        let value = self.0.health.check(self.0.view.borrow().get(key))?;
+        if value.as_ref().is_none_or(|value| value.len() <= REMEMBERED_LEN_MAX) {
+            if remembered.len() == REMEMBERED_MAX {
+                remembered.clear();
+            }
+            remembered.insert(Key::from_slice(key), value.clone());
+        }
+        value
     }
 
     /// Only within [`Machine::apply`](crate::Machine::apply).
@@ -49,6 +67,7 @@ impl Table {
 
     /// Only within [`Machine::apply`](crate::Machine::apply).
     pub fn delete(&self, key: &[u8]) {
+        self.0.remembered.borrow_mut().remove(key);
         // A short-lived key leaves no tombstone for later scans to step over.
         let below = self.0.health.check(self.0.view.borrow().get_below_recent(key)).flatten();
         if below.is_some() {
@@ -59,12 +78,12 @@ impl Table {
     }
 
     /// The first `limit` pairs with `from <= key < to`.
-    pub fn range(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+    pub fn range(&self, from: &[u8], to: &[u8], limit: usize) -> Vec<(Key, Bytes)> {
         self.scan(from, to, Order::Ascending, limit)
     }
 
     /// The last pair with `from <= key < to`.
-    pub fn last_in(&self, from: &[u8], to: &[u8]) -> Option<(Bytes, Bytes)> {
+    pub fn last_in(&self, from: &[u8], to: &[u8]) -> Option<(Key, Bytes)> {
         self.scan(from, to, Order::Descending, 1).pop()
     }
 
@@ -78,12 +97,13 @@ impl Table {
     }
 
     fn write(&self, key: &[u8], value: Option<Bytes>) {
+        self.0.remembered.borrow_mut().remove(key);
         let added = cost(key, &value);
-        let old = self.0.view.borrow_mut().recent.insert(Bytes::copy_from_slice(key), value);
+        let old = self.0.view.borrow_mut().recent.insert(Key::from_slice(key), value);
         self.0.recent_bytes.update(|bytes| bytes + added - old.map_or(0, |old| cost(key, &old)));
     }
 
-    fn scan(&self, from: &[u8], to: &[u8], order: Order, limit: usize) -> Vec<Pair> {
+    fn scan(&self, from: &[u8], to: &[u8], order: Order, limit: usize) -> Vec<(Key, Bytes)> {
         if from >= to {
             return Vec::new();
         }
@@ -97,7 +117,12 @@ impl Table {
 impl Table {
     pub(crate) fn new(base: Option<Base>, health: Health) -> Self {
         let view = RefCell::new(View { base, ..View::default() });
-        Self(Rc::new(Contents { view, recent_bytes: Cell::new(0), health }))
+        Self(Rc::new(Contents {
+            view,
+            remembered: RefCell::default(),
+            recent_bytes: Cell::new(0),
+            health,
+        }))
     }
 
     pub(crate) fn view(&self) -> View {
@@ -129,6 +154,7 @@ impl Table {
     }
 
     pub(crate) fn replace(&self, base: Base) {
+        self.0.remembered.take();
         self.0.view.replace(View { base: Some(base), ..View::default() });
         self.0.recent_bytes.set(0);
     }

@@ -41,7 +41,8 @@ fn a_table_is_an_ordered_map_whichever_layers_hold_its_keys() {
             model.remove(&key);
         }
         let within = model.iter().filter(|(key, _)| (&from..&to).contains(key));
-        let within: Vec<_> = within.map(|(key, value)| (key.clone(), value.clone())).collect();
+        let within: Vec<(crate::Key, _)> =
+            within.map(|(key, value)| (key[..].into(), value.clone())).collect();
         assert_eq!(table.get(&from).as_ref(), model.get(&from));
         assert_eq!(table.range(&from, &to, 5), within[..within.len().min(5)]);
         assert_eq!(table.last_in(&from, &to).as_ref(), within.last());

@@ -4,18 +4,21 @@
 use std::{collections::BTreeMap, iter::Peekable, ops::Bound, sync::Arc};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::store::SavedTable;
 
+/// Short keys lie in the map itself, so that a search follows no pointer to compare one.
+pub type Key = SmallVec<[u8; 24]>;
 /// Writes that are not in the state file yet. `None` is a deletion.
-pub(crate) type Layer = BTreeMap<Bytes, Option<Bytes>>;
+pub(crate) type Layer = BTreeMap<Key, Option<Bytes>>;
 pub(crate) type Base = Arc<SavedTable>;
 pub(crate) type Pair = (Bytes, Bytes);
 pub(crate) type Keys<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 
 type Result<T> = std::result::Result<T, redb::Error>;
-type Source<'a> = Box<dyn Iterator<Item = Result<(Bytes, Option<Bytes>)>> + 'a>;
+type Source<'a> = Box<dyn Iterator<Item = Result<(Key, Option<Bytes>)>> + 'a>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Order {
@@ -50,7 +53,11 @@ impl View {
     }
 
     /// The live pairs in a range that is not inverted. Stop at the first error.
-    pub fn scan(&self, keys: Keys, order: Order) -> Result<impl Iterator<Item = Result<Pair>>> {
+    pub fn scan(
+        &self,
+        keys: Keys,
+        order: Order,
+    ) -> Result<impl Iterator<Item = Result<(Key, Bytes)>>> {
         let mut sources = Vec::with_capacity(3);
         for layer in [&self.recent, &*self.saving].into_iter().filter(|layer| !layer.is_empty()) {
             let pairs = layer.range::<[u8], _>(keys).map(|(k, v)| Ok((k.clone(), v.clone())));
@@ -60,7 +67,7 @@ impl View {
             let pairs = base.pairs.range::<&[u8]>(keys)?.map(|pair| {
                 let (key, value) = pair?;
                 let value = Bytes::copy_from_slice(value.value());
-                Ok((Bytes::copy_from_slice(key.value()), Some(value)))
+                Ok((Key::from_slice(key.value()), Some(value)))
             });
             sources.push(in_order(pairs, order));
         }
@@ -74,7 +81,7 @@ impl View {
         for pair in self.scan(keys, Order::Ascending)? {
             let (key, value) = pair?;
             size += (key.len() + value.len() + size_of::<Pair>()) as u64;
-            pairs.push((key, value));
+            pairs.push((Bytes::copy_from_slice(&key), value));
             if size >= bytes {
                 return Ok((pairs, false));
             }
@@ -87,9 +94,9 @@ impl View {
         let mut hasher = Xxh3::new();
         for pair in self.scan((Bound::Unbounded, Bound::Unbounded), Order::Ascending)? {
             let (key, value) = pair?;
-            for part in [key, value] {
+            for part in [&key[..], &value] {
                 hasher.update(&(part.len() as u64).to_le_bytes());
-                hasher.update(&part);
+                hasher.update(part);
             }
         }
         Ok(hasher.digest())
@@ -97,7 +104,7 @@ impl View {
 }
 
 fn in_order<'a>(
-    pairs: impl DoubleEndedIterator<Item = Result<(Bytes, Option<Bytes>)>> + 'a,
+    pairs: impl DoubleEndedIterator<Item = Result<(Key, Option<Bytes>)>> + 'a,
     order: Order,
 ) -> Peekable<Source<'a>> {
     let source: Source = match order {
@@ -108,9 +115,9 @@ fn in_order<'a>(
 }
 
 /// One step of a merge. `sources` run from the top layer down.
-fn next_live(sources: &mut [Peekable<Source>], order: Order) -> Result<Option<Pair>> {
+fn next_live(sources: &mut [Peekable<Source>], order: Order) -> Result<Option<(Key, Bytes)>> {
     loop {
-        let mut first: Option<(usize, &Bytes)> = None;
+        let mut first: Option<(usize, &Key)> = None;
         for (position, source) in sources.iter_mut().enumerate() {
             source.next_if(Result::is_err).transpose()?;
             if let Some(Ok((key, _))) = source.peek()

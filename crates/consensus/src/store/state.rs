@@ -101,7 +101,7 @@ impl StateFile {
                 write(
                     transaction,
                     *id,
-                    layer.iter().map(|(key, value)| Ok((key, value.as_ref()))),
+                    layer.iter().map(|(key, value)| Ok((&key[..], value.as_deref()))),
                 )?;
             }
             transaction.open_table(MANIFEST)?.insert(FORMAT, &*encode(manifest))?;

@@ -27,6 +27,8 @@ pub struct Report<'a> {
     pub follows_unsent: bool,
     /// A page is to grant nothing for its entries.
     pub names_only: bool,
+    /// Files in contended directories get no layout, since they are seldom read back at once.
+    pub is_sparing: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -46,6 +48,7 @@ impl<'a> Report<'a> {
             heeds_heat: true,
             follows_unsent: false,
             names_only: false,
+            is_sparing: false,
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,
@@ -112,6 +115,7 @@ impl<'a> Report<'a> {
         let last = found.len() <= limit;
         found.truncate(limit);
         let may_omit = dir.parts > limit as u64 && !self.follows_unsent;
+        self.is_sparing = dir.parts > limit as u64;
         let mut entries = Vec::with_capacity(found.len());
         for (name, entry) in found {
             if self.names_only {
@@ -157,10 +161,14 @@ impl<'a> Report<'a> {
     fn small_layout(&mut self, inode: &Inode, granted: bool) -> Option<Layout> {
         let is_small = inode.parts <= SMALL_LAYOUT_EXTENTS
             && inode.inline <= self.inline_left.min(INLINE_MAX as u64);
-        (granted && is_small && matches!(inode.attr.kind, Kind::File | Kind::Symlink)).then(|| {
-            self.inline_left -= inode.inline;
-            self.records.layout(inode, 0, u64::MAX)
-        })
+        let has_rivals = |(dir, _)| self.leader.heat.borrow().has_rivals(dir, self.now);
+        let is_wanted = granted && !(self.is_sparing && inode.place.is_some_and(has_rivals));
+        (is_wanted && is_small && matches!(inode.attr.kind, Kind::File | Kind::Symlink)).then(
+            || {
+                self.inline_left -= inode.inline;
+                self.records.layout(inode, 0, u64::MAX)
+            },
+        )
     }
 
     fn grant_inode(&mut self, inode: &Inode) -> bool {

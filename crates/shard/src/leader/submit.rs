@@ -186,6 +186,7 @@ impl Leader {
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;
         let (mut report, mut draft) = (Report::new(self, session, true), self.rehearsal());
+        report.is_sparing = true;
         for subject in &shown.seen {
             let ino = subject.ino();
             match (subject, draft.load(ino)) {

@@ -2,13 +2,13 @@
 //!
 //! The table may list a holder that has nothing any more, but never omits one that has (I4).
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_host::Map;
 use baton_wire::{Ino, NodeId, SessionId, fs::Name, shard::Header, token::Token};
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use smallvec::SmallVec;
 
 use crate::state::draft::Footprint;
 
@@ -83,7 +83,7 @@ pub struct TokenTable {
     count: usize,
     serial: u64,
     /// Each list is sorted by session.
-    holders: BTreeMap<Token, Vec<Holder>>,
+    holders: IndexMap<Token, SmallVec<[Holder; 1]>, FixedState>,
     /// Of those, the names that the mount on the leader's own node holds.
     names_here: BTreeSet<(Token, SessionId)>,
     /// Tokens that must not be granted, and how many requests say so.
@@ -98,7 +98,7 @@ pub struct TokenTable {
     recounts: Marks,
     sessions: Map<SessionId, SessionState>,
     /// Where the sweep goes on.
-    swept: Option<Token>,
+    swept: usize,
     /// How often it must yet reach the end of the table, to have met every void grant.
     laps_due: u8,
 }
@@ -189,7 +189,7 @@ impl TokenTable {
         if session.node == self.node && matches!(token, Token::Name(..)) {
             self.names_here.insert((token.clone(), session));
         }
-        let holders = self.holders.entry(token).or_insert_with(|| Vec::with_capacity(1));
+        let holders = self.holders.entry(token).or_default();
         match holders.binary_search_by_key(&session, |holder| holder.session) {
             Ok(at) => holders[at] = holder,
             Err(at) => {
@@ -208,7 +208,7 @@ impl TokenTable {
         holders.remove(at);
         self.count -= 1;
         if holders.is_empty() {
-            self.holders.remove(token);
+            self.holders.swap_remove(token);
         }
         if session.node == self.node {
             self.names_here.remove(&(token.clone(), session));
@@ -231,7 +231,7 @@ impl TokenTable {
     }
 
     pub fn holds(&self, token: &Token, session: SessionId) -> bool {
-        let holders = self.holders.get(token).map_or(&[][..], Vec::as_slice);
+        let holders = self.holders.get(token).map_or(&[][..], SmallVec::as_slice);
         position(holders, session).is_some_and(|at| self.is_live(&holders[at]))
     }
 
@@ -366,7 +366,7 @@ impl TokenTable {
     }
 
     pub fn is_recalled(&self, token: &Token, session: SessionId) -> bool {
-        let holders = self.holders.get(token).map_or(&[][..], Vec::as_slice);
+        let holders = self.holders.get(token).map_or(&[][..], SmallVec::as_slice);
         position(holders, session)
             .is_some_and(|at| holders[at].recalled && self.is_live(&holders[at]))
     }
@@ -385,9 +385,9 @@ impl TokenTable {
         if self.laps_due == 0 && !is_crowded {
             return Vec::new();
         }
-        let from = self.swept.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let from = std::mem::take(&mut self.swept);
         let (mut void, mut evicted) = (Vec::new(), Vec::new());
-        for (n, (token, holders)) in self.holders.range((from, Bound::Unbounded)).enumerate() {
+        for (n, (token, holders)) in self.holders.iter().skip(from).enumerate() {
             for holder in holders {
                 match self.is_live(holder) {
                     false => void.push((*holder, token.clone())),
@@ -396,14 +396,15 @@ impl TokenTable {
                 }
             }
             if n + void.len() + evicted.len() >= limit {
-                self.swept = Some(token.clone());
+                self.swept = from + n + 1;
                 break;
             }
         }
-        self.laps_due = self.laps_due.saturating_sub(self.swept.is_none().into());
+        self.laps_due = self.laps_due.saturating_sub((self.swept == 0).into());
         for (holder, token) in void {
             self.give_back(&token, holder.session, holder.serial);
         }
+        self.holders.shrink_to(self.holders.len() * 4);
         evicted
     }
 
