@@ -442,6 +442,10 @@ impl Landing<'_> {
 
     /// Applies this mount's own change to a listing that lacks only that change.
     fn patched(&self, dir: Ino, mut entries: Entries) -> Option<Entries> {
+        // The listing may have this change already, and lack another of ours that overlaps it.
+        if self.cache.changing.get(&Token::Inode(dir)).is_some_and(|changes| *changes > 1) {
+            return None;
+        }
         for binding in self.answer.facts.names.iter().filter(|binding| binding.dir == dir) {
             let key = (binding.name.cookie(), binding.name.clone());
             match binding.entry {

@@ -121,8 +121,13 @@ impl File {
 
 impl Files {
     pub(crate) fn open(&mut self, file: Rc<File>, access: Access) -> Handle {
+        let handle = self.new_handle();
+        self.insert(handle, file, access);
+        handle
+    }
+
+    pub(crate) fn new_handle(&mut self) -> Handle {
         self.last_handle += 1;
-        self.insert(Handle(self.last_handle), file, access);
         Handle(self.last_handle)
     }
 
@@ -131,7 +136,7 @@ impl Files {
         self.handles[&open.handle].fenced.set(open.has_failed);
     }
 
-    fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
+    pub(crate) fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
         file.writers.update(|writers| writers + usize::from(access.write));
         let (fenced, appends, has_written, read_ahead) = Default::default();
         let losses_before = Cell::new(file.losses.get().0);

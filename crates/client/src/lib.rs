@@ -16,6 +16,7 @@ mod attrs;
 mod buffer;
 mod cache;
 mod commit;
+mod create;
 mod detour;
 mod doubt;
 mod files;
@@ -45,6 +46,7 @@ use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{Errno, Ino, ShardId, activity::ShardTraffic, council::Usage, token::Token};
 
+pub use create::Reservation;
 pub use files::{Access, Handle};
 pub use handover::{Handover, OpenHandle, Stake};
 pub use kernel::{Kernel, NoKernel};

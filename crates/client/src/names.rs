@@ -9,7 +9,7 @@ use baton_wire::{
 };
 
 use crate::{
-    Access, Client, Handle, Result,
+    Client, Result,
     request::{Abandoned, Pending, unexpected},
 };
 
@@ -91,27 +91,9 @@ impl Client {
 
     /// Makes a directory, symlink or special file, or a file that is not to be opened.
     pub async fn make(&self, dir: Ino, name: &Name, inode: NewInode) -> Result<Attr> {
-        let change = Change::Create { dir, name: name.clone(), inode, write: false };
+        let change =
+            Change::Create { dir, name: name.clone(), inode, write: false, reserved: None };
         Ok(made(&self.change_name(self.session().await?, dir, name, change).await?)?.0)
-    }
-
-    /// Makes a file and opens it. It fails if the name is taken.
-    pub async fn create(
-        &self,
-        dir: Ino,
-        name: &Name,
-        inode: NewInode,
-        access: Access,
-    ) -> Result<(Attr, Handle)> {
-        let session = self.session().await?;
-        let write = access.write && !access.sync;
-        let change = Change::Create { dir, name: name.clone(), inode, write };
-        let (attr, token) = made(&self.change_name(session, dir, name, change).await?)?;
-        let file = self.file(attr.ino);
-        if let Some(token) = token {
-            file.start_buffering(session, token, &attr);
-        }
-        Ok((attr, self.0.files.borrow_mut().open(file, access)))
     }
 
     pub async fn link(&self, ino: Ino, dir: Ino, name: &Name) -> Result<Attr> {
@@ -199,7 +181,7 @@ impl Client {
         answer
     }
 
-    async fn change_name(
+    pub(crate) async fn change_name(
         &self,
         session: SessionId,
         dir: Ino,
@@ -219,7 +201,7 @@ impl Client {
     }
 }
 
-fn made(answer: &Answer) -> Result<(Attr, Option<WriteToken>)> {
+pub(crate) fn made(answer: &Answer) -> Result<(Attr, Option<WriteToken>)> {
     match answer.outcome {
         Ok(Detail::Made { attr, write }) => Ok((attr, write)),
         _ => Err(unexpected(answer)),

@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     rc::Rc,
     time::Duration,
 };
@@ -44,6 +44,8 @@ pub(crate) struct Channel {
     seen_sent: Cell<u64>,
     reporting: Cell<bool>,
     pub(crate) commits: Gate,
+    /// Inode numbers that this session may give to new files, oldest first.
+    pub(crate) reserved: RefCell<VecDeque<Ino>>,
     /// Notified when a change is answered or abandoned.
     pub(crate) changed: Signal,
 }
@@ -135,6 +137,7 @@ impl Client {
                 seen_sent: Cell::new(1),
                 reporting: Cell::new(false),
                 commits: Gate::new(COMMITS_MAX),
+                reserved: RefCell::default(),
                 changed: Signal::default(),
             })
         };

@@ -1,6 +1,7 @@
 //! Serving each request with calls on the client. The kernel has already checked permissions.
 
 mod attrs;
+mod births;
 mod create;
 mod files;
 mod listing;
@@ -43,6 +44,7 @@ pub struct Filesystem {
     listings: RefCell<Listings>,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
+    pub births: births::Births,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,10 +56,10 @@ pub struct Handover {
 
 impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
-        let (files, listings, lock_waiters) = Default::default();
+        let (files, listings, lock_waiters, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
-        Rc::new(Self { client, caches, activity, copiers, files, listings, lock_waiters })
+        Rc::new(Self { client, caches, activity, copiers, files, listings, lock_waiters, births })
     }
 
     pub fn host(&self) -> &Host {
@@ -141,6 +143,7 @@ impl Filesystem {
 
     /// The futures of the rarer requests are boxed, to keep the common ones small.
     async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
+        self.births.admit(request, &op).await?;
         match op {
             Op::Forget(list) => {
                 list.iter().for_each(|item| self.caches.forgotten(Node(item.node), item.lookups));

@@ -179,11 +179,23 @@ impl Mount {
         Ok(self.history.identify(&made.await?))
     }
 
-    /// Makes a file and opens it for writing.
+    /// Makes a file and opens it for writing. Every other time, if it can, the daemon lets the
+    /// kernel unlock the directory first, with no lifetime for the name.
     pub async fn create(&self, dir: Ino, name: &Name, tag: u32) -> Outcome<(Ino, Handle)> {
-        let _lock = self.kernel.lock(dir).await;
+        let lock = Rc::new(Cell::new(Some(self.kernel.lock(dir).await)));
+        let held = lock.clone();
         let made = self.request("create", (dir, name.clone()), async move |daemon, key| {
             let (inode, access) = (new_inode(Kind::File, tag), Access { write: true, sync: false });
+            if tag % 2 == 1
+                && let Some(reserved) = daemon.client.reserve_file(dir)
+            {
+                daemon.kernel.drop_attr(dir);
+                daemon.kernel.learn_name(key.clone(), None, None);
+                drop(held.take());
+                let handle = reserved.handle();
+                let attr = daemon.client.create_reserved(reserved, dir, &key.1, inode, access);
+                return Ok((attr.await?, handle.0));
+            }
             let (attr, handle) = daemon.client.create(dir, &key.1, inode, access).await?;
             daemon.added(key, &attr);
             Ok((attr, handle.0))

@@ -74,9 +74,20 @@ impl Ino {
     pub const ROOT: Self = Self(1);
     const SERIAL_BITS: u32 = 44;
 
-    /// Serials count from 1 in each shard, which makes the root the first inode of shard 0.
-    pub fn new(shard: ShardId, serial: u64) -> Self {
-        Self(u64::from(shard.0) << Self::SERIAL_BITS | serial)
+    /// Each entry of a shard's log has two numbers. This one is for the inode that it makes.
+    /// Indexes count from 1, so both are above the root's.
+    pub fn made_at(shard: ShardId, index: u64) -> Self {
+        Self(u64::from(shard.0) << Self::SERIAL_BITS | index << 1)
+    }
+
+    /// The other is reserved for one later file of the session that made this entry's file.
+    pub fn reserved_at(shard: ShardId, index: u64) -> Self {
+        Self(Self::made_at(shard, index).0 | 1)
+    }
+
+    /// The entry that the number comes from. Its inode was made there or later.
+    pub fn index(self) -> u64 {
+        (self.0 & ((1 << Self::SERIAL_BITS) - 1)) >> 1
     }
 
     pub fn shard(self) -> ShardId {

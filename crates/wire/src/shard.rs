@@ -102,8 +102,10 @@ call!(201, Shard, Submit => Result<Answer, Refusal>);
 /// are recalled like anyone else's if they are for inodes; for names, see [`Change::Rename`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// Gives [`Detail::Made`]; `EEXIST` if the name is taken. `write` asks for the write token.
-    Create { dir: Ino, name: Name, inode: NewInode, write: bool },
+    /// Gives [`Detail::Made`]; `EEXIST` if the name is taken. `write` asks for the write token,
+    /// whose number also [reserves an inode number](Ino::reserved_at). A file is given the `reserved`
+    /// one, if any. The sender must never offer a number twice.
+    Create { dir: Ino, name: Name, inode: NewInode, write: bool, reserved: Option<Ino> },
     /// Gives [`Detail::Made`].
     Link { dir: Ino, name: Name, ino: Ino },
     /// Unlink, or rmdir if `directory`. If a `victim` is given, it is `ESTALE` to remove anything

@@ -2,10 +2,11 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::ErrorKind,
+    io::{ErrorKind, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
     process::Command,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
 };
 
 use crate::{
@@ -73,4 +74,45 @@ fn changed_permissions_bind_at_once() {
             });
         });
     });
+}
+
+/// Several threads on each mount race for some names, and have others to themselves.
+#[test]
+fn overlapping_creates_have_one_winner_and_are_made_when_they_return() {
+    const THREADS: usize = 8;
+    const NAMES: usize = 40;
+    let (cluster, overlapped) = (Cluster::up(), AtomicU64::new(0));
+    rounds(|round| {
+        let dirs = directory(&cluster, round);
+        let attempt = |thread: usize, name: &String| {
+            let [here, there] = [thread, thread + 1].map(|node| dirs[node % 2].join(name));
+            let mut file = match File::create_new(&here) {
+                Ok(file) => file,
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => return false,
+                Err(error) => panic!("{name}: {error}"),
+            };
+            let ino = fs::metadata(&there).unwrap().ino();
+            assert_eq!(file.metadata().unwrap().ino(), ino);
+            // Reserved numbers are the odd ones.
+            overlapped.fetch_add(ino % 2, SeqCst);
+            file.write_all(&[thread as u8]).unwrap();
+            true
+        };
+        let work = |thread| {
+            let names = (0..NAMES).flat_map(|n| [format!("{thread}.{n}"), format!("all.{n}")]);
+            let won = names.filter(|name| attempt(thread, name));
+            won.map(|name| (name, thread as u8)).collect::<Vec<_>>()
+        };
+        let won: Vec<_> = thread::scope(|scope| {
+            let threads: Vec<_> = (0..THREADS).map(|n| scope.spawn(move || work(n))).collect();
+            threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+        });
+        assert_eq!(won.len(), (THREADS + 1) * NAMES);
+        for dir in &dirs {
+            assert_eq!(fs::read_dir(dir).unwrap().count(), won.len());
+            won.iter().for_each(|(name, by)| assert_eq!(fs::read(dir.join(name)).unwrap(), [*by]));
+        }
+    });
+    let sees_callers = fs::read_to_string("/proc/self/stack").is_ok_and(|it| !it.is_empty());
+    assert!(overlapped.into_inner() > 0 || !sees_callers, "no create overlapped another");
 }

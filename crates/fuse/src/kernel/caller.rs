@@ -25,9 +25,14 @@ pub fn checks_permission(thread: u32) -> bool {
 
 /// Whether the thread is looking up the very name that it is to create with `O_EXCL`.
 pub fn creates_exclusively(thread: u32) -> bool {
+    opens_exclusively(thread) && is_within(thread, " fuse_atomic_open+")
+}
+
+/// Whether the thread's system call is an `open` with `O_CREAT | O_EXCL`.
+pub fn opens_exclusively(thread: u32) -> bool {
     let wanted = libc::O_CREAT | libc::O_EXCL;
     let flags = read(thread, "syscall").and_then(|call| open_flags(&call));
-    flags.is_some_and(|flags| flags & wanted == wanted) && is_within(thread, " fuse_atomic_open+")
+    flags.is_some_and(|flags| flags & wanted == wanted)
 }
 
 /// Whether the thread is waiting for a lock. `None` if we cannot see it.

@@ -27,11 +27,15 @@ impl Filesystem {
     ) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
         let inode = new_inode(request, args.mode, args.umask)?;
+        if let Some(foreseen) = self.foresee(request, &inode, flags) {
+            return self.bear(request, (name, inode, flags), foreseen).await;
+        }
         for _ in 0..CREATE_TRIES {
             let created =
                 self.client.create(request.ino, name, inode.clone(), flags.access()).await;
             let (attr, opened) = match created {
                 Ok((attr, handle)) => {
+                    self.note_made(request, attr.ino);
                     self.caches.looked_up(attr.ino.into(), &attr);
                     (attr, self.adopt(&attr, handle, flags))
                 }

@@ -41,6 +41,7 @@ impl Filesystem {
             let door = convert::attr(&Door::attr());
             return self.answer(request, &convert::entry_out(door.ino, door, DOOR_TTL, DOOR_TTL));
         }
+        self.births.await_name(request.ino, name).await;
         if self.is_about_to_create(request, name) {
             return self.answer_entry(request, name, None, Occasion::Found, &[]);
         }

@@ -8,6 +8,7 @@
 use std::{io, time::Duration};
 
 use baton_host::{Either, race};
+use baton_wire::Ino;
 use bytes::Bytes;
 
 use super::{Server, Session};
@@ -66,6 +67,7 @@ impl Session {
             Some("the cluster has not confirmed every write")
         } else if unfinished.get() != filesystem.client().lock_waiters()
             || unfinished.get() != filesystem.lock_requests()
+            || !filesystem.births.is_empty()
         {
             Some("some calls have not finished")
         } else {
@@ -95,6 +97,8 @@ impl Server {
             Op::Forget(_) | Op::Release { .. } => true,
             Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0 && is_purging(),
             Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE != 0 && is_purging(),
+            // Only this daemon knows how the create went.
+            _ if self.filesystem.births.has(Ino(request.node.0)) => true,
             _ => request.is_from_process(std::process::id()),
         }
     }

@@ -83,11 +83,13 @@ impl Leader {
 
     /// Discards those of the orphans that no mount has open. Gives false if one did not answer.
     async fn take_census(&self, orphans: impl Iterator<Item = Ino>) -> Result<bool, Refusal> {
-        let (sessions, born_after) = self.possible_users();
+        let (sessions, born_from) = self.possible_users();
         let is_suspect =
             |inode: Inode| inode.attr.kind == Kind::File && self.records().writer(&inode).is_none();
         let inos: Vec<_> = orphans
-            .filter(|ino| *ino > born_after && self.records().inode(*ino).is_some_and(is_suspect))
+            .filter(|ino| {
+                ino.index() >= born_from && self.records().inode(*ino).is_some_and(is_suspect)
+            })
             .collect();
         if inos.is_empty() {
             return Ok(true);
@@ -114,21 +116,21 @@ impl Leader {
         Ok(true)
     }
 
-    /// The sessions to ask, and the last inode that a mount which cannot be asked may have open:
-    /// read-only handles outlive an expiry.
-    fn possible_users(&self) -> (BTreeSet<SessionId>, Ino) {
+    /// The sessions to ask, and the index before which inodes may be open on a mount that cannot be
+    /// asked: read-only handles outlive an expiry.
+    fn possible_users(&self) -> (BTreeSet<SessionId>, u64) {
         let (map, records) = (self.map.get(), self.records());
         let mut sessions: BTreeSet<_> = self.tokens.borrow().sessions().collect();
         sessions.retain(|session| !records.is_fenced(*session));
-        let mut born_after = Ino(0);
+        let mut born_from = 0;
         for (&node, info) in &map.sessions {
             let session = SessionId { node, incarnation: info.incarnation };
             if !records.is_fenced(session) {
                 sessions.insert(session);
             } else if map.nodes.get(&node).is_some_and(|n| n.standing != Standing::Removed) {
-                born_after = born_after.max(Ino::new(self.shard, records.fenced_at(node)));
+                born_from = born_from.max(records.fenced_at(node));
             }
         }
-        (sessions, born_after)
+        (sessions, born_from)
     }
 }

@@ -2,7 +2,7 @@
 
 use baton_wire::{
     Errno, Ino, SessionId, ShardId,
-    fs::{Attr, Data, Entry, Timestamp},
+    fs::{Attr, Data, Entry, Kind, Timestamp},
     shard::{Change, Detail, ticket},
     token::Token,
 };
@@ -126,7 +126,10 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         return Err(Errno::NOSPC.into());
     }
     match &order.change {
-        Change::Create { dir, name, inode, write } => {
+        Change::Create { dir, name, inode, write, reserved } => {
+            if let Some(ino) = reserved.filter(|_| inode.kind == Kind::File) {
+                draft.use_reserved(ino)?;
+            }
             namespace::create(draft, evidence, (*dir, name), inode, write.then_some(session))
         }
         Change::Link { dir, name, ino } => namespace::link(draft, evidence, (*dir, name), *ino),

@@ -120,6 +120,7 @@ pub struct Draft<'a> {
     pub cut_max: usize,
     pub footprint: Footprint,
     pub outcome: Outcome,
+    reserved: Option<Ino>,
     inodes: BTreeMap<Ino, Loaded>,
     writes: Vec<(Key, Option<Vec<u8>>)>,
     splice: Option<Splice>,
@@ -133,12 +134,35 @@ struct Loaded {
 impl<'a> Draft<'a> {
     pub fn new(records: Records<'a>, shard: ShardId, index: u64) -> Self {
         let (now, footprint, outcome, inodes, writes, splice) = Default::default();
-        Self { records, shard, index, now, cut_max: 0, footprint, outcome, inodes, writes, splice }
+        Self {
+            records,
+            shard,
+            index,
+            reserved: None,
+            now,
+            cut_max: 0,
+            footprint,
+            outcome,
+            inodes,
+            writes,
+            splice,
+        }
     }
 
-    /// The number of the inode that this command makes, if it makes one. Indexes count from 1.
+    /// The number of the inode that this command makes, if it makes one.
     pub fn new_ino(&self) -> Ino {
-        Ino::new(self.shard, self.index + 1)
+        self.reserved.unwrap_or(Ino::made_at(self.shard, self.index))
+    }
+
+    /// Makes that a number which an earlier entry reserved.
+    pub fn use_reserved(&mut self, ino: Ino) -> Result<(), Errno> {
+        let is_reserved = ino == Ino::reserved_at(self.shard, ino.index())
+            && (1..self.index).contains(&ino.index());
+        if !is_reserved || self.records.has(Space::Inode.of(ino)) {
+            return Err(Errno::INVAL);
+        }
+        self.reserved = Some(ino);
+        Ok(())
     }
 
     /// Reads an inode for something that no token covers and no transaction changes.

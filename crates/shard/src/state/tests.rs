@@ -80,7 +80,13 @@ impl Shard {
     fn make(&mut self, dir: Ino, label: &str, kind: Kind, caller: Caller) -> Ino {
         let inode =
             NewInode { kind, mode: 0o777, umask: 0o022, rdev: 0, target: "t".into(), caller };
-        match self.change(Change::Create { dir, name: name(label), inode, write: false }) {
+        match self.change(Change::Create {
+            dir,
+            name: name(label),
+            inode,
+            write: false,
+            reserved: None,
+        }) {
             Ok(Detail::Made { attr, .. }) => attr.ino,
             other => panic!("{other:?}"),
         }
@@ -343,4 +349,27 @@ fn deleting_everything_leaves_only_the_root_and_the_session() {
     shard.apply(Command::Collected { index: garbage[999].index, chunk: garbage[999].chunk });
     sessions::retire(shard.records(), SESSION, u64::MAX, 0);
     assert_eq!(shard.table.range(&[], &[u8::MAX], usize::MAX).len(), 2);
+}
+
+#[test]
+fn a_file_takes_only_a_number_that_is_reserved_and_free() {
+    let mut shard = Shard::new();
+    let mut create = |label, reserved| {
+        let (target, caller) = Default::default();
+        let inode = NewInode { kind: Kind::File, mode: 0o644, umask: 0, rdev: 0, target, caller };
+        let (dir, name) = (Ino::ROOT, name(label));
+        shard.change(Change::Create { dir, name, inode, write: true, reserved }).map(|made| {
+            let Detail::Made { write: Some(token), .. } = made else { panic!("{made:?}") };
+            token
+        })
+    };
+    let first = create("a", None).unwrap();
+    let reserved = Ino::reserved_at(first.ino.shard(), first.number);
+    assert_eq!(create("b", Some(reserved)).unwrap().ino, reserved);
+    let unmade = Ino::made_at(first.ino.shard(), first.number + 1);
+    let [future, foreign] =
+        [(0, 1000), (1, 1)].map(|(shard, index)| Ino::reserved_at(ShardId(shard), index));
+    for wrong in [reserved, first.ino, unmade, Ino::ROOT, future, foreign] {
+        assert_eq!(create("c", Some(wrong)), Err(Errno::INVAL), "{wrong}");
+    }
 }

@@ -348,7 +348,7 @@ pub fn name(label: &str) -> Name {
 pub fn create(dir: Ino, label: &str, kind: Kind, write: bool) -> Change {
     let (target, caller) = (Bytes::new(), Caller::default());
     let inode = NewInode { kind, mode: 0o755, umask: 0, rdev: 0, target, caller };
-    Change::Create { dir, name: name(label), inode, write }
+    Change::Create { dir, name: name(label), inode, write, reserved: None }
 }
 
 pub fn buffered_write(token: WriteToken, text: &'static str, release: bool) -> Change {
