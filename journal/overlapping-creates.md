@@ -1,0 +1,37 @@
+# Overlapping creates in one directory
+
+**Problem.** The kernel holds a directory's lock from a create's lookup until we answer `CREATE`. A create must be on three disks
+before it returns (I1). So a mount made one file for each commit, however many threads it had, and eight mounts made about 2,200 a second.
+Twice MooseFS, which syncs nothing, would have needed a commit of 1.4 ms under full load.
+
+| Option | Why not |
+|---|---|
+| Answer before the commit | It breaks I1, and `O_EXCL`. |
+| Refuse `CREATE`, so that the kernel sends `MKNOD` under the lock and `OPEN` after it | It is for good and for the whole mount, and `MKNOD` does not say whether it is exclusive. |
+| Make the commit faster | [We did](a-leaders-cost.md), but the disk alone takes most of 1.4 ms when commits queue. |
+| **Answer `CREATE` at once, and hold back the request that follows it** | |
+
+**How.** Having dropped the lock, `open` checks its permissions on the new file. It asks for no rights, so the check cannot fail, but it first
+wants fresh attributes, and our answer to `CREATE` has never given them a lifetime. So every create was already followed by a `GETATTR`, from inside the same
+system call and outside the lock. That one now waits for the commit, and carries its error if there is one. The program learns nothing sooner than it did.
+
+`CREATE`'s answer needs an inode number, and ours come from the place of the create in the log. So each entry now has two numbers. The second belongs to the
+mount that made the file, for one later file. A create that has no number in hand goes the old way and gains one, so a mount soon has as many as it has threads,
+and no message is spent on them.
+
+**What could go wrong, and why it does not.**
+
+- *Another thread finds the unborn file.* Its name has no lifetime, so the kernel asks, and that lookup waits.
+- *The name was taken.* `open` gets `EEXIST`, and the kernel is left with a name for an inode that does not exist. That is the state after another node's
+  unlink, which it handles all day.
+- *Some kernel skips the check.* Then we would acknowledge too early. So a mount first watches an ordinary create, and overlaps none until it has seen
+  that thread's `GETATTR` come from `fuse_permission` inside `open`. Callers in the kernel, such as an NFS server, are never overlapped.
+- *The daemon crashes in between.* The successor answers the `GETATTR` from the shard, after the old session's fence. If the file is not there the answer is
+  `ESTALE`, and the kernel starts the `open` again.
+- *The lock was hiding something.* It was. A mount patches its cached listing when its own change is the only one since. With a listing fetched between two overlapping
+  creates, the first one's answer would have passed for the second's. We found that by reading, and a listing is no longer patched while changes overlap.
+  Half of the simulator's creates now let go of the lock.
+
+**When.** Only with `O_EXCL`, in a directory that other nodes are changing, and when another thread of the mount has created there within 10 ms. So a lone
+renderer never takes this path. Without `O_EXCL` a taken name must be opened instead, and by then the only way back is `ESTALE`, which the kernel forgives once
+in each call: rarely, a program would see it. We would rather be slower. It also needs root and Linux 6.16, to see what the caller is doing.
