@@ -97,7 +97,7 @@ pub struct TokenTable {
     /// them: other changes in the directory need not wait.
     recounts: Marks,
     sessions: Map<SessionId, SessionState>,
-    /// Where the sweep goes on.
+    /// The sweep goes on below this. It runs backwards, since a removal moves the last token down.
     swept: usize,
     /// How often it must yet reach the end of the table, to have met every void grant.
     laps_due: u8,
@@ -385,9 +385,12 @@ impl TokenTable {
         if self.laps_due == 0 && !is_crowded {
             return Vec::new();
         }
-        let from = std::mem::take(&mut self.swept);
+        let below = match std::mem::take(&mut self.swept) {
+            0 => self.holders.len(),
+            below => below.min(self.holders.len()),
+        };
         let (mut void, mut evicted) = (Vec::new(), Vec::new());
-        for (n, (token, holders)) in self.holders.iter().skip(from).enumerate() {
+        for (n, (token, holders)) in self.holders[..below].iter().rev().enumerate() {
             for holder in holders {
                 match self.is_live(holder) {
                     false => void.push((*holder, token.clone())),
@@ -396,7 +399,7 @@ impl TokenTable {
                 }
             }
             if n + void.len() + evicted.len() >= limit {
-                self.swept = from + n + 1;
+                self.swept = below - n - 1;
                 break;
             }
         }
