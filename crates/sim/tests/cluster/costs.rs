@@ -241,3 +241,17 @@ fn a_large_directory_is_listed_again_by_names_alone_and_still_shows_every_change
         assert_eq!(entries, stage.c.list(dir).await.unwrap());
     });
 }
+
+#[test]
+fn closing_a_file_whose_times_were_set_after_its_last_write_sends_nothing() {
+    play_once(0, async |stage| {
+        let (ino, handle) = stage.a.create(ROOT, &name("unpacked"), 0).await.unwrap();
+        stage.a.write(ino, handle, 0, text("x")).await.unwrap();
+        let set = SetAttr { mtime: Some(SetTime::To(Timestamp::default())), ..SetAttr::default() };
+        stage.a.set_attr(ino, set).await.unwrap();
+        let meter = Meter::new(stage);
+        stage.a.close(handle).await.unwrap();
+        stage.world.sleep(50 * MILLI).await;
+        assert_eq!(meter.requests.take(), 0);
+    });
+}
