@@ -216,18 +216,9 @@ impl Writer {
     async fn run(&self, attempt: &Attempt, parts: &[Bytes]) -> Result<(), Failure> {
         let image = make_image(attempt.chunk, parts);
         let request = PutChunk { chunk: attempt.chunk, epoch: attempt.target.epoch };
-        let host = self.rpc.host();
-        let last = attempt.target.members.into_iter().rfind(|node| *node != host.node());
-        let send = async |node| {
-            // One connection's turn is 256 KiB.
-            for _ in 0..(image.len() >> 18) * usize::from(baton_host::x(12) == 1 && Some(node) == last) {
-                host.sleep(Duration::ZERO).await;
-            }
-            (node, self.send(node, &request, &image).await)
-        };
-        let send = &send;
+        let send = async |node| (node, self.send(node, &request, &image).await);
         let mut replies: FuturesUnordered<_> =
-            attempt.target.members.map(|node| send(node)).into_iter().collect();
+            attempt.target.members.map(send).into_iter().collect();
         let mut epochs = Vec::new();
         while epochs.len() < ACKS_NEEDED
             && let Some((node, reply)) = replies.next().await

@@ -107,23 +107,12 @@ impl<M: Machine> Engine<M> {
             return;
         }
         outbox.send();
-        if baton_host::x(9) == 0 {
-            return self.work(&running);
-        }
-        let engine = self.clone();
-        self.host().spawn(async move { engine.work(&running) });
-    }
-
-    fn work(self: &Rc<Self>, running: &Running<M>) {
         if let Some(sync) = self.store.start_sync() {
             let engine = self.clone();
             self.host().spawn(async move {
                 sync.await;
-                if baton_host::x(11) == 9 { engine.flush_soon() } else { engine.flush() }
+                engine.flush();
             });
-            if baton_host::x(9) == 2 {
-                std::thread::yield_now();
-            }
         }
         for replica in running.values() {
             if replica.apply_committed() {
@@ -259,7 +248,6 @@ impl<M: Machine> Engine<M> {
         for replica in self.running.borrow().values() {
             replica.node.borrow_mut().tick(beat);
             replica.transfers.expire(now);
-            replica.must_apply.set(true);
         }
         self.flush();
         self.store.checkpoint_if_due();

@@ -35,7 +35,6 @@ pub(crate) struct Replica<M: Machine> {
     pub changed: Signal,
     store: Rc<Store>,
     is_stopped: Cell<bool>,
-    pub must_apply: Cell<bool>,
     leader: Cell<Option<NodeId>>,
     /// Present while leading. Dropping it tells everyone who waits that the term is over.
     reign: RefCell<Option<Reign<M::Outcome>>>,
@@ -68,7 +67,6 @@ impl<M: Machine> Replica<M> {
             transfers: Transfers::default(),
             changed: Signal::default(),
             is_stopped: Cell::new(false),
-            must_apply: Cell::new(false),
             leader: Cell::new(None),
             reign: RefCell::new(None),
             stored,
@@ -132,9 +130,7 @@ impl<M: Machine> Replica<M> {
     /// The second half of a flush. It returns whether another is needed.
     pub fn apply_committed(&self) -> bool {
         let mut needs_flush = false;
-        let backlog = self.stored.log.borrow().hard.commit.saturating_sub(self.applied());
-        let is_lazy = !self.must_apply.take() && !self.node.borrow().is_leader() && backlog < baton_host::x(10);
-        for count in (1..).take_while(|_| !is_lazy) {
+        for count in 1.. {
             let Some((index, entry)) = self.next_committed() else { break };
             needs_flush |= matches!(entry.content, Content::Membership(_));
             self.store.health.check(self.apply(index, entry));

@@ -54,10 +54,7 @@ pub(crate) struct Store {
 
     log_id: u64,
     /// Away while a sync runs, and for good once one has failed.
-    ring: Arc<std::sync::Mutex<Ring>>,
-    queue: Arc<std::sync::Mutex<Vec<(u32, Record)>>>,
-    syncing: Cell<u64>,
-    line: Arc<std::sync::Mutex<(bool, Vec<(u32, Record)>, Vec<futures::channel::oneshot::Sender<std::io::Result<u64>>>)>>,
+    ring: Cell<Option<Ring>>,
     pending: RefCell<Vec<(u32, Record)>>,
     pending_bytes: Cell<u64>,
     /// What has been synced since the last checkpoint began.
@@ -104,10 +101,7 @@ impl Store {
             erased: RefCell::new(found.erased),
             log_id: found.log_id,
             log_bytes: Cell::new(found.ring.live_bytes()),
-            ring: Arc::new(found.ring.into()),
-            queue: Arc::default(),
-            syncing: Cell::new(0),
-            line: Arc::default(),
+            ring: Cell::new(Some(found.ring)),
             pending: RefCell::default(),
             pending_bytes: Cell::new(0),
             recorded: Cell::new(found.records),
@@ -196,57 +190,17 @@ impl Store {
         if self.pending.borrow().is_empty() {
             return None;
         }
-        let chains = baton_host::x(11) == 9;
-        if !chains && self.syncing.get() > baton_host::x(11).min(u64::from(!self.line.lock().unwrap().0) * 9) {
-            return None;
-        }
-        self.syncing.update(|n| n + 1);
-        let (ring, queue) = (self.ring.clone(), self.queue.clone());
+        let mut ring = self.ring.take()?;
         let (records, last, saved) = (self.pending.take(), self.recorded(), self.saved.get());
-        let taken_bytes = self.pending_bytes.take();
-        let chains = chains && queue.lock().unwrap().is_empty();
-        let syncing = if chains {
-            let (done, outcome) = futures::channel::oneshot::channel();
-            let mut line = self.line.lock().unwrap();
-            line.1.extend(records);
-            line.2.push(done);
-            if !std::mem::replace(&mut line.0, true) {
-                drop(line);
-                let line = self.line.clone();
-                self.host.run_blocking(Box::new(move || loop {
-                    let mut it = line.lock().unwrap();
-                    if it.2.is_empty() {
-                        it.0 = false;
-                        return;
-                    }
-                    let (records, dones) = (std::mem::take(&mut it.1), std::mem::take(&mut it.2));
-                    drop(it);
-                    let mut ring = ring.lock().unwrap();
-                    let mut written = ring.append(&records, saved).unwrap();
-                    ring.file.sync().unwrap();
-                    ring.seal(last).unwrap();
-                    dones.into_iter().for_each(|done| drop(done.send(Ok(std::mem::take(&mut written)))));
-                }));
-            }
-            futures::future::Either::Left(async { outcome.await.unwrap() })
-        } else {
-        queue.lock().unwrap().extend(records);
-        futures::future::Either::Right(self.host.blocking(move || {
-            let mut writer = ring.lock().unwrap();
-            let records = std::mem::take(&mut *queue.lock().unwrap());
-            let written = if records.is_empty() { 0 } else { writer.append(&records, saved)? };
-            let file = writer.file.clone();
-            drop(writer);
-            file.sync()?;
-            ring.lock().unwrap().seal(last).map(|()| written)
-        }))};
+        let taken_bytes = self.pending_bytes.get();
+        let syncing = self.host.blocking(move || ring.append(&records, saved).map(|n| (ring, n)));
         let store = self.clone();
         Some(async move {
-            let Some(written) = store.health.check(syncing.await) else { return };
-            store.syncing.update(|n| n - 1);
-            let _ = taken_bytes;
+            let Some((ring, written)) = store.health.check(syncing.await) else { return };
+            store.ring.set(Some(ring));
+            store.pending_bytes.update(|bytes| bytes - taken_bytes);
             store.log_bytes.update(|bytes| bytes + written);
-            store.synced.update(|synced| synced.max(last));
+            store.synced.set(last);
             store.sync_finished.notify();
         })
     }

@@ -27,14 +27,6 @@ pub trait File: Send + Sync {
     /// role's own thread, which saves two thread hand-offs when the bytes are in memory.
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
-    /// Starts sending written bytes to the device, and may wait for them. That makes nothing durable.
-    fn write_back(&self, _offset: u64, _len: u64, _wait: bool) -> io::Result<()> {
-        Ok(())
-    }
-    /// Writes whole pages past the page cache.
-    fn write_direct(&self, bytes: &[u8], offset: u64, _piece: usize) -> io::Result<()> {
-        self.write_at(bytes, offset)
-    }
     /// Lets the kernel use the memory in which it has these synced bytes for something else.
     fn drop_cached(&self, _offset: u64, _len: u64) {}
     fn size(&self) -> io::Result<u64>;

@@ -23,16 +23,3 @@ pub use time::Time;
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// A hash set whose order is the same in every run.
 pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
-
-/// A switch for an experiment: the number at this place in the file that `BATON_X` names.
-pub fn x(place: usize) -> u64 {
-    use std::{sync::Mutex, time::Instant};
-    static READ: Mutex<Option<(Instant, Vec<u64>)>> = Mutex::new(None);
-    let mut read = READ.lock().unwrap();
-    if read.as_ref().is_none_or(|(at, _)| at.elapsed().as_millis() > 100) {
-        let text = std::env::var("BATON_X").ok().and_then(|it| std::fs::read_to_string(it).ok());
-        let numbers = text.unwrap_or_default().split_whitespace().flat_map(str::parse).collect();
-        *read = Some((Instant::now(), numbers));
-    }
-    read.as_ref().unwrap().1.get(place).copied().unwrap_or(0)
-}

@@ -126,35 +126,6 @@ impl File for DataFile {
         self.0.write_all_at(bytes, offset)
     }
 
-    fn write_back(&self, offset: u64, len: u64, wait: bool) -> io::Result<()> {
-        use std::os::fd::AsRawFd;
-        let flags = libc::SYNC_FILE_RANGE_WRITE | if wait { libc::SYNC_FILE_RANGE_WAIT_AFTER } else { 0 };
-        // SAFETY: it takes no pointers.
-        match unsafe { libc::sync_file_range(self.0.as_raw_fd(), offset as i64, len as i64, flags) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
-
-    fn write_direct(&self, bytes: &[u8], mut offset: u64, piece: usize) -> io::Result<()> {
-        use rustix::fs::{OFlags, fcntl_setfl};
-        thread_local!(static BOUNCE: std::cell::RefCell<Vec<u8>> = const { std::cell::RefCell::new(Vec::new()) });
-        fcntl_setfl(&self.0, OFlags::DIRECT)?;
-        BOUNCE.with_borrow_mut(|bounce| {
-            bounce.resize(piece + 4096, 0);
-            let skip = bounce.as_ptr().align_offset(4096);
-            for part in bytes.chunks(piece) {
-                let buffer = &mut bounce[skip..][..part.len().next_multiple_of(4096)];
-                buffer[..part.len()].copy_from_slice(part);
-                buffer[part.len()..].fill(0);
-                self.0.write_all_at(buffer, offset)?;
-                offset += part.len() as u64;
-            }
-            Ok::<_, io::Error>(())
-        })?;
-        Ok(fcntl_setfl(&self.0, OFlags::empty())?)
-    }
-
     fn drop_cached(&self, offset: u64, len: u64) {
         let _only_advice = fadvise(&self.0, offset, NonZeroU64::new(len), Advice::DontNeed);
     }

@@ -62,7 +62,7 @@ impl Node {
     pub(super) fn review_spares(&mut self) {
         let membership = self.stored.log.borrow().applied.membership.clone();
         let raft = &self.raw.raft;
-        if !self.store.config.has_spares || baton_host::x(7) == 1
+        if !self.store.config.has_spares
             || !membership.outgoing.is_empty()
             || raft.has_pending_conf()
             || raft.lead_transferee.is_some()

@@ -34,7 +34,7 @@ const GROWTH_MAX: u64 = 1024 * 1024;
 const RUN_BYTES: u64 = 128 * 1024;
 
 pub(super) struct Ring {
-    pub file: Arc<dyn File>,
+    file: Arc<dyn File>,
     id: u64,
     size: u64,
     /// The number of the last record.
@@ -109,13 +109,11 @@ impl Ring {
         }
         let place = self.room.start..self.room.start + len;
         self.write_frame(place.start, last, &payload)?;
+        self.file.sync()?;
+        self.write_frame(place.end, last, &[])?;
         self.room.start = place.end;
         self.occupy(place, last);
         Ok(len)
-    }
-
-    pub fn seal(&self, last: u64) -> io::Result<()> {
-        self.write_frame(self.room.start, last, &[])
     }
 
     /// The bytes that recovery would need.

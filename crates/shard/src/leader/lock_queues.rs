@@ -26,12 +26,12 @@ impl Leader {
     pub(super) async fn hand_off(self: &Rc<Self>, order: &Order) -> Option<Waiting<'_, u64>> {
         let Change::Lock { ino, ref handoff, .. } = order.change else { return None };
         self.await_early_grants(ino, &handoff.after).await;
-        let ticket = self.heir_of(order).filter(|_| baton_host::x(0) != 1)?;
+        let ticket = self.heir_of(order)?;
         let heir = self.heirs.join(ticket);
         self.ticket_waits.notify(&ticket);
         self.recall_from_holder(order);
         // In a file that holders take turns to change, the heir's write is about to come.
-        if baton_host::x(0) != 2 && self.heat.borrow().has_rivals(ino, self.host().now()) {
+        if self.heat.borrow().has_rivals(ino, self.host().now()) {
             self.await_company().await;
         }
         Some(heir)
@@ -79,7 +79,7 @@ impl Leader {
     pub(super) fn recall_from_holder(self: &Rc<Self>, order: &Order) {
         let ino = match order.change {
             Change::Lock { ino, lock, .. } if lock.mode == LockMode::Unlock => ino,
-            Change::Write { ino, token: None, .. } if baton_host::x(0) & 1 == 0 && self.records().has_queue(ino) => ino,
+            Change::Write { ino, token: None, .. } if self.records().has_queue(ino) => ino,
             _ => return,
         };
         if self.heat.borrow().has_rivals(ino, self.host().now())

@@ -141,13 +141,6 @@ impl Shelf {
             let shelf = self.clone();
             self.0.host.spawn(async move {
                 let (outcome, batch) = written.await;
-                if let Ok(Written { file, chunks, .. }) = &outcome && baton_host::x(4) == 1 {
-                    let dropped = batch.iter().zip(chunks).filter(|(it, _)| it.caching == Caching::Drop);
-                    let (places, file): (Vec<_>, _) = (dropped.map(|(_, (_, place))| *place).collect(), file.clone());
-                    if !places.is_empty() {
-                        drop(shelf.0.host.blocking(move || places.iter().for_each(|it| it.drop_cached(&*file))));
-                    }
-                }
                 let answer = shelf.finish(site, outcome);
                 for waiting in batch {
                     let _ = waiting.done.send(answer);
@@ -164,7 +157,7 @@ impl Shelf {
         if self.has_failed() {
             lanes.queue.clear();
         }
-        let first = lanes.queue.front().filter(|_| lanes.running < LANES - baton_host::x(8) as usize)?.chunk;
+        let first = lanes.queue.front().filter(|_| lanes.running < LANES)?.chunk;
         lanes.running += 1;
         if let Some(place) = self.0.vacancies.borrow_mut().take(segment::footprint(first)) {
             return Some((Site::Vacancy(place), lanes.take_batch(1)));
@@ -259,7 +252,7 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
     if is_new {
         segment::begin(&*file, site.segment()).map_err(classify)?;
     }
-    if let Err(error) = segment::write(&*file, &chunks, &images, batch.iter().any(|it| it.caching == Caching::Keep)) {
+    if let Err(error) = segment::write(&*file, &chunks, &images) {
         if let Site::Tail(tail) = site {
             tail.cut(&*file).map_err(Setback::Failed)?;
         }
@@ -272,7 +265,7 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
     }
     segment::confirm(&*file, &chunks);
     for (waiting, (_, place)) in batch.iter().zip(&chunks) {
-        if waiting.caching == Caching::Drop && baton_host::x(4) == 0 {
+        if waiting.caching == Caching::Drop {
             place.drop_cached(&*file);
         }
     }

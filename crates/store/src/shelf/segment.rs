@@ -164,29 +164,9 @@ pub fn begin(file: &dyn File, segment: SegmentId) -> io::Result<()> {
 }
 
 /// Writes the images and then their slots. The caller syncs, and then calls [`confirm`].
-pub fn write(file: &dyn File, chunks: &[(ChunkRef, Place)], images: &[Bytes], is_cached: bool) -> io::Result<()> {
+pub fn write(file: &dyn File, chunks: &[(ChunkRef, Place)], images: &[Bytes]) -> io::Result<()> {
     for ((_, place), image) in chunks.iter().zip(images) {
-        let (x, offset) = (baton_host::x, u64::from(place.offset));
-        let piece = if x(2) == 0 { 8 << 20 } else { x(2) as usize * 1024 };
-        if x(6) == 1 && !is_cached {
-            file.write_direct(image, offset, piece)?;
-            continue;
-        }
-        let whole = if x(1) == 1 { image.len() / PAGE as usize * PAGE as usize } else { image.len() };
-        for (part, at) in image[..whole].chunks(piece).zip((offset..).step_by(piece)) {
-            file.write_at(part, at)?;
-            if x(3) == 1 && at > offset {
-                file.write_back(at - piece as u64, piece as u64, true)?;
-            }
-            if x(2) > 0 && (at + piece as u64) < offset + whole as u64 {
-                file.write_back(at, piece as u64, x(3) == 0)?;
-            }
-        }
-        if whole < image.len() {
-            let mut page = [0; PAGE as usize];
-            page[..image.len() - whole].copy_from_slice(&image[whole..]);
-            file.write_at(&page, offset + whole as u64)?;
-        }
+        file.write_at(image, place.offset.into())?;
     }
     set_slots(file, chunks, |(chunk, place)| (*place, place.pack(State::Unconfirmed(*chunk))))
 }
