@@ -108,6 +108,14 @@ enum Setback {
     Failed(io::Error),
 }
 
+impl Written {
+    /// What of the batch should leave the page cache.
+    fn unwanted_pages(&self, batch: &[Waiting]) -> (Arc<dyn File>, Vec<Place>) {
+        let dropped = batch.iter().zip(&self.chunks).filter(|(it, _)| it.caching == Caching::Drop);
+        (self.file.clone(), dropped.map(|(_, (_, place))| *place).collect())
+    }
+}
+
 impl Site {
     fn segment(self) -> SegmentId {
         match self {
@@ -133,14 +141,20 @@ impl Shelf {
 
     fn start_lanes(&self) {
         while let Some((site, batch)) = self.next_batch() {
-            let disk = self.0.host.disk();
-            let written = self.0.host.blocking(move || {
+            let (disk, (done, written)) = (self.0.host.disk(), oneshot::channel());
+            self.0.host.run_blocking(Box::new(move || {
                 let batch = without_garbled(batch);
-                (write(&*disk, site, &batch), batch)
-            });
+                let outcome = write(&*disk, site, &batch);
+                let unwanted = outcome.as_ref().ok().map(|written| written.unwanted_pages(&batch));
+                let _ = done.send((outcome, batch));
+                // This takes 0.1 to 0.4 ms for each MiB, so the writer does not wait for it.
+                if let Some((file, places)) = unwanted {
+                    places.iter().for_each(|place| place.drop_cached(&*file));
+                }
+            }));
             let shelf = self.clone();
             self.0.host.spawn(async move {
-                let (outcome, batch) = written.await;
+                let Ok((outcome, batch)) = written.await else { return };
                 let answer = shelf.finish(site, outcome);
                 for waiting in batch {
                     let _ = waiting.done.send(answer);
@@ -264,10 +278,5 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
         roll::enter(disk, site.segment()).map_err(classify)?;
     }
     segment::confirm(&*file, &chunks);
-    for (waiting, (_, place)) in batch.iter().zip(&chunks) {
-        if waiting.caching == Caching::Drop {
-            place.drop_cached(&*file);
-        }
-    }
     Ok(Written { file, chunks, tail })
 }

@@ -166,9 +166,21 @@ pub fn begin(file: &dyn File, segment: SegmentId) -> io::Result<()> {
 /// Writes the images and then their slots. The caller syncs, and then calls [`confirm`].
 pub fn write(file: &dyn File, chunks: &[(ChunkRef, Place)], images: &[Bytes]) -> io::Result<()> {
     for ((_, place), image) in chunks.iter().zip(images) {
-        file.write_at(image, place.offset.into())?;
+        write_pages(file, image, place.offset.into())?;
     }
     set_slots(file, chunks, |(chunk, place)| (*place, place.pack(State::Unconfirmed(*chunk))))
+}
+
+/// Fills the last page up with zeros. To change part of a page in a vacancy, Linux would first read it.
+fn write_pages(file: &dyn File, image: &[u8], offset: u64) -> io::Result<()> {
+    let (whole, rest) = image.split_at(image.len() - image.len() % PAGE as usize);
+    file.write_at(whole, offset)?;
+    if !rest.is_empty() {
+        let mut page = [0; PAGE as usize];
+        page[..rest.len()].copy_from_slice(rest);
+        file.write_at(&page, offset + whole.len() as u64)?;
+    }
+    Ok(())
 }
 
 /// If this fails or is lost, the chunks are merely verified at the next start.
