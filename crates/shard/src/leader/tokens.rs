@@ -268,16 +268,18 @@ impl TokenTable {
         if held.is_empty() {
             return;
         }
-        let telltales =
-            changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
+        // A token that would stand only for itself is covered by its own mark, which ends with it.
+        let stands_for_more = |token: &Token| held.iter().any(|other| other != token);
+        let telltales = changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
+        let telltales: Vec<_> = telltales.filter(|token| stands_for_more(token)).cloned().collect();
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
-        self.telltales.extend(telltales.clone().map(|token| (token.clone(), session, seq)));
+        self.telltales.extend(telltales.iter().map(|token| (token.clone(), session, seq)));
         let recounts = footprint.recounted.iter().map(|dir| Token::Inode(*dir));
         self.recounts.extend(recounts.clone().map(|token| (token, session, seq)));
         let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
         let ahead = ahead.or_insert(Ahead { after, tokens: Vec::new(), telltales: Vec::new() });
         ahead.tokens.extend(held);
-        ahead.telltales.extend(telltales.cloned().chain(recounts));
+        ahead.telltales.extend(telltales.into_iter().chain(recounts));
     }
 
     /// The grants that must end before the sender's request may go on.
