@@ -10,6 +10,7 @@ mod fuzz;
 mod pages;
 mod recovery;
 mod ring;
+mod scribe;
 mod scrub;
 mod state;
 
@@ -26,7 +27,7 @@ use baton_wire::ReplicaId;
 pub(crate) use self::{checkpoint::Arriving, state::SavedTable};
 use self::{
     recovery::{Directory, Record},
-    ring::Ring,
+    scribe::{Batch, Scribe},
     state::{StateFile, TableId},
 };
 use crate::{
@@ -53,9 +54,10 @@ pub(crate) struct Store {
     erased: RefCell<BTreeMap<u32, u32>>,
 
     log_id: u64,
-    /// Away while a sync runs, and for good once one has failed.
-    ring: Cell<Option<Ring>>,
-    pending: RefCell<Vec<(u32, Record)>>,
+    scribe: Scribe,
+    /// The records that the scribe has not been given yet.
+    pending: RefCell<Batch>,
+    /// The size of the entries that are not synced.
     pending_bytes: Cell<u64>,
     /// What has been synced since the last checkpoint began.
     log_bytes: Cell<u64>,
@@ -101,7 +103,7 @@ impl Store {
             erased: RefCell::new(found.erased),
             log_id: found.log_id,
             log_bytes: Cell::new(found.ring.live_bytes()),
-            ring: Cell::new(Some(found.ring)),
+            scribe: Scribe::new(found.ring),
             pending: RefCell::default(),
             pending_bytes: Cell::new(0),
             recorded: Cell::new(found.records),
@@ -161,7 +163,9 @@ impl Store {
 
     pub fn append(&self, stored: &Stored, hard: HardState, first: u64, entries: Vec<Entry>) {
         if self.health.check(stored.log.borrow_mut().append(hard, first, &entries)).is_some() {
-            self.pending_bytes.update(|bytes| bytes + entries.iter().map(Entry::size).sum::<u64>());
+            let size = entries.iter().map(Entry::size).sum::<u64>();
+            self.pending_bytes.update(|bytes| bytes + size);
+            self.pending.borrow_mut().entry_bytes += size;
             self.record(stored.group, Record::Append { hard, first, entries });
         }
     }
@@ -184,29 +188,26 @@ impl Store {
         self.synced.get()
     }
 
-    /// Starts to sync the pending records, unless there are none or a sync is running. The future
-    /// must be run to its end.
+    /// Sends the pending records on their way to the disk. If they begin a batch, it gives a future
+    /// that ends with the batch's sync, and must be run to its end.
     pub fn start_sync(self: &Rc<Self>) -> Option<impl Future<Output = ()> + use<>> {
-        if self.pending.borrow().is_empty() {
+        if self.pending.borrow().records.is_empty() {
             return None;
         }
-        let mut ring = self.ring.take()?;
-        let (records, last, saved) = (self.pending.take(), self.recorded(), self.saved.get());
-        let taken_bytes = self.pending_bytes.get();
-        let syncing = self.host.blocking(move || ring.append(&records, saved).map(|n| (ring, n)));
-        let store = self.clone();
+        let batch = Batch { last: self.recorded(), saved: self.saved.get(), ..self.pending.take() };
+        let (syncing, store) = (self.scribe.sync(&self.host, batch)?, self.clone());
         Some(async move {
-            let Some((ring, written)) = store.health.check(syncing.await) else { return };
-            store.ring.set(Some(ring));
-            store.pending_bytes.update(|bytes| bytes - taken_bytes);
-            store.log_bytes.update(|bytes| bytes + written);
-            store.synced.set(last);
+            let Ok(outcome) = syncing.await else { return };
+            let Some(synced) = store.health.check(outcome) else { return };
+            store.pending_bytes.update(|bytes| bytes - synced.entry_bytes);
+            store.log_bytes.update(|bytes| bytes + synced.log_bytes);
+            store.synced.update(|last| last.max(synced.last));
             store.sync_finished.notify();
         })
     }
 
     fn record(&self, group: u32, record: Record) {
-        self.pending.borrow_mut().push((group, record));
+        self.pending.borrow_mut().records.push((group, record));
         self.recorded.update(|number| number + 1);
     }
 }

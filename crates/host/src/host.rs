@@ -22,6 +22,11 @@ pub trait Platform {
     fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()>;
     /// Runs the job where it may block. It starts even if nobody waits for it.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// The same for a job in several steps, each of which waits for the disk once and says whether
+    /// another follows.
+    fn run_blocking_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
+        self.run_blocking(Box::new(move || while step() {}));
+    }
 
     /// Tells all of this node's roles where another node listens.
     fn introduce(&self, node: NodeId, endpoint: &str);

@@ -42,6 +42,8 @@ pub(crate) enum Event {
 pub(crate) enum Action {
     Receive(NetEvent),
     Job(Box<dyn FnOnce() + Send>),
+    /// It says whether to run it again.
+    Step(Box<dyn FnMut() -> bool + Send>),
     Wake(Waker),
 }
 

@@ -67,7 +67,7 @@ impl Process {
         self.backlog.borrow_mut().push(action);
     }
 
-    pub fn act(&self, action: Action) {
+    pub fn act(self: &Rc<Self>, action: Action) {
         if !self.is_alive() {
             self.world.0.executor.speak(Speaker::Dead);
             return;
@@ -78,6 +78,11 @@ impl Process {
         self.world.0.executor.speak(Speaker::Role(self.address));
         match action {
             Action::Job(job) => job(),
+            Action::Step(mut step) => {
+                if step() {
+                    self.after_disk_wait(Action::Step(step));
+                }
+            }
             Action::Wake(waker) => waker.wake(),
             Action::Receive(event) => {
                 let receiver = self.receiver.borrow().clone();
@@ -86,6 +91,12 @@ impl Process {
                 }
             }
         }
+    }
+
+    fn after_disk_wait(self: &Rc<Self>, action: Action) {
+        let executor = &self.world.0.executor;
+        let due = executor.now() + nanos(self.machine.drive.latency());
+        executor.schedule(due, Event::Act(self.clone(), action));
     }
 
     pub fn pause(&self) {
@@ -157,9 +168,11 @@ impl Platform for Simulated {
     /// The job waits out the disk's latency and then runs in an instant, so jobs overtake each
     /// other, and a sync has no effect until the moment that it is known to be done.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        let executor = &self.0.world.0.executor;
-        let due = executor.now() + nanos(self.0.machine.drive.latency());
-        executor.schedule(due, Event::Act(self.0.clone(), Action::Job(job)));
+        self.0.after_disk_wait(Action::Job(job));
+    }
+
+    fn run_blocking_steps(&self, step: Box<dyn FnMut() -> bool + Send>) {
+        self.0.after_disk_wait(Action::Step(step));
     }
 
     fn introduce(&self, _: NodeId, _: &str) {}

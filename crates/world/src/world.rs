@@ -221,7 +221,7 @@ impl World {
         self.0.processes.borrow().get(&address).cloned()
     }
 
-    pub(crate) fn act(&self, process: &Process, action: Action) {
+    pub(crate) fn act(&self, process: &Rc<Process>, action: Action) {
         process.act(action);
         self.after_running(process);
     }

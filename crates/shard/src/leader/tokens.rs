@@ -270,7 +270,8 @@ impl TokenTable {
         }
         // A token that would stand only for itself is covered by its own mark, which ends with it.
         let stands_for_more = |token: &Token| held.iter().any(|other| other != token);
-        let telltales = changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
+        let telltales =
+            changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
         let telltales: Vec<_> = telltales.filter(|token| stands_for_more(token)).cloned().collect();
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
         self.telltales.extend(telltales.iter().map(|token| (token.clone(), session, seq)));
