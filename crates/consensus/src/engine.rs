@@ -165,7 +165,7 @@ impl<M: Machine> Engine<M> {
                 replica.transfers.note_receipt(from, attempt, next);
             }
             Body::Receipt { .. } => {}
-            Body::Hail => replica.node.borrow_mut().reassure(),
+            Body::Hail => replica.node.borrow_mut().reassure(from.node),
             Body::Inquiry { nonce } => replica.node.borrow_mut().answer_inquiry(from, nonce),
             Body::Position(position) => {
                 replica.node.borrow_mut().note_position(from, envelope.term, *position);

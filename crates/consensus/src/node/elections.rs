@@ -54,16 +54,21 @@ impl Node {
         self.heard.retain(|peer, _| replica_id(*peer).node != node);
         let is_due = self.heard.len() < heard && self.is_leader();
         if is_due {
-            self.reassure();
+            self.reassure(node);
         }
         is_due
     }
 
-    /// A follower has lost touch. The sooner it is back, the fewer can be lost at once.
-    pub fn reassure(&mut self) {
+    /// The follower on that node has lost touch. The sooner it is back, the fewer can be lost at once.
+    /// The others get no heartbeat: on a bad network each could break a connection, and ask for more.
+    pub fn reassure(&mut self, node: NodeId) {
         if self.is_leader() {
             self.wants_answers = true;
+            let earlier = self.raw.raft.msgs.len();
             self.raw.ping();
+            let mut pings = self.raw.raft.msgs.split_off(earlier);
+            pings.retain(|ping| replica_id(ping.to).node == node);
+            self.raw.raft.msgs.extend(pings);
         }
     }
 

@@ -9,7 +9,7 @@ use raft::{
 use super::{Node, pace::Pace};
 use crate::{
     log::{Applied, Point},
-    membership::raft_id,
+    membership::{raft_id, replica_id},
     message::Raft,
 };
 
@@ -36,7 +36,7 @@ impl Node {
             self.note_answer(from);
         }
         if matches!(message, Raft::Campaign { .. }) {
-            self.reassure();
+            self.reassure(replica_id(from).node);
         }
         match message {
             _ if term < self.term() => {}

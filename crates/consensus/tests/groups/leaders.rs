@@ -1,10 +1,10 @@
 //! Elections, commits and reads.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use baton_consensus::{Config, NotLeader};
 use baton_wire::NodeId;
-use baton_world::{DiskFaults, Weather};
+use baton_world::{DiskFaults, Verdict, Weather};
 use futures::future::join_all;
 
 use crate::{
@@ -75,6 +75,22 @@ fn broken_connections_to_a_live_leader_cause_no_election() {
         assert_eq!(cluster.await_leader(0), before, "seed {seed}");
         cluster.world.shutdown();
     }
+}
+
+#[test]
+fn connections_that_keep_breaking_cause_no_storm() {
+    const GROUPS: u32 = 5;
+    let cluster = Cluster::new(0, GROUPS, Config::default());
+    (0..GROUPS).for_each(|group| _ = cluster.await_leader(group));
+    let packets = Cell::new(0);
+    cluster.world.set_filter(move |_| {
+        packets.update(|count| count + 1);
+        assert!(packets.get() < 10_000);
+        Verdict::Pass
+    });
+    let weather = Weather { loss: 0.2, reset: 1.0, duplication: 0.5, ..Weather::default() };
+    cluster.world.set_weather(weather);
+    cluster.world.run_for(10 * SECOND);
 }
 
 #[test]
