@@ -32,6 +32,8 @@ pub(crate) struct Buffer {
     pub(crate) returning: bool,
     /// A task is committing the sealed batches.
     pub(crate) committing: bool,
+    /// The token came with the file's creation, so no other node has been reading it.
+    pub(crate) is_from_birth: bool,
 }
 
 #[derive(Default)]
@@ -58,8 +60,8 @@ pub(crate) struct Unsaved {
 
 impl Buffer {
     pub(crate) fn new(session: SessionId, token: WriteToken, size: u64) -> Self {
-        let (open, sealed, committed, returning, committing) = Default::default();
-        Self { session, token, size, open, sealed, committed, returning, committing }
+        let (open, sealed, committed, returning, committing, is_from_birth) = Default::default();
+        Self { session, token, size, open, sealed, committed, returning, committing, is_from_birth }
     }
 
     /// Whether the open batch can take this many more bytes and still fit one chunk.

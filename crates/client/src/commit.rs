@@ -72,10 +72,11 @@ impl Client {
         self.seal(file);
     }
 
-    /// The last writer has gone. If all is saved, the token lingers: returning it is a commit of its
-    /// own, which would hold up the rename that usually follows.
+    /// The last writer has gone. If all of a new file is saved, the token lingers: returning it is a
+    /// commit of its own, which would hold up the rename that usually follows. An old file may have
+    /// readers, who can cache nothing until it is back.
     pub(crate) fn give_back_soon(&self, file: &Rc<File>) {
-        if file.buffer.borrow().as_ref().is_none_or(|buffer| buffer.unsaved().is_some()) {
+        if file.buffer.borrow().as_ref().is_none_or(|b| !b.is_from_birth || b.unsaved().is_some()) {
             return self.give_back(file);
         }
         let file = file.clone();
