@@ -13,7 +13,8 @@ Now a leader answers any campaign with a heartbeat.
 That test had one seed, and 16 of 600 others failed it. The test was right. A follower that has been made a
 [spare](three-syncs-a-commit.md) hears nothing until the next tick, so one whose connection broke stayed free to vote until its own turn to
 stand, up to 50 ms later, and under load three still coincided. Now it hails its leader at once, which a dead leader's followers can do
-at no cost. None of 1,500 seeds fails, and the test runs 60.
+at no cost. None of 1,500 seeds failed, and the test runs 60. At first the leader answered with a heartbeat to all four. On a very bad network those
+broke more connections, which brought more hails, and one simulated run in a thousand became a storm. So only the one that asked is answered.
 
 **Heartbeats slow down with their group.**
 
