@@ -60,4 +60,5 @@ share is within the noise. We keep it for the round trip, which matters more on 
 
 *The write and the unlock in one entry* would halve an increment. But the write has returned by then, and would be lost with its holder,
 which breaks promise 2. *Granting the lock before the unlock has committed* would do as much. But if the leader then died, the log would
-still name the old holder, and `F_GETLK` would say so while the new one was at work. So the floor stays at two commits, about 500 a second.
+still name the old holder, and `F_GETLK` would say so while the new one was at work. So we took the floor to be two commits, about 500 a second.
+That was wrong: see [passing a lock early](passing-a-lock-early.md).
