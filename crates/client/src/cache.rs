@@ -3,6 +3,9 @@
 //! It is always safe to drop something here. The leader still counts this mount as a holder, so a
 //! recall will come if the kernel must forget it too.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet, VecDeque},
