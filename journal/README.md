@@ -50,7 +50,7 @@ their subject lines.
 - [Does space come back on real disks?](space-comes-back.md)
 - [Why large writes stalled after a render](stalled-streams.md)
 - [Wider workloads](wider-workloads.md)
-- [Busy directories](busy-directories.md)
+- [Busy directories](busy-directories.md), [overlapping creates](overlapping-creates.md), and [what a change costs a leader](a-leaders-cost.md)
 - [Starting hundreds of nodes](starting-hundreds-of-nodes.md), and [what broke at 400](what-broke-at-400.md)
 
 **Evidence**

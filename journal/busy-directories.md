@@ -65,3 +65,4 @@ covers it; the row has not been timed again.
 **What is left.** `hotdir` misses its target of twice MooseFS by more than half. A create takes 3.4 ms where a lone commit takes 1, and the
 leader's thread is by far the busiest. Its profile, taken on a busy machine, is flat: a quarter for the network, a fifth for Raft and
 applying, a tenth for reading records, and a twelfth for copying large tasks about, which we then boxed.
+[Overlapping creates](overlapping-creates.md) and [a leader's cost](a-leaders-cost.md) go on from here.

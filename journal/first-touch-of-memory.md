@@ -23,7 +23,7 @@ aside after each so that every run met untouched memory.
 wanted again (`chunks/src/cache.rs`). The kernel has it anyway, so this also gives memory back to the renderer.
 
 **Wrong guesses.** We expected a better allocator to help, since large buffers are freed and allocated all the time. It made
-no difference that we could measure and tripled an idle node's memory, so we kept the C library's. We also expected the disk
+no difference that we could measure and tripled an idle node's memory, so we kept the C library's (small blocks [have since moved](a-leaders-cost.md)). We also expected the disk
 cache's writes to be felt. They cost CPU on a background thread, but no waiting.
 
 **Considered and not built.** Fetching all of a texture at its first tile would save about 50 cold reads a task, but moves
