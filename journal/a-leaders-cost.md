@@ -24,7 +24,7 @@ No part is large. The thread waits for memory: one look into a hash table of tok
   even at fifty nodes, and a lower one would have woken a helper for an idle node's heartbeats. The rule is now 40 writes in 10 ms.
 - **A table remembers what it last read.** A create reads about 25 records. Most are the same few, and most of those are absent, which took a search of all three layers.
 - **Tokens are found by hash**, not by comparing names down a tree.
-- **Small allocations come from mimalloc.** With the C library's the leader made five times as many `futex` calls. Used for everything, mimalloc
+- **Small allocations come from mimalloc.** With the C library's the leader made three to five times as many `futex` calls. Used for everything, mimalloc
   [again](first-touch-of-memory.md) did nothing for `shot` (50 and 51 tasks a second without, 52 and 44 with) and kept 45 to 50 MB more. So it gets blocks of up to 1 KiB, and no
   huge pages. An idle node grows by 1.1 MB. In `hotdir` the leader's µs for a file were 541, 508 and 506 without it, and 489, 433 and 398 with it; in a noisier set it won two pairs of three.
 - **Small files in a contended directory are not sent back** to their writer, or to those who list a large one, until somebody reads them.

@@ -48,7 +48,7 @@ took 5 to 13% of the time, and an hour earlier everything ran twice as fast, so 
 | creates/s in a set with more uneven theft | 1,089, 559, 1,019 | 1,541, 1,448, 730 | 1,849, 1,428, 1,117 |
 | creates/s an hour earlier, on a first version | 2,063 | | 2,794, 3,098 |
 
-Over 97% of the creates overlapped. We expected three times the rate, and got about 1.6: the leader's thread was already nearly full, and now it is the limit.
+From 90 to 99% of the creates overlapped. We expected three times the rate, and got about 1.6: the leader's thread was already nearly full, and now it is the limit.
 With the cluster on a RAM disk the best run made 4,500 a second, with that thread 90% busy.
 
 **The floor.** A file is eight FUSE requests and two commits, one after another. At 50 µs and 1 ms, 32 threads would make 13,000 a second. Our best on the
