@@ -7,6 +7,7 @@
 //!
 //! Fetching is paid for from the time that readers have waited, so it can never cost much more than
 //! the misses that it is to save. On a quick network that buys little, and on a distant one a lot.
+//! So a quick one may also draw on a reserve, which warms one new working set and refills slowly.
 //! It takes only capacity that is idle: once fetches begin to queue anywhere, the savings are gone.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -16,8 +17,14 @@ use baton_wire::{ChunkId, block::Blocks, fs::ChunkRef};
 
 /// Moving one MiB into a cache takes about 2 ms of one core. A task that waits holds up several.
 const PRICE_PER_MIB: Duration = Duration::from_micros(500);
-/// So no more than 256 MiB are fetched after the last miss.
-const SAVINGS_MAX: Duration = Duration::from_millis(128);
+/// So no more than 512 MiB are fetched after the last miss.
+const SAVINGS_MAX: Duration = Duration::from_millis(256);
+/// The reserve buys 2 GiB, 6 MiB for each miss, and takes ten minutes to fill.
+const RESERVE: Duration = Duration::from_millis(1024);
+const RESERVE_PER_MISS: Duration = Duration::from_millis(3);
+const RESERVE_REFILL: u32 = 600;
+/// A network on which a fetch can be this quick has the capacity for it.
+const QUICK: Duration = Duration::from_micros(400);
 /// A miss in a chunk says this many times as much about it as a miss in its directory does.
 const OWN_MISS: u32 = 8;
 const CANDIDATES_MAX: usize = 16 * 1024;
@@ -25,7 +32,7 @@ const CANDIDATES_MAX: usize = 16 * 1024;
 const HANDED_MAX: usize = 64 * 1024;
 /// A chunk that nothing has pointed to for this long is given up. It may well have been replaced.
 const RELEVANT_FOR: Duration = Duration::from_secs(120);
-/// No miss buys more than 2 MiB.
+/// No miss earns more than 2 MiB.
 const EARNED_MAX: Duration = Duration::from_millis(1);
 /// Fetches are queueing if they take this much longer than twice the quickest.
 const QUEUEING: Duration = Duration::from_millis(2);
@@ -38,6 +45,8 @@ pub struct Warming {
     /// The best first.
     order: BTreeSet<(u32, ChunkId)>,
     savings: Duration,
+    /// When the reserve will be full again.
+    reserve_full_at: Time,
     handed: Map<ChunkId, Handed>,
     /// Apart, because warming asks for larger pieces than readers do.
     readers: Gauge,
@@ -75,6 +84,10 @@ impl Gauge {
         }
         // One fetch that had to open a connection is no sign of load.
         self.mean = (self.mean * 7 + took.min(self.limit() * 2)) / 8;
+    }
+
+    fn is_quick(&self) -> bool {
+        self.quickest.is_some_and(|(took, _)| took < QUICK) && !self.is_queueing()
     }
 
     fn is_queueing(&self) -> bool {
@@ -118,7 +131,18 @@ impl Warming {
             true => Duration::ZERO,
             false => SAVINGS_MAX.min(self.savings + earned),
         };
+        if self.readers.is_quick() {
+            self.draw_on_reserve(now);
+        }
         self.note(chunk, now, |candidate| candidate.own_misses += 1);
+    }
+
+    fn draw_on_reserve(&mut self, now: Time) {
+        let drawn = RESERVE_PER_MISS.min(SAVINGS_MAX - self.savings);
+        let full_at = self.reserve_full_at.max(now) + drawn * RESERVE_REFILL;
+        if full_at - now <= RESERVE * RESERVE_REFILL {
+            (self.savings, self.reserve_full_at) = (self.savings + drawn, full_at);
+        }
     }
 
     /// Readers have missed this often in the directory of the chunk's file.
@@ -189,5 +213,24 @@ impl Warming {
         {
             self.candidates.remove(&worst);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_runs_out_and_fills_again_slowly() {
+        let mut warming = Warming::default();
+        let mut drain = |now| {
+            let draws = (0..1000).map(|_| {
+                warming.draw_on_reserve(now);
+                std::mem::take(&mut warming.savings)
+            });
+            draws.sum::<Duration>().as_millis()
+        };
+        assert_eq!(drain(Time(0)), 1023);
+        assert_eq!(drain(Time(0) + Duration::from_secs(60)), 99);
     }
 }

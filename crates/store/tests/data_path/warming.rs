@@ -61,7 +61,7 @@ fn nothing_extra_is_fetched_while_programs_are_at_work() {
 
 #[test]
 fn no_more_is_fetched_than_the_waits_have_paid_for() {
-    let (farm, mount, written, received) = textures(40, Duration::from_micros(100));
+    let (farm, mount, written, received) = textures(40, Duration::from_micros(400));
     let waited = read_tiles(&farm, &mount, &written[..10], 5);
     written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, 1));
     farm.world.run_for(secs(5));
@@ -71,6 +71,15 @@ fn no_more_is_fetched_than_the_waits_have_paid_for() {
         "{} after {waited:?}",
         received.get()
     );
+}
+
+#[test]
+fn on_a_quick_network_the_reserve_pays_for_more() {
+    let (farm, mount, written, _) = textures(40, Duration::from_micros(100));
+    read_tiles(&farm, &mount, &written[..10], 5);
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, 1));
+    farm.world.run_for(secs(5));
+    assert_eq!(read_tiles(&farm, &mount, &written, 9), Duration::ZERO);
 }
 
 #[test]
