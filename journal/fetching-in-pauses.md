@@ -52,9 +52,11 @@ the second in the other order.
 | with | **346, 315, 338** | 586, 545, 541 | 1,960, 2,059, 1,479 | 48, 45, 39 |
 
 That is a tenth off the median and nothing sure off the p99, for 40% more CPU. It fetched about 9 MB more for each task, where the model
-assumed 60. We believe, but did not confirm, that the tunnels' jitter looks like queueing. At 400 nodes on starved machines it
+assumed 60. We believed that the tunnels' jitter looked like queueing, and [were wrong](warming-the-kernel.md). At 400 nodes on starved machines it
 fetched next to nothing, which is as it should be. The figures for loopback above are from before it learnt to give way.
 
 **What it costs.** On loopback, a quarter more CPU at this pace, which is 2% of a core for each mount. The read cache now really fills its
 256 MiB, and the disk cache is written to more. We first priced a MiB at the CPU that it takes, 2 ms. But a waiting task holds
 up more than one core, and a node may use a quarter of one, so the lower price is the better trade.
+
+What is fetched now goes [into the kernel's cache](warming-the-kernel.md), and a quick network may fetch more.
