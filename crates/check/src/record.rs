@@ -5,6 +5,7 @@
 //! while closing the descriptors that it inherited.
 
 mod attributes;
+mod claims;
 mod crowds;
 mod files;
 mod hoard;
@@ -120,6 +121,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
                 files::audit,
                 logs::audit,
                 saves::audit,
+                claims::audit,
                 crowds::audit,
                 hoard::audit,
             ],
@@ -167,6 +169,7 @@ fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
             files::prepare,
             logs::prepare,
             saves::prepare,
+            claims::prepare,
             crowds::prepare,
         ],
     )?;
@@ -178,6 +181,7 @@ fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
         files::programs(),
         logs::programs(),
         saves::programs(),
+        claims::programs(),
         crowds::programs(),
     ];
     let mut seeds =

@@ -15,12 +15,13 @@ use crate::op::{Answer, Guest, Op, Stage};
 /// Each hall is in use for this long, in which it grows well past the names that fit in one reply.
 const HALL_LIFE: Time = 30 * SECOND;
 const BURST_EVERY: Time = 5 * SECOND;
-const BURST: usize = 40;
+/// The files of each of a node's two threads, whose creates may overlap.
+const BURST: usize = 24;
 /// How many neighbours in a listing are looked at.
 const RUN: usize = 30;
 
 pub fn programs() -> Vec<Program> {
-    vec![program(burst), program(inspect)]
+    vec![program(burst), program(burst), program(inspect)]
 }
 
 fn dir(hall: u64) -> String {

@@ -132,24 +132,14 @@ impl View {
         self.call(site, op)
     }
 
-    /// Only a failure is an error. A refusal is an answer.
-    fn note(&self, site: &Site, op: NameOp, call: impl FnOnce() -> io::Result<Answer>) -> Step {
-        match site.call(Op::Name(self.arena, op), call) {
-            Err(error) if error.raw_os_error().and_then(|errno| op.refusal(errno)).is_none() => {
-                Err(error)
-            }
-            _ => Ok(()),
-        }
-    }
-
     fn call(&self, site: &Site, op: NameOp) -> Step {
-        self.note(site, op, || self.perform(site, op))
+        note(site, self.arena, op, || self.perform(site, op))
     }
 
     /// A lookup that keeps what it finds.
     fn grab(&mut self, site: &Site, at: Place) -> Step {
         let mut found = None;
-        self.note(site, NameOp::Lookup(at), || {
+        note(site, self.arena, NameOp::Lookup(at), || {
             let (base, path) = self.locate(site, at);
             let opened = rustix::fs::openat(base, path, OFlags::PATH, Mode::empty())?;
             Ok(Answer::Inode(found.insert((inode_of(&opened)?, opened)).0))
@@ -222,8 +212,23 @@ impl View {
     }
 }
 
+/// Only a failure is an error. A refusal is an answer.
+pub fn note(
+    site: &Site,
+    arena: Arena,
+    op: NameOp,
+    call: impl FnOnce() -> io::Result<Answer>,
+) -> Step {
+    match site.call(Op::Name(arena, op), call) {
+        Err(error) if error.raw_os_error().and_then(|errno| op.refusal(errno)).is_none() => {
+            Err(error)
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Asks only the kernel, so that the answer belongs to the call that opened the descriptor.
-fn inode_of(opened: &OwnedFd) -> io::Result<u64> {
+pub fn inode_of(opened: impl AsFd) -> io::Result<u64> {
     Ok(rustix::fs::statx(
         opened,
         "",
