@@ -83,6 +83,17 @@ fn on_a_quick_network_the_reserve_pays_for_more() {
 }
 
 #[test]
+fn the_reserve_adds_only_so_much_for_each_miss() {
+    const MISSES: usize = 3;
+    let (farm, mount, written, received) = textures(40, Duration::from_micros(100));
+    let waited = read_tiles(&farm, &mount, &written[..MISSES], 5);
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, 1));
+    farm.world.run_for(secs(5));
+    let paid_for = waited.as_micros() as usize * MIB / 500 + MISSES * 6 * MIB;
+    assert!(received.get() < paid_for + 2 * MIB, "{} after {waited:?}", received.get());
+}
+
+#[test]
 fn nothing_extra_is_fetched_once_fetches_queue() {
     let (farm, mount, written, received) = textures(30, ms(3));
     read_tiles(&farm, &mount, &written[..10], 5);
