@@ -44,6 +44,25 @@ disks noticed; each step now waits for the simulated disk.
 a reused place. And a store now answers before it drops a chunk's pages from the cache. Together they gave `render --fsync` ratios of 1.11, 1.01
 and 1.04, and a lone `fsync` 2% less time. That is within the noise; we keep them because the reads are gone from the trace.
 
+**A leader stays awake for 1.5 ms after a write that a lock's queue is waiting for** (`os/src/vigil.rs`). [Polling had shown no gain](wake-ups.md)
+on a busy machine, and four more trials while the host was starving us showed none either. With a quiet host it was plain:
+
+| Who polls during every commit | a lone commit, µs | `locks`, per second | CPU, ms each | `locks` with every core busy |
+|---|---|---|---|---|
+| nobody | 1,227 | 503, 542, 427, 515, 552 | 2.5 | 367, 456, 424 |
+| the leader | 1,166 | 634, 539, 666, 786, 677 | 2.5 | |
+| and the mount | 969 | 628, 700, 588, 704, 691 | 3.5 | 221, 358, 169 |
+| and the followers | 881 | 604, 747, 756, 797, 712 | 3.5 | 233, 235, 369 |
+
+A thread that polls waits its turn behind programs that compute, where one that sleeps is woken ahead of them. And four polling threads would
+buy the main job under 2 ms of its 80, with CPU that belongs to the renderer. So only the leader polls, only when a whole queue is asleep behind
+one write, and it rests for 250 ms whenever another thread has kept its CPU for 1 ms. An idle node never polls.
+
+| | `locks`, per second | CPU, ms each | with every core busy |
+|---|---|---|---|
+| without | 544, 557, 580, 534, 555, 520 | 2.2 | 299, 294, 408, 340, 400, 451 |
+| **as shipped** | 667, 616, 671, 715, 702, 721 | 2.8 | 333, 350, 469, 364, 453, 481 |
+
 ## Dropped
 
 | | Result |
@@ -55,7 +74,7 @@ and 1.04, and a lone `fsync` 2% less time. That is within the noise; we keep the
 | Followers apply entries 32 at a time | The same time, and 3% less CPU. |
 | Sending a chunk to one store after the other | A lone `fsync` 5% faster, but only because the stores share a disk here. |
 | Leaving the caller's CPU at `fsync` | No change. |
-| Polling for up to 2 ms while a commit is in flight; syncing on a follower's own thread (neither is in that commit) | No verdict: the host was taking up to a third of our CPU time, and a lone commit took 3 to 18 ms. Polling cost `locks` 26 to 68% more CPU. [Earlier trials](wake-ups.md) stand. |
+| Syncing on a follower's own thread (not in that commit) | A lone commit: 1.02 of the time. |
 
 ## Not built
 
@@ -72,3 +91,20 @@ could not tell that from one whose store is down.
 Within two minutes of the 557, 540 and 549 MB/s above, 24 bare threads wrote and synced 1,975 and 1,925 MB/s, keeping a third of their pages as we
 do. Three copies of ours are 84% of that. `fallocate` made no difference to the bare threads. `O_DIRECT` gave 1,200 from ordinary memory and 2,050
 from huge pages, so the most that it could gain is 5%.
+
+## Before and after
+
+The commit "Benchmarks: the minute after a death at full size" against the code just before the leader polled, alternately on fresh clusters,
+for 2 or 3 s each with a quiet host. The later code also has [overlapping creates](overlapping-creates.md) and a cheaper leader, which
+probably account for most of the gain in `render`. Something else used the disk in the third round.
+
+| | before | after |
+|---|---|---|
+| `locks`, per second | 438, 309, 357 | 531, 476, 376 |
+| `append`, per second | 5,174, 4,507, 1,805 | 5,197, 4,744, 3,284 |
+| `render --fsync` with 300 assets, tasks/s | 340, 355, 321 | 429, 457, 440 |
+| the `fsync` of a lone 1 MiB frame, ms | 7.6, 7.1, 6.4 | 6.8, 6.2, 5.0 |
+| its create, writes, `fsync`, close and rename, ms | 14.5, 12.5, 10.3 | 12.3, 11.9, 9.9 |
+
+So `append` gained less here than its 11% above. Three earlier rounds, while the host took a tenth to a fifth of our CPU time, were up to six times
+slower for both. In those `locks` gained 18 to 77%, and `append` and `render` won some and lost some.

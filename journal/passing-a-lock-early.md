@@ -47,6 +47,7 @@ rather than its unlock, or B's read would wait for that instead.
 
 - The unlock of a file that several nodes are changing returns up to 3 ms later, if the next holder does not write soon.
 - If A dies together with the leader, B has the lock and can write, but its unlock or `close` waits for A's lease. Before, B's lock call did.
+- While a lock is fought over, its leader also [polls](keeping-the-log-busy.md), which can take most of an otherwise idle core.
 - A waiter that dies can hold others up until its expiry has settled, which is one window longer at most.
 - Shared locks, and waiters for a different range, are served as before.
 

@@ -20,6 +20,9 @@ pub trait Platform {
     /// The task first runs after the caller yields.
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
     fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()>;
+    /// A hint that work is about to come which many are waiting for. For this long the role's thread
+    /// polls rather than sleeps, if nothing else wants its CPU.
+    fn stay_awake(&self, _time: Duration) {}
     /// Runs the job where it may block. It starts even if nobody waits for it.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>);
     /// The same for a job in several steps, each of which waits for the disk once and says whether

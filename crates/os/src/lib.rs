@@ -12,6 +12,7 @@ mod net;
 mod platform;
 mod pool;
 mod process;
+mod vigil;
 
 pub use certificates::{Authority, CertificateError, Credentials, Identity, Rights};
 pub use disk::DataDir;

@@ -5,18 +5,20 @@ use std::{
     hash::{BuildHasher, RandomState},
     rc::Rc,
     sync::Arc,
+    time::Duration,
 };
 
 use baton_host::{Disk, NetEvent, Packet, Platform, Time};
 use baton_wire::{Address, NodeId, Role, fs::Timestamp};
 use futures::future::LocalBoxFuture;
 
-use crate::{clock, machine::thread_name, net::Switch, pool::Pool};
+use crate::{clock, machine::thread_name, net::Switch, pool::Pool, vigil::Vigil};
 
 pub(crate) struct OsPlatform {
     switch: Rc<Switch>,
     disk: Arc<dyn Disk>,
     pool: Arc<Pool>,
+    vigil: Rc<Vigil>,
     random_key: RandomState,
     draws: Cell<u64>,
 }
@@ -34,7 +36,14 @@ impl OsPlatform {
     pub(crate) fn new(switch: Rc<Switch>, disk: Arc<dyn Disk>) -> Self {
         let role = switch.address().role;
         let pool = Pool::new(format!("{}-disk", thread_name(role)), disk_threads(role));
-        Self { switch, disk, pool, random_key: RandomState::new(), draws: Cell::new(0) }
+        Self {
+            switch,
+            disk,
+            pool,
+            vigil: Rc::default(),
+            random_key: RandomState::new(),
+            draws: Cell::new(0),
+        }
     }
 }
 
@@ -62,6 +71,10 @@ impl Platform for OsPlatform {
 
     fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()> {
         clock::sleep_until(time)
+    }
+
+    fn stay_awake(&self, time: Duration) {
+        self.vigil.extend(time);
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {

@@ -19,8 +19,18 @@ use crate::state::{change::Order, locks::Claim};
 
 /// How long a request that nobody else is waiting for waits to share a sync.
 const COMPANY_WITHIN: Duration = Duration::from_millis(2);
+/// How long the leader stays awake after a write that a queue is waiting for: about a commit.
+const AWAKE_FOR: Duration = Duration::from_micros(1500);
 
 impl Leader {
+    /// A whole queue is waiting for such a write, and its commit would wake this thread four times.
+    pub(super) fn hurry_for_queue(&self, order: &Order) {
+        if matches!(order.change, Change::Write { ino, token: None, .. } if self.records().has_queue(ino))
+        {
+            self.host().stay_awake(AWAKE_FOR);
+        }
+    }
+
     /// What a lock request goes through before it is carried out. If it gives a ticket, that may be
     /// granted early for as long as the result is kept.
     pub(super) async fn hand_off(self: &Rc<Self>, order: &Order) -> Option<Waiting<'_, u64>> {

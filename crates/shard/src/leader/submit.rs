@@ -83,6 +83,7 @@ impl Leader {
                     self.note_heat(order.session, &footprint, &std::mem::take(&mut recalled));
                     coordinator.before_commit(&order);
                     self.recall_from_holder(&order);
+                    self.hurry_for_queue(&order);
                     if let Some(receipt) = self.log_order(&order, footprint).await? {
                         return Ok(receipt);
                     }
