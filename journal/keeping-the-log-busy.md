@@ -45,7 +45,7 @@ a reused place. And a store now answers before it drops a chunk's pages from the
 and 1.04, and a lone `fsync` 2% less time. That is within the noise; we keep them because the reads are gone from the trace.
 
 **A leader stays awake for 1.5 ms after a write that a lock's queue is waiting for** (`os/src/vigil.rs`). [Polling had shown no gain](wake-ups.md)
-on a busy machine, and four more trials while the host was starving us showed none either. With a quiet host it was plain:
+on a busy machine, and our trials while the host was starving us showed no steady one. With a quiet host it was plain:
 
 | Who polls during every commit | a lone commit, µs | `locks`, per second | CPU, ms each | `locks` with every core busy |
 |---|---|---|---|---|

@@ -45,7 +45,8 @@ every 400 ms. Turns in random order, 20 s for each column, with the plain varian
 | each pins the other just to wake it | 428, 3.5 | 260, 8.0 | 3,287, 1.3 | 439, 2.4 |
 | a scheduler slice of 200 µs | 492, 2.9 | 313, 6.4 | 3,719, 1.2 | 611, 2.0 |
 
-Only polling has been [repeated on a quiet machine](keeping-the-log-busy.md), where it did gain. A leader now polls while a lock is contended.
+Pinning has not been repeated on a quiet machine. Polling [has](keeping-the-log-busy.md), and there it gained, so a leader now polls
+while a lock is contended.
 
 **Decision.** Keep the plain hand-off. Long polling doubles the CPU, which belongs to the renderer, for no steady gain. Pinning
 gains nothing that a control can tell from noise, and loses when the cores are busy. What pays is sending fewer messages, and
