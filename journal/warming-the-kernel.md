@@ -30,8 +30,8 @@ eight machines' own figures. No answer was wrong.
 
 **That gain is partly an accident, which this run uncovered.** We had blamed the earlier disappointment on jitter that looked like queueing. With
 counters in, the gauge never tripped once. Warming had fetched 1.3 GB on each machine and kept 256 MiB of it, because *the disk cache was off*:
-it gave way when under a tenth of the disk was free, and these thinly provisioned disks showed 24 GB free of 252. So it had been off in all our earlier
-runs on separate machines. Now 16 GiB free is enough on any disk. We did not repeat the first row with a disk cache, which would have closed much
+it gave way when under a tenth of the disk was free, and these thinly provisioned disks showed 24 GB free of 252. So it had probably been off in all our earlier
+timings on separate machines. Now 16 GiB free is enough on any disk. We did not repeat the first row with a disk cache, which would have closed much
 of the gap.
 
 ## On loopback it gained nothing by itself
