@@ -38,7 +38,7 @@ in each call: rarely, a program would see it. We would rather be slower. It also
 
 ## Figures
 
-The yardstick's `hotdir` on eight nodes with four threads each, from 1,000 entries, for 3 s, on 14 cores of a machine that was doing much else. Its host
+`hotdir` on eight nodes with four threads each, from 1,000 entries, for 3 s, on 14 cores of a machine that was doing much else. Its host
 took 5 to 13% of the time, and an hour earlier everything ran twice as fast, so only the ratios mean anything. The columns alternated. No peer ran, and no answer was wrong.
 
 | | before this and [the leader's savings](a-leaders-cost.md) | with those only | with both |

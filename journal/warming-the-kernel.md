@@ -36,7 +36,7 @@ of the gap.
 
 ## On loopback it gained nothing by itself
 
-Eight nodes on a quiet 32-core virtual machine, alternately, 80 tasks a run. The later build also had the day's other changes.
+Eight nodes on a quiet 32-core virtual machine, alternately, 80 tasks a run. The later build also had other changes.
 
 | | p50 ms | p99 ms | daemons' CPU, ms a task |
 |---|---|---|---|
