@@ -33,7 +33,12 @@ run of paced `shot --fsync` the switch was thrown after every third task. Millis
 | a spinning process on every core, with no pause after a rescue | 53, 75 | 47, 92 | 168, 210 | 157, 246 |
 | the same, as it is now | 50, 81 | 49, 81 | 185, 266 | 173, 237 |
 
-In the loop of 3,000 failed lookups it was 89 to 110 µs each without, and 51 to 65 with.
+**On a quiet machine `shot` gained nothing.** In three rounds of the builds before and after, its stats took 20.5, 14.6 and 19.0 ms without, and 20.2,
+18.1 and 19.5 with. Our explanation, not confirmed, is that a virtual CPU which has slept for long does not count as available, so a short
+burst on an idle machine was staying put anyway.
+
+It stays for long runs of requests. With a build from before and one from after, alternately three times on 14 cores, 3,000 failed lookups in a row took 59 to 149 µs
+each without and 17 to 27 with; 300 took 28 to 43, and 17 to 29.
 
 **What is left.** A trace shows 20 µs a request for as long as the two stay together. Any other thread that is woken on that CPU parts them, and
 on that machine the kernel's workers for other people's disks did so about once a millisecond. It does nothing for several busy threads on one mount.
