@@ -24,8 +24,8 @@ take 2 s, with no hedging meanwhile. Small pieces keep the eight, since for them
 | after, 80 machines | 201 MB | 64 MB | 2.1 s |
 
 The times cannot be compared, as the machines differ. **The price:** a lender that dies silently holds a large read for 2 s. And in three of
-the runs of cold reads, all with 40 nodes or more, the slowest read took 2.1 to 2.3 s with nothing dead. We suspect that two readers, each on its
-second store, were sent to each other. That is not fixed.
+the runs of cold reads, all with 40 nodes or more, the slowest read took 2.1 to 2.3 s with nothing dead. Those readers had been
+[sent to each other](circles-of-borrowers.md).
 
 ## The council moved 50 trios a second, for ever
 
@@ -48,8 +48,8 @@ to be this. Plain sockets take 18.5 and 32 ms for the same round.
 Five nodes with five million files held 1.9 GB each, and we suspected the shards. After a restart they held 150 MB. Each mount had *written* a
 million files, its kernel had forgotten none, and the daemon keeps a record for each inode that the kernel has. Beyond `cached_files` it now asks
 the kernel to drop the idlest. Dropping names one by one would need every name and a directory lock; `FUSE_NOTIFY_PRUNE` takes inode numbers in
-bulk, and does only what a shortage of memory would. It needs Linux 6.18. A test on a real mount shows that the count falls to the limit. We have not
-measured the memory again.
+bulk, and does only what a shortage of memory would. It needs Linux 6.18. A test on a real mount shows that the count falls to the limit. [Measured later](what-grows.md),
+the memory seems to level off, but higher than the settings say.
 
 ## Fetching ahead filled the network
 
