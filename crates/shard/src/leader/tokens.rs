@@ -90,8 +90,8 @@ pub struct TokenTable {
     pins: Map<Token, usize>,
     /// Tokens that a session kept through its own change, which its caches may not show yet.
     ahead: Marks,
-    /// The inodes that such a change linked, unlinked or moved. Their attributes show that it has
-    /// happened, so they stand for all that it kept, whether or not they are held themselves.
+    /// The inodes that such a change linked, unlinked or moved, and their names if it kept a link count.
+    /// They show that it has happened, so they stand for all that it kept, held or not.
     telltales: Marks,
     /// The same for directories whose link counts it changed, but only towards those who ask for
     /// them: other changes in the directory need not wait.
@@ -270,9 +270,14 @@ impl TokenTable {
         }
         // A token that would stand only for itself is covered by its own mark, which ends with it.
         let stands_for_more = |token: &Token| held.iter().any(|other| other != token);
-        let telltales =
-            changed.iter().filter(|t| matches!(t, Token::Inode(ino) if !is_parent(*ino)));
-        let telltales: Vec<_> = telltales.filter(|token| stands_for_more(token)).cloned().collect();
+        let is_child = |token: &Token| matches!(token, Token::Inode(ino) if !is_parent(*ino));
+        // Whoever sees a name come or go knows that its inode's link count has changed.
+        let keeps_count = footprint.relinked.iter().any(|ino| held.contains(&Token::Inode(*ino)));
+        let is_telltale = |token: &&Token| match token {
+            Token::Name(..) => keeps_count,
+            _ => is_child(token) && stands_for_more(token),
+        };
+        let telltales: Vec<_> = changed.iter().filter(is_telltale).cloned().collect();
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
         self.telltales.extend(telltales.iter().map(|token| (token.clone(), session, seq)));
         let recounts = footprint.recounted.iter().map(|dir| Token::Inode(*dir));
@@ -291,11 +296,14 @@ impl TokenTable {
             let holders = self.holders_of(token).filter(|session| Some(*session) != spared);
             obstacles.extend(holders.map(|session| (session, token.clone())));
         }
-        for token in &footprint.seen {
+        // That a directory can be removed shows that its names have gone.
+        let gone = footprint.relinked.iter().flat_map(|dir| self.names_ahead(*dir, sender.session));
+        let gone: Vec<_> = gone.collect();
+        for token in footprint.seen.iter().chain(&gone) {
             let holders = self.others_ahead(token, sender.session);
             obstacles.extend(holders.map(|session| (session, token.clone())));
         }
-        for token in footprint.tokens() {
+        for token in footprint.tokens().chain(&gone) {
             obstacles.extend(self.betrayed_by(token, sender.session));
         }
         obstacles
@@ -327,24 +335,29 @@ impl TokenTable {
         changes.flat_map(|(other, seq)| self.kept_through(other, seq)).map(|(_, token)| token)
     }
 
-    /// The names in a directory that another session is ahead on.
+    /// The names in a directory that another session is ahead on, or that would betray one.
     pub fn names_ahead(&self, dir: Ino, session: SessionId) -> Vec<Token> {
-        let first = (Token::Name(dir, Name(Default::default())), SessionId::default(), 0);
-        self.ahead
-            .range(first..)
-            .take_while(|(token, ..)| matches!(token, Token::Name(ino, _) if *ino == dir))
-            .filter(|(token, other, _)| *other != session && self.holds(token, *other))
+        marks_in(&self.ahead, dir)
+            .filter(|(token, other, _)| self.holds(token, *other))
+            .chain(self.telltale_names(dir))
+            .filter(|(_, other, _)| *other != session)
             .map(|(token, ..)| token.clone())
             .collect()
     }
 
+    fn telltale_names(&self, dir: Ino) -> impl Iterator<Item = &(Token, SessionId, u64)> {
+        marks_in(&self.telltales, dir)
+            .filter(|(_, by, seq)| !self.kept_through(*by, *seq).is_empty())
+    }
+
     /// Whether the mount on the leader's own node holds the inode or a name in it, or is ahead on
-    /// something that the inode's attributes would betray.
+    /// something that the inode's attributes or names would betray.
     pub fn is_held_here(&self, ino: Ino) -> bool {
         let token = Token::Inode(ino);
         let mut marks = marks_on(&self.telltales, &token).chain(marks_on(&self.recounts, &token));
         self.holders_of(&token).any(|session| session.node == self.node)
             || self.names_held_here(ino).next().is_some()
+            || self.telltale_names(ino).any(|(_, by, _)| by.node == self.node)
             || marks.any(|(by, seq)| by.node == self.node && !self.kept_through(by, seq).is_empty())
     }
 
@@ -436,7 +449,7 @@ impl TokenTable {
         others.filter(|other| self.holds(token, *other))
     }
 
-    /// What other sessions are ahead on through the changes that this inode's attributes show.
+    /// What other sessions are ahead on through the changes that this token would show.
     fn betrayed_by(
         &self,
         token: &Token,
@@ -451,6 +464,14 @@ fn marks_on(marks: &Marks, token: &Token) -> impl Iterator<Item = (SessionId, u6
     let first = (!marks.is_empty()).then(|| (token.clone(), SessionId::default(), 0));
     let from_first = first.into_iter().flat_map(|first| marks.range(first..));
     from_first.take_while(move |(marked, ..)| marked == token).map(|(_, by, seq)| (*by, *seq))
+}
+
+/// The marks on a directory's names.
+fn marks_in(marks: &Marks, dir: Ino) -> impl Iterator<Item = &(Token, SessionId, u64)> {
+    let first = (Token::Name(dir, Name(Default::default())), SessionId::default(), 0);
+    marks
+        .range(first..)
+        .take_while(move |(name, ..)| matches!(name, Token::Name(at, _) if *at == dir))
 }
 
 fn marks_by_others(

@@ -30,6 +30,9 @@ pub struct Footprint {
     /// The directories whose link counts change. That is the leader's concern, not the log's.
     #[serde(skip)]
     pub recounted: Vec<Ino>,
+    /// The inodes that gain or lose a name, likewise.
+    #[serde(skip)]
+    pub relinked: Vec<Ino>,
 }
 
 impl Footprint {

@@ -191,7 +191,9 @@ fn link(draft: &mut Draft, ino: Ino) -> Result<Attr, Errno> {
         LINK_MAX.. => return Err(Errno::MLINK),
         _ => attr.nlink += 1,
     }
-    Ok(*attr)
+    let attr = *attr;
+    draft.footprint.relinked.push(ino);
+    Ok(attr)
 }
 
 fn unlink(draft: &mut Draft, ino: Ino, owner: Option<u32>) -> Result<(), Errno> {
@@ -205,6 +207,7 @@ fn unlink(draft: &mut Draft, ino: Ino, owner: Option<u32>) -> Result<(), Errno> 
     if inode.attr.nlink == 0 {
         reclaim::enqueue_orphan(draft, ino)?;
     }
+    draft.footprint.relinked.push(ino);
     Ok(())
 }
 

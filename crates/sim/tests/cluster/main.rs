@@ -7,6 +7,7 @@ mod differential;
 mod handoffs;
 mod healing;
 mod leases;
+mod link_counts;
 mod metadata;
 mod restarts;
 mod rollbacks;
