@@ -63,3 +63,4 @@ their subject lines.
 - [The black-box checker](black-box-checker.md)
 - [Faults that had run only in the simulator](faults-on-real-mounts.md)
 - [Real power cuts](real-power-cuts.md)
+- [The closing audit](the-closing-audit.md)

@@ -50,4 +50,4 @@ we ran 20 trials, overlapping faults and stalled holders among them. With one no
 With two, the longest was 4.6 s. Where nodes died, no task on a healthy node took over 3.4 s. On a machine at load 200 we then saw a task take 15.3 s
 in a trial in which no recorded call waited long, and none of the render job's was seen to sleep for 3 s. A task is timed from when it was due, so that is a
 queue for the CPU. We take the 13 s to have been the same, but cannot prove it. The closing check saw it again with a
-cut link, on the slowest of its machines: a task of 32 s, and no recorded call over 2.4 s.
+cut link, on the slowest of its machines: a task of 32 s, and no recorded call over 2.4 s. That one [had another cause](the-closing-audit.md#two-old-waits-traced).
