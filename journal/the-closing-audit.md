@@ -54,6 +54,11 @@ the file through `O_DSYNC`, after a write that had failed, and another was readi
 read which ends early waits in `Caches::shrink` for the kernel's size, while the writer waits for that read. It happened once, and is **not fixed**. The checker excused both calls,
 since they began just before the node counted as back; only the report of long waits showed them.
 
+**A read gave `ESTALE` on a healthy node.** This came after the audit, in the whole test suite on `216d405`: trial `isolate-two --leader`, seed 3161288730, one call of
+119,065, 8 s before the fault. A thread opened and read a file, which took 150 ms on the busy machine, while another thread of that node renamed a new version over it. We allow for an `open` that
+loses two races in a row, but the history shows only one finished replacement during the call. One guess is that the second try was given a spare id, because the new file's
+temporary name was still leaving the kernel (`cache/nodes.rs`). We do not know whether the changes to names' lifetimes made it likelier. It is **not fixed**, and we did not run the trial again.
+
 **A wrong test.** One trial failed because a call took 46 s before any fault. That "call" was 512 creates, on a starved machine. Each is now timed by itself.
 
 ## Two old waits, traced
