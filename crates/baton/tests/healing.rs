@@ -1,5 +1,5 @@
 //! What a real cluster does by itself, given its shipped timers. These take minutes, mostly of
-//! waiting, so they run only with `cargo test -p baton --test healing`.
+//! waiting.
 
 mod common;
 
