@@ -1,13 +1,14 @@
-//! Commands that go through a whole tree with many threads. They use only POSIX calls.
+//! Commands that go through a whole tree with many threads. They use only ordinary system calls.
 
 mod copy;
+mod held;
 pub mod import;
 pub mod warm;
 
 use std::{
     fs::{self, DirEntry},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     process::ExitCode,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -66,9 +67,17 @@ impl Pass {
         visit: impl Fn(&DirEntry) -> io::Result<()> + Sync,
     ) -> io::Result<()> {
         let entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
-        let one_by_one = entries.par_iter().with_max_len(1);
-        one_by_one.for_each(|entry| self.note(&entry.path(), visit(entry)));
+        self.each(&entries, DirEntry::path, visit);
         Ok(())
+    }
+
+    fn each<T: Sync>(
+        &self,
+        items: &[T],
+        path: impl Fn(&T) -> PathBuf + Sync,
+        visit: impl Fn(&T) -> io::Result<()> + Sync,
+    ) {
+        items.par_iter().with_max_len(1).for_each(|item| self.note(&path(item), visit(item)));
     }
 
     fn note(&self, path: &Path, result: io::Result<()>) {

@@ -8,13 +8,25 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustix::fs::statfs;
+use rustix::fs::{major, minor, statfs};
 
 /// Where something is mounted. It asks no daemon, so it cannot hang.
 pub fn table() -> io::Result<HashSet<PathBuf>> {
     let table = fs::read("/proc/self/mountinfo")?;
     let lines = table.split(|byte| *byte == b'\n');
     Ok(lines.filter_map(|line| line.split(|byte| *byte == b' ').nth(4)).map(unescape).collect())
+}
+
+/// Whether the files with this device number are on a BatonFS mount.
+pub fn is_baton(device: u64) -> io::Result<bool> {
+    let number = format!("{}:{}", major(device), minor(device));
+    let table = fs::read("/proc/self/mountinfo")?;
+    Ok(String::from_utf8_lossy(&table).lines().any(|line| {
+        // The type follows a lone dash.
+        let kind = line.split(' ').skip_while(|field| *field != "-").nth(1);
+        line.split(' ').nth(2) == Some(&number)
+            && matches!(kind, Some("fuse.baton" | "fuseblk.baton"))
+    }))
 }
 
 /// The kernel writes a space, a tab, a newline or a backslash as `\` and three octal digits.

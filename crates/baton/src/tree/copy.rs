@@ -1,36 +1,37 @@
-//! Copying and comparing one entry of any type, never following a symlink.
+//! Copying and comparing one inode of any type.
 
 use std::{
-    fs::{self, File, Metadata, OpenOptions},
+    fs::{File, OpenOptions},
     io::{self, Read},
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, lchown, symlink},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, chown, symlink},
     path::Path,
 };
 
 use indicatif::ProgressBar;
 use rustix::{
     fs::{
-        AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags, chmod, lgetxattr,
-        llistxattr, lsetxattr, mknodat, utimensat,
+        AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags, chmod, mknodat,
+        removexattr, setxattr, utimensat,
     },
-    io::Errno,
+    process::geteuid,
 };
 
-use super::BLOCK;
+use super::{BLOCK, held::Held};
 
-/// Linux's limit on one attribute, and on the list of their names.
-const XATTR_MAX: usize = 64 * 1024;
+const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
 
 /// Makes `to`, which must not exist. Only its owner can read it until it has its attributes.
-pub fn contents(from: &Path, to: &Path, original: &Metadata, bar: &ProgressBar) -> io::Result<()> {
-    if original.is_symlink() {
-        return symlink(fs::read_link(from)?, to);
+pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Held> {
+    if !original.metadata.is_file() {
+        match FileType::from_raw_mode(original.metadata.mode()) {
+            FileType::Symlink => symlink(original.target()?, to)?,
+            kind => mknodat(CWD, to, kind, Mode::RUSR, original.metadata.rdev())?,
+        }
+        let copy = Held::at(to)?;
+        let is_ours = copy.metadata.uid() == geteuid().as_raw() && copy.metadata.nlink() == 1;
+        return if is_ours { Ok(copy) } else { Err(io::Error::other("its copy was swapped")) };
     }
-    if !original.is_file() {
-        let kind = FileType::from_raw_mode(original.mode());
-        return Ok(mknodat(CWD, to, kind, Mode::RUSR, original.rdev())?);
-    }
-    let source = File::open(from)?;
+    let source = File::open(original.path())?;
     let copy = OpenOptions::new().write(true).create_new(true).mode(0o600).open(to)?;
     let (mut block, mut size, mut written_to) = (Vec::new(), 0, 0);
     while read_block(&source, &mut block)? {
@@ -44,16 +45,19 @@ pub fn contents(from: &Path, to: &Path, original: &Metadata, bar: &ProgressBar) 
     if written_to < size {
         copy.set_len(size)?;
     }
-    copy.sync_data()
+    copy.sync_data()?;
+    Held::of(copy)
 }
 
-pub fn compare(from: &Path, to: &Path, original: &Metadata) -> io::Result<()> {
+pub fn compare_contents(original: &Held, copy: &Held) -> io::Result<()> {
     let differs = || io::Error::other("its copy has other contents; did it change meanwhile?");
-    if original.is_symlink() && fs::read_link(from)? != fs::read_link(to)? {
+    if shape(original) != shape(copy)
+        || original.metadata.is_symlink() && original.target()? != copy.target()?
+    {
         return Err(differs());
     }
-    if original.is_file() {
-        let (source, copy) = (File::open(from)?, File::open(to)?);
+    if original.metadata.is_file() {
+        let (source, copy) = (File::open(original.path())?, File::open(copy.path())?);
         let (mut wanted, mut found) = (Vec::new(), Vec::new());
         while read_block(&source, &mut wanted)? | read_block(&copy, &mut found)? {
             if wanted != found {
@@ -70,39 +74,115 @@ fn read_block(file: &File, block: &mut Vec<u8>) -> io::Result<bool> {
     Ok(file.take(BLOCK as u64).read_to_end(block)? > 0)
 }
 
-/// Only root can give files away.
-pub fn keeps_owners() -> bool {
-    rustix::process::geteuid().is_root()
+/// The type, and a file's size or a device's number.
+fn shape(Held { metadata, .. }: &Held) -> (FileType, u64) {
+    let kind = FileType::from_raw_mode(metadata.mode());
+    match kind {
+        FileType::RegularFile => (kind, metadata.len()),
+        FileType::BlockDevice | FileType::CharacterDevice => (kind, metadata.rdev()),
+        _ => (kind, 0),
+    }
 }
 
-/// A change of owner clears setuid bits and capabilities, so it goes first. The times go last.
-pub fn attributes(from: &Path, to: &Path, original: &Metadata) -> io::Result<()> {
-    if keeps_owners() {
-        lchown(to, Some(original.uid()), Some(original.gid()))?;
+/// Compares all that can be seen without reading the contents.
+pub fn compare_attributes(original: &Held, copy: &Held) -> io::Result<()> {
+    let mtime = |it: &Held| (it.metadata.mtime(), it.metadata.mtime_nsec());
+    let difference = match access_difference(original, copy) {
+        _ if shape(original) != shape(copy) => "type, size or device number",
+        Some(difference) => difference,
+        None if mtime(original) != mtime(copy) => "mtime",
+        None => return Ok(()),
+    };
+    Err(io::Error::other(format!("its copy has another {difference}")))
+}
+
+/// Only root can give files away. Others' copies may have another owner or group, but not where
+/// that gives anyone a right.
+fn access_difference(original: &Held, copy: &Held) -> Option<&'static str> {
+    let (wanted, found, mode) = (&original.metadata, &copy.metadata, original.metadata.mode());
+    let runs_as = |bit| wanted.is_file() && mode & bit != 0;
+    let owner_counts = keeps_owners() || runs_as(libc::S_ISUID);
+    let group_counts = keeps_owners()
+        || runs_as(libc::S_ISGID)
+        || mode >> 3 & 7 != mode & 7
+        || original.xattrs.contains_key(ACCESS_ACL);
+    let differences = [
+        (owner_counts && wanted.uid() != found.uid(), "owner, which only root can set"),
+        (group_counts && wanted.gid() != found.gid(), "group, which only root or a member can set"),
+        (mode != found.mode(), "mode"),
+        (original.xattrs != copy.xattrs, "access control list or extended attribute"),
+    ];
+    differences.into_iter().find_map(|(differs, what)| differs.then_some(what))
+}
+
+fn keeps_owners() -> bool {
+    geteuid().is_root()
+}
+
+/// Whether giving the copy its original's attributes would give it to another user.
+pub fn changes_hands(original: &Held, copy: &Held) -> bool {
+    keeps_owners() && original.metadata.uid() != copy.metadata.uid()
+}
+
+/// Shuts out of a directory's copy whoever the original shuts out, before anything is put there.
+pub fn narrow(original: &Held, copy: &Held) -> io::Result<()> {
+    let (wanted, found) = (&original.metadata, &copy.metadata);
+    if access_difference(original, copy).is_none() {
+        return Ok(());
     }
-    extended_attributes(from, to)?;
-    if !original.is_symlink() {
-        chmod(to, Mode::from_raw_mode(original.mode()))?;
+    if changes_hands(original, copy) && found.uid() != 0 {
+        chown(copy.path(), Some(0), None)?;
+    }
+    // The group's bits are also the mask of an access control list.
+    let same_groups = wanted.gid() == found.gid() && original.xattrs == copy.xattrs;
+    let shared = wanted.mode() & found.mode() & if same_groups { 0o077 } else { 0o007 };
+    let mode = found.mode() & 0o7000 | 0o700 | shared;
+    if mode != found.mode() & 0o7777 || found.uid() != geteuid().as_raw() {
+        chmod(copy.path(), Mode::from_raw_mode(mode))?;
+    }
+    Ok(())
+}
+
+/// Makes the copy's attributes equal to the original's, and reads them back.
+///
+/// A change of owner clears setuid bits and capabilities, so it goes first. The times go last.
+pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
+    let (wanted, to) = (&original.metadata, copy.path());
+    match chown(&to, keeps_owners().then(|| wanted.uid()), Some(wanted.gid())) {
+        Err(error) if !keeps_owners() && error.kind() == io::ErrorKind::PermissionDenied => {}
+        outcome => outcome?,
+    }
+    extended_attributes(original, &copy)?;
+    if !wanted.is_symlink() {
+        chmod(&to, Mode::from_raw_mode(wanted.mode()))?;
     }
     let times = Timestamps {
-        last_access: Timespec { tv_sec: original.atime(), tv_nsec: original.atime_nsec() },
-        last_modification: Timespec { tv_sec: original.mtime(), tv_nsec: original.mtime_nsec() },
+        last_access: Timespec { tv_sec: wanted.atime(), tv_nsec: wanted.atime_nsec() },
+        last_modification: Timespec { tv_sec: wanted.mtime(), tv_nsec: wanted.mtime_nsec() },
     };
-    Ok(utimensat(CWD, to, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+    utimensat(CWD, &to, &times, AtFlags::empty())?;
+    let copy = copy.look_again()?;
+    match access_difference(original, &copy) {
+        Some(what) => Err(io::Error::other(format!("its copy would have another {what}"))),
+        None => Ok(copy),
+    }
 }
 
-fn extended_attributes(from: &Path, to: &Path) -> io::Result<()> {
-    let (mut names, mut value) = (vec![0; XATTR_MAX], vec![0; XATTR_MAX]);
-    let len = match llistxattr(from, &mut names[..]) {
-        Err(Errno::OPNOTSUPP) => 0,
-        result => result?,
+/// The copy may have some that the original has lost, or lists that came from its directory.
+fn extended_attributes(original: &Held, copy: &Held) -> io::Result<()> {
+    let (to, found) = (copy.path(), copy.read_xattrs()?);
+    let cannot = |verb, name, error| {
+        io::Error::other(format!("cannot {verb} {}: {error}", String::from_utf8_lossy(name)))
     };
-    let is_kept = |name: &&[u8]| !name.is_empty() && *name != baton_fuse::SELINUX_LABEL;
-    for name in names[..len].split(|byte| *byte == 0).filter(is_kept) {
-        let len = lgetxattr(from, name, &mut value[..])?;
-        lsetxattr(to, name, &value[..len], XattrFlags::empty()).map_err(|error| {
-            io::Error::other(format!("cannot copy {}: {error}", String::from_utf8_lossy(name)))
-        })?;
+    for name in found.keys().filter(|name| !original.xattrs.contains_key(*name)) {
+        removexattr(&to, &name[..]).map_err(|error| cannot("remove", name, error))?;
+    }
+    // Backwards, `user.*` comes before the list that may take away our right to set it.
+    for (name, value) in original.xattrs.iter().rev() {
+        if found.get(name) != Some(value) {
+            setxattr(&to, &name[..], value, XattrFlags::empty())
+                .map_err(|error| cannot("copy", name, error))?;
+        }
     }
     Ok(())
 }

@@ -1,21 +1,34 @@
 //! `baton import`: brings an existing tree in.
 //!
-//! A copy is given its original's mtime last of all, after it has been synced and read back. So an
-//! entry whose type, size, mode and mtime match is finished, and resuming needs no state of its own.
+//! A copy is made under a temporary name, synced, read back and given its attributes, and only then
+//! renamed. So an earlier copy stays until there is a better one, a file whose attributes match is
+//! finished, and resuming needs no state of its own. Both trees are walked [by descriptors](Held).
 
 use std::{
     collections::HashMap,
-    fs::{self, Metadata},
-    io,
+    ffi::{OsStr, OsString},
+    fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     process::ExitCode,
-    sync::{Arc, Mutex, OnceLock, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::{
+    fs::{AtFlags, CWD, linkat},
+    io::Errno,
+    rand::{GetRandomFlags, getrandom},
+};
 
-use super::{Pass, copy};
+use super::{
+    Pass, copy,
+    held::{Held, Identity},
+};
+use crate::dev::mounts;
+
+/// A temporary name is this and 32 random hexadecimal digits.
+const DRAFT: &str = ".baton-import-";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -29,10 +42,10 @@ Examples:
 pub struct Args {
     #[arg(value_name = "SRC")]
     source: PathBuf,
-    /// The directory that becomes a copy of SRC
+    /// The directory, on a BatonFS mount, that becomes a copy of SRC
     #[arg(value_name = "DEST")]
     destination: PathBuf,
-    /// Change nothing, but compare every byte, mode, owner and time
+    /// Change nothing, but compare every byte, link, owner, mode, mtime and extended attribute
     #[arg(long)]
     check: bool,
     /// How many files to copy at once
@@ -41,121 +54,256 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let find = |path: &Path| {
-        path.canonicalize().with_context(|| format!("cannot find {}", path.display()))
+    let find = |path: &Path| -> Result<(PathBuf, Held)> {
+        let open = || path.canonicalize().and_then(|real| Ok((real.clone(), Held::at(&real)?)));
+        let (real, held) = open().with_context(|| format!("cannot find {}", path.display()))?;
+        ensure!(held.metadata.is_dir(), "{} is not a directory", path.display());
+        Ok((real, held))
     };
-    let from = find(&args.source)?;
-    ensure!(from.is_dir(), "{} is not a directory", from.display());
+    let (from, original) = find(&args.source)?;
     let wanted = std::path::absolute(&args.destination)?;
-    let to = match (wanted.parent(), wanted.file_name()) {
-        (Some(parent), Some(name)) if !wanted.exists() => find(parent)?.join(name),
-        _ => find(&wanted)?,
-    };
+    let missing = wanted.parent().zip(wanted.file_name()).filter(|_| !wanted.exists());
+    let (mut to, mut top) = find(missing.map_or(&wanted, |(parent, _)| parent))?;
+    to.extend(missing.map(|(_, name)| name));
     ensure!(!to.starts_with(&from) && !from.starts_with(&to), "one tree is inside the other");
+    ensure!(
+        mounts::is_baton(top.metadata.dev())?,
+        "{} is not on a BatonFS mount, so nothing there is in the cluster; check the path, and \
+         that this machine's node is running",
+        to.display()
+    );
+    if let Some((_, name)) = missing {
+        ensure!(!args.check, "cannot find {}", to.display());
+        top = directory_in(&top, name).with_context(|| format!("cannot make {}", to.display()))?;
+    }
 
+    baton_os::raise_file_limit();
     let pass = Pass::run(&from, args.jobs, |pass| {
-        let import = Import { pass, first_copies: Mutex::default() };
-        pass.note(
-            &from,
-            if args.check { check(pass, &from, &to) } else { import.entry(&from, &to) },
-        );
+        let (first_copies, originals) = Default::default();
+        let import = Import { pass, from: &from, top: &top, first_copies, originals };
+        let outcome = top.child(".".as_ref()).and_then(|copy| match args.check {
+            true => import.check(&from, &original, &copy),
+            false => import.directory(&from, &original, copy),
+        });
+        pass.note(&from, outcome);
     })?;
     Ok(pass.summarize(if args.check { "Checked" } else { "Imported" }))
 }
 
-/// Where an inode was first copied to, unless that failed.
-type FirstCopy = Arc<OnceLock<Option<PathBuf>>>;
+/// The first name of an inode that was copied, and which inode its copy is, unless that failed.
+type FirstCopy = Arc<OnceLock<Option<(PathBuf, Identity)>>>;
 
+/// Each `path` below is an entry's in the source. It is for messages, and is never opened.
 struct Import<'a> {
     pass: &'a Pass,
-    /// By device and inode number, for files that have several names.
-    first_copies: Mutex<HashMap<(u64, u64), FirstCopy>>,
+    from: &'a Path,
+    /// The destination.
+    top: &'a Held,
+    /// For originals that have several names.
+    first_copies: Mutex<HashMap<Identity, FirstCopy>>,
+    /// For copies that have several names: the one original that each stands for.
+    originals: Mutex<HashMap<Identity, Identity>>,
 }
 
 impl Import<'_> {
-    fn entry(&self, from: &Path, to: &Path) -> io::Result<()> {
-        let original = fs::symlink_metadata(from)?;
-        if original.is_dir() {
-            return self.directory(from, to, &original);
+    fn each_child(
+        &self,
+        path: &Path,
+        original: &Held,
+        visit: impl Fn(&Path, &OsStr, &Held) -> io::Result<()> + Sync,
+    ) -> io::Result<()> {
+        // Descriptors know no limit on depth, but the stack does.
+        if path.as_os_str().len() >= libc::PATH_MAX as usize {
+            return Err(Errno::NAMETOOLONG.into());
         }
-        match original.nlink() {
-            1 => self.file(from, to, &original)?,
-            _ => self.hard_link(from, to, &original)?,
-        }
-        self.pass.count_file();
+        self.pass.each(
+            &original.names()?,
+            |name| path.join(name),
+            |name| visit(&path.join(name), name, &original.child(name)?),
+        );
         Ok(())
     }
 
-    fn directory(&self, from: &Path, to: &Path, original: &Metadata) -> io::Result<()> {
-        if !fs::symlink_metadata(to).is_ok_and(|copy| copy.is_dir()) {
-            fs::DirBuilder::new().mode(0o700).create(to)?;
+    fn directory(&self, path: &Path, original: &Held, copy: Held) -> io::Result<()> {
+        self.ensure_in_cluster(&copy)?;
+        let names = copy.names()?;
+        // A user who may rename a directory of another's can put one of their own under its name.
+        // Its copy must not become theirs while the other's files are still in it.
+        let is_handed_over =
+            path != self.from && !names.is_empty() && copy::changes_hands(original, &copy);
+        if is_handed_over {
+            ensure_no_strays(original, &copy, |_, _| true)?;
         }
-        self.pass
-            .each_entry(from, |entry| self.entry(&entry.path(), &to.join(entry.file_name())))?;
-        copy::attributes(from, to, original)
-    }
-
-    fn file(&self, from: &Path, to: &Path, original: &Metadata) -> io::Result<()> {
-        match fs::symlink_metadata(to) {
-            Ok(copy) if looks_the_same(original, &copy) => {
-                self.skip(original);
-                return Ok(());
+        copy::narrow(original, &copy)?;
+        for name in names.iter().filter(|name| is_draft(name)) {
+            if original.child_if_any(name)?.is_none() {
+                fs::remove_file(copy.path().join(name))?;
             }
-            Ok(_) => fs::remove_file(to)?,
-            Err(_) => {}
         }
-        copy::contents(from, to, original, &self.pass.bar)?;
-        copy::compare(from, to, original)?;
-        copy::attributes(from, to, original)
+        self.each_child(path, original, |path, name, original| {
+            if original.metadata.is_dir() {
+                return self.directory(path, original, directory_in(&copy, name)?);
+            }
+            match original.metadata.nlink() {
+                1 => self.file(original, &copy, name).map(drop)?,
+                _ => self.hard_link(path, original, &copy, name)?,
+            }
+            self.pass.count_file();
+            Ok(())
+        })?;
+        if is_handed_over {
+            ensure_no_strays(original, &copy, |it, copy| !copy::changes_hands(it, copy))?;
+        }
+        copy::attributes(original, copy).map(drop)
     }
 
-    fn hard_link(&self, from: &Path, to: &Path, original: &Metadata) -> io::Result<()> {
-        let mut first_copies = self.first_copies.lock().unwrap_or_else(PoisonError::into_inner);
-        let first = first_copies.entry((original.dev(), original.ino())).or_default().clone();
-        drop(first_copies);
-        let mut copied_here = None;
+    /// A file that is there already is never changed in place, since it may have other names.
+    fn file(&self, original: &Held, dir: &Held, name: &OsStr) -> io::Result<Identity> {
+        if let Some(copy) = dir.child_if_any(name)?
+            && copy::compare_attributes(original, &copy).is_ok()
+            && (original.metadata.is_file() || copy::compare_contents(original, &copy).is_ok())
+            && self.stands_for(&copy, original)
+        {
+            self.count_bytes(original);
+            return Ok(copy.identity());
+        }
+        let copy = replace(dir, name, |draft| {
+            let copy = copy::contents(original, draft, &self.pass.bar)?;
+            copy::compare_contents(original, &copy)?;
+            copy::attributes(original, copy)
+        })?;
+        Ok(copy.identity())
+    }
+
+    fn hard_link(&self, path: &Path, original: &Held, dir: &Held, name: &OsStr) -> io::Result<()> {
+        let (first, mut failure) = (self.first_copy(original), None);
         let first = first.get_or_init(|| {
-            copied_here.insert(self.file(from, to, original)).is_ok().then(|| to.into())
+            let copy = self.file(original, dir, name).map_err(|error| failure = Some(error));
+            Some((path.into(), copy.ok()?))
         });
-        if let Some(result) = copied_here {
-            return result;
+        let Some((first, identity)) = first else {
+            return Err(failure.unwrap_or_else(|| io::Error::other("its other name failed")));
+        };
+        if first == path {
+            return Ok(());
         }
-        self.skip(original);
-        let first = first.as_ref().ok_or_else(|| io::Error::other("its other name failed"))?;
-        match fs::symlink_metadata(to) {
-            Ok(link) if link.ino() == fs::symlink_metadata(first)?.ino() => return Ok(()),
-            Ok(_) => fs::remove_file(to)?,
-            Err(_) => {}
+        self.count_bytes(original);
+        if dir.child_if_any(name)?.is_some_and(|link| link.identity() == *identity) {
+            return Ok(());
         }
-        fs::hard_link(first, to)
+        let mut steps = first.iter().skip(self.from.iter().count());
+        let copy = steps.try_fold(self.top.child(".".as_ref())?, |dir, step| dir.child(step))?;
+        if copy.identity() != *identity {
+            return Err(io::Error::other("the copy of its other name was replaced meanwhile"));
+        }
+        replace(dir, name, |draft| {
+            Ok(linkat(CWD, copy.path(), CWD, draft, AtFlags::SYMLINK_FOLLOW)?)
+        })
     }
 
-    fn skip(&self, original: &Metadata) {
-        self.pass.bar.inc(if original.is_file() { original.len() } else { 0 });
+    fn check(&self, path: &Path, original: &Held, copy: &Held) -> io::Result<()> {
+        self.ensure_in_cluster(copy)?;
+        if original.metadata.is_dir() {
+            self.each_child(path, original, |path, name, original| {
+                let lacks = |error| io::Error::other(format!("its copy: {error}"));
+                self.check(path, original, &copy.child(name).map_err(lacks)?)
+            })?;
+            return copy::compare_attributes(original, copy);
+        }
+        self.pass.count_file();
+        copy::compare_attributes(original, copy)?;
+        let is_with_its_links = original.metadata.nlink() == 1 || {
+            let first = self.first_copy(original);
+            let first = first.get_or_init(|| Some((path.into(), copy.identity())));
+            first.as_ref().is_some_and(|(_, identity)| *identity == copy.identity())
+        };
+        if !is_with_its_links || !self.stands_for(copy, original) {
+            return Err(io::Error::other("its copy has other hard links"));
+        }
+        copy::compare_contents(original, copy)?;
+        self.count_bytes(original);
+        Ok(())
+    }
+
+    fn ensure_in_cluster(&self, copy: &Held) -> io::Result<()> {
+        match copy.metadata.dev() == self.top.metadata.dev() {
+            true => Ok(()),
+            false => Err(io::Error::other("something is mounted over its copy; unmount that")),
+        }
+    }
+
+    fn first_copy(&self, original: &Held) -> FirstCopy {
+        lock(&self.first_copies).entry(original.identity()).or_default().clone()
+    }
+
+    /// False if the copy is also that of another file, which was once a hard link to this one.
+    fn stands_for(&self, copy: &Held, original: &Held) -> bool {
+        let wanted = original.identity();
+        copy.metadata.nlink() == 1
+            || *lock(&self.originals).entry(copy.identity()).or_insert(wanted) == wanted
+    }
+
+    fn count_bytes(&self, Held { metadata, .. }: &Held) {
+        self.pass.bar.inc(if metadata.is_file() { metadata.len() } else { 0 });
     }
 }
 
-fn check(pass: &Pass, from: &Path, to: &Path) -> io::Result<()> {
-    let original = fs::symlink_metadata(from)?;
-    let copy =
-        fs::symlink_metadata(to).map_err(|error| io::Error::other(format!("its copy: {error}")))?;
-    if original.is_dir() {
-        pass.each_entry(from, |entry| check(pass, &entry.path(), &to.join(entry.file_name())))?;
-    } else {
-        pass.count_file();
-    }
-    if !looks_the_same(&original, &copy) {
-        return Err(io::Error::other("its copy has another type, size, mode, owner or mtime"));
-    }
-    copy::compare(from, to, &original)?;
-    pass.bar.inc(if original.is_file() { original.len() } else { 0 });
-    Ok(())
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn looks_the_same(original: &Metadata, copy: &Metadata) -> bool {
-    let summary = |it: &Metadata| {
-        let owner = copy::keeps_owners().then(|| (it.uid(), it.gid()));
-        (it.mode(), owner, it.is_file().then_some(it.len()), it.mtime(), it.mtime_nsec())
+/// Makes it if it is missing.
+fn directory_in(parent: &Held, name: &OsStr) -> io::Result<Held> {
+    let dir = match parent.child_if_any(name)? {
+        Some(dir) => dir,
+        None => {
+            fs::DirBuilder::new().mode(0o700).create(parent.path().join(name))?;
+            parent.child(name)?
+        }
     };
-    summary(original) == summary(copy)
+    match dir.metadata.is_dir() {
+        true => Ok(dir),
+        false => Err(io::Error::other("what is in its copy's place is no directory; remove that")),
+    }
+}
+
+/// Has `make` make something under a temporary name, and gives it `name` if that went well.
+fn replace<T>(
+    dir: &Held,
+    name: &OsStr,
+    make: impl FnOnce(&Path) -> io::Result<T>,
+) -> io::Result<T> {
+    let mut random = [0; 16];
+    getrandom(&mut random, GetRandomFlags::empty())?;
+    let draft = dir.path().join(format!("{DRAFT}{:032x}", u128::from_le_bytes(random)));
+    let made = make(&draft).and_then(|it| fs::rename(&draft, dir.path().join(name)).map(|()| it));
+    made.inspect_err(|_| drop(fs::remove_file(&draft)))
+}
+
+fn is_draft(name: &OsString) -> bool {
+    let digits = name.to_str().and_then(|name| name.strip_prefix(DRAFT));
+    digits.is_some_and(|it| it.len() == 32 && it.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// Fails unless everything below the copy has an original that it `matches`.
+fn ensure_no_strays(
+    original: &Held,
+    copy: &Held,
+    matches: fn(&Held, &Held) -> bool,
+) -> io::Result<()> {
+    for name in copy.names()?.iter().filter(|name| !is_draft(name)) {
+        let (child, is_dir) = (copy.child(name)?, |it: &Held| it.metadata.is_dir());
+        let its_original = original.child_if_any(name)?;
+        match its_original.filter(|it| is_dir(it) == is_dir(&child) && matches(it, &child)) {
+            Some(it) if is_dir(&it) => ensure_no_strays(&it, &child, matches)?,
+            Some(_) => {}
+            None => {
+                return Err(io::Error::other(format!(
+                    "its copy has another owner, and holds {name:?}, which did not come from it; \
+                     move that away, or `chown` the copy if the new owner may have it"
+                )));
+            }
+        }
+    }
+    Ok(())
 }

@@ -1,0 +1,133 @@
+//! `baton import` among users, failures and mistakes.
+
+use std::{
+    fs::{self, File},
+    os::{fd::AsRawFd, unix::fs::symlink},
+    path::Path,
+    process::Command,
+    time::Duration,
+};
+
+use crate::{
+    common::{BATON, Cluster, within},
+    run,
+};
+
+/// Imports `src` to `mnt/0/to`, and calls `meanwhile` when that is about to read a file in `src/dir`.
+fn import_with_a_pause(cluster: &Cluster, meanwhile: impl FnOnce()) {
+    let files = ["a", "b", "c"].map(|name| File::open(cluster.dir().join("src/dir").join(name)));
+    let files = files.map(Result::unwrap);
+    // SAFETY: these calls take only numbers. Whoever opens a file waits until its lease is given
+    // up, and the signal that tells us so is one that is ignored.
+    let fcntl = |file: &File, call, with: i32| unsafe { libc::fcntl(file.as_raw_fd(), call, with) };
+    const F_SETSIG: i32 = 10;
+    for file in &files {
+        assert_eq!(fcntl(file, F_SETSIG, libc::SIGURG), 0);
+        assert_eq!(fcntl(file, libc::F_SETLEASE, libc::F_WRLCK), 0);
+    }
+    let mut import = Command::new(BATON);
+    import.args(["import", "-j", "1", "src", "mnt/0/to"]).current_dir(cluster.dir());
+    let mut import = import.spawn().unwrap();
+    let is_wanted = |file: &File| fcntl(file, libc::F_GETLEASE, 0) != libc::F_WRLCK;
+    within(Duration::from_secs(60), || files.iter().any(is_wanted).then_some(()));
+    meanwhile();
+    for file in &files {
+        fcntl(file, libc::F_SETLEASE, libc::F_UNLCK);
+    }
+    import.wait().unwrap();
+}
+
+#[test]
+fn a_symlink_that_is_swapped_in_leads_nowhere() {
+    let cluster = Cluster::up();
+    let swap = |dir: &str, target: &str| {
+        let dir = cluster.dir().join(dir);
+        fs::rename(&dir, Path::new(&dir).with_extension("old")).unwrap();
+        symlink(cluster.dir().join(target), dir).unwrap();
+    };
+    run(
+        &cluster,
+        "mkdir -p src/dir private etc; chmod 777 src/dir
+        for name in a b c; do echo planted >src/dir/$name; echo secrets >private/$name; done",
+    );
+    import_with_a_pause(&cluster, || swap("src/dir", "private"));
+    run(
+        &cluster,
+        r#"test "$(cat mnt/1/to/dir/{a,b,c} | sort -u)" = planted
+        rm -r src/dir mnt/0/to; mv src/dir.old src/dir"#,
+    );
+    import_with_a_pause(&cluster, || swap("mnt/0/to/dir", "etc"));
+    run(&cluster, r#"test -z "$(ls -A etc)"; test $(stat -c %a etc) != 777"#);
+}
+
+#[test]
+fn a_directory_is_not_handed_over_with_the_files_of_another() {
+    run(
+        &Cluster::up(),
+        "mkdir -p src/vault src/shot; chmod 700 src/vault; chown $user src
+        echo secret >src/vault/key; touch src/shot/frame
+        baton import src mnt/0/to
+        as_user mv src/vault src/aside; as_user mkdir src/vault; chown -R $user src/shot
+        fails 'did not come from it' baton import src mnt/0/to
+        fails denied as_user cat mnt/1/to/vault/key
+        baton import --check src/shot mnt/1/to/shot",
+    );
+}
+
+#[test]
+fn a_copy_stays_until_there_is_a_better_one() {
+    run(
+        &Cluster::up(),
+        r#"cp $(which baton) .; mkdir src mnt/0/home; echo first >src/scene; chown -R $user src mnt/0/home
+        as_user ./baton import src mnt/0/home/to
+        echo second >>src/scene; chown root src/scene; chmod 600 src/scene
+        touch mnt/0/home/to/.baton-import-$(printf %032d 7)
+        fails denied as_user ./baton import src mnt/0/home/to
+        test "$(cat mnt/1/home/to/scene)" = first
+        test "$(ls -A mnt/1/home/to)" = scene
+
+        rm src/scene; touch src/plan; chown $user src/plan; chmod 640 src/plan
+        fails 'another group' as_user ./baton import src mnt/0/home/to
+        test ! -e mnt/1/home/to/plan"#,
+    );
+}
+
+#[test]
+fn a_copy_has_the_lists_attributes_devices_and_links_of_its_original() {
+    run(
+        &Cluster::up(),
+        r#"mkdir -p src/{team,vault}; cd src; touch contract note one apart; ln one twin; cp -p apart joined
+        ln -s nowhere link; ln link link-too; mknod device c 1 3
+        chmod 750 vault; chmod 640 contract
+        setfacl -m u:$user:r contract; setfacl -m u:$user:rx vault; setfacl -d -m u:$user:rwx team
+        setfattr -n user.state -v draft note; cd ..
+        baton import src mnt/0/to
+        describe() (
+            cd $1; getfattr -h -d -m '^(user|system)' $(find . | sort); stat -c '%n %a %h %t:%T' $(find . ! -type d | sort)
+        )
+        follow() {
+            cp -a src/. times; (cd src; eval "$1"); touch -r times src; touch -r times/team src/team
+            if [ $2 = seen ]; then fails 'its copy has' baton import --check src mnt/1/to; fi
+            baton import src mnt/0/to; baton import --check src mnt/1/to
+            diff <(describe src) <(describe mnt/2/to); rm -r times
+        }
+        follow 'setfacl -n -x u:$user contract' seen
+        follow 'setfacl -b vault' seen
+        follow 'setfattr -n user.state -v final note' seen
+        follow 'rm device; mknod device c 1 5; touch -r ../times/device device' seen
+        follow 'rm twin; cp -p one twin' seen
+        follow 'ln -f apart joined' seen
+        follow 'touch salaries; chmod 640 salaries; mv salaries team' new"#,
+    );
+}
+
+#[test]
+fn a_destination_that_is_on_no_mount_is_refused() {
+    run(
+        &Cluster::empty(),
+        "mkdir src bare; touch src/scene
+        fails 'not on a BatonFS mount' baton import src bare/to
+        test ! -e bare/to; cp -a src bare/to
+        fails 'not on a BatonFS mount' baton import --check src bare/to",
+    );
+}
