@@ -74,7 +74,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let Some(account) = &args.could_succeed {
         return successor::vet_self(&config, &credentials, account);
     }
-    logging::start("info");
+    logging::start_for_daemon();
     logging::end_process_on_panic();
     successor::name_process();
     baton_os::raise_priority();
@@ -111,7 +111,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 pub fn supervise() -> Result<ExitCode> {
-    logging::start("info");
+    logging::start_for_daemon();
     successor::name_process();
     baton_fuse::supervise(successor::stand_in()?)?;
     Ok(ExitCode::SUCCESS)

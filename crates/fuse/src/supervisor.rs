@@ -68,12 +68,13 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     let mountpoint = PathBuf::from(std::env::var_os(MOUNTPOINT_VARIABLE).unwrap_or_default());
     let connection = table.connection.load(SeqCst) as u32;
     let device = Arc::new(Device::new(io::stdout().as_fd().try_clone_to_owned()?));
-    let purger = Purger::new(device.clone());
     let daemon = table.daemon.load(SeqCst) as u32;
     // Opened first: if the daemon is still our parent afterwards, this is the right process.
     let process =
         Pid::from_raw(daemon as i32).and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
     let death = Death::watch(daemon.into())?;
+    // Its threads must inherit the mask that `Death` has just set.
+    let purger = Purger::new(device.clone());
     let keeper = Keeper::listen(table.owner.load(SeqCst), connection)
         .inspect(|_| table.can_keep.store(true.into(), SeqCst))
         .inspect_err(|error| tracing::warn!(%error, "the mount cannot be kept through a restart"));

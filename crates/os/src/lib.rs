@@ -18,4 +18,5 @@ pub use certificates::{Authority, CertificateError, Credentials, Identity, Right
 pub use disk::DataDir;
 pub use machine::{Machine, RoleThread};
 pub use net::{Listener, Traffic};
+pub use pool::Pool;
 pub use process::{raise_council_priority, raise_file_limit, raise_priority};

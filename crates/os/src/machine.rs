@@ -57,9 +57,7 @@ impl Machine {
 
     /// Plays a role on the calling thread. When `main` ends, so do its tasks and connections.
     pub fn run<T>(&self, role: Role, main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
-        // The runtime's own blocking threads only ever resolve host names.
-        let runtime =
-            runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let tasks = LocalSet::new();
         let result = tasks.block_on(&runtime, async {
             let switch = Switch::start(self.exchange.clone(), role);

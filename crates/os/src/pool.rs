@@ -1,9 +1,12 @@
-//! Threads for one role's disk work or sockets, started on demand and ended when idle.
+//! Threads for work that blocks, started on demand and ended when idle.
 //!
 //! The thread that went idle last is woken first. Its caches are warm, and the others time out.
 
+mod reserve;
+
 use std::{
     collections::VecDeque,
+    io,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread::{self, Thread},
     time::{Duration, Instant},
@@ -18,7 +21,7 @@ const KEEP_IDLE: Duration = Duration::from_secs(10);
 
 type Job = Box<dyn FnOnce() + Send>;
 
-pub(crate) struct Pool {
+pub struct Pool {
     name: String,
     max_threads: usize,
     state: Mutex<State>,
@@ -28,28 +31,49 @@ pub(crate) struct Pool {
 struct State {
     jobs: VecDeque<Job>,
     idle: Vec<Thread>,
+    /// Includes those that could not be started yet, which the [`reserve`] owes.
     threads: usize,
+    running: usize,
+}
+
+impl State {
+    fn begin_job(&mut self) -> Option<Job> {
+        self.jobs.pop_front().inspect(|_| self.running += 1)
+    }
 }
 
 impl Pool {
-    pub(crate) fn new(name: String, max_threads: usize) -> Arc<Self> {
+    /// The process's first pool also starts the threads that stand in when no more can be started.
+    pub fn new(name: String, max_threads: usize) -> Arc<Self> {
+        reserve::muster();
         Arc::new(Self { name, max_threads, state: Mutex::default() })
     }
 
-    pub(crate) fn run(self: &Arc<Self>, job: Job) {
+    pub fn run(self: &Arc<Self>, job: Job) {
         let mut state = self.state();
         state.jobs.push_back(job);
         if let Some(worker) = state.idle.pop() {
             drop(state);
             worker.unpark();
         } else if state.threads < self.max_threads {
-            let pool = self.clone();
-            match thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()) {
-                Ok(_) => state.threads += 1,
-                // The job waits for a running thread, or for the next attempt to start one.
-                Err(error) => tracing::warn!(%error, self.name, "cannot start a thread"),
+            state.threads += 1;
+            drop(state);
+            if let Err(error) = self.start_thread() {
+                reserve::owe_thread(self.clone());
+                tracing::warn!(%error, self.name, "cannot start a thread");
             }
         }
+    }
+
+    /// Whether any job is waiting or running.
+    pub fn is_busy(&self) -> bool {
+        let state = self.state();
+        !state.jobs.is_empty() || state.running > 0
+    }
+
+    fn start_thread(self: &Arc<Self>) -> io::Result<()> {
+        let pool = self.clone();
+        thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()).map(drop)
     }
 
     fn work(&self) {
@@ -58,8 +82,13 @@ impl Pool {
             let _stays_where_it_is = sched_setaffinity(None, &cpus);
         }
         while let Some(job) = self.next_job() {
-            job();
+            self.finish(job);
         }
+    }
+
+    fn finish(&self, job: Job) {
+        job();
+        self.state().running -= 1;
     }
 
     fn next_job(&self) -> Option<Job> {
@@ -67,7 +96,7 @@ impl Pool {
         let deadline = Instant::now() + KEEP_IDLE;
         let mut state = self.state();
         loop {
-            if let Some(job) = state.jobs.pop_front() {
+            if let Some(job) = state.begin_job() {
                 return Some(job);
             }
             let Some(left) = deadline.checked_duration_since(Instant::now()) else {

@@ -1,33 +1,59 @@
 //! Opens a connection to a role of another node.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    sync::Arc,
+    time::Duration,
+};
 
 use baton_wire::Address;
 use rustls::pki_types::ServerName;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    sync::oneshot,
+};
 use tokio_rustls::TlsConnector;
 
 use super::{
     Exchange,
     socket::{self, within},
 };
-use crate::certificates::name_for;
+use crate::{certificates::name_for, pool::Pool};
 
 /// Short, so that a healed partition is noticed by the next attempt rather than waited out.
 const CONNECT_TIME: Duration = Duration::from_millis(900);
 const RESOLVE_TIME: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 
-pub(super) async fn connect(exchange: &Exchange, to: Address) -> io::Result<TcpStream> {
+pub(super) async fn connect(
+    exchange: &Exchange,
+    resolvers: &Arc<Pool>,
+    to: Address,
+) -> io::Result<TcpStream> {
     let endpoint = exchange.endpoint(to.node).ok_or(io::ErrorKind::AddrNotAvailable)?;
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in within(RESOLVE_TIME, lookup_host(endpoint)).await? {
+    for address in within(RESOLVE_TIME, resolve(resolvers, endpoint)).await? {
         result = within(CONNECT_TIME, connect_to(exchange, address)).await;
         if result.is_ok() {
             break;
         }
     }
     result
+}
+
+/// The runtime's own way to do this panics if it cannot start a thread.
+async fn resolve(resolvers: &Arc<Pool>, endpoint: String) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = endpoint.parse() {
+        return Ok(vec![address]);
+    }
+    let (sender, resolved) = oneshot::channel();
+    resolvers.run(Box::new(move || {
+        if !sender.is_closed() {
+            drop(sender.send(endpoint.to_socket_addrs().map(Vec::from_iter)));
+        }
+    }));
+    resolved.await.map_err(io::Error::other)?
 }
 
 async fn connect_to(exchange: &Exchange, address: SocketAddr) -> io::Result<TcpStream> {

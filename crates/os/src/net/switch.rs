@@ -26,13 +26,15 @@ use super::{
     pump::{Pump, TURN_BYTES},
     tls,
 };
-use crate::{clock, machine::thread_name};
+use crate::{clock, machine::thread_name, pool::Pool};
 
 /// The least time between dials of a peer that nothing answers for. It is short because a call to
 /// a dead node waits this long to fail, and a refusal costs both ends next to nothing.
 const REDIAL: Duration = Duration::from_millis(5);
 /// The same after a handshake that led nowhere, which costs far more.
 const REDIAL_AFTER_HANDSHAKE: Duration = Duration::from_millis(100);
+/// How many host names a role looks up at once.
+const RESOLVERS: usize = 2;
 /// When two roles dial each other within this time, both use the lower address's connection.
 const CROSSING: Duration = Duration::from_secs(1);
 /// The most connections accepted from one peer. One more ends the oldest, which is usually one
@@ -56,6 +58,7 @@ pub(crate) struct Switch {
     /// All connections read into this, so an idle one needs no buffer of its own.
     scratch: RefCell<Vec<u8>>,
     pub(super) couriers: Couriers,
+    resolvers: Arc<Pool>,
 }
 
 impl Switch {
@@ -75,6 +78,7 @@ impl Switch {
             banished,
             scratch,
             couriers: Couriers::new(format!("{}-net", thread_name(role))),
+            resolvers: Pool::new(format!("{}-dns", thread_name(role)), RESOLVERS),
         });
         spawn_local(switch.clone().read_inbox(inbox));
         switch
@@ -142,7 +146,8 @@ impl Switch {
         if let Some(time) = not_before {
             clock::sleep_until(time).await;
         }
-        let (result, pause) = match dial::connect(&self.exchange, link.peer).await {
+        let (result, pause) = match dial::connect(&self.exchange, &self.resolvers, link.peer).await
+        {
             Err(error) => (Err(error), REDIAL),
             Ok(socket) => {
                 let result = self.converse(&link, socket).await;

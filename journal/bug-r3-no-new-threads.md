@@ -1,0 +1,17 @@
+# R3: a few seconds with no new threads left a mapping stale and commits stalled
+
+**How it showed.** A node could start no thread for a few seconds, as in a fork bomb. Another node overwrote a file that it had mapped, and the
+mapping still showed the old bytes 30 s after the shortage. With three idle nodes struck, every write stalled for 44 s.
+
+**Cause.** Idle pools have no thread. When one could not be started, the job waited for the next job, which might never come. The daemon and its
+supervisor used the same kind of pool, so both purges failed together.
+
+**Fix.** There is one `Pool` now, in `os`. A thread that cannot be started is owed by a reserve of three, which each process starts early
+(`os/src/pool/reserve.rs`). Two of them do the jobs meanwhile. The third only retries, since a job may stick in the kernel. Host names are resolved in such a
+pool too, because tokio's resolver panics when it cannot start a thread.
+
+**Tests.** `shortages`: `threads::a_mapping_follows_another_nodes_write_while_no_thread_can_start`. It needs the `pids` controller, and says so where there is none.
+
+**Cost.** Three idle threads in each process. A standing thread in every pool would have doubled an idle node's threads.
+
+**What remains.** While the shortage lasts a process does two such jobs at a time, and a third waits if both are stuck in the kernel.
