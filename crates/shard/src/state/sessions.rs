@@ -38,6 +38,9 @@ struct Fence {
     number: u64,
     /// Where the latest fence is in the log.
     index: u64,
+    /// The earliest expiry that is not released. A node that keeps restarting always has a later
+    /// one before this has settled.
+    earliest: Option<Expired>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -126,10 +129,11 @@ pub fn retire(records: Records, session: SessionId, done_below: u64, abandoned_b
 
 pub fn fence(draft: &Draft, through: u64, sessions: &[Expired]) {
     let (records, index) = (draft.records, draft.index);
-    for &Expired { session, number } in sessions {
+    for &expired @ Expired { session, number } in sessions {
         let fence = records.fence(session.node);
         if session.incarnation > fence.fenced {
-            let fence = Fence { fenced: session.incarnation, number, index, ..fence };
+            let earliest = fence.earliest.or(Some(expired));
+            let fence = Fence { fenced: session.incarnation, number, index, earliest, ..fence };
             records.put(fence_key(session.node), &fence);
         }
     }
@@ -144,13 +148,16 @@ pub fn settle(draft: &mut Draft, through: u64) {
     let released = through.min(expiries.fenced).max(expiries.released);
     records.put(Space::Expiries.key(), &Expiries { released, ..expiries });
     for (key, fence) in records.under::<Fence>(Space::Fence.key(), usize::MAX) {
-        if fence.number <= released && fence.released < fence.fenced {
-            records.put(key, &Fence { released: fence.fenced, ..fence });
-            let last = SessionId { node: NodeId(key.number(0) as u32), incarnation: fence.fenced };
-            let first = SessionId { incarnation: 0, ..last };
-            for space in [Space::Session.key(), Space::Receipt.key()] {
-                records.clear(space.and_session(first), space.and_session(last).end());
-            }
+        let Some(earliest) = fence.earliest.filter(|it| it.number <= released) else { continue };
+        let session = SessionId { incarnation: fence.fenced, ..earliest.session };
+        let (last, earliest) = match fence.number <= released {
+            true => (session, None),
+            false => (earliest.session, Some(Expired { session, number: fence.number })),
+        };
+        records.put(key, &Fence { released: last.incarnation, earliest, ..fence });
+        let first = SessionId { incarnation: 0, ..last };
+        for space in [Space::Session.key(), Space::Receipt.key()] {
+            records.clear(space.and_session(first), space.and_session(last).end());
         }
     }
     locks::serve_all(draft);

@@ -71,10 +71,14 @@ impl Shard {
 
     fn change(&mut self, change: Change) -> Result<Detail, Errno> {
         let receipt = self.apply(Command::Change(self.rehearse(change))).receipt;
+        self.finish_cuts();
+        receipt.unwrap().outcome
+    }
+
+    fn finish_cuts(&mut self) {
         while self.records().first_cut().is_some() {
             self.apply(Command::Cut { limit: CUT_MAX });
         }
-        receipt.unwrap().outcome
     }
 
     fn make(&mut self, dir: Ino, label: &str, kind: Kind, caller: Caller) -> Ino {
@@ -371,5 +375,20 @@ fn a_file_takes_only_a_number_that_is_reserved_and_free() {
         [(0, 1000), (1, 1)].map(|(shard, index)| Ino::reserved_at(ShardId(shard), index));
     for wrong in [reserved, first.ino, unmade, Ino::ROOT, future, foreign] {
         assert_eq!(create("c", Some(wrong)), Err(Errno::INVAL), "{wrong}");
+    }
+}
+
+#[test]
+fn a_session_is_released_although_its_node_has_expired_again() {
+    let mut shard = Shard::new();
+    let life = |incarnation| SessionId { incarnation, ..SESSION };
+    // Each expiry settles only after the next has been logged.
+    for incarnation in 1..=6 {
+        let number = u64::from(incarnation);
+        let sessions = vec![Expired { session: life(incarnation), number }];
+        shard.apply(Command::Fence { through: number, sessions });
+        shard.apply(Command::Settle { through: number - 1 });
+        assert!(!shard.records().is_released(life(incarnation)), "released before it settled");
+        assert!(shard.records().is_released(life(incarnation.saturating_sub(1))));
     }
 }
