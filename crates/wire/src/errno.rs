@@ -20,6 +20,7 @@ impl Errno {
     pub const INVAL: Self = Self(libc::EINVAL);
     pub const IO: Self = Self(libc::EIO);
     pub const ISDIR: Self = Self(libc::EISDIR);
+    pub const LOOP: Self = Self(libc::ELOOP);
     pub const MLINK: Self = Self(libc::EMLINK);
     pub const NAMETOOLONG: Self = Self(libc::ENAMETOOLONG);
     pub const NODATA: Self = Self(libc::ENODATA);

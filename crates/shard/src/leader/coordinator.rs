@@ -42,8 +42,6 @@ const BACKOFF_MIN: Duration = Duration::from_millis(2);
 const BACKOFF_MAX: Duration = Duration::from_millis(100);
 /// A mount normally reports within this time that its caches show its own change.
 const CATCH_UP: Duration = Duration::from_millis(400);
-/// A chain of parents longer than this can only be a loop in damaged data.
-const DEPTH_MAX: usize = 1 << 16;
 
 /// What a leader remembers as a coordinator.
 #[derive(Default)]
@@ -163,9 +161,9 @@ impl<'a> Coordinator<'a> {
                 _ => break,
             }
             lineage.push(ino);
-            if lineage.len() > DEPTH_MAX {
-                tracing::error!(%dir, "a directory's parents do not lead to the root");
-                return Err(Refusal::Unavailable);
+            if Ancestry::is_too_deep(&lineage) {
+                tracing::warn!(%dir, "ELOOP: a directory is too deep to move others into or out of");
+                break;
             }
         }
         Ok(lineage)

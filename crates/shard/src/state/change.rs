@@ -64,6 +64,16 @@ pub struct Ancestry {
     pub to: Vec<Ino>,
 }
 
+impl Ancestry {
+    /// No path can name a directory with more ancestors. The search stops beyond this, since every
+    /// other move in the cluster waits for it.
+    pub const DEPTH_MAX: usize = 2048;
+
+    pub fn is_too_deep(lineage: &[Ino]) -> bool {
+        lineage.len() > Self::DEPTH_MAX + 1
+    }
+}
+
 /// The outcome of a change, kept for its retries (I6).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {

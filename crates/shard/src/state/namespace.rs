@@ -9,7 +9,7 @@ use baton_wire::{
 
 use super::{
     acl,
-    change::{Evidence, Sighting},
+    change::{Ancestry, Evidence, Sighting},
     draft::{Draft, Halt, Stall},
     inode::{PERMISSION_BITS, SET_GID, STICKY, Writer},
     intents::{self, Prepared},
@@ -137,6 +137,9 @@ fn rule_on_rename(
     let other_dir = other.filter(|other| other.kind == Kind::Dir);
     if from != to && (moved.kind == Kind::Dir || exchange && other_dir.is_some()) {
         let ancestry = evidence.ancestry.as_ref().ok_or(Stall::Ancestry(from, to))?;
+        if Ancestry::is_too_deep(&ancestry.from) || Ancestry::is_too_deep(&ancestry.to) {
+            return Err(Errno::LOOP.into());
+        }
         if ancestry.to.contains(&moved.ino) {
             return Err(Errno::INVAL.into());
         }

@@ -150,3 +150,26 @@ fn mkdir_does_not_wait_for_a_dead_shard() {
         assert!(made.iter().all(Result::is_ok) && took < ms(500), "{took:?}");
     });
 }
+
+#[test]
+fn a_move_deeper_than_any_path_is_refused_and_holds_up_no_other() {
+    script(async |farm| {
+        let mount = farm.mount().await;
+        let mut bottom = ROOT;
+        for _ in 0..20_000 {
+            bottom = mount.make(bottom, "d", Kind::Dir).await.unwrap();
+        }
+        let mut targets = Vec::new();
+        for dir in [bottom, ROOT] {
+            mount.make(dir, "x", Kind::Dir).await.unwrap();
+            targets.push(mount.make(dir, "to", Kind::Dir).await.unwrap());
+        }
+        let (deep, to) = (farm.mount().await, targets[0]);
+        let deep =
+            farm.background(async move { deep.rename((bottom, "x"), (to, "x"), Replace).await });
+        farm.sleep(ms(100)).await;
+        let (moved, took) = farm.timed(mount.rename((ROOT, "x"), (targets[1], "x"), Replace)).await;
+        assert!(moved.is_ok() && took < ms(4000), "{moved:?} after {took:?}");
+        assert_eq!(deep.result().await, Err(Errno::LOOP));
+    });
+}
