@@ -163,6 +163,7 @@ impl Leader {
         loop {
             self.tick().await;
             self.heat.borrow_mut().sweep(self.host().now());
+            self.tidy_queues();
             self.activity.stop_if_unwatched(self.host().now());
             let evicted = self.tokens.borrow_mut().sweep(SWEEP_BATCH);
             self.recall(evicted);

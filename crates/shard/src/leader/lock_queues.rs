@@ -4,9 +4,9 @@
 //! starts while the unlock is still being logged, the file's read token travels with the lock, and
 //! the unlock and those who only join the queue share the sync of the next write.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
-use baton_host::race;
+use baton_host::{Map, race};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::LockMode,
@@ -15,14 +15,49 @@ use baton_wire::{
 };
 
 use super::{Leader, Phase, facts::Report, waits::Waiting};
-use crate::state::{change::Order, locks::Claim};
+use crate::state::{
+    change::Order,
+    locks::{Claim, Locks},
+};
 
 /// How long a request that nobody else is waiting for waits to share a sync.
 const COMPANY_WITHIN: Duration = Duration::from_millis(2);
 /// How long the leader stays awake after a write that a queue is waiting for: about a commit.
 const AWAKE_FOR: Duration = Duration::from_micros(1500);
 
+/// The queues as they were read during this tick. Every waiter asks again several times a second,
+/// and decoding its file's whole record each time would cost the square of the queue's length.
+#[derive(Default)]
+pub(super) struct KnownQueues {
+    locks: Map<Ino, Rc<Locks>>,
+    /// The tickets that have left a queue during this tick.
+    served: BTreeSet<u64>,
+}
+
+impl KnownQueues {
+    pub(super) fn note_served(&mut self, tickets: &[u64]) {
+        if !self.locks.is_empty() {
+            self.served.extend(tickets);
+        }
+    }
+}
+
 impl Leader {
+    /// The file's locks, for a ticket's waiter. They may be a tick old only if they say that it
+    /// must go on waiting: a grant is always read from the table.
+    pub(super) fn locks_for_waiter(&self, ino: Ino, ticket: u64) -> Rc<Locks> {
+        let mut known = self.known_queues.borrow_mut();
+        let may_have_it = known.served.contains(&ticket) || self.heirs.has(&ticket);
+        match known.locks.get(&ino) {
+            Some(locks) if !may_have_it && locks.waiter(ticket).is_some() => locks.clone(),
+            _ => {
+                let locks = Rc::new(self.records().locks(ino));
+                known.locks.insert(ino, locks.clone());
+                locks
+            }
+        }
+    }
+
     /// A whole queue is waiting for such a write, and its commit would wake this thread four times.
     pub(super) fn hurry_for_queue(&self, order: &Order) {
         if matches!(order.change, Change::Write { ino, token: None, .. } if self.records().has_queue(ino))

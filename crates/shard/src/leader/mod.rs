@@ -37,6 +37,7 @@ use self::{
     activity::Activity,
     coordinator::Transactions,
     heat::HeatMap,
+    lock_queues::KnownQueues,
     orphans::Suspects,
     recall::Recalls,
     tokens::TokenTable,
@@ -103,6 +104,7 @@ pub struct Leader {
     heirs: Waits<u64>,
     /// Since when each of these tickets has been held up by nothing but the queue.
     yielding: RefCell<Map<u64, Time>>,
+    known_queues: RefCell<KnownQueues>,
     /// Notified just before each proposal, so that whoever it wakes can share the sync.
     proposing: Signal,
     /// Notified when fences have been logged.
@@ -160,6 +162,7 @@ impl Leader {
             ticket_waits: Waits::default(),
             heirs: Waits::default(),
             yielding: RefCell::default(),
+            known_queues: RefCell::default(),
             proposing: Signal::default(),
             fenced: Signal::default(),
             cut_left: Signal::default(),
@@ -274,6 +277,7 @@ impl Leader {
         self.proposing.notify();
         let outcome = self.group.propose(self.term, &command).await.map_err(|_| self.deposed())?;
         outcome.freed.iter().for_each(|ino| self.inode_waits.notify(ino));
+        self.known_queues.borrow_mut().note_served(&outcome.served);
         outcome.served.iter().for_each(|ticket| self.ticket_waits.notify(ticket));
         if outcome.left_cut {
             self.may_have_cuts.set(true);

@@ -157,7 +157,7 @@ impl Leader {
         loop {
             // A fence or the end of the file also empties the queue, and that is no grant.
             self.check_session(session)?;
-            let locks = self.records().locks(ino);
+            let locks = self.locks_for_waiter(ino, ticket);
             let Some(claim) = locks.waiter(ticket) else {
                 return Ok(self.records().inode(ino).map(|_| Detail::Done).ok_or(Errno::STALE));
             };
@@ -167,6 +167,7 @@ impl Leader {
             if locks.obstacle(claim).is_none() {
                 self.overtake_when_due(ino, ticket);
             }
+            drop(locks);
             waiting.signal.wait().await;
         }
     }
@@ -174,12 +175,18 @@ impl Leader {
     /// Nothing but the queue is in this waiter's way. It asks again at least every `HOLD`.
     fn overtake_when_due(self: &Rc<Self>, ino: Ino, ticket: u64) {
         let (mut yielding, now) = (self.yielding.borrow_mut(), self.host().now());
-        yielding.retain(|_, since| now - *since < OVERTAKE_AFTER * 2);
         if now - *yielding.entry(ticket).or_insert(now) >= OVERTAKE_AFTER {
             yielding.remove(&ticket);
             let leader = self.clone();
             self.spawn(async move { leader.propose(Command::Overtake { ino, ticket }).await });
         }
+    }
+
+    /// Forgets what was noted of the queues, once each tick.
+    pub(super) fn tidy_queues(&self) {
+        let now = self.host().now();
+        self.yielding.borrow_mut().retain(|_, since| now - *since < OVERTAKE_AFTER * 2);
+        self.known_queues.take();
     }
 
     async fn keep_alive(&self, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {

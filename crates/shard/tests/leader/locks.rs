@@ -10,7 +10,7 @@ use baton_wire::{
     timing::LEASE,
 };
 
-use crate::farm::*;
+use crate::{allocations::allocated_during, farm::*};
 
 fn range(mode: LockMode, start: u64, end: u64) -> Lock {
     Lock { family: LockFamily::Range, owner: 1, pid: 7, mode, start, end }
@@ -132,5 +132,26 @@ fn a_cancelled_waiter_gets_nothing_and_a_dead_holder_passes_its_lock_on() {
         let ((), took) = farm.timed(heir.result()).await;
         assert!((LEASE - ms(200)..LEASE + ms(1000)).contains(&took), "{took:?}");
         assert_eq!(obstacle(&b, ino, range(Exclusive, 0, 0)).await, Some((Shared, 0, 0)));
+    });
+}
+
+#[test]
+fn the_work_for_a_queue_grows_only_with_its_length() {
+    script(async |farm| {
+        let ([a, b, _], ino) = set_up(&farm).await;
+        try_lock(&a, ino, flock(Exclusive)).await.unwrap();
+        let (mut waiters, mut work) = (Vec::new(), Vec::new());
+        for length in [250, 1000] {
+            while waiters.len() < length {
+                let lock = Lock { owner: waiters.len() as u64, ..flock(Exclusive) };
+                waiters.push(queue(&farm, &b, ino, lock).await.1);
+            }
+            farm.sleep(ms(1000)).await;
+            work.push(allocated_during(farm.sleep(ms(3000))).await);
+        }
+        assert!(work[1] < 5 * work[0], "four times the waiters took {work:?}");
+        try_lock(&a, ino, flock(Unlock)).await.unwrap();
+        let ((), took) = farm.timed(waiters.swap_remove(0).result()).await;
+        assert!(took < ms(50), "{took:?}");
     });
 }

@@ -1,5 +1,6 @@
 //! Real shards and a real council in a simulated world, driven by mounts that do as they are told.
 
+mod allocations;
 mod cuts;
 mod farm;
 mod locks;
