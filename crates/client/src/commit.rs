@@ -111,6 +111,14 @@ impl Client {
         Ok(())
     }
 
+    /// A commit that replaces very many extents has gone further, so whoever waits for it goes on.
+    pub(crate) fn note_advance(&self, ino: Ino) {
+        self.0.commits.update(|commits| commits + 1);
+        if let Some(file) = self.file_if_open(ino) {
+            file.progress.update(|progress| progress + 1);
+        }
+    }
+
     async fn upload(self, file: Rc<File>, session: SessionId, batch: Rc<Batch>) {
         let stored = loop {
             match self.in_line(&file, self.store(session, file.ino, &batch.runs)).await {

@@ -51,7 +51,7 @@ impl Client {
         let detour = Detour { leader, request: request.clone().into() };
         self.probe(bypass, *detour.request.header());
         let reply = rpc.call(bypass.through, &detour, timeout).await;
-        if !matches!(reply, Ok(Ok(_) | Err(Refusal::Working))) {
+        if !matches!(reply, Ok(Ok(_) | Err(Refusal::Working | Refusal::Advancing))) {
             self.0.bypasses.borrow_mut().remove(&shard);
         }
         reply

@@ -105,7 +105,7 @@ struct Mount {
     waiters: RefCell<handover::Waiters>,
     /// One unit for each buffered byte.
     dirty: Gate,
-    /// How many buffered commits have finished.
+    /// How often a buffered commit has finished, or a long one has gone further.
     commits: Cell<u64>,
     line: line::Line,
     traffic: RefCell<ShardTraffic>,

@@ -115,11 +115,17 @@ struct Retries<'a> {
     patience: Patience<'a>,
     pause: Duration,
     working_left: u32,
+    has_advanced: bool,
 }
 
 impl<'a> Retries<'a> {
     fn new(client: &'a Client, working_left: u32) -> Self {
-        Self { patience: Patience::new(client), pause: PAUSE_MIN, working_left }
+        Self {
+            patience: Patience::new(client),
+            pause: PAUSE_MIN,
+            working_left,
+            has_advanced: false,
+        }
     }
 }
 
@@ -222,6 +228,11 @@ impl Client {
                 }
                 return Ok(answer);
             }
+            if std::mem::take(&mut retries.has_advanced)
+                && let Change::Write { ino, .. } = submit.change
+            {
+                self.note_advance(ino);
+            }
         }
         pending.abandon();
         Err(Abandoned)
@@ -283,6 +294,11 @@ impl Client {
                         retries.working_left = left;
                         retries.patience.restart();
                     }
+                    return None;
+                }
+                Either::Left(Ok(Err(Refusal::Advancing))) => {
+                    retries.patience.restart();
+                    retries.has_advanced = true;
                     return None;
                 }
                 Either::Left(Ok(Err(Refusal::Fenced))) => self.fenced(channel.session),

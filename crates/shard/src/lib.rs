@@ -27,7 +27,7 @@ pub use role::run;
 pub struct Config {
     /// The most read tokens that one shard's leader has out at a time.
     pub tokens: usize,
-    /// The most extents that one entry removes for a truncation or a hole, which bounds how long
+    /// The most extents that one entry removes for a write, a truncation or a hole, which bounds how long
     /// it holds up the shard.
     pub cut_max: usize,
     pub consensus: baton_consensus::Config,

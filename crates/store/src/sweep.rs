@@ -86,7 +86,7 @@ impl Store {
             match self.rpc.call(leader, &request, TIMEOUT).await.ok()? {
                 Ok(garbage) => return Some(garbage),
                 Err(Refusal::NotLeader(hint)) => leader = hint?,
-                Err(Refusal::Working) => {}
+                Err(Refusal::Working | Refusal::Advancing) => {}
                 Err(Refusal::Unavailable | Refusal::Fenced) => return None,
             }
         }

@@ -203,6 +203,9 @@ pub enum Refusal {
     Unavailable,
     /// The session has expired.
     Fenced,
+    /// As `Working`, and a change that takes many entries has gone further meanwhile. Such a change
+    /// always ends, so this counts as progress however often it is said.
+    Advancing,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::{
 
 use baton_host::Time;
 use baton_wire::{
-    ChunkId, NodeId, SessionId,
+    ChunkId, Ino, NodeId, SessionId,
     shard::{Condemn, Refusal},
     store::DeleteChunks,
 };
@@ -102,8 +102,11 @@ impl Leader {
 
     async fn finish_cuts(self: Rc<Self>) -> Result<(), Refusal> {
         loop {
-            while self.records().first_cut().is_some() {
-                self.propose(Command::Cut { limit: self.cut_max }).await?;
+            let mut last = Ino::ROOT;
+            while let Some(ino) = self.records().next_cut(last) {
+                self.propose(Command::Cut { ino, limit: self.cut_max }).await?;
+                self.cut_at.set(Some(self.host().now()));
+                last = ino;
             }
             self.may_have_cuts.set(false);
             self.cut_left.wait().await;

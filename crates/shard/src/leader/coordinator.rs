@@ -322,7 +322,7 @@ impl Leader {
                 };
                 next = match reply {
                     Some(answer @ (Ok(_) | Err(Refusal::Fenced))) => return answer,
-                    Some(Err(Refusal::Working)) => continue,
+                    Some(Err(Refusal::Working | Refusal::Advancing)) => continue,
                     Some(Err(Refusal::NotLeader(Some(hint)))) => Some(hint),
                     _ => self.guess_leader(shard, next),
                 };

@@ -1,4 +1,4 @@
-//! Truncations and holes that cover more extents than one entry may remove.
+//! Writes, truncations and holes that cover more extents than one entry may remove.
 //!
 //! The entry that makes the change removes the first so many, and leaves a *cut* for later entries
 //! to go on with. Meanwhile the file is in doubt, as if a transaction had claimed it: nobody reads
@@ -9,32 +9,24 @@ use baton_wire::Ino;
 
 use super::{
     draft::Draft,
-    extents::{Piece, Splice},
-    inode::Inode,
+    extents::{self, Piece},
     records::{Records, Space},
 };
 
 impl Records<'_> {
-    /// A file that has a cut, and the range whose extents have yet to go.
-    pub fn first_cut(self) -> Option<(Ino, (u64, u64))> {
-        let (key, range) = self.under(Space::Cut.key(), 1).pop()?;
-        Some((Ino(key.number(0)), range))
+    /// The file with a cut whose turn follows that of `last`. They take turns in a circle.
+    pub fn next_cut(self, last: Ino) -> Option<Ino> {
+        let cuts = Space::Cut.key();
+        let first_from = |from| self.scan::<Piece>(from, cuts.end(), 1).pop();
+        let (key, _) = first_from(Space::Cut.of(last).end()).or_else(|| first_from(cuts))?;
+        Some(Ino(key.number(0)))
     }
 }
 
-pub fn leave(records: Records, inode: &mut Inode, range: (u64, u64)) {
-    inode.has_cut = true;
-    records.put(Space::Cut.of(inode.attr.ino), &range);
-}
-
-/// Takes the first cut one step further.
-pub fn go_on(draft: &mut Draft, limit: usize) {
-    let Some((ino, (from, to))) = draft.records.first_cut() else { return };
-    draft.records.delete(Space::Cut.of(ino));
+/// Takes a file's cut one step further.
+pub fn go_on(draft: &mut Draft, ino: Ino, limit: usize) {
+    let (records, index) = (draft.records, draft.index);
     // If the file has been reclaimed meanwhile, its extents go with the orphans'.
-    let Ok(inode) = draft.amend(ino) else { return };
-    inode.has_cut = false;
+    extents::resume(records, index, ino, draft.amend(ino).ok(), limit);
     draft.outcome.freed.push(ino);
-    draft.cut_max = limit;
-    draft.splice(Splice { ino, size: to, pieces: vec![Piece::Hole(from, to)] });
 }

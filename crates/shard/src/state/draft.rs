@@ -13,7 +13,7 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Outcome, cuts,
+    Outcome,
     extents::{self, Splice},
     inode::{Inode, Writer, advance},
     records::{Key, Records, Space},
@@ -119,7 +119,7 @@ pub struct Draft<'a> {
     /// The command's place in the log. Being unique, it also numbers whatever the command makes.
     pub index: u64,
     pub now: Timestamp,
-    /// The most extents that a hole removes. It leaves a cut for the rest.
+    /// The most extents that a change removes. It leaves a cut for the rest.
     pub cut_max: usize,
     pub footprint: Footprint,
     pub outcome: Outcome,
@@ -283,12 +283,8 @@ impl<'a> Draft<'a> {
             && let Some(loaded) = self.inodes.get_mut(&splice.ino)
         {
             let inode = &mut loaded.inode;
-            if let Some(rest) =
-                extents::splice(self.records, self.index, inode, splice, self.cut_max)
-            {
-                cuts::leave(self.records, inode, rest);
-                self.outcome.left_cut = true;
-            }
+            extents::splice(self.records, self.index, inode, splice, self.cut_max);
+            self.outcome.left_cut = inode.has_cut;
         }
         for (ino, loaded) in self.inodes.iter_mut().filter(|(_, loaded)| loaded.dirty) {
             loaded.inode.changed_at = self.index;

@@ -1,7 +1,8 @@
 //! A file's extents: reading a part of the map, and laying new data or holes over it.
 //!
 //! Extents never overlap and never reach beyond the file's size, unless it has a cut. Each chunk
-//! has a count of the extents that name it, and joins the garbage when that falls to zero.
+//! has a count of the extents and waiting pieces that name it, and joins the garbage when that
+//! falls to zero.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use baton_wire::{
     ChunkId, Ino, TrioId,
     fs::{CHUNK_MAX, Data, Extent, Layout},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
     inode::Inode,
@@ -33,12 +35,13 @@ struct Weight {
     inline: u64,
 }
 
+#[derive(Serialize, Deserialize)]
 pub enum Piece {
     Data(Extent),
     Hole(u64, u64),
 }
 
-/// Pieces to lay over a file, in order. A hole must be the last.
+/// Pieces to lay over a file, in order.
 pub struct Splice {
     pub ino: Ino,
     /// The file's size beforehand.
@@ -92,35 +95,49 @@ impl Records<'_> {
     }
 }
 
-/// Gives the rest of a hole that covers more than `cut_max` extents.
-pub fn splice(
-    records: Records,
-    index: u64,
-    inode: &mut Inode,
-    splice: Splice,
-    cut_max: usize,
-) -> Option<(u64, u64)> {
-    let (mut editor, mut rest) = (Editor::new(records, splice.ino, splice.size), None);
-    for piece in splice.pieces {
-        match piece {
-            Piece::Hole(from, to) => rest = editor.cut(from, to, cut_max).map(|next| (next, to)),
-            Piece::Data(extent) => {
-                editor.cut(extent.offset, extent.end(), usize::MAX);
-                editor.insert_merging(extent);
-            }
+/// Lays pieces until `cut_max` extents have made way for them. The rest are left as a cut.
+pub fn splice(records: Records, index: u64, inode: &mut Inode, splice: Splice, cut_max: usize) {
+    let mut editor = Editor::new(records, splice.ino, splice.size, cut_max);
+    let mut pieces = splice.pieces.into_iter();
+    if let Some(rest) = pieces.find_map(|piece| editor.lay(piece)) {
+        inode.has_cut = true;
+        for (piece, number) in [rest].into_iter().chain(pieces).zip(0..) {
+            editor.defer(Space::Cut.of(splice.ino).and(number), &piece);
         }
     }
-    inode.parts = inode.parts.saturating_add_signed(editor.parts);
-    inode.inline = inode.inline.saturating_add_signed(editor.inline);
-    inode.attr.allocated = inode.attr.allocated.saturating_add_signed(editor.allocated);
+    editor.update_totals(inode);
     editor.settle_counts(index);
-    rest
+}
+
+/// Lays more of the pieces of a file's cut. Without an inode, it only drops them.
+pub fn resume(records: Records, index: u64, ino: Ino, inode: Option<&mut Inode>, limit: usize) {
+    let (mut editor, cut) = (Editor::new(records, ino, u64::MAX, limit), Space::Cut.of(ino));
+    let piece_from = |from| records.scan::<Piece>(from, cut.end(), 1).pop();
+    let mut next = piece_from(cut);
+    while editor.budget > 0
+        && let Some((key, piece)) = next.take()
+    {
+        records.delete(key);
+        editor.count_piece(&piece, -1);
+        if let Some(rest) = inode.as_ref().and_then(|_| editor.lay(piece)) {
+            editor.defer(key, &rest);
+            next = Some((key, rest));
+            break;
+        }
+        editor.budget = editor.budget.saturating_sub(1);
+        next = piece_from(key.next());
+    }
+    if let Some(inode) = inode {
+        inode.has_cut = next.is_some();
+        editor.update_totals(inode);
+    }
+    editor.settle_counts(index);
 }
 
 /// Removes up to `limit` extents of a file that nobody can read any more. Gives how many.
 pub fn shed(records: Records, index: u64, ino: Ino, limit: usize) -> usize {
     let extents = records.extents(ino, 0, u64::MAX, limit);
-    let mut editor = Editor::new(records, ino, 0);
+    let mut editor = Editor::new(records, ino, 0, 0);
     extents.iter().for_each(|extent| editor.remove(extent));
     editor.settle_counts(index);
     extents.len()
@@ -131,6 +148,8 @@ struct Editor<'a> {
     ino: Ino,
     /// No extent reaches beyond this.
     end: u64,
+    /// How many more extents may make way for a piece.
+    budget: usize,
     /// How the inode's totals have changed.
     parts: i64,
     inline: i64,
@@ -140,12 +159,34 @@ struct Editor<'a> {
 }
 
 impl<'a> Editor<'a> {
-    fn new(records: Records<'a>, ino: Ino, end: u64) -> Self {
-        Self { records, ino, end, parts: 0, inline: 0, allocated: 0, counts: BTreeMap::new() }
+    fn new(records: Records<'a>, ino: Ino, end: u64, budget: usize) -> Self {
+        let (parts, inline, allocated, counts) = Default::default();
+        Self { records, ino, end, budget, parts, inline, allocated, counts }
     }
 
-    /// Clears `from..to`, or stops after `limit` extents that start there and says where the next is.
-    fn cut(&mut self, from: u64, to: u64, mut limit: usize) -> Option<u64> {
+    /// Gives what is left of the piece when the budget runs out.
+    fn lay(&mut self, piece: Piece) -> Option<Piece> {
+        match piece {
+            Piece::Hole(from, to) => self.cut(from, to).map(|next| Piece::Hole(next, to)),
+            Piece::Data(extent) => {
+                let Some(next) = self.cut(extent.offset, extent.end()) else {
+                    self.insert_merging(extent);
+                    return None;
+                };
+                extent.clip(0, next).inspect(|head| self.insert(head));
+                extent.clip(next, u64::MAX).map(Piece::Data)
+            }
+        }
+    }
+
+    /// Keeps a piece for a later entry. Its chunk counts as named, so that no store deletes it (I7).
+    fn defer(&mut self, key: Key, piece: &Piece) {
+        self.records.put(key, piece);
+        self.count_piece(piece, 1);
+    }
+
+    /// Clears `from..to`, or stops when the budget runs out and says where the next extent is.
+    fn cut(&mut self, from: u64, to: u64) -> Option<u64> {
         if from >= to.min(self.end) {
             return None;
         }
@@ -157,12 +198,12 @@ impl<'a> Editor<'a> {
         let mut next = from;
         loop {
             let batch = self.records.extents(ino, next, to, BATCH);
-            batch.iter().take(limit).for_each(|extent| self.trim(extent, from, to));
-            if let Some(kept) = batch.get(limit) {
-                return Some(kept.offset);
+            for extent in &batch {
+                let Some(left) = self.budget.checked_sub(1) else { return Some(extent.offset) };
+                self.budget = left;
+                self.trim(extent, from, to);
             }
             next = batch.last().filter(|_| batch.len() == BATCH)?.end();
-            limit -= BATCH;
         }
     }
 
@@ -211,9 +252,25 @@ impl<'a> Editor<'a> {
         self.parts += sign;
         self.inline += sign * inline_size(data) as i64;
         self.allocated += sign * data.size() as i64;
+        self.count(data, sign);
+    }
+
+    fn count_piece(&mut self, piece: &Piece, sign: i64) {
+        if let Piece::Data(extent) = piece {
+            self.count(&extent.data, sign);
+        }
+    }
+
+    fn count(&mut self, data: &Data, sign: i64) {
         if let Data::Chunk { chunk, .. } = data {
             self.counts.entry(chunk.id).or_insert((chunk.trio, 0)).1 += sign;
         }
+    }
+
+    fn update_totals(&self, inode: &mut Inode) {
+        inode.parts = inode.parts.saturating_add_signed(self.parts);
+        inode.inline = inode.inline.saturating_add_signed(self.inline);
+        inode.attr.allocated = inode.attr.allocated.saturating_add_signed(self.allocated);
     }
 
     fn settle_counts(self, index: u64) {

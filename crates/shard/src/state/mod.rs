@@ -75,8 +75,8 @@ pub enum Command {
     Calm { through: u64 },
     /// Ends the promises that withhold these inodes from a mount, and perhaps others.
     Lift { inos: Vec<Ino> },
-    /// Removes up to `limit` more of the extents that a large truncation or hole has left.
-    Cut { limit: usize },
+    /// Removes up to `limit` more of the extents that a large change of this file has left.
+    Cut { ino: Ino, limit: usize },
 }
 
 /// What the leader learns from an applied command.
@@ -119,7 +119,7 @@ impl Machine for ShardMachine {
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
-            Command::Cut { limit } => cuts::go_on(&mut draft, limit),
+            Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
         }
         draft.commit()
     }

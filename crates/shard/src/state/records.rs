@@ -52,7 +52,7 @@ pub enum Space {
     Calm = 16,
     /// The index up to which promises have been lifted, apart from lasting ones.
     Lifted = 17,
-    /// Inode: a range that has become a hole, and whose extents have yet to be removed.
+    /// Inode, number: data or a hole that has yet to be laid over the file's extents.
     Cut = 18,
 }
 

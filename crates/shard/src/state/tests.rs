@@ -76,8 +76,8 @@ impl Shard {
     }
 
     fn finish_cuts(&mut self) {
-        while self.records().first_cut().is_some() {
-            self.apply(Command::Cut { limit: CUT_MAX });
+        while let Some(ino) = self.records().next_cut(Ino::ROOT) {
+            self.apply(Command::Cut { ino, limit: CUT_MAX });
         }
     }
 
@@ -391,4 +391,24 @@ fn a_session_is_released_although_its_node_has_expired_again() {
         assert!(!shard.records().is_released(life(incarnation)), "released before it settled");
         assert!(shard.records().is_released(life(incarnation.saturating_sub(1))));
     }
+}
+
+#[test]
+fn one_entry_overwrites_only_so_many_extents_and_the_rest_keep_their_chunks() {
+    let mut shard = Shard::new();
+    let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    let (mut file, mut chunks) = (Vec::new(), Vec::new());
+    let riddle = Edit::Write((0..100).map(|n| (2 * n, 1, true)).collect());
+    shard.change(model(&mut file, &mut chunks, ino, riddle)).unwrap();
+    let write =
+        model(&mut file, &mut chunks, ino, Edit::Write(vec![(0, 90, false), (80, 120, false)]));
+    shard.apply(Command::Change(shard.rehearse(write)));
+    assert!(shard.inode(ino).parts >= 100 - CUT_MAX as u64);
+    assert!(chunks.iter().all(|chunk| shard.records().is_named(*chunk)));
+
+    // If the file goes before the write is whole, so do they.
+    shard.table.delete(records::Space::Inode.of(ino).as_slice());
+    extents::shed(shard.records(), shard.index, ino, usize::MAX);
+    shard.finish_cuts();
+    assert_eq!(shard.records().garbage(u64::MAX, usize::MAX).len(), chunks.len());
 }

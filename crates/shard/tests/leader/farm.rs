@@ -228,7 +228,8 @@ impl Mount {
             let replaced = self.map.changed().until(|| self.leader(shard) != leader);
             match race(self.rpc.call(leader, request, ATTEMPT), replaced).await {
                 Either::Left(Ok(reply @ (Ok(_) | Err(Refusal::Fenced)))) => return reply,
-                Either::Left(Ok(Err(Refusal::Working))) | Either::Right(()) => {}
+                Either::Left(Ok(Err(Refusal::Working | Refusal::Advancing)))
+                | Either::Right(()) => {}
                 _ => self.rpc.host().sleep(ms(20)).await,
             }
         }

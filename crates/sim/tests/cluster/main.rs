@@ -9,6 +9,7 @@ mod healing;
 mod leases;
 mod link_counts;
 mod metadata;
+mod pieces;
 mod restarts;
 mod rollbacks;
 mod script;
