@@ -116,7 +116,9 @@ pub fn overwrite(
     }
     let bytes = encode(version, size as usize);
     if file.style() == Style::Mapped && opened.metadata()?.len() == size {
-        mapping::write(&opened, &bytes)?;
+        // Linux keeps a failed write-back for the file's next sync, on whatever descriptor, until
+        // one has reported it. So a write that fails before its `msync` must collect its own.
+        mapping::write(&opened, &bytes).inspect_err(|_| drop(opened.sync_all()))?;
     } else {
         if matches!(file, File::Stripe(_)) && version.is_multiple_of(2) {
             // A descriptor's first small patch may be saved at once, and only later ones buffered.
