@@ -114,6 +114,10 @@ impl Client {
                     return Ok((attr, runs));
                 }
                 let (later, next) = self.layout(ino, layout.to, to).await?;
+                // What a truncation has taken would pass for a hole, and be read as zeros.
+                if later.size < to.min(attr.size) {
+                    continue 'again;
+                }
                 if later.content_version != attr.content_version && tries_left > 0 {
                     tries_left -= 1;
                     continue 'again;

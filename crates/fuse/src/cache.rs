@@ -6,6 +6,7 @@
 //! checks those first, and we drop old pages before we tell the kernel of a newer version.
 
 mod door;
+mod ends;
 mod eviction;
 mod handover;
 mod identity;
@@ -38,6 +39,7 @@ use baton_host::{Host, Map, Set, Signal, Time};
 use baton_wire::Ino;
 
 pub use door::{DOOR, Door};
+pub use ends::Ends;
 pub use handover::Handover;
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;

@@ -2,6 +2,7 @@
 
 pub mod abi;
 pub mod aside;
+pub mod call;
 pub mod caller;
 pub mod connection;
 pub mod convert;

@@ -8,6 +8,7 @@ mod listing;
 mod locks;
 mod meter;
 mod names;
+mod rollback;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 

@@ -13,6 +13,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::ends::Ends;
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// A place in the order of this mount's own changes.
@@ -113,6 +114,7 @@ pub struct Inode {
     /// The range within which the kernel's size lies.
     floor: u64,
     ceiling: u64,
+    pub ends: Ends,
     /// Rises when a different size is told.
     resizes: u64,
     /// The thread whose write was answered last, and the size that it gives the file on waking.
@@ -169,6 +171,7 @@ impl Inode {
             told: attr,
             floor: attr.size,
             ceiling: attr.size,
+            ends: Ends::at(attr.size),
             resizes: 0,
             landing: None,
             late: None,
@@ -193,6 +196,7 @@ impl Inode {
     pub fn unknown(ino: Ino, kind: Kind) -> Self {
         let mut inode = Self { is_built: true, has_acl: true, ..Self::new(blank(ino, kind)) };
         if kind == Kind::File {
+            inode.ends = Ends::ANYWHERE;
             (inode.ceiling, inode.pages, inode.padded_from) =
                 (u64::MAX, Some(inode.newest), Some(0));
         }
@@ -286,6 +290,7 @@ impl Inode {
     pub fn size_for_knock(&mut self) -> u64 {
         let size = self.knocked_down_to.map_or(self.told.size, |cap| cap.min(self.told.size));
         self.floor = self.floor.min(size);
+        self.ends.told(size);
         if self.knocks > 0 && self.is_paged {
             self.knocked_down_to = Some(size);
         }
@@ -315,6 +320,7 @@ impl Inode {
         self.landing.take_if(|(_, end)| *end > size);
         self.floor = self.floor.min(size);
         self.ceiling = self.ceiling.max(size);
+        self.ends.told(size);
         if !self.supersedes(attr, since) {
             let is_first = self.told.version == 0;
             self.has_new_permissions |=
@@ -336,6 +342,7 @@ impl Inode {
         self.outgrow_knocks(end);
         self.told.size = self.told.size.max(end);
         self.ceiling = self.ceiling.max(end);
+        self.ends.raised(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
         self.late = Some(Late { thread, answered: now, sizes: (u64::MAX, end), drops_from: start });
     }
@@ -343,6 +350,7 @@ impl Inode {
     /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
     pub fn answered_with(&mut self, attr: &Attr, thread: u32, now: Tick) {
         let size = attr.size;
+        self.ends = Ends::at(size);
         self.has_new_permissions = Permissions::of(attr) != Permissions::of(&self.told);
         self.late = Some(Late { thread, answered: now, sizes: (size, size), drops_from: u64::MAX });
         self.outgrow_knocks(size);
@@ -377,6 +385,7 @@ impl Inode {
     /// Another call has the file's lock. If it is only the next piece of one large write, the kernel
     /// leaves the size alone until that piece has been answered too.
     pub fn locked_again(&mut self) {
+        self.ends.forget_former();
         self.late = None;
     }
 
@@ -432,6 +441,7 @@ impl Inode {
             let (least, most) = check.late.map_or((seen, seen), |late| late.sizes);
             self.floor = seen.min(least).min(check.cap.unwrap_or(seen));
             self.ceiling = self.told.size.max(most);
+            self.ends.confirmed([seen, self.floor, self.ceiling]);
         }
         stands
     }

@@ -41,7 +41,7 @@ pub fn is_held_up(thread: u32) -> Option<bool> {
     Some(read(thread, "stat")?.rsplit_once(") ")?.1.starts_with('D'))
 }
 
-fn is_within(thread: u32, function: &str) -> bool {
+pub(super) fn is_within(thread: u32, function: &str) -> bool {
     read(thread, "stack").is_some_and(|stack| stack.contains(function))
 }
 
@@ -57,7 +57,7 @@ fn open_flags(call: &str) -> Option<i32> {
     Some(u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()? as i32)
 }
 
-fn read(thread: u32, file: &str) -> Option<String> {
+pub(super) fn read(thread: u32, file: &str) -> Option<String> {
     if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
         return None;
     }

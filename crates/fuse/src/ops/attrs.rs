@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Inode, Need, Tick},
+    cache::{Need, Tick},
     kernel::{abi, caller, convert, request::Request},
 };
 
@@ -100,9 +100,12 @@ impl Filesystem {
 
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
         let (set, since) = (convert::set_attr(args), self.caches.now());
-        self.caches.with_inode(request.ino, Inode::locked_again);
+        let ends = self.lock_ends(request.ino);
         let attr = match set.size {
-            Some(_) => self.truncate(self.own_file(request)?, set).await?,
+            Some(_) => {
+                let ino = self.own_file(request)?;
+                self.truncate(ino, self.unless_rollback(request, args, ends).await?).await?
+            }
             None => {
                 let attr = self.client.set_attr(request.ino, set).await?;
                 self.tellable(attr, since, Need::Reply).await?

@@ -10,6 +10,7 @@ mod leases;
 mod link_counts;
 mod metadata;
 mod pieces;
+mod reads;
 mod restarts;
 mod rollbacks;
 mod script;

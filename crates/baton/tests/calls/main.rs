@@ -1,0 +1,70 @@
+//! System calls whose requests do not say what the caller meant: asynchronous writes, `pwritev2`,
+//! writes that the kernel cuts into pieces, and `syncfs`.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod rollbacks;
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::fd::AsRawFd,
+    path::Path,
+    process::{Child, Command, Stdio},
+    ptr,
+    time::Duration,
+};
+
+use common::{BATON, Cluster, within};
+
+fn appender(path: &Path) -> File {
+    File::options().append(true).create(true).open(path).unwrap()
+}
+
+/// Appends, syncs and closes.
+fn save(path: &Path, record: &[u8]) {
+    let mut file = appender(path);
+    file.write_all(record).and_then(|()| file.sync_all()).unwrap();
+}
+
+/// One write through Linux AIO, with the flags of `pwritev2`. The address need not be valid.
+fn aio_write(file: &File, bytes: *const [u8], offset: u64, flags: i32) -> io::Result<usize> {
+    const PWRITE: u64 = 1;
+    let (kind, place) = (PWRITE | (file.as_raw_fd() as u64) << 32, bytes.addr() as u64);
+    // `struct iocb` and `struct io_event`, on a little-endian machine.
+    let block = [0, (flags as u64) << 32, kind, place, bytes.len() as u64, offset, 0, 0];
+    let (mut context, mut event, none) = (0usize, [0i64; 4], ptr::null::<u8>());
+    // SAFETY: the kernel only reads the bytes, and is done with everything when the context ends.
+    unsafe {
+        assert_eq!(libc::syscall(libc::SYS_io_setup, 1usize, &raw mut context), 0);
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1usize, &block.as_ptr()), 1);
+        let (one, event) = (1usize, event.as_mut_ptr());
+        assert_eq!(libc::syscall(libc::SYS_io_getevents, context, one, one, event, none), 1);
+        libc::syscall(libc::SYS_io_destroy, context);
+    }
+    usize::try_from(event[2]).map_err(|_| io::Error::from_raw_os_error(-event[2] as i32))
+}
+
+/// A node that runs in a pid namespace of its own, so that it sees nothing of its callers.
+struct Blind(Child);
+
+impl Blind {
+    fn restart(cluster: &Cluster, node: usize) -> Self {
+        let mark = format!("mark-{node}");
+        fs::write(cluster.mount(node).join(&mark), "").unwrap();
+        cluster.dev("kill", &[&node.to_string()]);
+        let mut command = Command::new("unshare");
+        command.args(["--pid", "--kill-child", BATON, "node", "--config"]);
+        command.arg(cluster.dir().join(format!("conf/{node}/node.toml")));
+        let log = appender(&cluster.dir().join(format!("log/{node}.log")));
+        let blind = Self(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
+        within(Duration::from_secs(60), || File::open(cluster.mount(node).join(&mark)).ok());
+        blind
+    }
+}
+
+impl Drop for Blind {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}

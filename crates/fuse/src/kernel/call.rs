@@ -1,0 +1,73 @@
+//! The system call behind a `WRITE` or a `SETATTR`, which says things that the request does not.
+//!
+//! `/proc` shows it, but not for a thread outside our pid namespace, and perhaps not to a daemon that
+//! is not root. Asynchronous I/O keeps its arguments elsewhere. All those calls count as hidden.
+//!
+//! Reading these files waits for an `execve` in the caller's process. That is safe here: an `execve`
+//! takes that lock only once all other threads have ended, and this one is waiting for our reply.
+
+use std::time::Duration;
+
+use baton_host::Host;
+
+use super::caller;
+
+/// How long to wait for a caller to fall asleep. The call counts as hidden after that.
+const LOOKS_MAX: usize = 10_000;
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// A system call's number and arguments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call(libc::c_long, [u64; 6]);
+
+impl Call {
+    /// The call of a thread that is waiting for our reply. `None` if it is hidden.
+    ///
+    /// A call shows only while its thread sleeps. That thread may have been put off the processor
+    /// after it sent the request, most often by us, but it has nothing left to do except sleep.
+    pub async fn of(host: &Host, thread: u32) -> Option<Self> {
+        for look in 0..LOOKS_MAX {
+            match caller::read(thread, "syscall")? {
+                text if !text.starts_with("running") => return Self::parse(&text),
+                _ if look == 0 => std::thread::yield_now(),
+                _ => host.sleep(LOOK_EVERY).await,
+            }
+        }
+        None
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split_whitespace();
+        let number = words.next()?.parse().ok()?;
+        let hex = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();
+        let words: [u64; 8] = words.map(hex).collect::<Option<Vec<_>>>()?.try_into().ok()?;
+        let [args @ .., _stack, counter] = words;
+        // A worker of `io_uring` shows the call during which it was made, but has no program counter.
+        (counter != 0).then_some(Self(number, args))
+    }
+
+    pub fn is_truncation_to(self, size: u64) -> bool {
+        self.0 == libc::SYS_ftruncate && self.1[1] == size
+    }
+}
+
+/// Whether the sleeping thread's `SETATTR` began as a request to change attributes, and not inside
+/// a write. `None` if its stack does not say.
+pub fn asked_for_attributes(thread: u32) -> Option<bool> {
+    // The first is called through a table, and the second has its address taken, so both exist.
+    let is_within = |function| caller::is_within(thread, function);
+    is_within(" fuse_setattr+").then_some(true).or(is_within(" fuse_direct_IO+").then_some(false))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_programs_own_thread_shows_its_call() {
+        let text = |end| format!("{} 0x3 0x10 0x0 0x0 0x0 0x0 {end}\n", libc::SYS_ftruncate);
+        assert!(Call::parse(&text("0x7ffc 0x7fda")).is_some_and(|call| call.is_truncation_to(16)));
+        assert_eq!(Call::parse(&text("0x0 0x0")), None);
+        assert_eq!(Call::parse("-1 0x7ffc 0x7fda\n"), None);
+    }
+}
