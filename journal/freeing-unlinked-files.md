@@ -25,7 +25,7 @@ any query about the file during the census spares it. An open that is in flight 
 
 **Limits.** Read-only handles outlive a session, so while any node is expired and not removed, files older than its expiry
 wait the ten minutes. A workstation that is switched off has that effect. A census asks all mounts, so the pause between two
-grows by 50 ms a mount: 20 s at 400 nodes. An `O_PATH` descriptor does not count as open.
+grows by 50 ms a mount: 20 s at 400 nodes. An `O_PATH` descriptor [counts as open](bug-f9-k13-path-descriptors.md).
 
 **Small files needed their own brake.** They live in the shard and never reach a store, so the stores' reserve did not stop
 them from filling the disk under the log. A leader with under half that reserve hands over, and if it cannot, refuses with

@@ -114,6 +114,12 @@ impl Cache {
         shard.is_steady(|| Token::Inode(ino)).then(|| held.touch(now))
     }
 
+    /// Whether a token shows that the inode has a name. This does not count as a use of the token.
+    pub(crate) fn shows_links(&self, ino: Ino) -> bool {
+        let held = self.shards.get(&ino.shard()).and_then(|shard| shard.inodes.get(&ino));
+        held.is_some_and(|held| held.value.attr.nlink > 0)
+    }
+
     pub(crate) fn permissions(&self, dir: Ino, now: Time) -> Option<&Permissions> {
         let shard = self.shards.get(&dir.shard())?;
         let held = shard.access.get(&dir)?;

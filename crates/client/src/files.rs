@@ -2,15 +2,15 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::{Rc, Weak},
 };
 
-use baton_host::{Gate, Map, Signal, Time};
+use baton_host::{Gate, Map, Set, Signal, Time};
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::Attr,
-    shard::Query,
+    shard::{Answer, Detail, Query},
     timing::KEEP_ALIVE_EVERY,
     token::{Census, Token, WriteToken},
 };
@@ -311,14 +311,20 @@ impl Client {
         let channel = self.channel(census.session, census.shard);
         let sent_before = channel.next_seq();
         channel.changed.until(|| channel.done_below() >= sent_before).await;
-        let (open, closed): (Vec<_>, Vec<_>) =
-            census.inos.into_iter().partition(|ino| self.file_if_open(*ino).is_some());
+        let is_open = |ino: &Ino| self.file_if_open(*ino).is_some();
+        let closed: Vec<_> = census.inos.iter().copied().filter(|ino| !is_open(ino)).collect();
+        let mut unused = Set::from_iter(closed.iter().copied());
+        for held in self.0.kernel.let_go(closed).await {
+            unused.remove(&held);
+        }
+        let (closed, open): (Vec<_>, Vec<_>) =
+            census.inos.into_iter().partition(|ino| unused.contains(ino) && !is_open(ino));
         let tokens: Vec<_> = closed.into_iter().map(Token::Inode).collect();
         self.0.cache.borrow_mut().shard(census.shard).void(&tokens);
         self.session_is(census.session).then_some(open)
     }
 
-    /// Keeps open files readable however long ago they were unlinked.
+    /// Keeps files that are in use readable however long ago they were unlinked.
     pub(crate) async fn keep_orphans_alive(self) {
         loop {
             self.0.host.sleep(KEEP_ALIVE_EVERY).await;
@@ -328,13 +334,22 @@ impl Client {
 
     pub(crate) fn send_keep_alives(&self) {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for file in self.0.files.borrow().all() {
-            by_shard.entry(file.ino.shard()).or_default().push(file.ino);
+        let mut inos: BTreeSet<_> = self.0.files.borrow().all().iter().map(|it| it.ino).collect();
+        // A file that has a name under a token cannot have been unlinked.
+        let may_be_unlinked = |ino: &Ino| !self.0.cache.borrow().shows_links(*ino);
+        inos.extend(self.0.kernel.files().into_iter().filter(may_be_unlinked));
+        for ino in inos {
+            by_shard.entry(ino.shard()).or_default().push(ino);
         }
         for (shard, inos) in by_shard {
             self.spawn(|client| async move {
                 for batch in inos.chunks(KEEP_ALIVE_BATCH) {
-                    let _ = client.ask(shard, Query::KeepAlive { inos: batch.to_vec() }).await;
+                    let answer = client.ask(shard, Query::KeepAlive { inos: batch.to_vec() }).await;
+                    // Otherwise a file that the kernel merely caches would be kept for ever.
+                    if let Ok(Answer { outcome: Ok(Detail::Orphans(mut orphans)), .. }) = answer {
+                        orphans.retain(|ino| client.file_if_open(*ino).is_none());
+                        client.0.kernel.let_go(orphans).await;
+                    }
                 }
             });
         }

@@ -24,6 +24,16 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
+    /// The files that it has, open or not. A program can hold one without opening it.
+    fn files(&self) -> Vec<Ino> {
+        Vec::new()
+    }
+
+    /// Lets go of those of these unlinked files that no program holds, and gives the others.
+    fn let_go(&self, _inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
+        Box::pin(ready(Vec::new()))
+    }
+
     /// Offers bytes of the file that has these attributes, which nobody has asked for yet. False if
     /// they were not taken.
     fn preload(&self, _attr: &Attr, _offset: u64, _parts: &[Bytes]) -> bool {

@@ -13,3 +13,4 @@ pub mod mount;
 pub mod pool;
 pub mod remains;
 pub mod request;
+pub mod stack;

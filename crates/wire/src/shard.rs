@@ -80,7 +80,7 @@ pub enum Query {
     /// Succeeds once the session's queued lock with this ticket is no longer waiting, or before that
     /// with [`Detail::GrantedEarly`]. The inode's view comes too if it is granted.
     AwaitLock { ino: Ino, ticket: u64 },
-    /// Restarts the grace period of those that are orphans.
+    /// Restarts the grace period of those that are orphans, and gives them.
     KeepAlive { inos: Vec<Ino> },
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
     /// delivers the header.
@@ -299,6 +299,8 @@ pub enum Detail {
     /// The lock's holder has let go for good, and whatever happens the log will give it to this
     /// waiter next. See [`Handoff::after`].
     GrantedEarly,
+    /// Those files of a keep-alive that have no name.
+    Orphans(Vec<Ino>),
 }
 
 /// A store asks which of these long-stored chunks are garbage. Before it names one, the shard

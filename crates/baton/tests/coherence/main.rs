@@ -6,6 +6,7 @@
 mod busy;
 #[path = "../common/mod.rs"]
 mod common;
+mod ids;
 mod lifetimes;
 mod names;
 mod pages;

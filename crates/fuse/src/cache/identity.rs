@@ -24,17 +24,28 @@ impl Caches {
         self.nodes.borrow().is_spare(node)
     }
 
+    /// Whether the id for this lookup's reply depends on the call that the thread is in.
+    pub fn id_depends_on_call(&self, request: &Request, name: &Name, attr: &Attr) -> bool {
+        attr.kind != Kind::Dir
+            && self.nodes.borrow().may_have_twice(attr.ino, (request.node, name), request.pid)
+    }
+
     /// Picks the id for a reply that names this inode, and counts the reference. `seeker` is the
-    /// thread, if it is looking up this one name.
-    pub fn name(self: &Rc<Self>, place: (Node, &Name), attr: &Attr, seeker: Option<u32>) -> Node {
+    /// thread, if it is looking up this one name, and whether that may be for a rename.
+    pub fn name(
+        self: &Rc<Self>,
+        place: (Node, &Name),
+        attr: &Attr,
+        seeker: Option<(u32, bool)>,
+    ) -> Node {
         let before = self.own_node(attr.ino);
         let is_dir = attr.kind == Kind::Dir;
         let is_doomed = |thread| self.retries.borrow_mut().looked_up(thread, place, is_dir);
         let node = match (attr.kind, seeker) {
-            (_, Some(thread)) if is_doomed(thread) => self.nodes.borrow_mut().issue(attr.ino),
+            (_, Some((thread, _))) if is_doomed(thread) => self.nodes.borrow_mut().issue(attr.ino),
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
-            (_, Some(thread)) => {
-                self.nodes.borrow_mut().for_file(attr.ino, place, thread, self.host.now())
+            (_, Some(seeker)) => {
+                self.nodes.borrow_mut().for_file(attr.ino, place, seeker, self.host.now())
             }
             (_, None) => before,
         };

@@ -104,25 +104,38 @@ impl Nodes {
         node
     }
 
+    /// Whether the thread may have just got the file under another name. This may then be the second
+    /// lookup of a rename whose source is gone.
+    pub fn may_have_twice(&self, ino: Ino, place: (Node, &Name), thread: u32) -> bool {
+        let seeker = self.seekers.get(&thread);
+        let found = seeker.into_iter().flat_map(|seeker| seeker.found.iter().flatten());
+        let found = found.filter(|(file, _)| *file == ino).map(|(_, name)| name);
+        let cached = self.leaving.get(&ino).into_iter().flatten();
+        seeker.is_some_and(|seeker| seeker.blind_for > 0)
+            || found.chain(cached).any(|name| *name != hash(place))
+    }
+
     /// The id under which to tell a thread of anything else that it has looked up.
     ///
-    /// If the thread may have just got the file under another name, this may be the second lookup
-    /// of a rename whose source is gone. A spare id makes the kernel ask.
-    pub fn for_file(&mut self, ino: Ino, place: (Node, &Name), thread: u32, now: Time) -> Node {
-        let (seeker, here) = (self.seekers.entry(thread).or_default(), hash(place));
+    /// A spare id makes the kernel ask about a rename, but cannot be opened. So it goes only to a
+    /// thread that `may_rename`. It has no lifetime, so whoever else meets it asks again.
+    pub fn for_file(
+        &mut self,
+        ino: Ino,
+        place: (Node, &Name),
+        (thread, may_rename): (u32, bool),
+        now: Time,
+    ) -> Node {
+        let is_in_doubt = may_rename && self.may_have_twice(ino, place, thread);
+        let seeker = self.seekers.entry(thread).or_default();
         seeker.at = now;
         let excused = seeker.sent_back.take().filter(|(file, _)| *file == ino);
         seeker.sent_back = excused.map(|(_, left)| (ino, left - 1)).filter(|(_, left)| *left > 0);
-
-        let found =
-            seeker.found.iter().flatten().filter(|(file, _)| *file == ino).map(|(_, name)| name);
-        let cached = self.leaving.get(&ino).into_iter().flatten();
-        let is_blind = seeker.blind_for > 0;
-        if is_blind || excused.is_none() && found.chain(cached).any(|name| *name != here) {
-            seeker.blind_for -= u8::from(is_blind);
+        seeker.blind_for = seeker.blind_for.saturating_sub(1);
+        if is_in_doubt && excused.is_none() {
             return self.issue(ino);
         }
-        seeker.found = [Some((ino, here)), seeker.found[0]];
+        seeker.found = [Some((ino, hash(place))), seeker.found[0]];
         Node(ino.0)
     }
 
@@ -132,7 +145,8 @@ impl Nodes {
         found.find(|(_, name)| *name == hash(place)).map(|(ino, _)| *ino)
     }
 
-    /// The thread is to walk its path again, and must then get the file's own id.
+    /// A thread whose calls we cannot see was not renaming after all. It is to walk its path again,
+    /// and must then get the file's own id.
     pub fn send_back(&mut self, thread: u32, ino: Ino, now: Time) {
         self.seekers
             .insert(thread, Seeker { sent_back: Some((ino, 2)), at: now, ..Seeker::default() });
@@ -317,11 +331,12 @@ mod tests {
     #[test]
     fn a_thread_that_finds_one_file_under_two_names_gets_two_ids() {
         let (mut nodes, [a, b]) = (Nodes::default(), names());
-        let mut find = |name, thread| nodes.for_file(X, (ROOT, name), thread, Time(0));
+        let mut find = |name, thread| nodes.for_file(X, (ROOT, name), (thread, true), Time(0));
         let own = find(&a, 1);
         assert_ne!(find(&b, 1), own);
         assert_eq!(find(&b, 2), own);
         nodes.send_back(1, X, Time(0));
-        assert_eq!(nodes.for_file(X, (ROOT, &b), 1, Time(0)), own);
+        assert_eq!(nodes.for_file(X, (ROOT, &b), (1, true), Time(0)), own);
+        assert_eq!(nodes.for_file(X, (ROOT, &a), (2, false), Time(0)), own);
     }
 }

@@ -3,8 +3,13 @@
 //! It keeps every file that it has seen until it runs short of memory, and we must remember each
 //! one too. So beyond a limit we ask it to let go of those that have been idle longest. It treats
 //! that as it would a shortage, and keeps whatever is in use, so no answer depends on this.
+//!
+//! That also shows which unlinked files are in use. The kernel says nothing of an `O_PATH` descriptor
+//! or an open pipe, but it keeps their inodes.
 
-use baton_wire::fs::Kind;
+use std::{rc::Rc, time::Duration};
+
+use baton_wire::{Ino, fs::Kind};
 
 use super::Caches;
 use crate::kernel::request::Node;
@@ -13,10 +18,40 @@ use crate::kernel::request::Node;
 const SLACK_DIVISOR: usize = 8;
 /// The most inodes in one message, each of which the kernel answers with a `FORGET`.
 const BATCH_MAX: usize = 32_768;
+/// How long the kernel has to forget an unlinked file. One that takes longer is asked about again.
+const FORGET_LIMIT: Duration = Duration::from_millis(500);
 
 impl Caches {
     pub fn inodes(&self) -> usize {
         self.inodes.borrow().len()
+    }
+
+    /// None on a kernel that cannot be asked to let go, which would keep their space for ever.
+    pub(super) fn files(&self) -> Vec<Ino> {
+        if !self.device.prune(&[]) {
+            return Vec::new();
+        }
+        let inodes = self.inodes.borrow();
+        let files = inodes.iter().filter(|(_, inode)| inode.told().kind != Kind::Dir);
+        files.map(|(ino, _)| *ino).collect()
+    }
+
+    /// Gives those of these unlinked files that the kernel still has once it has been asked to let go.
+    pub(super) async fn let_go(self: Rc<Self>, mut inos: Vec<Ino>) -> Vec<Ino> {
+        let has = |ino: &Ino| self.inodes.borrow().contains_key(ino);
+        inos.retain(has);
+        if inos.is_empty() || !self.device.prune(&[]) {
+            return Vec::new();
+        }
+        self.start_pruning(&inos);
+        let mut left = inos.iter().peekable();
+        let forgotten = self.progress.until(|| {
+            while left.next_if(|ino| !has(ino)).is_some() {}
+            left.peek().is_none()
+        });
+        let _ = self.host.timeout(FORGET_LIMIT, forgotten).await;
+        inos.retain(has);
+        inos
     }
 
     /// Kernels before 6.18 cannot be asked. This does not wait: dropping an inode waits for its reads, which we may have yet to answer.
@@ -25,7 +60,7 @@ impl Caches {
             return;
         }
         let excess = (self.inodes() - (limit - limit / SLACK_DIVISOR)).min(BATCH_MAX);
-        let (mut inodes, now) = (self.inodes.borrow_mut(), self.host.now());
+        let (inodes, now) = (self.inodes.borrow(), self.host.now());
         let unused = inodes.iter().filter(|(_, inode)| {
             inode.readers == 0 && inode.told().kind != Kind::Dir && inode.attr_until < now
         });
@@ -34,11 +69,16 @@ impl Caches {
             idle.select_nth_unstable(excess);
             idle.truncate(excess);
         }
-        for (_, ino) in &idle {
+        drop(inodes);
+        self.start_pruning(&idle.into_iter().map(|(_, ino)| ino).collect::<Vec<_>>());
+    }
+
+    fn start_pruning(&self, inos: &[Ino]) {
+        for ino in inos {
             // The inode may go some time before we hear of it.
-            inodes.entry(*ino).and_modify(|inode| inode.is_built = false);
+            self.with_inode(*ino, |inode| inode.is_built = false);
         }
-        let nodes: Vec<Node> = idle.into_iter().map(|(_, ino)| ino.into()).collect();
+        let nodes: Vec<Node> = inos.iter().map(|ino| (*ino).into()).collect();
         drop(self.prune_threads.run(move |device| device.prune(&nodes)));
     }
 }

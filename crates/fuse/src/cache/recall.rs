@@ -76,6 +76,17 @@ impl Kernel for Link {
         }
     }
 
+    fn files(&self) -> Vec<Ino> {
+        self.caches().map_or_else(Vec::new, |caches| caches.files())
+    }
+
+    fn let_go(&self, inos: Vec<Ino>) -> LocalBoxFuture<'static, Vec<Ino>> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.let_go(inos)),
+            None => Box::pin(async { Vec::new() }),
+        }
+    }
+
     fn preload(&self, attr: &Attr, offset: u64, parts: &[Bytes]) -> bool {
         self.caches().is_some_and(|caches| caches.preload(attr, offset, parts))
     }

@@ -8,8 +8,8 @@ use std::{fs::File, io::Read, sync::LazyLock};
 
 use super::request::UNKNOWN_THREAD;
 
-/// The innermost frames come first, and those are the ones that matter.
-const HEAD_LEN: usize = 1024;
+/// Room for the deepest stack that the kernel shows.
+const HEAD_LEN: usize = 4096;
 
 /// Whether `/proc` numbers threads as our requests do.
 static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {

@@ -17,6 +17,7 @@ use crate::{
     kernel::{
         abi, convert,
         request::{Node, Op, Request},
+        stack::Stack,
     },
 };
 
@@ -29,7 +30,9 @@ const RECOUNT_LIMIT: Duration = Duration::from_millis(100);
 /// Why a name is being told to the kernel.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Occasion {
-    Found,
+    Found {
+        may_rename: bool,
+    },
     Listed,
     /// The kernel keeps the attributes in this reply even if a recall has overtaken them.
     Made,
@@ -43,14 +46,21 @@ impl Filesystem {
         }
         self.births.await_name(request.ino, name).await;
         if self.is_about_to_create(request, name) {
-            return self.answer_entry(request, name, None, Occasion::Found, &[]);
+            let occasion = Occasion::Found { may_rename: false };
+            return self.answer_entry(request, name, None, occasion, &[]);
         }
         let since = self.caches.now();
-        let attr = match self.client.lookup(request.ino, name).await? {
+        let mut attr = match self.client.lookup(request.ino, name).await? {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
-        self.answer_entry(request, name, attr.as_ref(), Occasion::Found, &[])?;
+        let mut may_rename = true;
+        if let Some(found) = attr.filter(|it| self.caches.id_depends_on_call(request, name, it)) {
+            let stack = Box::pin(Stack::of_caller(self.host(), request.pid)).await;
+            may_rename = stack.is_none_or(|stack| stack.is_in_rename());
+            attr = Some(self.tellable(found, since, Need::Reply).await?);
+        }
+        self.answer_entry(request, name, attr.as_ref(), Occasion::Found { may_rename }, &[])?;
         self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
         Ok(())
     }
@@ -96,11 +106,14 @@ impl Filesystem {
             let ttl = lifetimes.of_name(place, None, trusted, false);
             return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
         };
-        let node =
-            self.caches.name(place, attr, (occasion == Occasion::Found).then_some(request.pid));
+        let seeker = match occasion {
+            Occasion::Found { may_rename } => Some((request.pid, may_rename)),
+            Occasion::Listed | Occasion::Made => None,
+        };
+        let node = self.caches.name(place, attr, seeker);
         let trusted = trusted.filter(|_| !self.caches.is_spare(node));
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
-        if occasion == Occasion::Found && !name_ttl.is_zero() {
+        if seeker.is_some() && !name_ttl.is_zero() {
             lifetimes.hand_to(request.pid, place);
         }
         let can_revoke = occasion != Occasion::Made && self.caches.features.safe_lookup_attrs;

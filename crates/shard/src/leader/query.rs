@@ -192,9 +192,9 @@ impl Leader {
     async fn keep_alive(&self, mut inos: Vec<Ino>) -> Result<Detail, Refusal> {
         inos.retain(|ino| self.records().inode(*ino).is_some_and(|inode| inode.attr.nlink == 0));
         if !inos.is_empty() {
-            self.propose(Command::Spare { inos }).await?;
+            self.propose(Command::Spare { inos: inos.clone() }).await?;
         }
-        Ok(Detail::Done)
+        Ok(Detail::Orphans(inos))
     }
 
     fn take_back(&self, session: SessionId, tokens: &[(Token, Stamp)]) -> Detail {
