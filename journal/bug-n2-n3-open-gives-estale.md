@@ -17,4 +17,4 @@ a mapping would still give one file two page caches.
 **Left.** A daemon that is not root, or a caller outside its pid namespace, shows no stack. That caller still gets a spare, and may get
 `ESTALE`. The alternative is to let two nodes win one rename.
 
-**Tests.** `coherence/ids.rs`: the first for N3, the second for N2.
+**Tests.** `coherence/ids.rs`: the first for N3, the second for N2. That one is a race: the old code passed 5 s of it, and failed a run with `BATON_RACE_SECONDS=40`.
