@@ -337,3 +337,11 @@ fn a_large_directory_shows_each_file_once_and_as_it_is() {
     assert!(!lists(DONE, 10, &[]) && !lists(DONE, 10, &[7, 7]) && !lists(DONE, 10, &[7, 8]));
     assert!(!lists(DONE, 1, &[7]) && !lists(DONE, 30, &[7]));
 }
+
+#[test]
+fn a_fault_excuses_no_call_that_was_already_late() {
+    let slow = [call(0, 1, 60, Op::Stat(File::Shared(0)), Ok(Answer::Size(0)))];
+    let under = |from| keeps_under(&[episode(Fault::Pause, &[0], from, 59)], "healthy", &[&slow]);
+    assert!(under(20));
+    assert!(!under(40));
+}

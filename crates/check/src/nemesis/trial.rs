@@ -26,6 +26,7 @@ const REJOIN_POLL: Duration = Duration::from_millis(100);
 const JOB_MARGIN_SECONDS: u64 = 600;
 /// Programs that share a hoard. One process may not be allowed 20,000 descriptors.
 const HOARDERS: u32 = 2;
+const RAN_TO_ITS_END: &str = "the trial ran to its end";
 
 pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
     let mut cluster = Cluster::up(&args.dir, args.nodes, args.scenario.spares())?;
@@ -48,9 +49,9 @@ pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
     let history = trial.cluster.path("history");
     drop(trial);
     let mut verdict = verify::judge(&History::load(&[history])?);
-    verdict.findings.extend(
-        conducted.unwrap_or_else(|error| vec![finding("the trial ran to its end", Err(error))]),
-    );
+    verdict
+        .findings
+        .extend(conducted.unwrap_or_else(|error| vec![finding(RAN_TO_ITS_END, Err(error))]));
     Ok(verdict)
 }
 
@@ -113,12 +114,12 @@ impl Trial<'_> {
         let end = Instant::now() + Duration::from_secs(self.args.seconds.into());
         let is_over = || self.args.scenario == Scenario::Soak && Instant::now() > end;
         let rounds = plan.chunk_by(|_, next| matches!(next.timing, Timing::Into(_)));
-        for together in rounds.take_while(|_| !is_over()) {
-            self.strike_together(together)?;
-            thread::sleep(CALM);
-        }
+        // Whatever ends the faults early, everything is still read back.
+        let struck = rounds
+            .take_while(|_| !is_over())
+            .try_for_each(|together| self.strike_together(together).map(|()| thread::sleep(CALM)));
         let render = render.stop()?;
-        stop_all(std::mem::take(&mut self.recorders()))?;
+        let ended = struck.and(stop_all(std::mem::take(&mut self.recorders())));
         let outage = plan.iter().any(|blow| blow.victims.len() > TOLERATED);
         let rendered = finding(
             "the render job got no wrong answer, and no error on a healthy node",
@@ -127,6 +128,7 @@ impl Trial<'_> {
         let audited =
             finish_all(self.on_every_node(|node| self.record("audit", node, |baton| baton))?);
         Ok(vec![
+            finding(RAN_TO_ITS_END, ended),
             rendered,
             finding("every node can read everything afterwards", audited),
             finding("fsck finds no damage", self.cluster.fsck()),

@@ -33,9 +33,10 @@ fn failed(call: &Call) -> bool {
 pub fn check(history: &History) -> Finding {
     let mut finding = Finding::new(PROMISE);
     for call in &history.calls {
-        let episodes = |since| {
-            history.episodes.iter().filter(move |episode| episode.overlaps(since, call.end))
-        };
+        // A fault excuses no call that was already late when it began.
+        let until = call.end.min(call.start + LIMIT);
+        let episodes =
+            |since| history.episodes.iter().filter(move |episode| episode.overlaps(since, until));
         let excuse = if call.op == Op::Sentry { Episode::may_expire } else { Episode::excuses };
         let excused = |since| episodes(since).any(|episode| excuse(episode, call.node));
         // A descriptor from before a fault may stay broken after it, but may not hang.
