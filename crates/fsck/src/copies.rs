@@ -161,7 +161,8 @@ impl Checker<'_> {
                 };
                 let tally = tallies.entry(chunk.id).or_default();
                 tally.good += usize::from(condition == Condition::Good);
-                tally.was_harmed |= condition != Condition::Good && owes(map) && owes(&latest);
+                let is_bad = matches!(condition, Condition::Damaged | Condition::Absent);
+                tally.was_harmed |= is_bad && owes(map) && owes(&latest);
             }
         }
         tallies

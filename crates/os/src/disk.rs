@@ -45,6 +45,18 @@ impl Disk for DataDir {
         Ok(Arc::new(DataFile(options.open(self.root.join(path))?)))
     }
 
+    fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        match read_direct(&self.root.join(path), buffer, offset) {
+            // This file system has no direct I/O.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                let file = self.open(path, false)?;
+                file.drop_cached(0, 0);
+                file.read_at(buffer, offset)
+            }
+            outcome => outcome,
+        }
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         match fs::remove_file(self.root.join(path)) {
             Err(error) if error.kind() == io::ErrorKind::IsADirectory => {
@@ -82,6 +94,26 @@ impl Disk for DataDir {
         let stats = statvfs(&self.root)?;
         Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
     }
+}
+
+/// Direct I/O neither uses nor disturbs the page cache, but takes only whole, aligned blocks.
+fn read_direct(path: &Path, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    const ALIGN: usize = 4096;
+    let file = OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path)?;
+    let skip = (offset % ALIGN as u64) as usize;
+    let (start, wanted) = (offset - skip as u64, skip + buffer.len());
+    let mut memory = vec![0; wanted.next_multiple_of(ALIGN) + ALIGN];
+    let aligned = memory.as_ptr().align_offset(ALIGN);
+    let (blocks, mut done) = (&mut memory[aligned..][..wanted.next_multiple_of(ALIGN)], 0);
+    while done < wanted {
+        let count = file.read_at(&mut blocks[done..], start + done as u64)?;
+        done += count;
+        if count == 0 || (done < wanted && done % ALIGN != 0) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    buffer.copy_from_slice(&blocks[skip..wanted]);
+    Ok(())
 }
 
 fn create_dirs(path: &Path) -> io::Result<()> {
@@ -204,6 +236,23 @@ mod tests {
         assert!(first.list("").unwrap().is_empty());
         drop(first);
         DataDir::lock(&dir.path().join("a/b")).unwrap();
+    }
+
+    #[test]
+    fn the_device_can_be_read_at_any_offset_up_to_the_end() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = DataDir::lock(dir.path()).unwrap();
+        let bytes: Vec<u8> = (0..10_000).map(|at| (at % 251) as u8).collect();
+        disk.open("a", true).unwrap().write_at(&bytes, 0).unwrap();
+        for range in [0..10_000, 64..128, 4000..8192, 9_999..10_000] {
+            let mut buffer = vec![0; range.len()];
+            disk.read_device("a", &mut buffer, range.start as u64).unwrap();
+            assert_eq!(buffer, bytes[range]);
+        }
+        for offset in [9_998, 12_288, 20_000] {
+            let past_the_end = disk.read_device("a", &mut [0; 4], offset).unwrap_err();
+            assert_eq!(past_the_end.kind(), io::ErrorKind::UnexpectedEof);
+        }
     }
 
     #[test]

@@ -6,9 +6,11 @@
 //! - where the map calls it incomplete, or its disk has lost files, it copies what it lacks (`rebuild`);
 //! - it re-reads its chunks and compares lists with its fellow members (`scrub`);
 //! - it replaces any copy that turns out bad or absent (`mend`);
+//! - it drops the chunks of a trio that it has left once the members have verified theirs (`hand_over`);
 //! - it gives back the space of what nobody needs (`sweep`).
 
 mod crowd;
+mod hand_over;
 mod inventory;
 mod mend;
 mod pace;
@@ -110,7 +112,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         host.spawn_owned(store.clone().compare_with_fellows()),
         host.spawn_owned(store.clone().sweep_orphans()),
         host.spawn_owned(store.clone().sweep_everything()),
-        host.spawn_owned(store.clone().drop_former_trios()),
+        host.spawn_owned(store.clone().hand_over_former_trios()),
     ];
 
     let cause = store.shelf.failed().await;

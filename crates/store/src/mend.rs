@@ -17,10 +17,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks that wait to be mended. The scrub finds again any that do not fit.
 const SUSPECTS_MAX: usize = 1024;
 
-/// Chunks that a request found damaged or absent.
+/// Chunks that a request found damaged or absent, each with a store that is known to have it.
 #[derive(Default)]
 pub struct Suspects {
-    chunks: RefCell<Vec<ChunkRef>>,
+    chunks: RefCell<Vec<(ChunkRef, Option<NodeId>)>>,
     added: Signal,
 }
 
@@ -44,12 +44,12 @@ struct Refusals {
 
 impl Store {
     /// Has the chunk checked and mended soon, if this store ought to have it.
-    pub fn suspect(&self, chunk: ChunkRef) {
+    pub fn suspect(&self, chunk: ChunkRef, source: Option<NodeId>) {
         let mut chunks = self.suspects.chunks.borrow_mut();
         // An incomplete member lacks many chunks, and the rebuild will bring them at its own pace.
         let is_owed = self.shelf.has(chunk) || self.is_complete(chunk.trio);
-        if is_owed && chunks.len() < SUSPECTS_MAX && !chunks.contains(&chunk) {
-            chunks.push(chunk);
+        if is_owed && chunks.len() < SUSPECTS_MAX && !chunks.contains(&(chunk, source)) {
+            chunks.push((chunk, source));
             self.suspects.added.notify();
         }
     }
@@ -58,23 +58,33 @@ impl Store {
         let Suspects { chunks, added } = &self.suspects;
         loop {
             added.until(|| !chunks.borrow().is_empty()).await;
-            let chunk = chunks.borrow_mut().remove(0);
-            self.mend(chunk, Urgency::LastCopy).await;
+            let (chunk, source) = chunks.borrow_mut().remove(0);
+            self.mend(chunk, source, Urgency::LastCopy).await;
         }
     }
 
     /// Sees to it that there is a good copy of the chunk here.
-    pub async fn mend(&self, chunk: ChunkRef, urgency: Urgency) -> Mended {
+    ///
+    /// A `source` has said that it has the chunk. It is asked even if it is silent or no holder, so
+    /// that the others' "not here" is not taken for a deletion while it may have the last copy.
+    pub async fn mend(&self, chunk: ChunkRef, source: Option<NodeId>, urgency: Urgency) -> Mended {
         let is_settled = || self.shelf.has_verified(chunk) || self.shelf.is_buried(chunk);
         if is_settled() || !Blocks::all(chunk).is_valid() {
             return Mended::Done;
         }
         let _turn = self.pacer.turn(urgency, chunk.len.into()).await;
-        if is_settled() || self.shelf.verify(chunk).await == Condition::Good {
+        if is_settled() {
             return Mended::Done;
         }
-        let image = match self.fetch(Blocks::all(chunk), self.fellows(chunk.trio)).await {
-            Err(refusals) if refusals.damaged => self.piece_together(chunk).await,
+        match self.shelf.verify(chunk).await {
+            Condition::Good => return Mended::Done,
+            Condition::Unknown => return Mended::NotYet,
+            Condition::Damaged | Condition::Absent => {}
+        }
+        let mut sources = self.fellows(chunk.trio);
+        sources.extend(source.filter(|source| !sources.contains(source)));
+        let image = match self.fetch(Blocks::all(chunk), sources.clone()).await {
+            Err(refusals) if refusals.damaged => self.piece_together(chunk, &sources).await,
             fetched => fetched,
         };
         match image {
@@ -104,10 +114,10 @@ impl Store {
     }
 
     /// Copies that are each damaged, this store's included, are seldom damaged in the same block.
-    async fn piece_together(&self, chunk: ChunkRef) -> Result<Bytes, Refusals> {
+    async fn piece_together(&self, chunk: ChunkRef, others: &[NodeId]) -> Result<Bytes, Refusals> {
         let mut image = Vec::new();
         for first in 0..Blocks::all(chunk).end {
-            let sources = [self.host().node()].into_iter().chain(self.fellows(chunk.trio));
+            let sources = [self.host().node()].into_iter().chain(others.iter().copied());
             let block = Blocks { chunk, first, end: first + 1 };
             image.extend_from_slice(&self.fetch(block, sources.collect()).await?);
         }

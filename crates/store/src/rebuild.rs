@@ -175,7 +175,7 @@ impl Store {
         let (mut listing, mut has_all) = (Listing::new(source, trio, epoch), true);
         while let Some(page) = listing.next_page(self).await {
             let wanted = stream::iter(page.into_iter().filter(is_wanted));
-            let copies = wanted.map(|it| self.mend(it.chunk, self.urgency(trio)));
+            let copies = wanted.map(|it| self.mend(it.chunk, Some(source), self.urgency(trio)));
             let mut outcomes = copies.buffer_unordered(CHUNKS_AHEAD);
             while let Some(outcome) = outcomes.next().await {
                 has_all &= outcome == Mended::Done || (outcome == Mended::Ruined && !has_hope);

@@ -39,7 +39,7 @@ impl Store {
     async fn scrub_trio(&self, trio: TrioId) {
         for Stored { chunk, .. } in self.pages(trio).flatten() {
             if self.shelf.verify(chunk).await == Condition::Damaged {
-                self.mend(chunk, self.urgency(trio)).await;
+                self.mend(chunk, None, self.urgency(trio)).await;
             }
             let cost = u64::from(chunk.len).max(CHUNK_COST_MIN) * 1_000_000_000;
             let rest = cost / self.config.scrub_bytes_per_second.max(1);
@@ -66,7 +66,7 @@ impl Store {
         while let Some(page) = listing.next_page(self).await {
             for Stored { chunk, age } in page {
                 if age >= ARRIVED_BY && !self.shelf.has(chunk) && self.is_complete(trio) {
-                    self.mend(chunk, self.urgency(trio)).await;
+                    self.mend(chunk, Some(fellow), self.urgency(trio)).await;
                 }
             }
             self.host().sleep(PAGE_REST).await;

@@ -8,8 +8,8 @@ use baton_wire::{
     block::Blocks,
     fs::ChunkRef,
     store::{
-        COPIES, Condition, Coverage, DeleteChunks, INVENTORY_MAX, Inventory, IsGone, ListChunks,
-        Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt, Served,
+        COPIES, Condition, Coverage, DeleteChunks, HandOver, INVENTORY_MAX, Inventory, IsGone,
+        ListChunks, Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt, Served,
         VerifyChunks,
     },
     timing::HOLD,
@@ -63,6 +63,9 @@ impl Store {
         self.rpc.serve(move |_, request: ListChunks| store.clone().list(request));
         let store = self.clone();
         self.rpc.serve(move |_, request: VerifyChunks| store.clone().verify(request));
+        let store = self.clone();
+        self.rpc.serve(move |from, offer: HandOver| store.clone().take_over(from.node, offer));
+        self.rpc.restrict(HandOver::METHOD, &[Role::Store]);
         for method in [ListChunks::METHOD, VerifyChunks::METHOD] {
             self.rpc.restrict(method, &[Role::Store, Role::Admin]);
         }
@@ -149,7 +152,7 @@ impl Store {
             let trio = blocks.chunk.trio;
             // Two stores that both lack a chunk must not set each other looking for it for ever.
             if purpose != Purpose::Repair {
-                self.suspect(blocks.chunk);
+                self.suspect(blocks.chunk, None);
             }
             // A repair takes a complete store's word that a chunk has been deleted.
             let complete = match purpose {
@@ -159,6 +162,7 @@ impl Store {
             let epoch = self.trio(trio, |info| info.epoch);
             match condition {
                 Condition::Absent => ReadRefusal::Absent { epoch, complete },
+                Condition::Unknown => ReadRefusal::Busy,
                 _ => ReadRefusal::Damaged,
             }
         })
@@ -199,7 +203,7 @@ impl Store {
         for chunk in request.chunks {
             let condition = self.shelf.verify(chunk).await;
             if condition != Condition::Good {
-                self.suspect(chunk);
+                self.suspect(chunk, None);
             }
             conditions.push(condition);
         }

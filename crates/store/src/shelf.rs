@@ -211,6 +211,9 @@ impl Shelf {
         if !self.has(chunk) {
             return Condition::Absent;
         }
+        if is_shortage(error) {
+            return Condition::Unknown;
+        }
         if self.0.index.borrow_mut().set_check(chunk, place, Check::Failed) {
             tracing::warn!(?chunk, file = place.segment.path(), "a chunk is damaged: {error}");
         }
@@ -229,6 +232,12 @@ impl Shelf {
             files.entry(segment).or_insert(file);
         }
     }
+}
+
+/// Whether the machine was short of something, and never asked the disk.
+fn is_shortage(error: &io::Error) -> bool {
+    use libc::{EAGAIN, EINTR, EMFILE, ENFILE, ENOBUFS, ENOMEM};
+    matches!(error.raw_os_error(), Some(EMFILE | ENFILE | ENOMEM | ENOBUFS | EAGAIN | EINTR))
 }
 
 /// Fills the index from the segments' tables, and gives a segment number that is unused.
@@ -250,6 +259,11 @@ fn recover(disk: &dyn Disk, mut index: Index) -> io::Result<(Index, SegmentId)> 
             // A crash during a repair can leave both the bad copy and its replacement.
             let earlier = index.get(chunk).map(|entry| entry.place);
             let is_spare = earlier.is_some_and(|other| segment::verify(disk, other, chunk).is_ok());
+            // If neither can be shown to be good now, both stay on the disk for the next start.
+            if earlier.is_some() && !is_spare && segment::verify(disk, place, chunk).is_err() {
+                index.hold(segment);
+                continue;
+            }
             let check = if place.holds(chunk, size) { Check::Pending } else { Check::Failed };
             index.recover(chunk, place, check, is_spare);
         }

@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use baton_wire::{
     ChunkId, NodeId, ShardId, TrioId,
     shard::{Condemn, Refusal},
-    store::{COPIES, DeleteChunks, Stored},
+    store::{DeleteChunks, Stored},
 };
 
-use crate::{Store, holders};
+use crate::Store;
 
 /// The most chunks in one question to a shard.
 const CONDEMN_MAX: usize = 1024;
@@ -22,7 +22,6 @@ const PASSES_PER_GRACE: u32 = 4;
 const AGE_ERROR: Duration = Duration::from_secs(2);
 /// The rest after a pass over everything is at least this many times as long as the pass.
 const REST_FACTOR: u32 = 4;
-const DROP_EVERY: Duration = Duration::from_secs(5);
 
 impl Store {
     /// Finds what fenced, crashed and hedging writers left, by asking about each chunk as its grace
@@ -103,30 +102,5 @@ impl Store {
         for fellow in self.fellows(trio) {
             let _ = self.rpc.call(fellow, &request, TIMEOUT).await;
         }
-    }
-
-    /// Drops this store's copies of the trios that have moved elsewhere.
-    pub async fn drop_former_trios(self: Rc<Self>) {
-        loop {
-            self.host().sleep(DROP_EVERY).await;
-            for trio in self.shelf.trios() {
-                // There is no await between the check and the eviction. If a later map makes this
-                // store a member again, it is an incomplete one, and starts from what is left.
-                for page in self.pages(trio).take_while(|_| self.has_moved_on(trio)) {
-                    page.iter().for_each(|stored| self.shelf.evict(trio, stored.chunk.id));
-                    self.host().sleep(Duration::ZERO).await;
-                }
-            }
-        }
-    }
-
-    /// Whether three others have all the trio's chunks. Until then our copies may yet be the last.
-    fn has_moved_on(&self, trio: TrioId) -> bool {
-        let is_sound = |node: NodeId| node != self.host().node() && !self.is_silent(node);
-        let others_have_all = self.trio(trio, |info| {
-            info.members.len() >= COPIES
-                && holders(info).all(|(n, complete)| complete && is_sound(n))
-        });
-        others_have_all && !self.map.is_cut_off()
     }
 }

@@ -169,4 +169,26 @@ pub enum Condition {
     Good,
     Damaged,
     Absent,
+    /// The store was short of memory or descriptors, which says nothing about the copy.
+    Unknown,
+}
+
+/// A store that has left a trio asks a member for leave to drop these chunks. The member reads its
+/// copies from the device, and soon fetches those that it lacks, from the sender if need be.
+///
+/// The reply is `None` unless the store is a member at this very epoch once it has read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandOver {
+    pub trio: TrioId,
+    pub epoch: u64,
+    pub chunks: Vec<ChunkRef>,
+}
+call!(409, Store, HandOver => Option<Vec<Custody>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Custody {
+    Verified,
+    /// It has been deleted, so nothing can name it.
+    Garbage,
+    Lacking,
 }

@@ -23,7 +23,7 @@ fn fuzz_messages() {
             council::DiskRolledBack, shard::Doubt);
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
-            store::TraceLoan,
+            store::TraceLoan, store::HandOver,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
         calls!(bytes => token::Recall, token::RecallWrite, token::Census,
             token::AwaitReleases);

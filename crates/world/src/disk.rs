@@ -37,12 +37,21 @@ pub struct DiskFaults {
     pub write_errors: f64,
     /// A failed sync also loses some of what it should have saved.
     pub sync_errors: f64,
+    /// Opening a file fails with `EMFILE`.
+    pub out_of_descriptors: bool,
 }
 
 impl Default for DiskFaults {
     fn default() -> Self {
         let latency = Duration::from_micros(100)..Duration::from_millis(1);
-        Self { latency, capacity: ROOMY, read_errors: 0.0, write_errors: 0.0, sync_errors: 0.0 }
+        Self {
+            latency,
+            capacity: ROOMY,
+            read_errors: 0.0,
+            write_errors: 0.0,
+            sync_errors: 0.0,
+            out_of_descriptors: false,
+        }
     }
 }
 
@@ -142,6 +151,10 @@ impl Drive {
         self.state().tree.get(path).is_ok_and(|inode| lock(&inode).flip(offset))
     }
 
+    pub fn flip_byte_under_cache(&self, path: &str, offset: u64) -> bool {
+        self.state().tree.get(path).map(|inode| lock(&inode).flip_under_cache(offset)).is_ok()
+    }
+
     pub fn syncs(&self) -> u64 {
         self.state().syncs
     }
@@ -186,6 +199,9 @@ impl Access {
 
 impl Disk for Access {
     fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        if self.look()?.faults.out_of_descriptors {
+            return Err(io::Error::from_raw_os_error(libc::EMFILE));
+        }
         let found = self.look()?.tree.get(path);
         let inode = match found {
             Err(_) if create => self.change()?.tree.create(path)?,
@@ -193,6 +209,15 @@ impl Disk for Access {
         };
         let access = Access { drive: self.drive.clone(), life: Some(self.look()?.life) };
         Ok(Arc::new(OpenFile { access, inode }))
+    }
+
+    fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.open(path, false)?;
+        let mut state = self.look()?;
+        state.fail(|faults| faults.read_errors)?;
+        let inode = state.tree.get(path)?;
+        let is_whole = lock(&inode).read_device(buffer, offset);
+        is_whole.then_some(()).ok_or(ErrorKind::UnexpectedEof.into())
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

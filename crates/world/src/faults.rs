@@ -104,6 +104,11 @@ impl World {
         self.machine(node).drive.flip_byte(path, offset)
     }
 
+    /// Rot that only a read from the device sees, until the next power cut empties the page cache.
+    pub fn flip_byte_under_cache(&self, node: NodeId, path: &str, offset: u64) -> bool {
+        self.machine(node).drive.flip_byte_under_cache(path, offset)
+    }
+
     fn processes_of(&self, node: NodeId) -> Vec<Rc<Process>> {
         let processes = self.0.processes.borrow();
         processes.values().filter(|process| process.address.node == node).cloned().collect()

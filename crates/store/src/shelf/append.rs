@@ -256,12 +256,13 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
             (chunks.map(|chunk| (chunk, tail.take(chunk))).collect(), Some(tail))
         }
     };
+    let is_new = matches!(site, Site::Tail(tail) if tail.is_new());
     let classify = |error: io::Error| match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Setback::Full,
-        ErrorKind::NotFound => Setback::Gone,
+        // For a new segment it is a directory that has gone, and no later write would fare better.
+        ErrorKind::NotFound if !is_new => Setback::Gone,
         _ => Setback::Failed(error),
     };
-    let is_new = matches!(site, Site::Tail(tail) if tail.is_new());
     let file = disk.open(&site.segment().path(), is_new).map_err(classify)?;
     if is_new {
         segment::begin(&*file, site.segment()).map_err(classify)?;

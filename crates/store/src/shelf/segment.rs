@@ -227,23 +227,30 @@ fn set_slots<T>(
 pub fn read(file: &dyn File, place: Place, blocks: Blocks) -> io::Result<Bytes> {
     let mut image = vec![0; blocks.span().len()];
     file.read_at(&mut image, place.position(blocks))?;
-    match blocks.verify(&image) {
-        true => Ok(image.into()),
-        false => Err(io::Error::new(ErrorKind::InvalidData, "bad checksum")),
-    }
+    // The next read goes to the device, in case only the copy in memory is bad.
+    check(blocks, &image).inspect_err(|_| place.drop_cached(file))?;
+    Ok(image.into())
 }
 
 /// Checks all that a restart would need to find and serve the chunk: the file, the slot, the image.
+/// It reads the device, since a good copy in the page cache would not outlast that restart.
 pub fn verify(disk: &dyn Disk, place: Place, chunk: ChunkRef) -> io::Result<()> {
-    let (file, mut slot) = (disk.open(&place.segment.path(), false)?, [0; RECORD]);
-    file.read_at(&mut slot, place.slot_position())?;
+    let (path, blocks, mut slot) = (place.segment.path(), Blocks::all(chunk), [0; RECORD]);
+    disk.read_device(&path, &mut slot, place.slot_position())?;
     if ![State::Confirmed(chunk), State::Unconfirmed(chunk)]
         .map(|it| place.pack(it))
         .contains(&slot)
     {
         return Err(io::Error::new(ErrorKind::InvalidData, "bad slot"));
     }
-    read(&*file, place, Blocks::all(chunk)).map(drop)
+    let mut image = vec![0; blocks.span().len()];
+    disk.read_device(&path, &mut image, place.position(blocks))?;
+    check(blocks, &image)
+}
+
+fn check(blocks: Blocks, image: &[u8]) -> io::Result<()> {
+    let bad = || io::Error::new(ErrorKind::InvalidData, "bad checksum");
+    blocks.verify(image).then_some(()).ok_or_else(bad)
 }
 
 /// The chunks in a segment that an earlier life wrote, and the size that it had. Afterwards all of

@@ -23,6 +23,8 @@ use bytes::Bytes;
 
 pub const KIB: usize = 1024;
 pub const MIB: usize = 1024 * KIB;
+/// Where the first chunk's image starts in a segment, and a little more.
+pub const FIRST_IMAGE: u64 = 16 * 1024 + 100;
 /// It stores nothing and never fails. It leads the council and the one shard.
 pub const HEAD: NodeId = NodeId(99);
 

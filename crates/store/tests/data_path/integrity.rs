@@ -1,12 +1,14 @@
 //! I9: bad bytes are never returned, and damage is mended whether or not anybody reads it.
 
 use baton_chunks::ReadError;
-use baton_wire::{NodeId, block::BLOCK};
+use baton_wire::{
+    NodeId,
+    block::BLOCK,
+    store::{Condition, VerifyChunks},
+};
+use baton_world::DiskFaults;
 
 use crate::farm::*;
-
-/// Where the first chunk's image starts in a segment, and a little more.
-const FIRST_IMAGE: u64 = 16 * 1024 + 100;
 
 fn flip_block(farm: &Farm, node: u32, block: u64) {
     let offset = FIRST_IMAGE + block * BLOCK as u64;
@@ -78,4 +80,44 @@ fn unread_files_that_are_flipped_truncated_or_deleted_are_mended() {
         farm.world.run_for(secs(1));
         farm.assert_three_copies(&written);
     }
+}
+
+#[test]
+fn rot_beneath_a_cached_copy_is_found_and_mended() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(1, BLOCK);
+    assert!(farm.world.flip_byte_under_cache(NodeId(0), &farm.segments(0)[0], FIRST_IMAGE));
+    assert_eq!(farm.call(0, &VerifyChunks { chunks: vec![written[0].0] }), [Condition::Damaged]);
+    farm.world.run_for(secs(2));
+    farm.world.power_cut(NodeId(0));
+    farm.start(0);
+    farm.world.run_for(secs(1));
+    farm.assert_three_copies(&written);
+}
+
+#[test]
+fn a_store_whose_directory_is_deleted_reports_its_disk_as_failed() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(1, KIB);
+    let disk = farm.world.disk(NodeId(0));
+    farm.segments(0).iter().for_each(|path| disk.remove(path).unwrap());
+    disk.remove("store/segments").unwrap();
+    for _ in 0..2 {
+        farm.call(0, &VerifyChunks { chunks: vec![written[0].0] });
+        farm.world.run_for(secs(1));
+    }
+    assert!(farm.script.failed_disks.borrow().contains(&NodeId(0)));
+}
+
+#[test]
+fn a_shortage_of_descriptors_is_not_taken_for_damage() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(1, KIB);
+    let short = DiskFaults { out_of_descriptors: true, ..DiskFaults::default() };
+    farm.world.set_disk_faults(NodeId(0), short);
+    assert_eq!(farm.call(0, &VerifyChunks { chunks: vec![written[0].0] }), [Condition::Unknown]);
+    farm.world.run_for(secs(2));
+    assert!(farm.script.failed_disks.borrow().is_empty());
+    farm.world.set_disk_faults(NodeId(0), DiskFaults::default());
+    farm.assert_three_copies(&written);
 }

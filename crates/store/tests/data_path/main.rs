@@ -2,6 +2,7 @@
 
 mod caches;
 mod farm;
+mod hand_over;
 mod integrity;
 mod reads;
 mod rebuild;

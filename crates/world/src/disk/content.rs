@@ -21,6 +21,8 @@ pub struct Content {
     /// The earlier states of each unsynced page. The first is the synced one.
     earlier: BTreeMap<u64, Vec<Page>>,
     synced_size: u64,
+    /// Bytes that have rotted on the device, while the kernel still has them as they were.
+    hidden_rot: Vec<u64>,
 }
 
 /// Splits a run of bytes into each page's number, its part, and where that lies in the run.
@@ -64,7 +66,16 @@ impl Content {
         true
     }
 
+    pub fn read_device(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let is_whole = self.read(buffer, offset);
+        for at in self.hidden_rot.iter().filter_map(|at| at.checked_sub(offset)) {
+            buffer.get_mut(at as usize).into_iter().for_each(|byte| *byte ^= 0xff);
+        }
+        is_whole
+    }
+
     pub fn write(&mut self, bytes: &[u8], offset: u64) {
+        self.hidden_rot.retain(|at| !(offset..offset + bytes.len() as u64).contains(at));
         for (number, within, part) in spans(offset, bytes.len()) {
             self.write_page(number, within, &bytes[part]);
         }
@@ -98,6 +109,7 @@ impl Content {
     /// Each unsynced sector, and the size, reaches the device with the chance `keep`.
     pub fn lose_power(&mut self, keep: f64, rng: &mut Rng) {
         self.tear(keep, rng);
+        std::mem::take(&mut self.hidden_rot).into_iter().for_each(|at| _ = self.flip(at));
         let (old, new) = (self.synced_size, self.size);
         let between = rng.within(old.min(new)..old.max(new)) / SECTOR as u64 * SECTOR as u64;
         let size = match (rng.chance(keep), rng.chance(keep)) {
@@ -121,6 +133,10 @@ impl Content {
         let Some(page) = page else { return false };
         Arc::make_mut(page.get_or_insert_with(|| Arc::new(ZEROS)))[offset as usize % PAGE] ^= 0xff;
         true
+    }
+
+    pub fn flip_under_cache(&mut self, offset: u64) {
+        self.hidden_rot.push(offset);
     }
 
     fn tear(&mut self, keep: f64, rng: &mut Rng) {

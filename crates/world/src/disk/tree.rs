@@ -70,6 +70,10 @@ impl Tree {
     }
 
     pub fn remove(&mut self, path: &str) -> io::Result<()> {
+        if self.dirs.contains(path) && self.list(path)?.is_empty() {
+            self.dirs.remove(path);
+            return Ok(());
+        }
         self.get(path)?;
         self.change(Change { remove: Some(path.into()), add: None });
         Ok(())
