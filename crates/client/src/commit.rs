@@ -236,6 +236,7 @@ impl Client {
         if file.holds(token) {
             tracing::warn!(ino = %file.ino, %cause, "the cluster refused buffered writes");
             self.0.files.borrow_mut().lose_buffer(file, cause);
+            self.0.kernel.dropped_writes(file.ino);
             self.0.host.spawn(self.0.kernel.forget(vec![Token::Inode(file.ino)]));
             self.release_token(session, token).await;
         }

@@ -60,8 +60,12 @@ pub(crate) struct File {
     /// The leader found rival writers, so the token is not worth asking for until then.
     pub(crate) contended_until: Cell<Time>,
     pub(crate) locks: RefCell<HeldLocks>,
-    /// How many closed handles have yet to drop their locks.
+    /// How many closed descriptors have yet to drop their locks.
     pub(crate) releasing: Cell<usize>,
+    /// How many closes have failed, and left their unlocks to be done later.
+    pub(crate) late_unlocks: Cell<u64>,
+    /// Its handles that are fenced.
+    fenced: RefCell<Vec<Handle>>,
     pub(crate) lock_calls: RefCell<LockCalls>,
     pub(crate) writers: Cell<usize>,
     /// How often buffered data has been lost, and why it last was.
@@ -85,6 +89,12 @@ pub(crate) struct Open {
 }
 
 impl Open {
+    fn fence(&self, handle: Handle) {
+        if !self.fenced.replace(true) {
+            self.file.fenced.borrow_mut().push(handle);
+        }
+    }
+
     /// A handle whose writes or locks may have been lost fails for good, so that no later call on
     /// it can suggest otherwise.
     pub(crate) fn check(&self) -> Result<()> {
@@ -133,7 +143,9 @@ impl Files {
 
     pub(crate) fn reopen(&mut self, file: Rc<File>, open: OpenHandle) {
         self.insert(open.handle, file, open.access);
-        self.handles[&open.handle].fenced.set(open.has_failed);
+        if open.has_failed {
+            self.handles[&open.handle].fence(open.handle);
+        }
     }
 
     pub(crate) fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
@@ -165,28 +177,38 @@ impl Files {
     /// The session has expired. A lock belongs to a process rather than to a handle, so every
     /// handle on a locked file may have relied on it. Writers carry on if all that they wrote
     /// `was_saved` at a handover, and no lock is lost: one file's lock may guard any other file.
-    pub(crate) fn fence(&mut self, was_saved: bool) {
+    /// Gives the files that have lost buffered writes.
+    pub(crate) fn fence(&mut self, was_saved: bool) -> Vec<Ino> {
         let is_harmless = was_saved && self.all().iter().all(|file| file.locks.borrow().is_empty());
-        for open in self.handles.values() {
+        for (handle, open) in &self.handles {
             if (open.access.write && !is_harmless) || !open.file.locks.borrow().is_empty() {
-                open.fenced.set(true);
+                open.fence(*handle);
             }
         }
+        let mut robbed = Vec::new();
         for file in self.all() {
             file.locks.take();
-            if !is_harmless {
-                self.lose_buffer(&file, Errno::IO);
+            if !is_harmless && self.lose_buffer(&file, Errno::IO) {
+                robbed.push(file.ino);
             }
         }
+        robbed
     }
 
-    /// Drops the buffer. If there were writes in it, the handles that are open for writing fail.
-    pub(crate) fn lose_buffer(&mut self, file: &File, cause: Errno) {
-        if file.buffer.take().is_some_and(|buffer| buffer.unsaved().is_some()) {
-            file.losses.set((file.losses.get().0 + 1, cause));
-            self.untold.insert(file.ino, cause);
+    /// Drops the buffer. True if there were writes in it.
+    pub(crate) fn lose_buffer(&mut self, file: &File, cause: Errno) -> bool {
+        let had_writes = file.buffer.take().is_some_and(|buffer| buffer.unsaved().is_some());
+        if had_writes {
+            self.note_loss(file, cause);
         }
         file.changed.notify();
+        had_writes
+    }
+
+    /// The handles that are open for writing fail from now on.
+    fn note_loss(&mut self, file: &File, cause: Errno) {
+        file.losses.set((file.losses.get().0 + 1, cause));
+        self.untold.insert(file.ino, cause);
     }
 
     /// As on Linux, a loss is reported once by `fsync` on each handle that was open at the time.
@@ -233,6 +255,8 @@ impl Client {
             contended_until: Cell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
+            late_unlocks: Cell::default(),
+            fenced: RefCell::default(),
             lock_calls: RefCell::default(),
             writers: Cell::default(),
             losses: Cell::new((0, Errno::IO)),
@@ -251,6 +275,24 @@ impl Client {
     pub(crate) fn handle(&self, handle: Handle) -> Result<Rc<Open>> {
         let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
         open.check().map(|()| open)
+    }
+
+    /// Fails if the handle has lost writes, a lock or its lease.
+    pub fn check(&self, handle: Handle) -> Result<()> {
+        self.handle(handle).map(drop)
+    }
+
+    /// The file's handles that were open for writing, or locked, when a session ended.
+    pub fn fenced_handles(&self, ino: Ino) -> Vec<Handle> {
+        self.file_if_open(ino).map(|file| file.fenced.borrow().clone()).unwrap_or_default()
+    }
+
+    /// Writes that a program takes for done have been dropped before they reached the buffer.
+    pub fn lose_writes(&self, ino: Ino, cause: Errno) {
+        let file = self.file(ino);
+        self.0.files.borrow_mut().note_loss(&file, cause);
+        self.0.kernel.changed(ino);
+        self.0.kernel.dropped_writes(ino);
     }
 
     /// Opening to read waits for another node's buffered writes. A writer waits at its first write.
@@ -278,14 +320,15 @@ impl Client {
     pub async fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
         let file = &open.file;
+        let mut saved = Ok(());
         if open.access.write {
             // This is most likely the last close, so let the commit give the token back as well.
             if file.writers.get() == 1 && self.unsaved(file.ino).is_some() {
                 self.give_back(file);
             }
-            self.drain(file).await?;
+            saved = self.drain(file).await;
         }
-        self.unlock_at_close(file, lock_owner).await?;
+        self.unlock_at_close(file, lock_owner, saved).await?;
         open.check().inspect_err(|_| {
             if open.access.write {
                 self.0.files.borrow_mut().untold.remove(&file.ino);
@@ -297,6 +340,7 @@ impl Client {
     pub async fn release(&self, handle: Handle) {
         let Some(open) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
         let file = &open.file;
+        file.fenced.borrow_mut().retain(|fenced| *fenced != handle);
         if open.access.write {
             file.writers.update(|writers| writers - 1);
             if file.writers.get() == 0 {

@@ -9,7 +9,7 @@ use baton_host::Map;
 use baton_wire::{Errno, Ino, SessionId, ShardId, fs::Lock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Client, Handle, locks::HeldLocks};
+use crate::{Access, Client, Handle, files::File, locks::HeldLocks};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename = "Client")]
@@ -84,9 +84,9 @@ impl Client {
     pub fn save_all(&self) -> bool {
         let files = self.0.files.borrow().all();
         files.iter().for_each(|file| self.give_back(file));
-        files
-            .iter()
-            .all(|file| file.buffer.borrow().is_none() && !file.lock_calls.borrow().has_final())
+        let is_unlocking =
+            |file: &File| file.lock_calls.borrow().has_final() || file.releasing.get() > 0;
+        files.iter().all(|file| file.buffer.borrow().is_none() && !is_unlocking(file))
             && self.0.channels.borrow().values().all(|it| it.done_below() == it.next_seq())
     }
 

@@ -19,6 +19,10 @@ pub trait Kernel {
     /// This mount's own change or commit has replaced the inode's attributes. No recall follows.
     fn changed(&self, _ino: Ino) {}
 
+    /// Buffered writes to the file have been dropped. Its version is what it was before them, so
+    /// nothing else will show that pages which hold them are wrong.
+    fn dropped_writes(&self, _ino: Ino) {}
+
     /// Finishes once the client has been given every request that the kernel has queued by now.
     fn caught_up(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(ready(()))

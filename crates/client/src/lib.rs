@@ -44,7 +44,9 @@ use std::{
 use baton_chunks::Chunks;
 use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
-use baton_wire::{Errno, Ino, ShardId, activity::ShardTraffic, council::Usage, token::Token};
+use baton_wire::{
+    Errno, Ino, SessionId, ShardId, activity::ShardTraffic, council::Usage, token::Token,
+};
 
 pub use create::Reservation;
 pub use files::{Access, Handle};
@@ -92,6 +94,8 @@ struct Mount {
     session: RefCell<session::Session>,
     /// Notified when the session starts, ends, renews or finishes a purge.
     session_changed: Signal,
+    /// Set while work runs that belongs to one session. See [`Client::only_in`].
+    bound_to: Cell<Option<SessionId>>,
     renew_now: Signal,
     channels: RefCell<Map<ShardId, Rc<request::Channel>>>,
     bypasses: RefCell<Map<ShardId, detour::Bypass>>,
@@ -125,6 +129,7 @@ impl Client {
             config,
             session: RefCell::default(),
             session_changed: Signal::default(),
+            bound_to: Cell::default(),
             renew_now: Signal::default(),
             channels: RefCell::default(),
             bypasses: RefCell::default(),

@@ -1,7 +1,7 @@
 //! `fcntl` and `flock` locks. The shard's log holds them; the mount remembers only enough to write
 //! through inside them and to drop them at close.
 
-use std::{collections::BTreeMap, future::pending, rc::Rc};
+use std::{collections::BTreeMap, future::pending, pin::pin, rc::Rc};
 
 use baton_host::{Either, race};
 use baton_wire::{
@@ -11,6 +11,7 @@ use baton_wire::{
     timing::HOLD,
     token::AwaitReleases,
 };
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -50,6 +51,11 @@ impl HeldLocks {
     pub(crate) fn covers_any(&self, from: u64, to: u64) -> bool {
         let held = self.by_owner.iter().filter(|((family, _), _)| *family == LockFamily::Range);
         held.flat_map(|(_, held)| &held.ranges).any(|(start, end)| *start < to && *end >= from)
+    }
+
+    /// The owner is locking through this handle, so no other handle's release may unlock it.
+    fn move_to(&mut self, owner: Owner, handle: Handle) {
+        self.by_owner.entry(owner).and_modify(|held| held.handle = handle);
     }
 
     /// `grants_before` is their count when the request was sent. An unlock that another thread's
@@ -92,7 +98,17 @@ impl Client {
         wait: bool,
         interrupted: impl Future<Output = ()>,
     ) -> Result<()> {
-        let outcome = self.request_lock(handle, lock, wait, interrupted).await;
+        let file = self.0.files.borrow().file_of(handle).ok_or(Errno::BADF)?;
+        let mut interrupted = pin!(interrupted.fuse());
+        let outcome = loop {
+            let late_unlocks = file.late_unlocks.get();
+            let outcome = self.request_lock(handle, lock, wait, &mut interrupted).await;
+            // Another thread's `close` has left an unlock behind, which may undo this grant. The
+            // next request waits for it.
+            if outcome.is_err() || file.late_unlocks.get() == late_unlocks {
+                break outcome;
+            }
+        };
         if outcome != Err(Errno::AGAIN) || self.test_lock(handle, lock).await?.is_some() {
             return outcome;
         }
@@ -116,6 +132,8 @@ impl Client {
         }
         let open = self.handle(handle)?;
         self.await_releases(file).await?;
+        // A closed handle's release may be later still, and this one may have its owner number.
+        file.locks.borrow_mut().move_to((lock.family, lock.owner), handle);
         // Whoever gets the range next must find what was written before, even if we die.
         self.drain(file).await?;
         let session = self.session().await?;
@@ -168,6 +186,12 @@ impl Client {
             file.locks.borrow_mut().record(handle, &lock, grants);
         }
         outcome
+    }
+
+    /// Whether the handle's release will drop a lock.
+    pub fn has_locked_through(&self, handle: Handle) -> bool {
+        let file = self.0.files.borrow().file_of(handle);
+        file.is_some_and(|it| it.locks.borrow().by_owner.values().any(|held| held.handle == handle))
     }
 
     /// A lock that would stand in the way of this one.
@@ -252,21 +276,39 @@ impl Client {
         }
     }
 
-    /// Closing any descriptor of a file drops the process's range locks on it.
-    pub(crate) async fn unlock_at_close(&self, file: &Rc<File>, owner: u64) -> Result<()> {
-        self.unlock_all(file, (LockFamily::Range, owner)).await
+    /// Closing any descriptor of a file drops the process's range locks on it. The descriptor is
+    /// gone even if `close` fails, and the process may be, so then the unlock goes on without it.
+    pub(crate) async fn unlock_at_close(
+        &self,
+        file: &Rc<File>,
+        owner: u64,
+        saved: Result<()>,
+    ) -> Result<()> {
+        let (file, owner) = (file.clone(), (LockFamily::Range, owner));
+        let outcome = if saved.is_ok() { self.unlock_all(&file, owner).await } else { saved };
+        let held = move |locks: &HeldLocks| locks.by_owner.contains_key(&owner).then_some(owner);
+        if outcome.is_err() && held(&file.locks.borrow()).is_some() {
+            file.releasing.update(|releasing| releasing + 1);
+            file.late_unlocks.update(|late_unlocks| late_unlocks + 1);
+            self.spawn(|client| async move { client.finish_releasing(&file, held).await });
+        }
+        outcome
     }
 
     /// Open-file-description locks and `flock` locks end with the handle that took them.
     pub(crate) async fn unlock_at_release(&self, file: &Rc<File>, handle: Handle) {
-        let next = || {
-            let locks = file.locks.borrow();
+        let next = |locks: &HeldLocks| {
             locks.by_owner.iter().find(|(_, held)| held.handle == handle).map(|(owner, _)| *owner)
         };
-        if next().is_none() {
-            return;
+        if next(&file.locks.borrow()).is_some() {
+            file.releasing.update(|releasing| releasing + 1);
+            self.finish_releasing(file, next).await;
         }
-        file.releasing.update(|releasing| releasing + 1);
+    }
+
+    /// Unlocks each owner that `next` finds. The caller has counted this in `releasing`.
+    async fn finish_releasing(&self, file: &Rc<File>, next: impl Fn(&HeldLocks) -> Option<Owner>) {
+        let next = || next(&file.locks.borrow());
         // A failure has already waited, and the end of the session empties the list.
         while let Some(owner) = next() {
             let _ = self.unlock_all(file, owner).await;

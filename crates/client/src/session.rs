@@ -1,10 +1,10 @@
 //! Joining, renewing, acting on notices, and being fenced.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
 
 use baton_host::{Time, race};
 use baton_wire::{
-    Cast, Role, SessionId, ShardId,
+    Cast, Errno, Role, SessionId, ShardId,
     council::{Join, Joined, Leave, Nudge, Renew, Renewal, Usage},
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
@@ -104,14 +104,34 @@ impl Client {
 
     /// Waits for a usable session. A mount that wakes from a long pause waits here until it has
     /// learnt its fate, so calls that queued up meanwhile run in the new session and do not fail.
-    pub(crate) async fn session(&self) -> Result<SessionId> {
+    pub async fn session(&self) -> Result<SessionId> {
         let mut patience = Patience::new(self);
         loop {
+            if self.0.bound_to.get().is_some_and(|id| !self.session_is(id)) {
+                tracing::warn!("EIO: this node lost its lease during the call");
+                return Err(Errno::IO);
+            }
             if let Some(id) = self.usable_session() {
                 return Ok(id);
             }
             patience.wait(&self.0.session_changed, "the council").await?;
         }
+    }
+
+    /// Runs calls whose right to be made was checked in this session. If it ends first, they fail
+    /// rather than go on in the next: every request to a shard begins with [`Self::session`].
+    pub async fn only_in<T>(
+        &self,
+        id: SessionId,
+        mut calls: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
+        poll_fn(|context| {
+            let outer = self.0.bound_to.replace(Some(id));
+            let outcome = calls.as_mut().poll(context);
+            self.0.bound_to.set(outer);
+            outcome
+        })
+        .await
     }
 
     pub(crate) async fn keep_session(self) {
@@ -299,7 +319,8 @@ impl Client {
         for (_, channel) in self.0.channels.take() {
             channel.changed.notify();
         }
-        self.0.files.borrow_mut().fence(was_saved);
+        let robbed = self.0.files.borrow_mut().fence(was_saved);
+        robbed.into_iter().for_each(|ino| self.0.kernel.dropped_writes(ino));
         self.void_tokens(None);
         self.0.session_changed.notify();
         self.0.renew_now.notify();

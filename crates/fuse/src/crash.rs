@@ -31,13 +31,21 @@ pub fn salvage(
     now: Time,
 ) -> io::Result<Option<Handover>> {
     let Some((features, door)) = pages.heading() else { return Ok(None) };
-    let requests = queue::take_over(device, daemon)?;
+    let queue = queue::take_over(device, daemon)?;
+    let requests = Vec::from(queue.kept);
     let entries: Vec<_> = pages.entries().collect();
     let stake = |entry: &Entry| match *entry {
         Entry::Stake { ino, stake } => Some((ino, stake)),
         _ => None,
     };
-    let stakes: Map<Ino, Stake> = entries.iter().filter_map(stake).collect();
+    let mut stakes: Map<Ino, Stake> = entries.iter().filter_map(stake).collect();
+    for entry in &entries {
+        if let Entry::Handle { handle, ino, .. } = entry
+            && queue.lost_pages.contains(handle)
+        {
+            stakes.entry(*ino).or_insert(Stake::Writes);
+        }
+    }
     let has_lost_locks = stakes.values().any(|stake| *stake == Stake::Locks);
 
     let (mut files, mut handles) = (Map::<u64, OpenFile>::default(), Vec::new());

@@ -3,6 +3,7 @@
 mod attrs;
 mod births;
 mod create;
+mod fence;
 mod files;
 mod listing;
 mod locks;
@@ -45,6 +46,7 @@ pub struct Filesystem {
     listings: RefCell<Listings>,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
+    page_reads: locks::PageReads,
     pub births: births::Births,
 }
 
@@ -57,10 +59,20 @@ pub struct Handover {
 
 impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
-        let (files, listings, lock_waiters, births) = Default::default();
+        let (files, listings, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
-        Rc::new(Self { client, caches, activity, copiers, files, listings, lock_waiters, births })
+        Rc::new(Self {
+            client,
+            caches,
+            activity,
+            copiers,
+            files,
+            listings,
+            lock_waiters,
+            page_reads,
+            births,
+        })
     }
 
     pub fn host(&self) -> &Host {
@@ -125,7 +137,7 @@ impl Filesystem {
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. }) {
             self.caches.heard_from(&request);
         }
-        if let Err(error) = self.dispatch(&request, op).await {
+        if let Err(error) = self.within_fence(&request, op).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::IO {
                 // Whatever decided on it has just logged why.

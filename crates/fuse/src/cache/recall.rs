@@ -68,6 +68,11 @@ impl Kernel for Link {
         }
     }
 
+    /// Unlike a recall, this purges a closed file too. Its next `open` waits for that.
+    fn dropped_writes(&self, ino: Ino) {
+        self.caches().inspect(|caches| caches.start_purge(ino));
+    }
+
     /// The kernel's queue is first in, first out, so a request of our own marks its end.
     fn caught_up(&self) -> LocalBoxFuture<'static, ()> {
         match self.caches() {

@@ -18,7 +18,7 @@ use rustix::{
 };
 
 use crate::kernel::{
-    abi::RESENT,
+    abi::{RESENT, flag},
     connection::BUFFER_LEN,
     device::Device,
     request::{self, Op, Request},
@@ -29,30 +29,38 @@ const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
 const STUCK_AFTER: Duration = Duration::from_millis(1500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 
-/// Empties the kernel's queue, and gives the requests that the successor is to serve. It returns
-/// once the dead daemon has let go of its data directory and its port, which may take failing some.
-pub fn take_over(device: &Device, (pid, process): (u32, &OwnedFd)) -> io::Result<Vec<Bytes>> {
+#[derive(Default)]
+pub struct Queue {
+    /// The requests that the successor is to serve.
+    pub kept: VecDeque<Bytes>,
+    /// The handles through which a mapping's pages were being saved. The kernel will not try again.
+    pub lost_pages: Vec<u64>,
+}
+
+/// Empties the kernel's queue. It returns once the dead daemon has let go of its data directory and
+/// its port, which may take failing some requests.
+pub fn take_over(device: &Device, (pid, process): (u32, &OwnedFd)) -> io::Result<Queue> {
     device.resend()?;
-    let (mut kept, mut buffer, began) = (VecDeque::new(), vec![0; BUFFER_LEN], Instant::now());
+    let (mut queue, mut buffer, began) = (Queue::default(), vec![0; BUFFER_LEN], Instant::now());
     loop {
         let has_gone = poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1);
         while let Some(message) = read(device, &mut buffer)? {
             let Some((request, op)) = request::decode(&message) else { continue };
             let is_repeat = request.unique & RESENT != 0 && changes_something(&op);
             if is_repeat || (can_fail(&op) && request.is_from_process(pid)) {
-                fail(device, &request);
+                queue.fail(device, &request, &op);
             } else {
-                kept.push_back(message);
+                queue.kept.push_back(message);
             }
         }
         if has_gone {
-            return Ok(kept.into());
+            return Ok(queue);
         }
         if began.elapsed() > GIVE_UP_AFTER {
             return Err(io::Error::other("the dead daemon is stuck in the kernel"));
         }
         if began.elapsed() > STUCK_AFTER {
-            fail_oldest(device, &mut kept);
+            queue.fail_oldest(device);
         }
     }
 }
@@ -68,20 +76,27 @@ fn read(device: &Device, buffer: &mut [u8]) -> io::Result<Option<Bytes>> {
     }
 }
 
-fn fail_oldest(device: &Device, kept: &mut VecDeque<Bytes>) {
-    let oldest = kept.iter().enumerate().find_map(|(at, message)| {
-        let (request, op) = request::decode(message)?;
-        can_fail(&op).then_some((at, request))
-    });
-    if let Some((at, request)) = oldest {
-        kept.remove(at);
-        fail(device, &request);
+impl Queue {
+    fn fail_oldest(&mut self, device: &Device) {
+        let oldest = self.kept.iter().enumerate().find_map(|(at, message)| {
+            let (request, op) = request::decode(message)?;
+            can_fail(&op).then_some((at, request, op))
+        });
+        if let Some((at, request, op)) = oldest {
+            self.kept.remove(at);
+            self.fail(device, &request, &op);
+        }
     }
-}
 
-fn fail(device: &Device, request: &Request) {
-    tracing::warn!(pid = request.pid, ino = %request.ino, "EIO: the daemon crashed during this call");
-    device.fail(request.unique, Errno::IO);
+    fn fail(&mut self, device: &Device, request: &Request, op: &Op) {
+        if let Op::Write(io, _) = op
+            && io.io_flags & flag::WRITE_CACHE != 0
+        {
+            self.lost_pages.push(io.handle);
+        }
+        tracing::warn!(pid = request.pid, ino = %request.ino, "EIO: the daemon crashed during this call");
+        device.fail(request.unique, Errno::IO);
+    }
 }
 
 /// The others hold nothing up, and the successor needs them to keep its books.

@@ -16,11 +16,11 @@ use std::{
 };
 
 use rustix::{
-    fs::{Mode, OFlags},
+    fs::{CWD, Mode, OFlags},
     io::Errno as OsError,
     mount::{
-        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, UnmountFlags, fsconfig_create,
-        fsmount, fsopen,
+        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags,
+        fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
     },
     net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags},
     process::geteuid,
@@ -52,17 +52,51 @@ pub fn mount(path: &Path) -> io::Result<Device> {
 fn mount_directly(path: &Path) -> io::Result<OwnedFd> {
     let fd = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
         .map_err(|error| explain(error, "open", Path::new("/dev/fuse")))?;
+    // The last dead mount stays until the new one is there, so no call finds the bare directory.
+    abort(path)?;
+    for _ in 1..connections_at(path)?.len() {
+        detach(path)?;
+    }
+    if connection_at(path)?.is_some() && mount_beneath(&fd, path).is_ok() {
+        return detach(path).map(|()| fd);
+    }
     let options = CString::new(format!(
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
         fd.as_raw_fd()
     ))?;
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-    unmount(path)?;
     rustix::mount::mount("baton", path, TYPE, flags, options.as_c_str())
         .map_err(|error| explain(error, "mount at", path))?;
     Ok(fd)
 }
 
+/// Slips a mount under the topmost one. Linux can do that since 6.5.
+fn mount_beneath(device: &OwnedFd, path: &Path) -> Result<(), OsError> {
+    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    let fd = device.as_raw_fd().to_string();
+    let names = [("source", "baton"), ("subtype", "baton")];
+    let numbers = [("fd", &*fd), ("rootmode", "40000"), ("user_id", "0"), ("group_id", "0")];
+    for (key, value) in names.into_iter().chain(numbers) {
+        fsconfig_set_string(&context, key, value)?;
+    }
+    fsconfig_set_flag(&context, "default_permissions")?;
+    fsconfig_set_flag(&context, "allow_other")?;
+    fsconfig_create(&context)?;
+    let attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NODEV
+        | MountAttrFlags::MOUNT_ATTR_NOATIME;
+    let mount = fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    move_mount(mount, "", CWD, path, flags)
+}
+
+/// Aborts the topmost mount, and takes it out of the tree. Only root can.
+fn detach(path: &Path) -> io::Result<()> {
+    rustix::mount::unmount(path, UnmountFlags::FORCE | UnmountFlags::DETACH)
+        .map_err(|error| explain(error, "unmount", path))
+}
+
+/// The helper looks at the mount point first, and so cannot mount on a dead mount.
 fn mount_by_helper(path: &Path) -> io::Result<OwnedFd> {
     unmount(path)?;
     // Other users are let in only where /etc/fuse.conf allows it.
@@ -94,8 +128,7 @@ pub fn unmount(path: &Path) -> io::Result<()> {
     for _ in 0..STACKED_MAX {
         let Some(connection) = connection_at(&path)? else { break };
         if geteuid().is_root() {
-            rustix::mount::unmount(&path, UnmountFlags::FORCE | UnmountFlags::DETACH)
-                .map_err(|error| explain(error, "unmount", &path))?;
+            detach(&path)?;
         } else {
             abort_by_number(connection);
             run(Command::new(HELPER).args(["-uz", "--"]).arg(&path))?;
@@ -144,19 +177,29 @@ pub fn abort_by_number(connection: u32) {
 
 /// The number of the topmost mount at a resolved path, if that is one of ours.
 pub fn connection_at(path: &Path) -> io::Result<Option<u32>> {
-    Ok(find_connection(&fs::read("/proc/self/mountinfo")?, path))
+    Ok(connections_at(path)?.first().copied())
 }
 
-fn find_connection(table: &[u8], path: &Path) -> Option<u32> {
+/// The same for all of ours that lie on top of each other there, from the top down.
+fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
+    Ok(find_connections(&fs::read("/proc/self/mountinfo")?, path))
+}
+
+fn find_connections(table: &[u8], path: &Path) -> Vec<u32> {
     let escape = |&byte: &u8| match byte {
         b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
         _ => vec![byte],
     };
     let escaped: Vec<u8> = path.as_os_str().as_bytes().iter().flat_map(escape).collect();
-    let fields = table
+    table
         .rsplit(|&byte| byte == b'\n')
         .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
-        .find(|fields| fields.get(4) == Some(&&escaped[..]))?;
+        .filter(|fields| fields.get(4) == Some(&&escaped[..]))
+        .map_while(|fields| connection_in(&fields))
+        .collect()
+}
+
+fn connection_in(fields: &[&[u8]]) -> Option<u32> {
     let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
     let (_, minor) = str::from_utf8(fields[2]).ok()?.split_once(':')?;
     minor.parse().ok().filter(|_| *kind == TYPE.as_bytes())
@@ -186,8 +229,8 @@ mod tests {
             31 30 0:42 / /mnt/a\\040b rw - fuse.baton baton rw\n\
             32 1 0:43 / /mnt/c rw - fuse.baton baton rw\n\
             33 32 0:44 / /mnt/c rw - tmpfs none rw\n";
-        assert_eq!(find_connection(table, Path::new("/mnt/a b")), Some(42));
-        assert_eq!(find_connection(table, Path::new("/mnt/c")), None);
-        assert_eq!(find_connection(table, Path::new("/mnt")), None);
+        assert_eq!(find_connections(table, Path::new("/mnt/a b")), [42, 41]);
+        assert_eq!(find_connections(table, Path::new("/mnt/c")), [0; 0]);
+        assert_eq!(find_connections(table, Path::new("/mnt")), [0; 0]);
     }
 }

@@ -224,6 +224,6 @@ impl Filesystem {
     }
 }
 
-fn is_foreign(name: &[u8]) -> bool {
+pub(super) fn is_foreign(name: &[u8]) -> bool {
     name.starts_with(SYSTEM) && !ACLS.contains(&name) || name == SELINUX_LABEL
 }

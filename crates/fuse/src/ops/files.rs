@@ -143,7 +143,7 @@ impl Filesystem {
     }
 
     fn goes_direct(&self, attr: &Attr, flags: OpenFlags) -> bool {
-        if !flags.reads() || flags.has(libc::O_APPEND) {
+        if !flags.reads() || flags.has(libc::O_APPEND) || self.has_fenced_pages(attr.ino) {
             return true;
         }
         if !self.caches.features.map_direct_files || flags.has(FOR_EXEC) {
@@ -156,14 +156,16 @@ impl Filesystem {
 
     pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {
         // Only a read that goes past the page cache names a lock owner.
-        let parts = match args.io_flags & flag::READ_LOCK_OWNER {
-            0 => self.read_pages(request.ino, args).await?,
-            _ => self.client.read(Handle(args.handle), args.offset, args.size).await?,
+        let is_paged = args.io_flags & flag::READ_LOCK_OWNER == 0;
+        let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
+        let parts = match is_paged {
+            true => self.read_pages(request.ino, args).await?,
+            false => self.client.read(Handle(args.handle), args.offset, args.size).await?,
         };
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         self.activity.borrow_mut().bytes_read += len as u64;
         // Only a short read into the page cache must land before anything else happens here.
-        let may_lag = len == args.size as usize || args.io_flags & flag::READ_LOCK_OWNER != 0;
+        let may_lag = len == args.size as usize || !is_paged;
         if may_lag && len >= COPIED_APART {
             let unique = request.unique;
             self.copiers.run(move |device| device.reply_in_parts(unique, &parts)).await;
@@ -177,6 +179,7 @@ impl Filesystem {
         self.caches.with_inode(ino, Inode::read_pages);
         for _ in 0..READ_TRIES {
             let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
+            self.check_pages(ino)?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
             if len == u64::from(args.size)
                 || Box::pin(self.may_end_at(ino, args, args.offset + len)).await?
@@ -347,6 +350,10 @@ impl Filesystem {
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
         self.client.flush(Handle(args.handle), args.lock_owner).await?;
+        // Then the release is in the queue when `close` returns, where a rival's request finds it.
+        if self.client.has_locked_through(Handle(args.handle)) {
+            self.page_reads.await_earlier(args.handle, request).await;
+        }
         self.done(request)
     }
 

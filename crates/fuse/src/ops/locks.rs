@@ -1,6 +1,9 @@
 //! `fcntl` and `flock` locks, and the signals that end a wait for one.
 
+use std::{cell::RefCell, collections::BTreeSet};
+
 use baton_client::{Handle, Stake};
+use baton_host::Signal;
 use baton_wire::fs::LockMode;
 use futures::{FutureExt, channel::oneshot};
 
@@ -8,6 +11,37 @@ use super::{Filesystem, Result};
 use crate::kernel::{abi, convert, request::Request};
 
 pub(super) type Interrupt = oneshot::Sender<()>;
+
+/// The reads into the page cache that are under way. The kernel holds a handle's release back until
+/// its read-ahead has been answered, and with it the end of its locks.
+#[derive(Default)]
+pub(super) struct PageReads {
+    /// Each one's handle and unique number.
+    unanswered: RefCell<BTreeSet<(u64, u64)>>,
+    answered: Signal,
+}
+
+impl PageReads {
+    pub(super) fn begin(&self, handle: u64, request: &Request) -> impl Drop {
+        struct Reading<'a>(&'a PageReads, (u64, u64));
+        impl Drop for Reading<'_> {
+            fn drop(&mut self) {
+                self.0.unanswered.borrow_mut().remove(&self.1);
+                self.0.answered.notify();
+            }
+        }
+        self.unanswered.borrow_mut().insert((handle, request.unique));
+        Reading(self, (handle, request.unique))
+    }
+
+    /// Waits for the handle's reads that came before this request.
+    pub(super) async fn await_earlier(&self, handle: u64, request: &Request) {
+        let earlier = (handle, 0)..(handle, request.unique);
+        self.answered
+            .until(|| self.unanswered.borrow().range(earlier.clone()).next().is_none())
+            .await;
+    }
+}
 
 impl Filesystem {
     pub(super) async fn lock(&self, request: &Request, args: &abi::LockIn, wait: bool) -> Result {

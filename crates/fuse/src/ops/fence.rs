@@ -1,0 +1,181 @@
+//! The one check that stands between a request and a change to the tree.
+//!
+//! The shards refuse whatever a session sends after its lease has ended. But the mount then begins
+//! another, and its programs live on. So each change is checked here once a session is known to be
+//! good, and is then made in that session or not at all.
+
+use std::{pin::pin, rc::Rc};
+
+use baton_client::{Handle, Stake};
+use baton_wire::{Errno, Ino, SessionId};
+
+use super::{Filesystem, Result, attrs::is_foreign, files::OpenFlags};
+use crate::kernel::{
+    abi::{flag, set},
+    request::{Op, Request},
+};
+
+/// On whose behalf a request would change the tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Author {
+    /// The calling thread, with no handle.
+    Caller,
+    /// The calling thread, through this handle.
+    Handle(Handle),
+    /// Whoever has stored into a mapping of the file. The kernel picks any handle that maps it.
+    Mapping(Handle),
+}
+
+/// `None` if the request changes nothing. Every kind is named, so that a new one must be placed.
+fn author(op: &Op) -> Option<Author> {
+    match op {
+        Op::Write(io, _) if io.io_flags & flag::WRITE_CACHE != 0 => {
+            Some(Author::Mapping(Handle(io.handle)))
+        }
+        Op::Write(io, _) => Some(Author::Handle(Handle(io.handle))),
+        Op::Fallocate(args) => Some(Author::Handle(Handle(args.handle))),
+        Op::SetAttr(args) if args.valid & set::HANDLE != 0 => {
+            Some(Author::Handle(Handle(args.handle)))
+        }
+        // This is the last that we hear of the caller before it stores into a mapping.
+        Op::Open(args) => OpenFlags::new(args.flags, 0).writes().then_some(Author::Caller),
+        // Our own threads ask to be refused these, and must not wait for a session.
+        Op::SetXattr { name, .. } => (!is_foreign(name)).then_some(Author::Caller),
+        Op::SetAttr(_)
+        | Op::Symlink { .. }
+        | Op::Mknod(..)
+        | Op::Link(..)
+        | Op::Remove { .. }
+        | Op::Rename(..)
+        | Op::Create(..) => Some(Author::Caller),
+        // These save only writes that have passed here, and that end with their session.
+        Op::Fsync { .. } | Op::Flush(_) | Op::Release { .. } => None,
+        Op::Init { .. }
+        | Op::Lookup(_)
+        | Op::Forget(_)
+        | Op::GetAttr(_)
+        | Op::ReadLink
+        | Op::Read(_)
+        | Op::OpenDir
+        | Op::ReadDir { .. }
+        | Op::ReleaseDir { .. }
+        | Op::GetXattr { .. }
+        | Op::ListXattr { .. }
+        | Op::TestLock(_)
+        | Op::Lock { .. }
+        | Op::Interrupt { .. }
+        | Op::Statfs
+        | Op::Nothing
+        | Op::Refused(_) => None,
+    }
+}
+
+impl Filesystem {
+    /// Every request is served through this.
+    pub(super) async fn within_fence(self: &Rc<Self>, request: &Request, op: Op) -> Result {
+        let author = author(&op);
+        let serving = pin!(self.dispatch(request, op));
+        let Some(author) = author else { return serving.await };
+        let outcome = match self.admit(request, author).await {
+            Ok(session) => self.client.only_in(session, serving).await,
+            Err(error) => Err(error),
+        };
+        if let (Author::Mapping(_), Err(cause)) = (author, outcome) {
+            // The kernel takes the pages for clean now, and tells only the next `close` of the
+            // file, which may be anyone's.
+            self.client.lose_writes(request.ino, cause);
+            self.caches.raise_stake(request.ino, Stake::Writes);
+        }
+        outcome
+    }
+
+    /// Gives the session in which the change may be made.
+    async fn admit(&self, request: &Request, author: Author) -> Result<SessionId> {
+        let check = || match author {
+            Author::Caller => Ok(()),
+            Author::Handle(handle) => self.client.check(handle),
+            Author::Mapping(handle) => {
+                self.client.check(handle).and_then(|()| self.check_pages(request.ino))
+            }
+        };
+        // The first check only spares the wait. A mount that has been away learns its fate in it.
+        check()?;
+        let session = self.client.session().await?;
+        check().map(|()| session)
+    }
+
+    /// Pages belong to the file, not to a handle. A fenced one could read those that another has
+    /// filled, and store into those that another would save. So while it is open there are none.
+    pub(super) fn has_fenced_pages(&self, ino: Ino) -> bool {
+        let files = self.files.borrow();
+        let reads = |handle: &Handle| files.get(&handle.0).is_none_or(|file| file.flags().reads());
+        self.client.fenced_handles(ino).iter().any(reads)
+    }
+
+    pub(super) fn check_pages(&self, ino: Ino) -> Result {
+        if self.has_fenced_pages(ino) {
+            tracing::warn!(%ino, "EIO: a program that lost its lease still has the file's pages");
+            return Err(Errno::IO);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::IntoBytes;
+
+    use super::*;
+    use crate::kernel::{
+        abi::{self, opcode::*},
+        request::decode,
+    };
+
+    /// A request whose every word of arguments has this value.
+    fn op(opcode: u32, byte: u8) -> Op {
+        let header = abi::InHeader { opcode, ..Default::default() };
+        let body = [[byte, 0, 0, 0].repeat(40), b"name\0".repeat(4)].concat();
+        let names = match opcode {
+            LOOKUP | SYMLINK | UNLINK | RMDIR | REMOVEXATTR => 0,
+            MKDIR | LINK | RENAME | GETXATTR => 8,
+            MKNOD | RENAME2 | CREATE | SETXATTR => 16,
+            _ => 160,
+        };
+        decode(&[header.as_bytes(), &body[..names], &body[160..]].concat()).unwrap().1
+    }
+
+    #[test]
+    fn every_operation_that_is_served_is_fenced_or_known_to_change_nothing() {
+        let changes = [
+            SETATTR,
+            SYMLINK,
+            MKNOD,
+            MKDIR,
+            UNLINK,
+            RMDIR,
+            RENAME,
+            RENAME2,
+            LINK,
+            OPEN,
+            CREATE,
+            WRITE,
+            FALLOCATE,
+            SETXATTR,
+            REMOVEXATTR,
+        ];
+        for opcode in 0..=u32::from(u16::MAX) {
+            // As an open's flags, 2 is `O_RDWR`.
+            let op = op(opcode, 2);
+            assert!(!matches!(op, Op::Refused(error) if error != Errno::NOSYS), "{opcode}: {op:?}");
+            assert_eq!(author(&op).is_some(), changes.contains(&opcode), "{opcode}: {op:?}");
+        }
+    }
+
+    #[test]
+    fn a_change_through_a_handle_names_it() {
+        assert!(matches!(author(&op(SETATTR, set::HANDLE as u8)), Some(Author::Handle(_))));
+        assert!(matches!(author(&op(WRITE, 2)), Some(Author::Handle(_))));
+        assert!(matches!(author(&op(WRITE, flag::WRITE_CACHE as u8)), Some(Author::Mapping(_))));
+        assert_eq!(author(&op(OPEN, libc::O_RDONLY as u8)), None);
+    }
+}

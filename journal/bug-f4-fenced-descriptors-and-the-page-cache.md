@@ -1,0 +1,17 @@
+# A fenced descriptor still read and wrote through the page cache
+
+**How it showed.** After a node had lost its lease, a second program there used the file. The old holder's store into its mapping
+then replaced the successor's synced data, or was served as the file's content. A reader that had lost its shared lock got half of
+each version.
+
+**Cause.** Handles were fenced, but pages belong to the inode. The kernel fills and saves them through any handle, and asks nobody
+before it serves one.
+
+**Fix.** While a file has a fenced handle that can read, it has no pages on that node. The fence purges them; reads into the page
+cache and write-backs fail through every handle; and new handles go past the cache.
+
+**Tests.** `fencing`: `a_fenced_mappings_stores_are_neither_saved_nor_served_through_another_descriptor`,
+`a_reader_that_has_lost_its_lock_cannot_read_on_from_anothers_pages`.
+
+**Cost.** Until the fenced handle is closed, every mapping of that file on that node raises `SIGBUS`, the file cannot be run there,
+and older descriptors that read through the cache give `EIO`.
