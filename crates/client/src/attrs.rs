@@ -93,7 +93,7 @@ impl Client {
                 file.write_floor.update(|floor| floor.max(view.write_floor));
                 let buffer = file.buffer.borrow().as_ref().map(|buffer| buffer.token.number);
                 if buffer.is_some_and(|token| token < view.write_floor) {
-                    self.give_back(&file);
+                    self.give_back_now(&file);
                 }
             }
         }

@@ -28,6 +28,10 @@ pub(crate) struct Buffer {
     pub(crate) sealed: VecDeque<Rc<Batch>>,
     /// How many batches have been committed.
     pub(crate) committed: u64,
+    /// How many [`Hold`](crate::Hold)s keep the token here.
+    pub(crate) holds: usize,
+    /// The token is to go back as soon as there are none.
+    pub(crate) is_wanted_back: bool,
     /// The token is on its way back, so nothing more may be buffered under it.
     pub(crate) returning: bool,
     /// A task is committing the sealed batches.
@@ -60,8 +64,19 @@ pub(crate) struct Unsaved {
 
 impl Buffer {
     pub(crate) fn new(session: SessionId, token: WriteToken, size: u64) -> Self {
-        let (open, sealed, committed, returning, committing, is_from_birth) = Default::default();
-        Self { session, token, size, open, sealed, committed, returning, committing, is_from_birth }
+        Self {
+            session,
+            token,
+            size,
+            open: None,
+            sealed: VecDeque::new(),
+            committed: 0,
+            holds: 0,
+            is_wanted_back: false,
+            returning: false,
+            committing: false,
+            is_from_birth: false,
+        }
     }
 
     /// Whether the open batch can take this many more bytes and still fit one chunk.

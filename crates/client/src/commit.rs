@@ -67,9 +67,16 @@ impl Client {
     /// Starts committing what is buffered, and returning the write token with the last of it.
     pub(crate) fn give_back(&self, file: &Rc<File>) {
         if let Some(buffer) = file.buffer.borrow_mut().as_mut() {
-            buffer.returning = true;
+            buffer.is_wanted_back = true;
+            buffer.returning |= buffer.holds == 0;
         }
         self.seal(file);
+    }
+
+    /// The same, whatever holds there are, because nothing more can be buffered safely.
+    pub(crate) fn give_back_now(&self, file: &Rc<File>) {
+        file.buffer.borrow_mut().iter_mut().for_each(|buffer| buffer.returning = true);
+        self.give_back(file);
     }
 
     /// The last writer has gone. If all of a new file is saved, the token lingers: returning it is a

@@ -22,6 +22,7 @@ mod doubt;
 mod files;
 mod handoff;
 mod handover;
+mod hold;
 mod kernel;
 mod line;
 mod listing;
@@ -51,6 +52,7 @@ use baton_wire::{
 pub use create::Reservation;
 pub use files::{Access, Handle};
 pub use handover::{Handover, OpenHandle, Stake};
+pub use hold::Hold;
 pub use kernel::{Kernel, NoKernel};
 pub use listing::Listing;
 pub use names::Expected;

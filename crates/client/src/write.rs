@@ -91,7 +91,7 @@ impl Client {
         match answer.as_ref().ok().and_then(|answer| attr_of(answer, file.ino).ok()) {
             Some(attr) => file.buffer.borrow_mut().iter_mut().for_each(|b| b.size = attr.size),
             // We no longer know the size. Getting the token anew will tell us.
-            None => self.give_back(file),
+            None => self.give_back_now(file),
         }
         answer
     }

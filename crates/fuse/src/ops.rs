@@ -17,7 +17,7 @@ pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, activity::Activity};
-pub use files::OpenFile;
+pub use files::{OpenFile, OpenFlags};
 pub use listing::Listings;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};

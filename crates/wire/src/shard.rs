@@ -135,6 +135,8 @@ pub enum Change {
     SetXattr { ino: Ino, name: Bytes, value: Option<Bytes>, mode: XattrMode },
     /// Gives [`Detail::Acquired`], after recalling all other sessions' tokens for the file.
     Acquire { ino: Ino },
+    /// The same, but it is granted even if the file has rival writers.
+    Demand { ino: Ino },
     /// Gives write tokens back. Numbers that are not the current ones are ignored.
     Release { tokens: Vec<WriteToken> },
     /// Lays extents over the file, in order, and grows it to cover them.

@@ -26,6 +26,7 @@ use crate::kernel::{convert, device::Device, pool::Pool};
 
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
+const PEEK: &str = ".peek";
 const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub struct Door {
@@ -115,11 +116,25 @@ impl Door {
     /// Has the kernel fetch the file's attributes, and gives what it believes afterwards. It waits
     /// for the file's reads if the size changes.
     pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
+        self.look_up(ino, "")
+    }
+
+    /// Gives what the kernel believes, and never waits: we make it discard our reply.
+    pub fn peek(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
+        self.look_up(ino, PEEK)
+    }
+
+    pub fn is_peek(name: &Name) -> bool {
+        name.0.ends_with(PEEK.as_bytes())
+    }
+
+    fn look_up(&self, ino: Ino, how: &'static str) -> impl Future<Output = Option<Seen>> + 'static {
         let (path, way) = (self.path.clone(), self.way.clone());
         let seen = self.threads.run(move |_| {
             let (door, thread) = (reach(&way, &path)?, this_thread());
             // Lookups of one name would wait for each other, so each thread has its own.
-            let file = rustix::fs::openat(door, format!("{ino}.{thread}"), HANDLE, Mode::empty());
+            let file =
+                rustix::fs::openat(door, format!("{ino}.{thread}{how}"), HANDLE, Mode::empty());
             Seen::of(file.ok()?)
         });
         async move { seen.await? }

@@ -39,10 +39,11 @@ impl Handover {
         }
         for entry in entries {
             if let Entry::Handle { ino, file, .. } = entry
-                && let Some(inode) = inodes.get_mut(ino).filter(|_| file.flags().reads())
+                && let Some(inode) = inodes.get_mut(ino)
             {
-                inode.readers += 1;
-                inode.is_paged = true;
+                inode.handles += 1;
+                inode.readers += u32::from(file.flags().reads());
+                inode.is_paged |= file.flags().reads();
             }
         }
         let (victims, retries) = Default::default();

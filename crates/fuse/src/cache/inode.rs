@@ -68,6 +68,14 @@ pub struct Late {
     sizes: (u64, u64),
     /// Where a write began. From there on the writer drops pages before it raises the size.
     drops_from: u64,
+    /// Until the caller has dropped every page, the kernel takes no other size.
+    is_truncation: bool,
+}
+
+impl Late {
+    pub fn thread(self) -> u32 {
+        self.thread
+    }
 }
 
 /// A handover passes on what describes the kernel, and skips what describes this process.
@@ -96,6 +104,8 @@ pub struct Inode {
     /// When it was last given one without a token. Attributes get no lifetime until it has gone.
     #[serde(skip)]
     pub uncovered_acl: Option<Time>,
+    /// Open handles. Even one that cannot read can start read-ahead, and so lock pages.
+    pub handles: u32,
     /// Open handles that can read or map the file. With none, no page can be reached.
     pub readers: u32,
     #[serde(skip)]
@@ -120,6 +130,9 @@ pub struct Inode {
     /// The thread whose write was answered last, and the size that it gives the file on waking.
     landing: Option<(u32, u64)>,
     late: Option<Late>,
+    /// The caller behind whom a thread of ours has queued for the file's lock.
+    #[serde(skip)]
+    pub followed: Option<Late>,
     /// Knocks that have not returned, and the lowest size told since there were none.
     #[serde(skip)]
     knocks: u32,
@@ -163,6 +176,7 @@ impl Inode {
             has_acl: false,
             has_new_permissions: false,
             uncovered_acl: None,
+            handles: 0,
             readers: 0,
             watch_slot: None,
             purging: 0,
@@ -175,6 +189,7 @@ impl Inode {
             resizes: 0,
             landing: None,
             late: None,
+            followed: None,
             knocks: 0,
             knocked_down_to: None,
             is_paged: false,
@@ -239,7 +254,7 @@ impl Inode {
     /// The file must be closed, so that no page is locked by a request that we have yet to answer.
     /// The kernel must surely have its size, or it would take the end of the pages for the file's.
     pub fn takes_pages_of(&self, attr: &Attr) -> bool {
-        let is_still = self.readers == 0 && self.purging == 0 && self.knocks == 0 && !self.settling;
+        let is_still = self.handles == 0 && self.purging == 0 && self.knocks == 0 && !self.settling;
         let is_current = self.newest == Content::of(attr) && !self.has_pages_older_than(attr);
         is_still && is_current && (self.floor, self.ceiling) == (attr.size, attr.size)
     }
@@ -344,7 +359,8 @@ impl Inode {
         self.ceiling = self.ceiling.max(end);
         self.ends.raised(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
-        self.late = Some(Late { thread, answered: now, sizes: (u64::MAX, end), drops_from: start });
+        let (sizes, drops_from) = ((u64::MAX, end), start);
+        self.late = Some(Late { thread, answered: now, sizes, drops_from, is_truncation: false });
     }
 
     /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
@@ -352,8 +368,23 @@ impl Inode {
         let size = attr.size;
         self.ends = Ends::at(size);
         self.has_new_permissions = Permissions::of(attr) != Permissions::of(&self.told);
-        self.late = Some(Late { thread, answered: now, sizes: (size, size), drops_from: u64::MAX });
+        let (sizes, drops_from) = ((size, size), u64::MAX);
+        self.late = Some(Late { thread, answered: now, sizes, drops_from, is_truncation: false });
         self.outgrow_knocks(size);
+    }
+
+    /// That change is a truncation.
+    pub fn answered_truncation(&mut self) {
+        self.late.iter_mut().for_each(|late| late.is_truncation = true);
+    }
+
+    pub fn late(&self) -> Option<Late> {
+        self.late
+    }
+
+    /// The thread of a truncation that has been answered with a size beyond `end`.
+    pub fn truncator_beyond(&self, end: u64) -> Option<u32> {
+        self.late.filter(|late| late.is_truncation && late.sizes.1 > end).map(Late::thread)
     }
 
     /// If our own change could not wait for a knock, the next must not take its bytes away again.

@@ -4,6 +4,10 @@
 //! gone, because the kernel's own invalidation lets a second reader through while it runs. And a
 //! read that ends early is answered only once the kernel's size is no larger, because the kernel
 //! pads the page with zeros and would take them for data.
+//!
+//! Such a read has its pages locked, so it must never wait for anything that may be waiting for a
+//! page. Storing a size takes no page's lock, and nor does a peek at it. The calls that do wait for
+//! pages are not waited for: see [`Caches::shrink`].
 
 use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
@@ -13,12 +17,14 @@ use bytes::Bytes;
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
 use super::{Caches, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late};
-use crate::kernel::caller;
+use crate::{kernel::caller, ops::OpenFlags};
 
 /// A closed file up to this size is purged on the spot, in under a millisecond.
 const INLINE_PURGE_MAX: u64 = 4 << 20;
-/// How long a knock may take before another is tried beside it. This doubles each time.
+/// How long a knock may take before we peek at what it has done. This doubles each time.
 const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
+/// A thread that has spent this many clock ticks outside the kernel has left its call.
+const TICKS_OUTSIDE: u64 = 2;
 
 /// How often padding is dropped before a write is answered. Only a mapping keeps bringing it back.
 const PADDING_TRIES: usize = 64;
@@ -111,16 +117,25 @@ impl Caches {
         // Any size will do that is no larger: a larger one may be waiting for this very read.
         let mut pushing = pin!(self.push_size(ino, 0, Writer::Awaited));
         let began = self.host.now();
+        let has_had_time = || self.host.now() - began > WAKE_MARGIN;
+        let is_held_up = |thread| caller::is_held_up(thread).unwrap_or_else(has_had_time);
         let is_pushed = loop {
             if let Ok(is_pushed) = self.host.timeout(KNOCK_PATIENCE, &mut pushing).await {
                 break is_pushed;
             }
+            if !is(&|inode| inode.may_reach_past(end)) {
+                return Ok(true);
+            }
+            // This node's truncation holds the write token, so the file is seldom shorter than that
+            // left it. If it is, no size can land before the truncation has had these pages.
+            let truncator = self.with_inode(ino, |inode| inode.truncator_beyond(end)).flatten();
+            if truncator.is_some_and(is_held_up) {
+                tracing::warn!(%ino, "a read fails: two nodes are truncating the file at once");
+                return Err(Errno::IO);
+            }
             // A writer that is waiting for this read will drop its pages before it raises the size.
             let writer = || self.with_inode(ino, |inode| inode.writer_of(&pages)).flatten();
-            let has_had_time = || self.host.now() - began > WAKE_MARGIN;
-            if let Some(thread) = writer()
-                && caller::is_held_up(thread).unwrap_or_else(has_had_time)
-            {
+            if let Some(thread) = writer().filter(|thread| is_held_up(*thread)) {
                 if pages.end - pages.start > rustix::param::page_size() as u64 {
                     // It may drop only some. This is read-ahead, so each page is asked for again.
                     return Err(Errno::AGAIN);
@@ -138,42 +153,89 @@ impl Caches {
 
     /// Knocks until the kernel shows the size that it should have.
     ///
-    /// A knock that changes the size then waits for the file's reads, one of which may be waiting
-    /// for us. A second knock changes nothing, and so returns.
+    /// A knock that has set the size then waits for the file's reads, one of which may be waiting
+    /// for us. So may any further knock. A peek does not.
     async fn push_size(self: &Rc<Self>, ino: Ino, size: u64, writer: Writer) -> bool {
         let give_up = self.host.now() + PATIENCE;
-        let (mut knocks, mut patience, mut voided) =
-            (FuturesUnordered::new(), KNOCK_PATIENCE, None);
+        let (mut looks, mut patience, mut voided) = (FuturesUnordered::new(), KNOCK_PATIENCE, None);
+        let mut is_stuck = false;
         while self.host.now() < give_up {
             self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
             let Some(check) = unsure.flatten() else { return true };
+            let awaited = self.with_inode(ino, |inode| inode.awaited(size)).flatten();
+            if let Some(late) = awaited.filter(|_| writer == Writer::Awaited) {
+                if self.outwait(ino, late).await {
+                    continue;
+                }
+                break;
+            }
             if voided.replace(check.resizes) != Some(check.resizes) {
                 // No reply with an earlier size can land after this.
                 self.device.drop_attr(ino.into());
             }
-            let awaited = self.with_inode(ino, |inode| inode.awaited(size)).flatten();
-            knocks.push(async move {
-                let seen = self.knock(ino).await?;
-                match awaited.filter(|_| writer == Writer::Awaited) {
-                    Some(late) => self.outwait(ino, seen, late).await.map(|()| false),
-                    None => self.with_inode(ino, |inode| inode.confirm_size(check, seen.size)),
-                }
+            looks.push(async move {
+                let seen =
+                    if is_stuck { self.door.peek(ino).await } else { self.knock(ino).await }?;
+                self.with_inode(ino, |inode| inode.confirm_size(check, seen.size))
             });
-            match race(knocks.next(), self.host.sleep(patience)).await {
+            is_stuck = match race(looks.next(), self.host.sleep(patience)).await {
                 Either::Left(Some(Some(true))) if writer == Writer::HeldUp => return true,
-                Either::Left(Some(Some(_))) => {}
+                Either::Left(Some(Some(_))) => false,
                 Either::Left(_) => break,
-                Either::Right(()) => patience *= 2,
-            }
+                Either::Right(()) => {
+                    patience *= 2;
+                    true
+                }
+            };
         }
         false
     }
 
-    /// Waits until the caller of a change has woken.
-    async fn outwait(&self, ino: Ino, seen: Seen, late: Late) -> Option<()> {
-        let _ = self.host.timeout(STEP_LIMIT, self.door.pass_lock(seen)).await;
-        self.with_inode(ino, |inode| inode.landed(late))
+    /// Ends when the caller of the change that has just been answered has acted on the reply.
+    pub fn await_caller(self: &Rc<Self>, ino: Ino) -> impl Future<Output = ()> + 'static {
+        let (caches, late) = (self.clone(), self.with_inode(ino, |inode| inode.late()).flatten());
+        async move {
+            if let Some(late) = late {
+                caches.outwait(ino, late).await;
+            }
+        }
+    }
+
+    /// Waits until the caller of a change has woken and let go of the file. False if it has not
+    /// within our patience, or we cannot find out.
+    async fn outwait(self: &Rc<Self>, ino: Ino, late: Late) -> bool {
+        let is = |test: &dyn Fn(&Inode) -> bool| self.with_inode(ino, |i| test(i)) == Some(true);
+        let is_late = || is(&|inode| inode.late() == Some(late));
+        if self.with_inode(ino, |inode| inode.followed.replace(late) != Some(late)) == Some(true) {
+            self.host.spawn(self.clone().follow(ino, late));
+        }
+        let (began, mut first_seen) = (self.host.now(), None);
+        while is_late() {
+            if !is(&|inode| inode.followed == Some(late)) || self.host.now() - began > PATIENCE {
+                return false;
+            }
+            let _ = self.host.timeout(KNOCK_PATIENCE, self.progress.wait()).await;
+            // The lock may have passed to a call that is waiting for us. But a caller that is
+            // still waiting for a CPU has done nothing yet, however long ago it was answered.
+            if self.host.now() - began > STEP_LIMIT
+                && let Some((is_runnable, ticks)) = caller::progress(late.thread())
+                && (!is_runnable || ticks >= *first_seen.get_or_insert(ticks) + TICKS_OUTSIDE)
+            {
+                self.with_inode(ino, |inode| inode.landed(late));
+            }
+        }
+        true
+    }
+
+    /// Whoever gets the file's lock after a caller knows that it has finished.
+    async fn follow(self: Rc<Self>, ino: Ino, late: Late) {
+        let passed = async { self.door.pass_lock(self.door.peek(ino).await?).await }.await;
+        self.with_inode(ino, |inode| {
+            passed.inspect(|()| inode.landed(late));
+            inode.followed.take_if(|followed| *followed == late);
+        });
+        self.progress.notify();
     }
 
     /// The knock is counted until it returns, whether or not anyone still waits for it.
@@ -251,10 +313,10 @@ impl Caches {
         }
     }
 
-    /// With no reader, no page is locked by a request, so this cannot wait for us.
+    /// With no handle, no page is locked by a request, so this cannot wait for us.
     fn purge_if_closed(&self, ino: Ino, wanted: impl FnOnce(&Inode) -> bool) {
         self.with_inode(ino, |inode| {
-            let is_quick = inode.readers == 0 && inode.largest_size() <= INLINE_PURGE_MAX;
+            let is_quick = inode.handles == 0 && inode.largest_size() <= INLINE_PURGE_MAX;
             if is_quick && wanted(inode) && inode.take_pages() {
                 self.device.drop_pages(ino, 0, 0);
             }
@@ -273,18 +335,23 @@ impl Caches {
         is_wanted == Some(true) && self.device.store_pages(attr.ino, offset, parts)
     }
 
-    /// Counts a handle that can reach the file's pages. Settle the attributes before using it.
-    pub fn add_reader(&self, attr: &Attr) {
+    /// Counts a handle. Settle the attributes before using it.
+    pub fn add_handle(&self, attr: &Attr, flags: OpenFlags) {
         self.purge_if_closed(attr.ino, |inode| inode.has_pages_older_than(attr));
         self.with_inode(attr.ino, |inode| {
-            inode.readers += 1;
-            inode.watch_slot = inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
+            inode.handles += 1;
+            if flags.reads() {
+                inode.readers += 1;
+                inode.watch_slot =
+                    inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
+            }
         });
     }
 
-    pub fn remove_reader(&self, ino: Ino) {
+    pub fn remove_handle(&self, ino: Ino, flags: OpenFlags) {
         self.with_inode(ino, |inode| {
-            inode.readers = inode.readers.saturating_sub(1);
+            inode.handles = inode.handles.saturating_sub(1);
+            inode.readers = inode.readers.saturating_sub(flags.reads().into());
             inode.is_paged &= inode.readers > 0;
             if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0) {
                 self.watch.borrow_mut().remove(slot);

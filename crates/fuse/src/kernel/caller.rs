@@ -41,6 +41,15 @@ pub fn is_held_up(thread: u32) -> Option<bool> {
     Some(read(thread, "stat")?.rsplit_once(") ")?.1.starts_with('D'))
 }
 
+/// Whether the thread has a CPU or is waiting for one, and how many clock ticks it has spent
+/// outside the kernel. `None` if we cannot see it.
+pub fn progress(thread: u32) -> Option<(bool, u64)> {
+    const USER_TIME_FIELD: usize = 11;
+    let status = read(thread, "stat")?;
+    let fields = status.rsplit_once(") ")?.1;
+    Some((fields.starts_with('R'), fields.split(' ').nth(USER_TIME_FIELD)?.parse().ok()?))
+}
+
 pub(super) fn is_within(thread: u32, function: &str) -> bool {
     read(thread, "stack").is_some_and(|stack| stack.contains(function))
 }

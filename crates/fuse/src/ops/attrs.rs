@@ -7,11 +7,12 @@ use baton_wire::{
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Need, Tick},
+    cache::{Inode, Need, Tick},
     kernel::{abi, caller, convert, request::Request},
 };
 
@@ -101,6 +102,13 @@ impl Filesystem {
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
         let (set, since) = (convert::set_attr(args), self.caches.now());
         let ends = self.lock_ends(request.ino);
+        // Until its caller has finished, the kernel takes no other size and waits for every page. A
+        // read that found the file shorter still could then be neither answered nor kept waiting.
+        let is_paged = self.caches.with_inode(request.ino, |inode| inode.is_paged) == Some(true);
+        let hold = match set.size.is_some() && is_paged {
+            true => Some(self.client.hold(request.ino).await?),
+            false => None,
+        };
         let attr = match set.size {
             Some(_) => {
                 let ino = self.own_file(request)?;
@@ -112,6 +120,12 @@ impl Filesystem {
             }
         };
         self.answering_with(request, &attr);
+        if set.size.is_some() {
+            self.caches.with_inode(attr.ino, Inode::answered_truncation);
+        }
+        if let Some(hold) = hold {
+            self.host().spawn(self.caches.await_caller(attr.ino).map(|()| drop(hold)));
+        }
         // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
@@ -133,9 +147,15 @@ impl Filesystem {
             }
         });
         let attr = self.client.set_attr(ino, set).await?;
+        let cut = || {
+            let now = self.caches.tick();
+            self.caches.with_inode(ino, |inode| inode.cut(&attr, now));
+        };
+        // The knock that we wait for may be waiting for a read, which must not hold out for a
+        // smaller size than this.
+        cut();
         self.caches.may_grow(ino, attr.size).await;
-        let now = self.caches.tick();
-        self.caches.with_inode(ino, |inode| inode.cut(&attr, now));
+        cut();
         Ok(attr)
     }
 

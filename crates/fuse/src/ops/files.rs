@@ -134,9 +134,7 @@ impl Filesystem {
         let file = OpenFile { flags, direct, has_written: false };
         self.files.borrow_mut().insert(handle.0, file);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
-        if flags.reads() {
-            self.caches.add_reader(attr);
-        }
+        self.caches.add_handle(attr, flags);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
         abi::OpenOut { handle: handle.0, flags, padding: 0 }
@@ -343,6 +341,8 @@ impl Filesystem {
     }
 
     pub(super) async fn fsync(&self, request: &Request, handle: u64) -> Result {
+        // The caller has the file's lock.
+        self.caches.with_inode(request.ino, Inode::locked_again);
         self.client.sync(Handle(handle)).await?;
         self.done(request)
     }
@@ -365,9 +365,7 @@ impl Filesystem {
     async fn close(&self, ino: Ino, handle: u64) {
         if let Some(file) = self.files.borrow_mut().remove(&handle) {
             self.caches.enter_handle(handle, ino, file, false);
-            if file.flags.reads() {
-                self.caches.remove_reader(ino);
-            }
+            self.caches.remove_handle(ino, file.flags);
         }
         self.client.release(Handle(handle)).await;
     }

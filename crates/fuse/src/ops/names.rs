@@ -78,6 +78,9 @@ impl Filesystem {
                 let attr = attr
                     .filter(|attr| attr.kind != Kind::Dir && attr.version > 0)
                     .ok_or(Errno::NOENT)?;
+                if Door::is_peek(&name) {
+                    self.caches.device.drop_attr(attr.ino.into());
+                }
                 self.caches.looked_up(attr.ino.into(), &attr);
                 let attr = convert::attr(&self.caches.as_counted(&attr));
                 self.answer(

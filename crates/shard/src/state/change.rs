@@ -161,7 +161,7 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         Change::SetXattr { ino, name, value, mode } => {
             attributes::set_xattr(draft, *ino, name, value.as_ref(), *mode)
         }
-        Change::Acquire { ino } => content::acquire(draft, session, *ino),
+        Change::Acquire { ino } | Change::Demand { ino } => content::acquire(draft, session, *ino),
         Change::Release { tokens } => {
             tokens.iter().for_each(|token| content::release(draft, session, *token));
             Ok(Detail::Done)

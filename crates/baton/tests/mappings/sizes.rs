@@ -1,0 +1,114 @@
+//! Reads that hold pages locked while the file's size changes.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    num::NonZero,
+    os::unix::fs::FileExt,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::{
+    fs::Advice,
+    thread::{CpuSet, sched_getcpu, sched_setaffinity},
+};
+
+use crate::{
+    PATIENT,
+    common::{Cluster, within},
+    finishes, sent, writer,
+};
+
+#[test]
+fn read_ahead_through_a_handle_that_cannot_read_does_not_hang_the_mount() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    finishes(move || {
+        for name in (0..10).map(|number| number.to_string()) {
+            fs::write(there.join(&name), vec![1; 4 << 20]).unwrap();
+            let file = writer(&here.join(&name));
+            rustix::fs::fadvise(&file, 0, NonZero::new(2 << 20), Advice::WillNeed).unwrap();
+            file.write_all_at(b"x", 3 << 20).unwrap();
+        }
+    });
+}
+
+/// One node reads a file through its page cache and changes it, while another truncates it.
+fn resize_under_readers(change: fn(&File, u64)) {
+    const LASTS: Duration = Duration::from_secs(8);
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, [1; 60_000]).unwrap();
+    let (reader, near, far) = (File::open(&here).unwrap(), writer(&here), writer(&there));
+    let read = |_| assert!(reader.read_at(&mut [0; 1 << 16], 0).unwrap() <= 60_000);
+    read(0);
+    let calls: [&(dyn Fn(u64) + Sync); 4] =
+        [&read, &read, &|size| change(&near, size), &|size| far.set_len(16_001 - size).unwrap()];
+    let end = Instant::now() + LASTS;
+    thread::scope(|scope| {
+        for call in calls {
+            let rounds = (0..).take_while(move |_| Instant::now() < end);
+            scope.spawn(move || rounds.for_each(|round: u64| call(1 + round * 7919 % 16_000)));
+        }
+    });
+    // The kernel may hide the error, by reading again, but not before our patience has run out.
+    assert!(!cluster.log(0).contains("cannot set the kernel's size"));
+}
+
+#[test]
+fn a_file_that_is_read_and_written_while_another_node_truncates_it_does_not_stall() {
+    resize_under_readers(|file, size| {
+        file.write_all_at(&vec![2; size as usize], 0).unwrap();
+        file.sync_data().unwrap();
+    });
+}
+
+#[test]
+fn a_file_that_is_read_while_two_nodes_truncate_it_does_not_stall() {
+    resize_under_readers(|file, size| file.set_len(size).unwrap());
+}
+
+#[test]
+fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
+    const STARVED_FOR: Duration = Duration::from_secs(3);
+    let cluster = Cluster::up();
+    let mut cpu = CpuSet::new();
+    cpu.set(sched_getcpu());
+    for round in 0..4 {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, [1; 9000]).unwrap();
+        let reader = File::open(&here).unwrap();
+        let mut appender = File::options().append(true).open(&here).unwrap();
+        let (is_done, fed_at) = (AtomicBool::new(false), Instant::now() + STARVED_FOR);
+        thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    sched_setaffinity(None, &cpu).unwrap();
+                    while !is_done.load(SeqCst) && Instant::now() < fed_at {
+                        std::hint::spin_loop();
+                    }
+                });
+            }
+            scope.spawn(|| {
+                sched_setaffinity(None, &cpu).unwrap();
+                // SAFETY: it changes only this thread's scheduling.
+                unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+                // It uses up its share first, as a renderer does.
+                (0..500_000).for_each(|step| _ = std::hint::black_box(step));
+                appender.write_all(&[2; 100]).unwrap();
+                is_done.store(true, SeqCst);
+            });
+            scope.spawn(|| {
+                within(PATIENT, || (fs::metadata(&there).unwrap().len() > 9000).then_some(()));
+                writer(&there).set_len(100).unwrap();
+            });
+            let look = || assert!(!sent(&reader, 0, 1 << 14).unwrap().contains(&0));
+            while !is_done.load(SeqCst) && Instant::now() < fed_at + PATIENT {
+                look();
+            }
+            look();
+        });
+    }
+}

@@ -1,0 +1,69 @@
+//! Keeping other nodes from changing a file for a moment, by sitting on its write token.
+
+use std::rc::Rc;
+
+use baton_wire::{
+    Ino,
+    shard::{Change, Detail},
+    token::WriteToken,
+};
+
+use crate::{
+    Client, Result,
+    files::File,
+    request::{attr_of, unexpected},
+};
+
+/// While it lives the write token does not go back, though it may be seized. So its owner must not
+/// wait for another node's mount.
+pub struct Hold {
+    client: Client,
+    file: Rc<File>,
+    token: WriteToken,
+}
+
+impl Hold {
+    /// False once the token is known to have been lost.
+    pub fn lasts(&self) -> bool {
+        self.file.buffer.borrow().as_ref().is_some_and(|it| it.token == self.token && !it.returning)
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let is_wanted_back = self.file.buffer.borrow_mut().as_mut().is_some_and(|buffer| {
+            buffer.holds -= usize::from(buffer.token == self.token);
+            buffer.is_wanted_back
+        });
+        if is_wanted_back || self.file.writers.get() == 0 {
+            self.client.give_back(&self.file);
+        }
+    }
+}
+
+impl Client {
+    /// Takes the file's write token, however many rivals there are.
+    pub async fn hold(&self, ino: Ino) -> Result<Hold> {
+        let file = self.file(ino);
+        let _turn = file.turn.enter(1).await;
+        self.hold_in_turn(&file).await
+    }
+
+    pub(crate) async fn hold_in_turn(&self, file: &Rc<File>) -> Result<Hold> {
+        // Whoever is waiting for the token goes first.
+        let is_staying = || file.buffer.borrow().as_ref().is_none_or(|it| !it.is_wanted_back);
+        self.wait_for_buffer(file, is_staying).await?;
+        if file.buffer.borrow().is_none() {
+            let session = self.session().await?;
+            let answer = self.change(session, file.ino, Change::Demand { ino: file.ino }).await?;
+            let Ok(Detail::Acquired(Some(token))) = answer.outcome else {
+                return Err(unexpected(&answer));
+            };
+            file.start_buffering(session, token, &attr_of(&answer, file.ino)?);
+        }
+        let mut slot = file.buffer.borrow_mut();
+        let buffer = slot.as_mut().expect("nothing was awaited since it was seen or made");
+        buffer.holds += 1;
+        Ok(Hold { client: self.clone(), file: file.clone(), token: buffer.token })
+    }
+}

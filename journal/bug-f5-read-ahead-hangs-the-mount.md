@@ -1,0 +1,13 @@
+# F5: any user could hang the mount with `posix_fadvise`
+
+**How it showed.** `open(O_WRONLY)`, `POSIX_FADV_WILLNEED` and `pwrite` left the mount's thread in `fuse_reverse_inval_inode` for good.
+
+**Cause.** A small file with no reader was purged on the mount's own thread, because no page of it could be locked. But a handle that
+cannot read can start read-ahead, so the thread waited for a read that only it could answer. Preloading assumed the same.
+
+**Fix.** Both now need the file to have no handle at all (`Inode::handles`), which is also counted after a crash. The kernel holds a
+handle's release back until its read-ahead has been answered, so with none no page is locked.
+
+**Cost.** A write to a cached file that is open only for writing now purges on a helper thread.
+
+**Test.** `mappings`: `sizes::read_ahead_through_a_handle_that_cannot_read_does_not_hang_the_mount`.

@@ -1,0 +1,24 @@
+# W1: a file that was read and resized at once stalled for 15 s and more
+
+**How it showed.** One node read a file through its page cache and wrote or truncated it, while another truncated it. Calls took 16 to 45 s, and
+some reads gave `EIO`.
+
+**Cause.** A read that ends early is held, with its pages locked, until the kernel's size is no larger. It waited for things that were waiting for those pages.
+
+1. We learnt the kernel's size from a second knock, believing that one which changes nothing returns. On Linux 7.3 the stacks show every knock
+   waiting in `invalidate_inode_pages2_range`.
+2. While a truncation on this node waits for a page, the kernel takes no other size. If another node had cut the file shorter still, none would do.
+
+**Fix.** Nothing that a held read waits for can now be waiting for a page.
+
+1. The size is read back by a *peek*: a lookup whose reply we make the kernel discard, so that it touches no page.
+2. A truncation of a file that is read through the page cache holds the write token until its caller has left the kernel (`client/src/hold.rs`).
+   No other node can shorten the file meanwhile. If the file's very first cached read falls into that gap, it fails at once.
+
+**Considered, and not built.** Answering such a read at once gives zeros that nobody wrote. Failing it at once gives `EIO` or `SIGBUS` for any read that races a
+truncation, because the kernel tries again only once, and immediately. Sending every `read` past the page cache leaves mappings with the same choice, and exposes
+every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does still wait for a size to be stored.
+
+**Cost.** Such a truncation takes up to three commits in place of one. If its node dies in between, the file waits for the lease. The shard has a new change, `Demand`.
+
+**Tests.** `mappings`: the two `sizes::*_does_not_stall`.
