@@ -119,7 +119,10 @@ impl Client {
     }
 
     pub async fn set_attr(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
-        if let Some(times) = set.as_times()
+        // Times that go with a write carry no owner, so a token has to vouch for that.
+        let is_owner = |owner| self.cached_attr(ino).is_some_and(|attr| attr.uid == owner);
+        if let Some(times) = (SetAttr { owner: None, ..set }).as_times()
+            && set.owner.is_none_or(is_owner)
             && self.set_times_with_writes(ino, times).await?
         {
             return self.stat(ino).await;
@@ -170,7 +173,19 @@ impl Client {
         value: Option<Bytes>,
         mode: XattrMode,
     ) -> Result<()> {
-        let change = Change::SetXattr { ino, name, value, mode };
+        self.set_xattr_of(ino, None, name, value, mode).await
+    }
+
+    /// The same, but `EPERM` if an `owner` is given and the inode has another.
+    pub async fn set_xattr_of(
+        &self,
+        ino: Ino,
+        owner: Option<u32>,
+        name: Bytes,
+        value: Option<Bytes>,
+        mode: XattrMode,
+    ) -> Result<()> {
+        let change = Change::SetXattr { ino, name, value, mode, owner };
         self.change(self.session().await?, ino, change).await.map(drop)
     }
 }

@@ -9,6 +9,7 @@ mod listing;
 mod locks;
 mod meter;
 mod names;
+mod owner;
 mod rollback;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};

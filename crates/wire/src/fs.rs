@@ -209,6 +209,8 @@ pub struct SetAttr {
     pub drop_privileges: bool,
     /// Clear set-group-id in any case, because the caller is not in the group.
     pub drop_set_group: bool,
+    /// `EPERM` unless the inode has this owner beforehand.
+    pub owner: Option<u32>,
 }
 
 /// New times of access and of modification.

@@ -131,8 +131,8 @@ pub enum Change {
     },
     /// Setting the size or mtime recalls another session's write token.
     SetAttr { ino: Ino, set: SetAttr },
-    /// `None` removes the attribute.
-    SetXattr { ino: Ino, name: Bytes, value: Option<Bytes>, mode: XattrMode },
+    /// No `value` removes the attribute. `owner` is as in [`SetAttr`].
+    SetXattr { ino: Ino, name: Bytes, value: Option<Bytes>, mode: XattrMode, owner: Option<u32> },
     /// Gives [`Detail::Acquired`], after recalling all other sessions' tokens for the file.
     Acquire { ino: Ino },
     /// The same, but it is granted even if the file has rival writers.

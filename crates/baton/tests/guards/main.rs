@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod import;
+mod owners;
 
 /// What every script here begins with.
 const TOOLS: &str = r#"

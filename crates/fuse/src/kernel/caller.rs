@@ -6,6 +6,8 @@
 
 use std::{fs::File, io::Read, sync::LazyLock};
 
+use baton_wire::fs::Attr;
+
 use super::request::UNKNOWN_THREAD;
 
 /// Room for the deepest stack that the kernel shows.
@@ -48,6 +50,37 @@ pub fn progress(thread: u32) -> Option<(bool, u64)> {
     let status = read(thread, "stat")?;
     let fields = status.rsplit_once(") ")?.1;
     Some((fields.starts_with('R'), fields.split(' ').nth(USER_TIME_FIELD)?.parse().ok()?))
+}
+
+/// By their numbers in `linux/capability.h`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Capability {
+    Chown = 0,
+    IgnoreModes = 1,
+    ActAsOwner = 3,
+    KeepSetId = 4,
+}
+
+/// Whether the thread has the capability over this inode. Anyone can have them all in a user
+/// namespace of their own, where they count only over the users and groups that it maps.
+pub fn is_capable(thread: u32, capability: Capability, attr: &Attr) -> bool {
+    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
+        return false;
+    }
+    let read = |file| std::fs::read(format!("/proc/{thread}/{file}")).unwrap_or_default();
+    let text = |file| String::from_utf8_lossy(&read(file)).into_owned();
+    let status = text("status");
+    let effective = status.split('\n').find_map(|line| line.strip_prefix("CapEff:"));
+    let effective = effective.and_then(|bits| u64::from_str_radix(bits.trim(), 16).ok());
+    let maps = |file, id: u32| {
+        text(file).lines().any(|line| {
+            let numbers: Vec<u64> = line.split_whitespace().flat_map(str::parse).collect();
+            matches!(numbers[..], [_, first, count] if (first..first + count).contains(&id.into()))
+        })
+    };
+    effective.is_some_and(|bits| bits >> capability as u32 & 1 == 1)
+        && maps("uid_map", attr.uid)
+        && (capability == Capability::ActAsOwner || maps("gid_map", attr.gid))
 }
 
 pub(super) fn is_within(thread: u32, function: &str) -> bool {

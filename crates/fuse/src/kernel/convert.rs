@@ -98,6 +98,7 @@ pub fn set_attr(args: &abi::SetAttrIn) -> SetAttr {
         mtime: time(set::MTIME, set::MTIME_NOW, args.mtime, args.mtime_nanos),
         drop_privileges: has(set::KILL_SUIDGID),
         drop_set_group: false,
+        owner: None,
     }
 }
 

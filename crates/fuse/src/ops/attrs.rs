@@ -115,7 +115,7 @@ impl Filesystem {
                 self.truncate(ino, self.unless_rollback(request, args, ends).await?).await?
             }
             None => {
-                let attr = self.client.set_attr(request.ino, set).await?;
+                let attr = self.set_attr_for(request, set).await?;
                 self.tellable(attr, since, Need::Reply).await?
             }
         };
@@ -177,14 +177,20 @@ impl Filesystem {
             libc::XATTR_REPLACE => XattrMode::Replace,
             _ => return Err(Errno::INVAL),
         };
-        if args.acl_flags & abi::flag::ACL_KILL_SGID != 0 {
+        let change = async |owner| {
             // Setting an access control list is a `chmod`, after which only members keep this bit.
-            if u32::from(self.client.stat(request.ino).await?.mode) & libc::S_ISGID != 0 {
-                let set = SetAttr { drop_set_group: true, ..Default::default() };
+            if args.acl_flags & abi::flag::ACL_KILL_SGID != 0
+                && u32::from(self.client.stat(request.ino).await?.mode) & libc::S_ISGID != 0
+            {
+                let set = SetAttr { drop_set_group: true, owner, ..Default::default() };
                 self.client.set_attr(request.ino, set).await?;
             }
+            self.client.set_xattr_of(request.ino, owner, name.clone(), value.clone(), mode).await
+        };
+        match ACLS.contains(&&name[..]) {
+            true => self.as_owner(request, caller::Capability::ActAsOwner, change).await?,
+            false => change(None).await?,
         }
-        self.client.set_xattr(request.ino, name, value, mode).await?;
         self.done(request)
     }
 

@@ -30,7 +30,7 @@ pub fn set_attr(
     ino: Ino,
     set: &SetAttr,
 ) -> Result<Detail, Halt> {
-    draft.inode(ino)?;
+    check_owner(draft, ino, set.owner)?;
     if set.size.is_some() || set.mtime.is_some() {
         draft.exclude_writers(ino, session)?;
     }
@@ -60,6 +60,12 @@ pub fn set_attr(
         draft.put(Space::Xattrs.of(ino), &xattrs);
     }
     Ok(Detail::Done)
+}
+
+/// The sender's kernel has checked too, but perhaps against an earlier owner.
+pub fn check_owner(draft: &mut Draft, ino: Ino, owner: Option<u32>) -> Result<(), Halt> {
+    let uid = draft.inode(ino)?.attr.uid;
+    if owner.is_none_or(|owner| owner == uid) { Ok(()) } else { Err(Errno::PERM.into()) }
 }
 
 fn change_access(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {

@@ -158,7 +158,8 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             )
         }
         Change::SetAttr { ino, set } => attributes::set_attr(draft, session, *ino, set),
-        Change::SetXattr { ino, name, value, mode } => {
+        Change::SetXattr { ino, name, value, mode, owner } => {
+            attributes::check_owner(draft, *ino, *owner)?;
             attributes::set_xattr(draft, *ino, name, value.as_ref(), *mode)
         }
         Change::Acquire { ino } | Change::Demand { ino } => content::acquire(draft, session, *ino),

@@ -301,7 +301,9 @@ fn a_default_acl_replaces_the_umask_and_its_mask_follows_chmod() {
     };
     let mut shard = Shard::new();
     let (name, value) = ("system.posix_acl_default".into(), Some(acl(7, 7, 0)));
-    shard.change(Change::SetXattr { ino: Ino::ROOT, name, value, mode: XattrMode::Any }).unwrap();
+    shard
+        .change(Change::SetXattr { ino: Ino::ROOT, name, value, mode: XattrMode::Any, owner: None })
+        .unwrap();
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
     assert_eq!(shard.inode(ino).attr.mode, 0o770);
     shard.chmod(ino, 0o644);

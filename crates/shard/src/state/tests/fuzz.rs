@@ -64,7 +64,13 @@ fn fuzz_access_control_lists() {
         let (mut shard, ino, _) = furnished();
         for name in ["system.posix_acl_access", "system.posix_acl_default"] {
             let (name, value) = (name.into(), Some(Bytes::copy_from_slice(list)));
-            drop(shard.change(Change::SetXattr { ino, name, value, mode: XattrMode::Any }));
+            drop(shard.change(Change::SetXattr {
+                ino,
+                name,
+                value,
+                mode: XattrMode::Any,
+                owner: None,
+            }));
         }
         for ino in [ino, shard.make(ino, "child", Kind::Dir, ROOT_USER)] {
             shard.chmod(ino, 0o640);

@@ -1,0 +1,63 @@
+//! Root changes a file's owner or privileges on one node, while a user has it open on another.
+
+use crate::{common::Cluster, run};
+
+/// `trial(take, call)` has the user open a file of theirs on node 0, root `take` it on node 1, and
+/// the user then `call` on the descriptor. It gives the call's error and the file's path on node 1.
+const TRIAL: &str = r#"
+import ctypes, errno, itertools, os, struct
+USER, numbers = 4321, itertools.count()
+def trial(take, call, prepare=lambda fd: None, keeps_capabilities=False):
+    name = next(numbers)
+    there = f"mnt/1/{name}"
+    open(there, "w").close(); os.chown(there, USER, USER)
+    (ready, say_ready), (go, say_go) = os.pipe(), os.pipe()
+    if os.fork() == 0:
+        status = 255
+        try:
+            if keeps_capabilities:
+                assert ctypes.CDLL(None).prctl(28, 4, 0, 0, 0) == 0  # SECBIT_NO_SETUID_FIXUP
+            os.setgroups([]); os.setgid(USER); os.setuid(USER)
+            fd = os.open(f"mnt/0/{name}", os.O_RDWR); prepare(fd); os.fstat(fd)
+            os.write(say_ready, b"."); os.read(go, 1)
+            call(fd); os.close(fd); status = 0
+        except OSError as error:
+            status = error.errno
+        finally:
+            os._exit(status)
+    os.close(say_ready); assert os.read(ready, 1); take(there); os.write(say_go, b".")
+    return os.waitstatus_to_exitcode(os.wait()[1]), there
+"#;
+
+fn python(program: &str) {
+    run(&Cluster::up(), &format!("python3 - <<'END'\n{TRIAL}{program}\nEND"));
+}
+
+#[test]
+fn a_former_owner_can_change_nothing() {
+    python(
+        r#"
+rules = [(1, 7, -1), (2, 7, USER), (4, 0, -1), (0x10, 7, -1), (0x20, 0, -1)]
+acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *rule) for rule in rules)
+def take(it): os.chown(it, 0, 0); os.chmod(it, 0o600); os.utime(it, (7, 7))
+def in_own_namespace(fd):
+    ctypes.CDLL(None).unshare(0x10000000)  # CLONE_NEWUSER. Where users may not, this is a plain chmod.
+    os.chmod(fd, 0o777)
+calls = [
+    lambda fd: os.chmod(fd, 0o777), lambda fd: os.chown(fd, USER, -1), lambda fd: os.chown(fd, -1, USER),
+    lambda fd: os.utime(fd, (1, 1)), lambda fd: os.setxattr(fd, "system.posix_acl_access", acl),
+]
+for index, call in enumerate(calls + [os.utime, in_own_namespace]):
+    error, path = trial(take, call)
+    it = os.stat(path)
+    assert error in (errno.EPERM, errno.EACCES), (index, error)
+    assert (it.st_uid, it.st_gid, it.st_mode, it.st_mtime) == (0, 0, 0o100600, 7), (index, it)
+for index, call in enumerate(calls + [os.utime]):
+    assert trial(lambda it: None, call)[0] == 0, index
+    assert trial(take, call, keeps_capabilities=True)[0] == 0, index
+
+error, path = trial(lambda it: os.chown(it, -1, 0), lambda fd: os.chmod(fd, 0o2755))
+assert (error, os.stat(path).st_mode) == (0, 0o100755)
+"#,
+    );
+}
