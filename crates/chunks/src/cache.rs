@@ -15,7 +15,7 @@ use std::{
 };
 
 use baton_host::{Set, Signal};
-use baton_wire::{ChunkId, block::Blocks};
+use baton_wire::{block::Blocks, fs::ChunkRef};
 use bytes::Bytes;
 
 use crate::ReadError;
@@ -57,8 +57,8 @@ impl Run {
         self.filled.notify();
     }
 
-    fn key(&self) -> (ChunkId, u32) {
-        (self.blocks.chunk.id, self.blocks.first)
+    fn key(&self) -> (ChunkRef, u32) {
+        (self.blocks.chunk, self.blocks.first)
     }
 
     fn cost(&self) -> u64 {
@@ -69,15 +69,16 @@ impl Run {
 pub struct Cache {
     capacity: u64,
     used: Cell<u64>,
-    /// By chunk and first block. Runs never overlap.
-    runs: RefCell<BTreeMap<(ChunkId, u32), Rc<Run>>>,
+    /// By chunk and first block. Runs never overlap. The key has the chunk's length in it, since
+    /// an image is cut by that, and a peer can give one name two lengths.
+    runs: RefCell<BTreeMap<(ChunkRef, u32), Rc<Run>>>,
     /// The filled runs, oldest first. One that was wanted again gets a second round.
     clock: RefCell<VecDeque<Rc<Run>>>,
     /// Filled runs that are not yet in the clock, oldest first, and what they cost.
     on_trial: RefCell<VecDeque<Rc<Run>>>,
     trial_used: Cell<u64>,
     /// A run that comes back after failing its trial needs no second one.
-    dismissed: RefCell<Set<(ChunkId, u32)>>,
+    dismissed: RefCell<Set<(ChunkRef, u32)>>,
 }
 
 impl Cache {
@@ -96,7 +97,7 @@ impl Cache {
         let mut cover = Vec::new();
         let mut first = blocks.first;
         while first < blocks.end {
-            let run = self.find(blocks.chunk.id, first).unwrap_or_else(|| {
+            let run = self.find(blocks.chunk, first).unwrap_or_else(|| {
                 let run = self.begin(Blocks { first, ..blocks });
                 load(run.clone());
                 run
@@ -131,7 +132,7 @@ impl Cache {
     }
 
     /// The run that holds this block, or will.
-    pub fn find(&self, chunk: ChunkId, block: u32) -> Option<Rc<Run>> {
+    pub fn find(&self, chunk: ChunkRef, block: u32) -> Option<Rc<Run>> {
         let runs = self.runs.borrow();
         let (_, run) = runs.range((chunk, 0)..=(chunk, block)).next_back()?;
         (block < run.blocks.end).then(|| {
@@ -141,7 +142,7 @@ impl Cache {
     }
 
     /// Unlike [`Self::find`], this does not count as wanting the block.
-    pub fn has(&self, chunk: ChunkId, block: u32) -> bool {
+    pub fn has(&self, chunk: ChunkRef, block: u32) -> bool {
         let runs = self.runs.borrow();
         runs.range((chunk, 0)..=(chunk, block))
             .next_back()
@@ -152,8 +153,8 @@ impl Cache {
     /// first of them yet.
     pub fn begin(&self, blocks: Blocks) -> Rc<Run> {
         let mut runs = self.runs.borrow_mut();
-        let (id, limit) = (blocks.chunk.id, blocks.end.min(blocks.first + RUN_BLOCKS_MAX));
-        let next = runs.range((id, blocks.first)..(id, limit)).next();
+        let (chunk, limit) = (blocks.chunk, blocks.end.min(blocks.first + RUN_BLOCKS_MAX));
+        let next = runs.range((chunk, blocks.first)..(chunk, limit)).next();
         let end = next.map_or(limit, |(_, run)| run.blocks.first);
         let (image, filled, wanted) = Default::default();
         let run = Rc::new(Run { blocks: Blocks { end, ..blocks }, image, filled, wanted });

@@ -221,9 +221,8 @@ impl Parts {
 
     /// The blocks' image for another mount, if one run in memory has them all or soon will.
     async fn lend(&self, blocks: Blocks) -> Option<Bytes> {
-        let run = self.cache.find(blocks.chunk.id, blocks.first)?;
-        let has_all =
-            blocks.is_valid() && blocks.chunk == run.blocks.chunk && blocks.end <= run.blocks.end;
+        let run = self.cache.find(blocks.chunk, blocks.first)?;
+        let has_all = blocks.is_valid() && blocks.end <= run.blocks.end;
         has_all.then_some(())?;
         let image = self.host.timeout(loans::loan_time(blocks), run.image()).await.ok()?.ok()?;
         let skip = blocks.span().start - run.blocks.span().start;

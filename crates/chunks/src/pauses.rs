@@ -46,7 +46,7 @@ impl Parts {
             self.spill.await_room().await;
             let lacks = |first| {
                 let block = Blocks { first, end: first + 1, ..rest };
-                !self.cache.has(block.chunk.id, first) && !self.spill.has(block)
+                !self.cache.has(block.chunk, first) && !self.spill.has(block)
             };
             let Some(first) = (rest.first..rest.end).find(|block| lacks(*block)) else { return };
             let limit = rest.end.min(first + WARM_BLOCKS);

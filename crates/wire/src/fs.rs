@@ -99,7 +99,7 @@ pub struct Entry {
 }
 
 /// Where a chunk is, and how long.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChunkRef {
     pub id: ChunkId,
     pub trio: TrioId,

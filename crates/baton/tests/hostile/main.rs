@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod floods;
+mod lies;
 mod noise;
 
 use baton_os::{Credentials, Machine};

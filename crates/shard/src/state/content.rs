@@ -1,5 +1,7 @@
 //! Changes to a file's bytes, and the write token that lets one session buffer them.
 
+use std::collections::BTreeMap;
+
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Kind, Timestamp},
@@ -54,7 +56,7 @@ pub fn write(
         return Err(Errno::IO.into());
     }
     let size = writable_size(draft, session, ino)?;
-    if mtime.nanos >= NANOS_PER_SECOND {
+    if mtime.nanos >= NANOS_PER_SECOND || !agree_on_chunks(extents) {
         return Err(Errno::INVAL.into());
     }
     match extents.iter().try_for_each(|extent| check_extent(draft, session, ino, extent)) {
@@ -178,6 +180,14 @@ fn rewrite(
     Ok(())
 }
 
+fn agree_on_chunks(extents: &[Extent]) -> bool {
+    let mut chunks = BTreeMap::new();
+    extents.iter().all(|extent| match extent.data {
+        Data::Chunk { chunk, .. } => *chunks.entry(chunk.id).or_insert(chunk) == chunk,
+        Data::Inline(_) => true,
+    })
+}
+
 fn check_extent(draft: &Draft, session: SessionId, ino: Ino, extent: &Extent) -> Result<(), Errno> {
     if extent.end() > FILE_SIZE_MAX {
         return Err(Errno::FBIG);
@@ -189,7 +199,10 @@ fn check_extent(draft: &Draft, session: SessionId, ino: Ino, extent: &Extent) ->
     if chunk.id.ino != ino || skip.checked_add(len).is_none_or(|end| end > chunk.len) {
         return Err(Errno::INVAL);
     }
+    if let Some(named) = draft.records.named(chunk.id) {
+        return if named == chunk { Ok(()) } else { Err(Errno::INVAL) };
+    }
     // A store may already have been told to delete a chunk that is below the floor (I7).
     let is_new = chunk.id.session == session && chunk.id.seq >= draft.records.floors(session).chunk;
-    if is_new || draft.records.is_named(chunk.id) { Ok(()) } else { Err(Errno::IO) }
+    if is_new { Ok(()) } else { Err(Errno::IO) }
 }

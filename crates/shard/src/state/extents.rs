@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use baton_wire::{
     ChunkId, Ino, TrioId,
-    fs::{CHUNK_MAX, Data, Extent, Layout},
+    fs::{CHUNK_MAX, ChunkRef, Data, Extent, Layout},
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,15 @@ pub struct Splice {
     pub pieces: Vec<Piece>,
 }
 
+/// What is kept for each chunk: how many extents name it, and the trio and length that all give.
+type Count = (u64, TrioId, u32);
+
 impl Records<'_> {
+    /// The chunk as the extents that name it describe it.
+    pub fn named(self, id: ChunkId) -> Option<ChunkRef> {
+        self.get::<Count>(count_key(id)).map(|(_, trio, len)| ChunkRef { id, trio, len })
+    }
+
     pub fn is_named(self, chunk: ChunkId) -> bool {
         self.has(count_key(chunk))
     }
@@ -155,7 +163,7 @@ struct Editor<'a> {
     inline: i64,
     allocated: i64,
     /// How each chunk's count has changed. It may pass through zero on the way.
-    counts: BTreeMap<ChunkId, (TrioId, i64)>,
+    counts: BTreeMap<ChunkId, (ChunkRef, i64)>,
 }
 
 impl<'a> Editor<'a> {
@@ -263,7 +271,7 @@ impl<'a> Editor<'a> {
 
     fn count(&mut self, data: &Data, sign: i64) {
         if let Data::Chunk { chunk, .. } = data {
-            self.counts.entry(chunk.id).or_insert((chunk.trio, 0)).1 += sign;
+            self.counts.entry(chunk.id).or_insert((*chunk, 0)).1 += sign;
         }
     }
 
@@ -274,14 +282,15 @@ impl<'a> Editor<'a> {
     }
 
     fn settle_counts(self, index: u64) {
-        for (chunk, (trio, change)) in self.counts {
+        for (chunk, (ChunkRef { trio, len, .. }, change)) in self.counts {
             let key = count_key(chunk);
-            match self.records.get::<u64>(key).unwrap_or(0).saturating_add_signed(change) {
+            let count = self.records.get::<Count>(key).map_or(0, |(count, ..)| count);
+            match count.saturating_add_signed(change) {
                 0 => {
                     self.records.delete(key);
                     reclaim::enqueue_garbage(self.records, index, chunk, trio);
                 }
-                count => self.records.put(key, &count),
+                count => self.records.put(key, &(count, trio, len)),
             }
         }
     }
