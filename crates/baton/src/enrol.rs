@@ -5,6 +5,7 @@
 //! that nodes use. The desk hands out node numbers and real certificates. The token lives only in
 //! its memory, so it expires when the command ends.
 
+mod clerk;
 mod desk;
 mod install;
 mod protocol;
@@ -19,6 +20,7 @@ use baton_wire::{Call, Role, map::VOTERS};
 use indicatif::{ProgressBar, ProgressFinish};
 
 use self::{
+    clerk::Clerk,
     desk::{Desk, Purpose},
     install::Place,
     protocol::{Admission, Apply, DESK, Installed, Token, Verdict},
@@ -112,7 +114,7 @@ pub fn init(args: &InitArgs) -> Result<ExitCode> {
     let register = Register::create(args.place.config_dir())?;
     let desk = Desk::new(register, Purpose::Found, args.nodes);
     let me = args.place.application(&args.address);
-    desk.apply(&me);
+    desk.note(&me)?;
     desk.confirm(&me.endpoint);
     desk.serve(&args.address, &token, lifetime(args.minutes))?;
     args.place.install(&disk, &me, &desk.admission(&me.endpoint)?)?;
@@ -126,7 +128,8 @@ pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
     let map = target.run(async |admin| admin.map().await)?;
     let register = Register::open(&config.credentials, &map)?;
     let rights = if args.workstations { Rights::Workstation } else { Rights::Storage };
-    let desk = Desk::new(register, Purpose::Grow { rights, map: map.into() }, args.nodes);
+    let purpose = Purpose::Grow { rights, map: map.into(), clerk: Clerk::start(target) };
+    let desk = Desk::new(register, purpose, args.nodes);
     desk.serve(&config.endpoint, &Token::generate()?, lifetime(args.minutes))?;
     Ok(ExitCode::SUCCESS)
 }
@@ -159,7 +162,10 @@ async fn await_admission(rpc: &Rpc, me: &Apply) -> Result<Admission> {
             Verdict::Admitted(admission) => return Ok(admission),
             Verdict::Refused(why) => bail!("the inviter refused: {why}"),
             Verdict::Waiting { missing } => {
-                spinner.set_message(format!("waiting for {missing} more machines to join"));
+                spinner.set_message(match missing {
+                    0 => "waiting for the cluster's council".into(),
+                    _ => format!("waiting for {missing} more machines to join"),
+                });
                 patience = QUEUE_PATIENCE;
                 rpc.host().sleep(POLL + POLL_PER_MISSING * missing.min(1000) as u32).await;
             }

@@ -146,7 +146,10 @@ fn needs_attention(node: &NodeStatus) -> bool {
 
 fn state(node: &NodeStatus) -> String {
     let words = [
-        (!node.info.stores).then(|| "workstation".into()),
+        (!node.info.stores).then(|| match node.session {
+            Some(_) => "workstation".into(),
+            None => "workstation, or not started yet".into(),
+        }),
         (node.info.standing == Standing::Maintenance).then(|| "maintenance".into()),
         (node.info.standing == Standing::Draining).then(|| "draining".into()),
         node.info.silent.then(|| format!("silent {:#}", HumanDuration(node.silent_for))),

@@ -106,6 +106,15 @@ pub struct WriteOff {
 }
 call!(705, Council, WriteOff => Led<()>);
 
+/// Lists a node that is about to be given a certificate, so that it can be removed even if it never
+/// starts. It changes nothing for a node that is listed already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invite {
+    pub node: NodeId,
+    pub endpoint: String,
+}
+call!(709, Council, Invite => Led<()>);
+
 /// Why the council will not do as the operator asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denied {

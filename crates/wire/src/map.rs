@@ -38,7 +38,7 @@ pub struct NodeInfo {
     pub endpoint: String,
     /// Nodes with the same label may fail together.
     pub rack: String,
-    /// False for a workstation, which only mounts.
+    /// False for a workstation, which only mounts, and for a node that has never started.
     pub stores: bool,
     pub standing: Standing,
     /// The council has not heard from the node's agent lately. A hint, never a proof.

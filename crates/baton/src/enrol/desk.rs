@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_host::{Either, Signal, race};
+use baton_host::{Either, Host, Signal, race};
 use baton_os::{Credentials, Identity, Rights};
 use baton_rpc::Rpc;
 use baton_wire::{
@@ -12,6 +12,7 @@ use baton_wire::{
 };
 
 use super::{
+    clerk::Clerk,
     install::listen_address,
     protocol::{Admission, Apply, Installed, Token, Verdict},
     register::Register,
@@ -22,10 +23,12 @@ use crate::config::Endpoint;
 const SEEDS_MAX: usize = 10;
 /// The time for the last applicant's reply to leave.
 const LINGER: Duration = Duration::from_millis(500);
+/// Well within the time for which an applicant waits for a reply.
+const COUNCIL_PATIENCE: Duration = Duration::from_secs(1);
 
 pub enum Purpose {
     Found,
-    Grow { rights: Rights, map: Box<ClusterMap> },
+    Grow { rights: Rights, map: Box<ClusterMap>, clerk: Clerk },
 }
 
 #[derive(Clone)]
@@ -80,8 +83,14 @@ impl Desk {
     }
 
     fn answer(&self, rpc: &Rpc) {
-        let desk = self.clone();
-        rpc.serve(move |_, application: Apply| std::future::ready(desk.apply(&application)));
+        let (desk, host) = (self.clone(), rpc.host().clone());
+        rpc.serve(move |_, application: Apply| {
+            let (desk, host) = (desk.clone(), host.clone());
+            async move {
+                let verdict = desk.apply(&host, &application).await;
+                verdict.unwrap_or_else(|error| Verdict::Refused(format!("{error:#}")))
+            }
+        });
         let desk = self.clone();
         rpc.serve(move |_, Installed { endpoint }| {
             desk.confirm(&endpoint);
@@ -89,28 +98,37 @@ impl Desk {
         });
     }
 
-    pub fn apply(&self, application: &Apply) -> Verdict {
-        let verdict = self.note(application).and_then(|()| {
-            let missing = self.0.places - self.0.applicants.borrow().len();
-            Ok(match self.0.purpose {
-                Purpose::Found if missing > 0 => Verdict::Waiting { missing },
-                _ => Verdict::Admitted(self.admission(&application.endpoint)?),
-            })
-        });
-        verdict.unwrap_or_else(|error| Verdict::Refused(format!("{error:#}")))
+    async fn apply(&self, host: &Host, application: &Apply) -> Result<Verdict> {
+        let (node, endpoint) = (self.note(application)?, &application.endpoint);
+        let missing = self.0.places - self.0.applicants.borrow().len();
+        match &self.0.purpose {
+            Purpose::Found if missing > 0 => return Ok(Verdict::Waiting { missing }),
+            Purpose::Found => {}
+            // No certificate leaves before the council knows its number.
+            Purpose::Grow { clerk, .. } => {
+                match host.timeout(COUNCIL_PATIENCE, clerk.list(node, endpoint)).await {
+                    Ok(outcome) => outcome?,
+                    Err(_) => return Ok(Verdict::Waiting { missing: 0 }),
+                }
+                // The place may have been taken meanwhile.
+                self.note(application)?;
+            }
+        }
+        Ok(Verdict::Admitted(self.admission(endpoint)?))
     }
 
-    fn note(&self, application: &Apply) -> Result<()> {
+    /// Gives the applicant's number.
+    pub fn note(&self, application: &Apply) -> Result<NodeId> {
         let (mut applicants, endpoint) = (self.0.applicants.borrow_mut(), &application.endpoint);
-        let known = applicants.iter().find(|it| it.application.endpoint == *endpoint);
-        ensure!(!known.is_some_and(|it| it.confirmed), "{endpoint} has already joined");
-        if known.is_none() {
-            ensure!(applicants.len() < self.0.places, "the token is used up");
-            let node = self.0.register.borrow_mut().draw_number()?;
-            applicants.push(Applicant { node, application: application.clone(), confirmed: false });
-            eprintln!("{endpoint} is node {node} ({} of {})", applicants.len(), self.0.places);
+        if let Some(known) = applicants.iter().find(|it| it.application.endpoint == *endpoint) {
+            ensure!(!known.confirmed, "{endpoint} has already joined");
+            return Ok(known.node);
         }
-        Ok(())
+        ensure!(applicants.len() < self.0.places, "the token is used up");
+        let node = self.0.register.borrow_mut().draw_number()?;
+        applicants.push(Applicant { node, application: application.clone(), confirmed: false });
+        eprintln!("{endpoint} is node {node} ({} of {})", applicants.len(), self.0.places);
+        Ok(node)
     }
 
     pub fn admission(&self, endpoint: &Endpoint) -> Result<Admission> {
@@ -118,7 +136,7 @@ impl Desk {
         let applicant = applicants.iter().find(|it| it.application.endpoint == *endpoint);
         let node = applicant.context("it has not applied")?.node;
         let (rights, seeds, founders) = match &self.0.purpose {
-            Purpose::Grow { rights, map } => (*rights, seeds_in(map), vec![]),
+            Purpose::Grow { rights, map, .. } => (*rights, seeds_in(map), vec![]),
             Purpose::Found => {
                 let founders = applicants.iter().map(|it| (it.node, it.application.clone()));
                 let seeds = founders.clone().map(|(node, founder)| (node.0, founder.endpoint));

@@ -63,7 +63,8 @@ call!(790, Council, Apply => Verdict);
 
 #[derive(Serialize, Deserialize)]
 pub enum Verdict {
-    /// A cluster is founded only once all its founders are known.
+    /// A cluster is founded only once all its founders are known. With none missing, it is the
+    /// council that has yet to answer.
     Waiting {
         missing: usize,
     },

@@ -180,7 +180,13 @@ fn a_chunk_that_comes_back_with_another_length_harms_no_reader() {
             let _may_be_condemned =
                 liar.submit(ino, write(ino, vec![Extent { offset: 0, data }])).await;
             if skip == 0 {
-                victim.read_back(&[("frame".into(), 0)]);
+                // The session must be kept alive meanwhile.
+                let path = victim.cluster.mount(1).join("frame");
+                let reading = thread::spawn(|| drop(fs::read(path)));
+                while !reading.is_finished() {
+                    liar.ask_as(liar.session, ino, Query::Stat { ino }).await;
+                    liar.rpc.host().sleep(Duration::from_millis(20)).await;
+                }
             }
         }
     });

@@ -6,6 +6,7 @@ mod common;
 mod floods;
 mod lies;
 mod noise;
+mod strangers;
 
 use baton_os::{Credentials, Machine};
 use baton_rpc::Seed;

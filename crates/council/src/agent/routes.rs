@@ -63,6 +63,7 @@ impl Agent {
         routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
         routes.add(&[Role::Admin], Leader::set_standing);
+        routes.add(&[Role::Admin], Leader::invite);
         routes.add(&[Role::Admin], Leader::evict);
         routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);

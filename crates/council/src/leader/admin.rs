@@ -4,7 +4,9 @@ use std::rc::Rc;
 
 use baton_wire::{
     NodeId,
-    admin::{Denied, Evict, GetMap, GetStatus, SetRebuildCap, SetStanding, Status, WriteOff},
+    admin::{
+        Denied, Evict, GetMap, GetStatus, Invite, SetRebuildCap, SetStanding, Status, WriteOff,
+    },
     map::{ClusterMap, Standing},
 };
 
@@ -42,6 +44,10 @@ impl Leader {
         }
         tracing::info!(%node, ?standing, "an operator changed a node's standing");
         self.log(Command::SetStanding(node, standing)).await
+    }
+
+    pub async fn invite(self: Rc<Self>, _: NodeId, invite: Invite) -> Answer<()> {
+        self.commit(Command::Invite(invite.node, invite.endpoint)).await
     }
 
     pub async fn evict(

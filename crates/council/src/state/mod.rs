@@ -48,6 +48,8 @@ pub enum Command {
     Complete(NodeId, ReportComplete),
     Plan(Vec<Step>),
     RebuildCap(Option<u64>),
+    /// With the node's endpoint.
+    Invite(NodeId, String),
 }
 
 /// One decision of the planner.
@@ -148,6 +150,7 @@ impl Writer<'_> {
                 conditions.into_iter().for_each(|(node, now)| self.set_condition(node, now));
             }
             Command::SetStanding(node, standing) => return self.set_standing(node, standing),
+            Command::Invite(node, endpoint) => self.invite(node, endpoint),
             Command::Join(node, join) => self.join(node, join),
             Command::Expire(sessions) => sessions.into_iter().for_each(|each| self.expire(each)),
             Command::SettleExpiry(number) => self.settle_expiry(number),

@@ -111,6 +111,12 @@ impl Writer<'_> {
         }
     }
 
+    pub(super) fn invite(&mut self, node: NodeId, endpoint: String) {
+        if !self.map().nodes.contains_key(&node) {
+            self.set_node(node, NodeInfo { endpoint, ..NodeInfo::default() });
+        }
+    }
+
     pub(super) fn raise_stamp(&mut self, node: NodeId, stamp: Stamp) {
         if self.disks.get(&node).is_some_and(|recorded| stamp.continues(*recorded)) {
             self.set_disk(node, stamp);

@@ -306,8 +306,16 @@ impl Leader {
         self.fenced.until(|| expiry == 0 || self.records().expiries().fenced >= expiry).await;
     }
 
+    /// Waits until the map shows that the council has given this session out. Only such a session
+    /// can ever expire, so whatever another was granted could never be taken back.
+    async fn know_session(&self, SessionId { node, incarnation }: SessionId) {
+        let latest = || self.map.get().sessions.get(&node).map(|info| info.incarnation);
+        self.map.changed().until(|| latest() >= Some(incarnation)).await;
+    }
+
     /// What every request from a mount goes through first.
     async fn admit(&self, header: &Header) -> Result<(), Refusal> {
+        self.know_session(header.session).await;
         self.know_expiry(header.expiry).await;
         self.check_session(header.session)?;
         if self.tokens.borrow_mut().hear(header) {
