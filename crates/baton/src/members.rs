@@ -5,8 +5,10 @@ use std::{process::ExitCode, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use baton_wire::{
     NodeId,
-    admin::{Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status, WriteOff},
-    map::Standing,
+    admin::{
+        Evict, GetStatus, NodeStatus, SetRebuildCap, SetStanding, Status, WriteOff, WriteOffDisks,
+    },
+    map::{DiskState, Standing},
     timing::{DRIFT_MARGIN, WINDOW},
 };
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
@@ -16,6 +18,8 @@ use crate::admin::{Admin, Target};
 const POLL: Duration = Duration::from_millis(250);
 /// Leaders are handed over in a second or two, unless something is wrong.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+/// A node that waits to start afresh asks again twice a second, if it is running.
+const FRESH_START_PATIENCE: Duration = Duration::from_secs(5);
 const BAR: &str = "{bar:30} {percent:>3}%  {msg}";
 
 #[derive(clap::Subcommand)]
@@ -184,10 +188,14 @@ async fn evict(admin: &Admin, node: NodeId) -> Result<()> {
 }
 
 async fn write_off(admin: &Admin, confirmed: bool) -> Result<()> {
+    let nodes = admin.ask(&GetStatus).await?.needed_disks;
+    if !nodes.is_empty() {
+        write_off_disks(admin, &nodes, confirmed).await?;
+    }
     let trios = admin.ask(&GetStatus).await?.stranded_trios;
     let count = trios.len();
     if trios.is_empty() {
-        println!("There is nothing to give up: a node counts as dead after a minute of silence.");
+        println!("No trio is left to give up: a node counts as dead after a minute of silence.");
     } else if confirmed {
         admin.ask(&WriteOff { trios }).await?;
         let left = admin.ask(&GetStatus).await?.stranded_trios.len();
@@ -196,6 +204,26 @@ async fn write_off(admin: &Admin, confirmed: bool) -> Result<()> {
     } else {
         bail!("{count} trios have no copy left; --yes gives up on their data for good");
     }
+    Ok(())
+}
+
+/// Lets these nodes start afresh, and gives them a moment to.
+async fn write_off_disks(admin: &Admin, nodes: &[NodeId], confirmed: bool) -> Result<()> {
+    let names = nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+    ensure!(
+        confirmed,
+        "the missing disks of nodes {names} may hold last copies, or votes without which a part of \
+         the tree never answers again; --yes gives up on them for good"
+    );
+    admin.ask(&WriteOffDisks { nodes: nodes.to_vec() }).await?;
+    let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
+    let is_waiting = |row: &NodeStatus| row.info.disk == DiskState::WrittenOff;
+    while admin.ask(&GetStatus).await?.nodes.iter().any(is_waiting)
+        && host.now() - began < FRESH_START_PATIENCE
+    {
+        host.sleep(POLL).await;
+    }
+    println!("Gave up on the disks of nodes {names}.");
     Ok(())
 }
 

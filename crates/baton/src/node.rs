@@ -16,7 +16,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use baton_os::{Credentials, DataDir, Listener, Machine, Rights};
+use baton_host::Disk;
+use baton_os::{Credentials, DataDir, Listener, Machine, NoDisk, Rights};
 use baton_rpc::Rpc;
 use baton_wire::Role;
 use futures::{FutureExt, channel::mpsc, future::select_all};
@@ -80,7 +81,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     baton_os::raise_priority();
     baton_os::raise_file_limit();
 
-    let (machine, listener) = occupy(&config, &credentials, is_stand_in)?;
+    let (machine, listener, tenancy) = occupy(&config, &credentials, is_stand_in)?;
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
         let rpc = Rpc::new(host);
@@ -105,7 +106,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 expects_umount: args.mount.is_some(),
             })
         });
-        serve(node, &config, &machine, listener, mount.transpose()?.map(|it| (it, obeyed))).await
+        serve(node, &config, &machine, listener, tenancy, mount.transpose()?.map(|it| (it, obeyed)))
+            .await
     })??;
     Ok(ExitCode::SUCCESS)
 }
@@ -117,24 +119,40 @@ pub fn supervise() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// What a cluster's disks name it by. Its authority is made at its founding, and never replaced.
+pub fn cluster_name(authority: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(authority.split_whitespace().collect::<String>().as_bytes())
+}
+
+struct Tenancy {
+    cluster: u64,
+    /// Why the data directory is not this node's. The machine then has no disk, so that not even
+    /// the mount's cache touches it.
+    refusal: Option<baton_council::Error>,
+}
+
 /// Takes the data directory and the port, from a stand-in if need be.
 fn occupy(
     config: &Config,
     credentials: &Credentials,
     is_stand_in: bool,
-) -> Result<(Machine, Listener)> {
+) -> Result<(Machine, Listener, Tenancy)> {
     let attempt = || {
         let disk = DataDir::lock(&config.data_dir).with_context(|| {
             format!("cannot use the data directory {}", config.data_dir.display())
         })?;
-        if credentials.identity()?.rights == Rights::Storage {
+        let (identity, cluster) = (credentials.identity()?, cluster_name(&credentials.authority));
+        let refusal = baton_council::check_owner(&disk, cluster, identity.node).err();
+        if identity.rights == Rights::Storage {
             baton_council::check_format(&disk)
                 .with_context(|| format!("cannot use {}", config.data_dir.display()))?;
         }
         let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
-        let machine = Machine::new(credentials, source, Arc::new(disk))?;
+        let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
+        let machine = Machine::new(credentials, source, disk)?;
         let listener = machine.listen(config.listen);
-        Ok((machine, listener.with_context(|| format!("cannot listen on {}", config.listen))?))
+        let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
+        Ok((machine, listener, Tenancy { cluster, refusal }))
     };
     let mut outcome = attempt();
     if outcome.is_err() && !is_stand_in {
@@ -171,6 +189,7 @@ async fn serve(
     config: &Config,
     machine: &Machine,
     listener: Listener,
+    Tenancy { cluster, refusal }: Tenancy,
     mount: Option<(baton_fuse::Options, mpsc::Receiver<baton_fuse::Order>)>,
 ) -> Result<()> {
     let stores = node.stores;
@@ -184,7 +203,10 @@ async fn serve(
     // The first of these to finish ends the process.
     let mut duties = vec![node.await_ending()?.boxed_local()];
     if stores {
-        duties.push(roles::start_storage(config, machine)?.boxed_local());
+        duties.push(match refusal {
+            None => roles::start_storage(config, machine, cluster)?.boxed_local(),
+            Some(refusal) => roles::stand_aside(config, machine, cluster, &refusal)?.boxed_local(),
+        });
     }
     if let Some((options, orders)) = mount {
         duties.push(roles::start_mount(config, machine, options, orders)?.boxed_local());

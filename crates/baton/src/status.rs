@@ -7,7 +7,7 @@ use std::{process::ExitCode, time::Duration};
 use anyhow::Result;
 use baton_wire::{
     admin::{GetStatus, NodeStatus, Safety, Status},
-    map::{Standing, VOTERS},
+    map::{DiskState, Standing, VOTERS},
 };
 use indicatif::{HumanBytes, HumanDuration};
 use serde_json::json;
@@ -75,9 +75,10 @@ pub fn verdict(safety: Safety) -> (&'static str, &'static str) {
         Safety::Unavailable => {
             ("unavailable", "Some data is UNAVAILABLE until silent nodes return. Do not wipe them.")
         }
-        Safety::Lost => {
-            ("lost", "Some data may be LOST: every disk that held it was emptied or rolled back.")
-        }
+        Safety::Lost => (
+            "lost",
+            "Some data may be LOST: every disk that held it is missing or was rolled back.",
+        ),
     }
 }
 
@@ -153,6 +154,7 @@ fn state(node: &NodeStatus) -> String {
         (node.info.standing == Standing::Maintenance).then(|| "maintenance".into()),
         (node.info.standing == Standing::Draining).then(|| "draining".into()),
         node.info.silent.then(|| format!("silent {:#}", HumanDuration(node.silent_for))),
+        (node.info.disk != DiskState::Present).then(|| "disk missing".into()),
         node.info.full.then(|| "full".into()),
     ];
     let words: Vec<String> = words.into_iter().flatten().collect();
@@ -166,7 +168,17 @@ fn advice(status: &Status) -> Vec<String> {
     };
     let serving = status.nodes.iter().filter(|node| node.info.is_serving()).count();
     let short_groups: usize = status.groups_by_voters[..VOTERS].iter().sum();
+    let needed: Vec<_> =
+        status.nodes.iter().filter(|node| status.needed_disks.contains(&node.node)).collect();
     let lines = [
+        (!needed.is_empty()).then(|| {
+            format!(
+                "{}: the disk is missing, and the cluster cannot do without it. Mount it and \
+                 restart the node, or bring the other silent nodes back. If it is gone for good, \
+                 run `baton write-off`.",
+                name_nodes(&needed)
+            )
+        }),
         (!status.stranded_trios.is_empty()).then(|| {
             "`baton fsck` lists the files that are affected. If their disks are gone for good, run \
              `baton write-off`."
@@ -267,6 +279,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "trios_by_copies": status.trios_by_copies,
         "lost_trios": status.lost_trios,
         "stranded_trios": status.stranded_trios,
+        "needed_disks": status.needed_disks,
         "rebuild": {
             "bytes_left": status.bytes_to_copy,
             "bytes_per_second": status.copy_rate,

@@ -65,6 +65,11 @@ impl<M: Machine> Groups<M> {
         Group { engine, replica }
     }
 
+    /// Stops the group's replica, if it is running, and keeps it on the disk.
+    pub fn stop(&self, group: u32) {
+        self.0.stop(group);
+    }
+
     /// Stops the group's replica, if it is running, and deletes it from the disk.
     pub fn erase(&self, group: u32) {
         self.0.stop(group);

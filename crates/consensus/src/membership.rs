@@ -20,6 +20,9 @@ pub struct Members {
     pub generation: u64,
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
+    /// A swap is under way, so the group bears fewer failures than its number of voters suggests:
+    /// it needs a majority of the former voters too, now or if it restarts.
+    pub is_swapping: bool,
 }
 
 /// The voters to work towards.
@@ -67,7 +70,9 @@ impl Membership {
     pub fn members(&self) -> Members {
         let voters = self.all_voters().copied().collect();
         let learners = self.learners.union(&self.retiring).copied().collect();
-        Members { index: self.index, generation: self.generation, voters, learners }
+        let is_swapping = !self.outgoing.is_empty() || !self.retiring.is_empty();
+        let is_swapping = is_swapping && !cfg!(sabotage = "swap-report");
+        Members { index: self.index, generation: self.generation, voters, learners, is_swapping }
     }
 
     pub fn all_voters(&self) -> impl Iterator<Item = &ReplicaId> {

@@ -29,7 +29,7 @@ pub struct Founder {
 
 /// Call this once on each founding node's fresh disk, with the same founders. Never call it on a
 /// disk that replaces a lost one, which would then pass for the original.
-pub fn found(disk: &dyn Disk, founders: &[Founder]) -> io::Result<()> {
+pub fn found(disk: &dyn Disk, cluster: u64, founders: &[Founder]) -> io::Result<()> {
     let mut founders = founders.to_vec();
     founders.sort_by_key(|founder| founder.node);
     check(&founders).map_err(|reason| io::Error::new(io::ErrorKind::InvalidInput, reason))?;
@@ -39,7 +39,7 @@ pub fn found(disk: &dyn Disk, founders: &[Founder]) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
     }
     write_founders(disk, &founders)?;
-    file.write(&Identity { stamp: first_stamp(&founders), ..Identity::default() })
+    file.write(&Identity { cluster, stamp: first_stamp(&founders), ..Identity::default() })
 }
 
 fn check(founders: &[Founder]) -> Result<(), String> {
@@ -83,7 +83,8 @@ pub(crate) fn read_founders(disk: &dyn Disk) -> io::Result<Vec<Founder>> {
     Ok(sound.and_then(|(list, _)| decode(list).ok()).unwrap_or_default())
 }
 
-/// It depends on the founders, so that a founder's disk from another cluster does not pass for ours.
+/// Every founder works out the same. So does an earlier cluster on the same machines, whose disks
+/// are told apart by the cluster that they name.
 pub(crate) fn first_stamp(founders: &[Founder]) -> Stamp {
     Stamp { disk: crc32c::crc32c(&encode(founders)).into(), count: 0 }
 }

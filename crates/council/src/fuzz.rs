@@ -9,7 +9,7 @@ use crate::{
     Founder,
     agent::identity::{Identity, IdentityFile},
     founding::{first_seats, read_founders},
-    messages::{CheckIn, Forward, Register, Report, Vouch},
+    messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
     state::{Command, State},
 };
 
@@ -22,7 +22,7 @@ fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
 fn fuzz_council_rows_and_messages() {
     let examples: Vec<_> = (0..7).map(|tag| [vec![tag], zeros()].concat()).collect();
     fuzz(&examples, 5_000, |input| {
-        calls!(input => CheckIn, Register, Report, Vouch, Forward);
+        calls!(input => CheckIn, Disclaim, Register, Report, Vouch, Forward);
         values!(input => Command);
         let table = Table::in_memory();
         parts(input).zip(0..u8::MAX).for_each(|(row, key)| table.put(&[key], row.to_vec()));

@@ -30,6 +30,8 @@ const OVERDUE_MAX: usize = 64;
 /// A new leader listens this long at least before it expires anyone: the session may have come back
 /// since the last word of it, and has yet to find the new leader.
 const SECOND_CHANCE: Duration = Duration::from_secs(3);
+/// But the chances do not add up, or leaders that each last for less would never expire anyone.
+const SILENCE_MAX: Duration = LEASE.saturating_add(SECOND_CHANCE);
 
 /// Sessions, and how long each has been silent.
 pub type Overdue = Vec<(SessionId, Duration)>;
@@ -46,6 +48,8 @@ pub struct Leases {
 #[derive(Default)]
 struct Lease {
     silence: Duration,
+    /// The silence that this leader allows, if that is more than a lease.
+    reprieve: Duration,
     expiring: bool,
     acknowledged: u64,
     /// In order of version.
@@ -87,7 +91,8 @@ impl Leases {
     pub fn inherit(&mut self, overdue: &Overdue) {
         for (session, silence) in overdue {
             if let Some(lease) = self.sessions.get_mut(session) {
-                lease.silence = (*silence).min(LEASE - SECOND_CHANCE);
+                lease.silence = (*silence).min(SILENCE_MAX);
+                lease.reprieve = (lease.silence + SECOND_CHANCE).min(SILENCE_MAX);
             }
         }
     }
@@ -95,7 +100,7 @@ impl Leases {
     /// Notes a sign of life. It counts even if the renewal cannot be answered.
     pub fn hear(&mut self, session: SessionId, acknowledged: u64) {
         if let Some(lease) = self.sessions.get_mut(&session) {
-            lease.silence = Duration::ZERO;
+            (lease.silence, lease.reprieve) = (Duration::ZERO, Duration::ZERO);
             lease.acknowledged = lease.acknowledged.max(acknowledged);
         }
     }
@@ -144,7 +149,7 @@ impl Leases {
                 return !lease.windows.is_empty();
             }
             lease.silence += listened;
-            lease.expiring |= lease.silence >= LEASE;
+            lease.expiring |= lease.silence >= LEASE.max(lease.reprieve);
             true
         });
     }

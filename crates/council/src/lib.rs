@@ -23,8 +23,8 @@ mod state;
 use std::io;
 
 pub use agent::{
-    identity::{FORMAT as DISK_FORMAT, check_format},
-    run, salvage,
+    identity::{FORMAT as DISK_FORMAT, check_format, check_owner},
+    run, salvage, stand_aside,
 };
 use baton_rpc::Seed;
 use baton_wire::NodeId;
@@ -32,6 +32,8 @@ pub use founding::{Founder, found};
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Tells this cluster from every other. A disk that names another is left untouched.
+    pub cluster: u64,
     pub seeds: Vec<Seed>,
     /// Where this node listens, as `host:port`.
     pub endpoint: String,
@@ -42,13 +44,15 @@ pub struct Config {
 /// Why a node must stop serving.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the disk is out of service: {0}; replace or empty it, then start the node again")]
+    #[error("the disk is out of service: {0}")]
     Disk(String),
     /// See [`salvage`].
     #[error("the council's log is damaged: {0}")]
     Damaged(String),
     #[error("this data directory belongs to node {0}")]
     ForeignDisk(NodeId),
+    #[error("this data directory belongs to another cluster")]
+    OtherCluster,
     #[error("this node has been removed from the cluster, and cannot come back")]
     Removed,
     #[error("another disk has been registered under this node's name")]
@@ -61,6 +65,11 @@ impl Error {
     /// Whether the files are damaged, on a disk that may well be sound.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Damaged(_))
+    }
+
+    /// Whether the disk is not this node's. See [`stand_aside`].
+    pub fn is_foreign(&self) -> bool {
+        matches!(self, Self::ForeignDisk(_) | Self::OtherCluster)
     }
 }
 

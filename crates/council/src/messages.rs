@@ -8,7 +8,7 @@ use baton_wire::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::leases::Overdue;
+use crate::{leases::Overdue, roster::Absences};
 
 /// Which disk, and how far through its life. A count is synced before it is reported, so a disk
 /// that shows less than the council has heard is an older copy.
@@ -34,7 +34,16 @@ pub struct CheckIn {
 }
 call!(120, Council, CheckIn => Led<Option<Stamp>>);
 
-/// Records the sender's disk. A disk other than the recorded one voids all that the node held.
+/// Says that the sender does not have the disk that [`CheckIn`] named. It voids nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Disclaim {
+    /// A node that has registered since has a later stamp, so a stray copy does no harm.
+    pub recorded: Stamp,
+}
+call!(125, Council, Disclaim => Led<()>);
+
+/// Records the sender's disk. A disk other than the recorded one voids all that the node held, so
+/// it is taken only after a [`Disclaim`], and only if the cluster can do without the recorded one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register {
     /// The disk that [`CheckIn`] named. Only that one can be replaced.
@@ -50,6 +59,8 @@ call!(121, Council, Register => Led<Result<(), Unwelcome>>);
 pub enum Unwelcome {
     Removed,
     OtherDisk,
+    /// A group or a trio needs the recorded disk.
+    Needed,
 }
 
 /// An agent's sign of life. It is answered from a read-index taken after it arrived.
@@ -75,6 +86,7 @@ pub struct Briefing {
     pub seat_counts: Vec<(NodeId, u64)>,
     /// For a seat, in case it leads next.
     pub overdue: Overdue,
+    pub absences: Absences,
 }
 
 /// A seat that finds no council asks another whether it may help to elect one unchecked.

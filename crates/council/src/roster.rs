@@ -1,5 +1,5 @@
 //! What one council leader has heard from the agents. It is a pure state machine, and a new leader
-//! starts it afresh.
+//! starts it afresh, but for how long the silent nodes have been away.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -25,9 +25,14 @@ const CROWD_SHARE: usize = 4;
 const CAPACITY_TOLERANCE: u64 = 50;
 const COPIES: u64 = 3;
 
+/// The nodes that are marked silent, each with its silence and its absence.
+pub type Absences = Vec<(NodeId, Duration, Duration)>;
+
 #[derive(Default)]
 pub struct Roster {
     agents: BTreeMap<NodeId, Heard>,
+    /// How many reports there have been.
+    reports: u64,
 }
 
 #[derive(Default)]
@@ -36,12 +41,18 @@ struct Heard {
     /// The part of the silence since the node was last in maintenance.
     absence: Duration,
     last: Option<Report>,
+    /// Which report that was, counting all nodes' from 1.
+    last_number: u64,
+    /// How many reports there had been when the node first asked to have its disk replaced.
+    asked_after: Option<u64>,
     trios: Option<Vec<(TrioId, u64)>>,
 }
 
 impl Roster {
     pub fn hear(&mut self, node: NodeId, mut report: Report) {
         let heard = self.agents.entry(node).or_default();
+        self.reports += 1;
+        heard.last_number = self.reports;
         (heard.silence, heard.absence) = (Duration::ZERO, Duration::ZERO);
         if let Some(trios) = report.trios.take() {
             heard.trios = Some(trios);
@@ -55,6 +66,31 @@ impl Roster {
     /// The node has started again, so what it reported before may no longer be so.
     pub fn forget(&mut self, node: NodeId) {
         self.agents.remove(&node);
+    }
+
+    /// The node asks to have its disk replaced. Only the first time counts.
+    pub fn note_asking(&mut self, node: NodeId) {
+        self.agents.entry(node).or_default().asked_after.get_or_insert(self.reports);
+    }
+
+    /// Whether `other` has reported since `node` first asked. The mark `silent` is no substitute:
+    /// it comes seconds late, so nodes that lost their disks together would vouch for each other.
+    pub fn has_heard_since_asking(&self, node: NodeId, other: NodeId) -> bool {
+        let asked_after = self.agents.get(&node).and_then(|heard| heard.asked_after);
+        let last_number = self.agents.get(&other).map_or(0, |heard| heard.last_number);
+        asked_after.is_some_and(|asked_after| last_number > asked_after)
+    }
+
+    pub fn absences(&self, map: &ClusterMap) -> Absences {
+        let silent = self.agents.iter().filter(|(node, _)| is_silent(map, node));
+        silent.map(|(&node, heard)| (node, heard.silence, heard.absence)).collect()
+    }
+
+    /// Goes on counting where the last leader left off, for the nodes that are still marked silent.
+    pub fn inherit(&mut self, map: &ClusterMap, absences: &Absences) {
+        for &(node, silence, absence) in absences.iter().filter(|it| is_silent(map, &it.0)) {
+            self.agents.insert(node, Heard { silence, absence, ..Heard::default() });
+        }
     }
 
     /// Counts time spent listening.
@@ -148,4 +184,8 @@ impl Roster {
         let usable = |bytes: u128| u64::try_from(bytes / u128::from(COPIES)).unwrap_or(u64::MAX);
         Usage { total: usable(total), free: usable(free.min(total)) }
     }
+}
+
+fn is_silent(map: &ClusterMap, node: &NodeId) -> bool {
+    map.nodes.get(node).is_some_and(|info| info.silent)
 }

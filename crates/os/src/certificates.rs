@@ -114,6 +114,10 @@ impl Authority {
         save_secrets(dir, &[(AUTHORITY_CERTIFICATE, &self.certificate), (AUTHORITY_KEY, &key)])
     }
 
+    pub fn certificate(&self) -> &str {
+        &self.certificate
+    }
+
     pub fn issue(
         &self,
         Identity { node, rights }: Identity,

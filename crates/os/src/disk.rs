@@ -186,8 +186,8 @@ impl File for DataFile {
     }
 }
 
-/// The disk of a command, which keeps nothing.
-pub(crate) struct NoDisk;
+/// The disk of a process that keeps nothing.
+pub struct NoDisk;
 
 fn no_disk<T>() -> io::Result<T> {
     Err(io::Error::new(io::ErrorKind::Unsupported, "this process has no data directory"))

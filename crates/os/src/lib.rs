@@ -15,7 +15,7 @@ mod process;
 mod vigil;
 
 pub use certificates::{Authority, CertificateError, Credentials, Identity, Rights};
-pub use disk::DataDir;
+pub use disk::{DataDir, NoDisk};
 pub use machine::{Machine, RoleThread};
 pub use net::{Listener, Traffic};
 pub use pool::Pool;

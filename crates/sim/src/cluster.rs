@@ -14,7 +14,7 @@ use baton_wire::{
 };
 use baton_world::World;
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     channel::mpsc,
     future::{join, ready},
 };
@@ -35,6 +35,8 @@ pub struct Cluster(Rc<Parts>);
 pub struct Parts {
     pub world: World,
     pub(crate) history: Rc<History>,
+    /// What its disks name it by.
+    name: u64,
     seeds: Vec<Seed>,
     nodes: RefCell<BTreeMap<NodeId, Node>>,
     tuning: Tuning,
@@ -90,10 +92,20 @@ impl Cluster {
         let operator = Rpc::new(world.host(OPERATOR, Role::Admin));
         let council = CouncilLink::new(operator.clone(), &seeds);
         let (history, nodes, stops) = Default::default();
-        let cluster =
-            Self(Rc::new(Parts { world, history, seeds, nodes, tuning, stops, operator, council }));
+        let cluster = Self(Rc::new(Parts {
+            world,
+            history,
+            name: seed,
+            seeds,
+            nodes,
+            tuning,
+            stops,
+            operator,
+            council,
+        }));
         for Founder { node, rack, .. } in &founders {
-            baton_council::found(&*cluster.world.disk(*node), &founders).expect("a fresh disk");
+            baton_council::found(&*cluster.world.disk(*node), seed, &founders)
+                .expect("a fresh disk");
             cluster.add(Some(rack.clone()));
         }
         let ready = cluster.world.timeout(START_LIMIT, cluster.until(|status| status.ready));
@@ -150,8 +162,12 @@ impl Cluster {
         let (seeds, endpoint) = (self.seeds.clone(), endpoint(node));
         entry.stops_before = self.stops.borrow().len();
         if let Some(rack) = entry.rack.clone() {
-            let config =
-                baton_council::Config { seeds: seeds.clone(), endpoint: endpoint.clone(), rack };
+            let config = baton_council::Config {
+                cluster: self.name,
+                seeds: seeds.clone(),
+                endpoint: endpoint.clone(),
+                rack,
+            };
             self.world.host(node, Role::Admin).spawn(self.clone().store_data(node, config));
         }
         self.tuning.client(baton_client::Config::new(seeds, endpoint))
@@ -251,6 +267,10 @@ impl Cluster {
     /// Runs the storage roles as `baton node` does. When one gives up it ends the other two and
     /// keeps the mount, and after damage it starts them again.
     async fn store_data(self, node: NodeId, config: baton_council::Config) {
+        if baton_council::check_owner(&*self.world.disk(node), config.cluster, node).is_err() {
+            let host = self.world.host(node, Role::Council);
+            return host.spawn(baton_council::stand_aside(host.clone(), config).map(drop));
+        }
         loop {
             let (stops, mut stopped) = mpsc::unbounded();
             let council = |host| baton_council::run(host, config.clone());

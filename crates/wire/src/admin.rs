@@ -34,6 +34,8 @@ pub struct Status {
     pub lost_trios: Vec<TrioId>,
     /// Those, and the trios whose every holder is dead.
     pub stranded_trios: Vec<TrioId>,
+    /// The nodes that have started without their disks, which a group or a trio cannot do without.
+    pub needed_disks: Vec<NodeId>,
     pub bytes_to_copy: u64,
     /// The bytes a second at which that has been falling.
     pub copy_rate: u64,
@@ -114,6 +116,13 @@ pub struct Invite {
     pub endpoint: String,
 }
 call!(709, Council, Invite => Led<()>);
+
+/// Lets these nodes start afresh on the disks that they have, though their own are needed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteOffDisks {
+    pub nodes: Vec<NodeId>,
+}
+call!(720, Council, WriteOffDisks => Led<()>);
 
 /// Why the council will not do as the operator asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

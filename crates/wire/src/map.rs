@@ -48,6 +48,20 @@ pub struct NodeInfo {
     pub capacity: u64,
     /// The node's replicas with lower serials were on a disk that it has lost (I8).
     pub first_serial: u32,
+    pub disk: DiskState,
+}
+
+/// Whether a node has the disk that the council has on record for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskState {
+    /// As far as anyone knows.
+    #[default]
+    Present,
+    /// The node has said that it has an empty, older, damaged or foreign one. What it held is not
+    /// void yet, and counts again if it comes back with the right disk.
+    Missing,
+    /// As `Missing`, but an operator has let the node start afresh even if its disk is needed.
+    WrittenOff,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +158,11 @@ pub struct News {
 }
 
 impl NodeInfo {
+    /// Whether this replica of the node's is on the disk that the node has now.
+    pub fn has(&self, replica: ReplicaId) -> bool {
+        self.disk == DiskState::Present && replica.serial >= self.first_serial
+    }
+
     /// A storage node that is in touch, and that no operator has set aside.
     pub fn is_serving(&self) -> bool {
         self.stores && self.standing == Standing::Active && !self.silent

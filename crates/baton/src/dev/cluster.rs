@@ -90,12 +90,15 @@ impl Cluster {
         for name in ["conf", "data", "log", "mnt", "pid"] {
             create_public_dir(&cluster.dir.join(name))?;
         }
-        Authority::generate()?.save(&cluster.authority_dir())?;
+        let authority = Authority::generate()?;
+        authority.save(&cluster.authority_dir())?;
+        let name = crate::node::cluster_name(authority.certificate());
         cluster.set_members(members)?;
         let stores: Vec<_> = cluster.nodes().filter(|node| cluster.members[*node].stores).collect();
         let founders: Vec<_> = stores.iter().map(|node| cluster.founder(*node)).collect();
         in_parallel(&stores, |node| {
-            Ok(baton_council::found(&DataDir::lock(&cluster.data_dir(node))?, &founders)?)
+            let disk = DataDir::lock(&cluster.data_dir(node))?;
+            Ok(baton_council::found(&disk, name, &founders)?)
         })?;
         cluster.save()?;
         Ok(cluster)

@@ -58,7 +58,10 @@ impl Place {
         let disk =
             DataDir::lock(&self.data_dir).with_context(|| format!("cannot use {data_dir}"))?;
         let is_empty = disk.list("")?.iter().all(|name| name == "lost+found");
-        ensure!(is_empty, "{data_dir} is not empty; empty it, or choose another with --data-dir");
+        ensure!(
+            is_empty,
+            "{data_dir} is not empty, and may hold another cluster's data; choose another with --data-dir"
+        );
         Ok(disk)
     }
 
@@ -78,7 +81,11 @@ impl Place {
                 endpoint: endpoint.to_string(),
                 rack: rack.clone(),
             });
-            baton_council::found(disk, &founders.collect::<Vec<_>>())?;
+            baton_council::found(
+                disk,
+                crate::node::cluster_name(&admission.authority),
+                &founders.collect::<Vec<_>>(),
+            )?;
         }
         let mount = (!self.no_mount).then(|| absolute(&self.mount)).transpose()?;
         mount.iter().try_for_each(fs::create_dir_all)?;

@@ -27,12 +27,9 @@ const SALVAGES_MAX: usize = 3;
 pub fn start_storage(
     config: &Config,
     machine: &Machine,
+    cluster: u64,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
-    let council = baton_council::Config {
-        seeds: config.seeds(),
-        endpoint: config.endpoint.as_str().into(),
-        rack: config.rack().into(),
-    };
+    let council = council_config(config, cluster);
     let mut shard = baton_shard::Config::default();
     if let Some(mib) = config.memory.metadata_cache_mib {
         shard.consensus.cache_bytes = u64::from(mib.get()) * MIB;
@@ -52,7 +49,8 @@ pub fn start_storage(
         }
         tracing::error!(
             "{STOPPED_STORING} in {}: {cause:#}. The cluster carries on with the \
-             other copies. If the disk has failed, replace or empty it, and restart the node",
+             other copies. If the disk has failed, replace it and restart the node. Keep the old \
+             one until `baton status` says that the data is safe",
             data_dir.display()
         );
         if mounts { pending().await } else { Err(cause) }
@@ -102,6 +100,35 @@ async fn salvage(machine: &Machine, storage: &Storage) -> Result<anyhow::Error> 
     let salvage = async |host| Ok(baton_council::salvage(host, config).await?);
     start(machine, Role::Council, salvage)?.join().await??;
     await_stop(start_storage_roles(machine, storage.clone())?).await
+}
+
+fn council_config(config: &Config, cluster: u64) -> baton_council::Config {
+    baton_council::Config {
+        cluster,
+        seeds: config.seeds(),
+        endpoint: config.endpoint.as_str().into(),
+        rack: config.rack().into(),
+    }
+}
+
+/// In place of the storage roles, on a disk that is not this node's. The node stays up to say that
+/// it has nothing, since the others would wait for a silent one after a blackout.
+pub fn stand_aside(
+    config: &Config,
+    machine: &Machine,
+    cluster: u64,
+    refusal: &baton_council::Error,
+) -> Result<impl Future<Output = Result<()>> + use<>> {
+    tracing::error!(
+        "{STOPPED_STORING} in {}: {refusal}, and has not been touched. Mount this node's own disk \
+         or a new one there, and restart the node",
+        config.data_dir.display()
+    );
+    let config = council_config(config, cluster);
+    let role = start(machine, Role::Council, async |host| {
+        match baton_council::stand_aside(host, config).await {}
+    })?;
+    Ok(async move { role.join().await? })
 }
 
 /// Starts the mount role. The result ends the process: when the tree cannot be mounted, or when a

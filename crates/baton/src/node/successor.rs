@@ -45,6 +45,7 @@ pub fn account(config: &Config, credentials: &Credentials) -> String {
         ("handover format", baton_fuse::handover_format().to_string()),
         ("certificate", format!("{:016x}", control::owner(credentials))),
         ("mountpoint", mountpoint.display().to_string()),
+        ("data directory", config.data_dir.display().to_string()),
     ];
     serde_json::Value::from_iter(facts).to_string()
 }

@@ -10,12 +10,12 @@ use baton_rpc::Seed;
 use baton_wire::map::ClusterMap;
 
 use super::{
-    Agent, Forever,
-    identity::{Identity, PEERS_MAX},
+    Agent, Forever, Trust,
+    identity::{self, Identity, PEERS_MAX},
 };
 use crate::{
-    Error,
-    messages::{CheckIn, Register, Stamp, Unwelcome},
+    Config, Error,
+    messages::{CheckIn, Disclaim, Register, Stamp, Unwelcome},
 };
 
 /// A rollback by less than the time between stamps goes unnoticed here. That time starts short,
@@ -25,12 +25,25 @@ const STAMP_USUAL: Duration = Duration::from_secs(2);
 const STAMP_PER_NODE: Duration = Duration::from_millis(20);
 const STAMP_LONGEST: Duration = Duration::from_secs(10);
 
+/// The wait for the council to do without a disk starts short, since it is mostly over as soon as
+/// the other nodes have reported.
+const RETRY_FIRST: Duration = Duration::from_millis(20);
+const RETRY_LONGEST: Duration = Duration::from_millis(500);
+
 pub const SHARD_DIR: &str = "shard";
+/// Distrusted replicas are kept in here until an operator deletes them.
+const SET_ASIDE_DIR: &str = "set-aside";
 
 /// An identity that no council has on record.
-pub fn blank_identity(host: &Host, peers: Vec<Seed>) -> Identity {
+pub fn blank_identity(host: &Host, config: &Config, peers: Vec<Seed>) -> Identity {
     let stamp = Stamp { disk: host.random() | 1, count: 0 };
-    Identity { node: Some(host.node()), stamp, peers, ..Identity::default() }
+    Identity {
+        cluster: config.cluster,
+        node: Some(host.node()),
+        stamp,
+        peers,
+        ..Identity::default()
+    }
 }
 
 /// Those of the other roles' directories that exist. A role that finds none takes the disk for a
@@ -45,11 +58,23 @@ pub fn role_dirs(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
     Ok(dirs)
 }
 
+/// Moves the files of a directory to the same path under another. It blocks.
+pub fn move_files(disk: &dyn Disk, dir: &str, under: &str) -> io::Result<()> {
+    let kept_in = format!("{under}/{dir}");
+    disk.create_dir(dir)?;
+    disk.create_dir(&kept_in)?;
+    for name in disk.list(dir)? {
+        disk.rename(&format!("{dir}/{name}"), &format!("{kept_in}/{name}"))?;
+    }
+    disk.sync_dir(&kept_in)?;
+    disk.sync_dir(dir)
+}
+
 impl From<Unwelcome> for Error {
     fn from(reason: Unwelcome) -> Self {
         match reason {
             Unwelcome::Removed => Self::Removed,
-            Unwelcome::OtherDisk => Self::Superseded,
+            Unwelcome::OtherDisk | Unwelcome::Needed => Self::Superseded,
         }
     }
 }
@@ -58,17 +83,35 @@ impl Agent {
     /// Finishes once the council has logged a stamp that no earlier copy of the disk carries.
     pub(super) async fn check_in(&self) -> Result<(), Error> {
         loop {
-            let endpoint = self.config.endpoint.clone();
-            let recorded = self.link.call(&CheckIn { endpoint: endpoint.clone() }).await;
-            self.compare_stamp(recorded).await?;
-            let register = Register {
-                recorded: recorded.map(|stamp| stamp.disk),
-                stamp: self.identity.borrow().stamp,
-                endpoint,
-                rack: self.config.rack.clone(),
-                capacity: self.space.get().total,
+            let recorded =
+                self.link.call(&CheckIn { endpoint: self.config.endpoint.clone() }).await;
+            let stamp = self.identity.borrow().stamp;
+            let welcome = match recorded {
+                Some(recorded) if !stamp.continues(recorded) => {
+                    tracing::warn!(
+                        "this disk is empty or older than the cluster remembers; if the cluster \
+                         can do without the right one, its replicas will be rebuilt and its chunks \
+                         verified"
+                    );
+                    self.set_trust(Trust::Distrusted);
+                    let welcome = self.replace_disk(recorded).await;
+                    if let Ok(blank) = &welcome {
+                        // A crash before the identity is written leaves a disk that the council
+                        // does not know, so all of this is done again.
+                        self.set_replicas_aside().await?;
+                        self.amend(|identity| identity.clone_from(blank)).await?;
+                        self.set_trust(Trust::Trusted);
+                    }
+                    welcome.map(drop)
+                }
+                _ => {
+                    self.set_trust(Trust::Trusted);
+                    self.amend(|identity| identity.stamp.count += 1).await?;
+                    let stamp = self.identity.borrow().stamp;
+                    self.link.call(&self.registration(recorded, stamp)).await
+                }
             };
-            match self.link.call(&register).await {
+            match welcome {
                 // A request from an earlier start was logged in between.
                 Err(Unwelcome::OtherDisk) => {}
                 welcome => return Ok(welcome?),
@@ -76,30 +119,56 @@ impl Agent {
         }
     }
 
-    async fn compare_stamp(&self, recorded: Option<Stamp>) -> Result<(), Error> {
-        let stamp = self.identity.borrow().stamp;
-        match recorded {
-            Some(recorded) if !stamp.continues(recorded) => {
-                tracing::warn!(
-                    "this disk is empty or older than the cluster remembers; its replicas will be \
-                     rebuilt and its chunks verified"
-                );
-                self.disown_past(recorded.count).await?;
-                self.trust_disk();
-                Ok(())
-            }
-            _ => {
-                self.trust_disk();
-                self.amend(|identity| identity.stamp.count += 1).await
-            }
+    fn registration(&self, recorded: Option<Stamp>, stamp: Stamp) -> Register {
+        Register {
+            recorded: recorded.map(|stamp| stamp.disk),
+            stamp,
+            endpoint: self.config.endpoint.clone(),
+            rack: self.config.rack.clone(),
+            capacity: self.space.get().total,
         }
     }
 
-    /// Gives the disk an identity that the council has no record of, with a stamp above `count`.
-    async fn disown_past(&self, count: u64) -> Result<(), Error> {
-        let mut blank = blank_identity(self.host(), self.identity.borrow().peers.clone());
-        blank.stamp.count = count + 1;
-        self.amend(|identity| *identity = blank).await
+    /// Has the council void the recorded disk, and gives the identity that it has logged instead.
+    /// That waits for as long as the recorded disk is needed, and writes nothing: the disk may only
+    /// be unmounted, and the next start may find it.
+    async fn replace_disk(&self, recorded: Stamp) -> Result<Identity, Unwelcome> {
+        let Identity { stamp, peers, .. } = self.identity.borrow().clone();
+        let mut blank = blank_identity(self.host(), &self.config, peers);
+        blank.stamp.count = recorded.count.max(stamp.count) + 1;
+        self.link.call(&Disclaim { recorded }).await;
+        let (register, mut pause) = (self.registration(Some(recorded), blank.stamp), RETRY_FIRST);
+        loop {
+            match self.link.call(&register).await {
+                Err(Unwelcome::Needed) => self.host().sleep(pause).await,
+                welcome => return welcome.map(|()| blank),
+            }
+            if pause < RETRY_LONGEST && pause * 2 >= RETRY_LONGEST {
+                tracing::warn!(
+                    "the cluster cannot do without this node's own disk yet, so the node waits; if \
+                     that disk is only unmounted, mount it and restart the node"
+                );
+            }
+            pause = (pause * 2).min(RETRY_LONGEST);
+        }
+    }
+
+    /// The shard role opens its files only once it has a map, which is after this.
+    async fn set_replicas_aside(&self) -> io::Result<()> {
+        let (disk, Stamp { disk: id, count }) = (self.host().disk(), self.identity.borrow().stamp);
+        let set_aside = move || {
+            if role_dirs(&*disk)?.contains(SHARD_DIR) {
+                let dir = format!("{SET_ASIDE_DIR}/{id:016x}-{count}");
+                move_files(&*disk, SHARD_DIR, &dir)?;
+                identity::copy_to(&*disk, &dir)?;
+                return Ok(Some(dir));
+            }
+            io::Result::Ok(None)
+        };
+        if let Some(dir) = self.host().blocking(set_aside).await? {
+            tracing::warn!("the replicas that were on this disk are now in {dir}/");
+        }
+        Ok(())
     }
 
     /// Whether a replica that still has its place has been found to lack part of its past.
@@ -111,9 +180,15 @@ impl Agent {
 
     async fn start_afresh(&self) -> Result<(), Error> {
         self.is_registering.set(true);
-        let count = self.identity.borrow().stamp.count;
-        self.disown_past(count).await?;
-        self.check_in().await?;
+        let blank = loop {
+            let recorded =
+                self.link.call(&CheckIn { endpoint: self.config.endpoint.clone() }).await;
+            match self.replace_disk(recorded.ok_or(Error::Superseded)?).await {
+                Err(Unwelcome::OtherDisk) => {}
+                welcome => break welcome?,
+            }
+        };
+        self.amend(|identity| *identity = blank).await?;
         self.is_registering.set(false);
         // The same loss must not be acted on twice.
         self.changed.until(|| !self.is_rolled_back()).await;

@@ -10,7 +10,7 @@ use baton_rpc::Seed;
 use baton_wire::{NodeId, ReplicaId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::messages::Stamp;
+use crate::{Error, messages::Stamp};
 
 const PATH: &str = "identity";
 const SLOT_BYTES: usize = 4096;
@@ -22,6 +22,8 @@ pub const PEERS_MAX: usize = 12;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
+    /// See [`Config::cluster`](crate::Config::cluster).
+    pub cluster: u64,
     /// None on a founder's disk until its first start.
     pub node: Option<NodeId>,
     pub stamp: Stamp,
@@ -35,6 +37,18 @@ pub struct Identity {
     pub peers: Vec<Seed>,
     /// The latest stamp counts that this seat has heard of for the others.
     pub seat_counts: Vec<(NodeId, u64)>,
+}
+
+impl Identity {
+    pub fn check_owner(&self, cluster: u64, node: NodeId) -> Result<(), Error> {
+        match self.node {
+            _ if self.cluster != cluster && !cfg!(sabotage = "cluster-name") => {
+                Err(Error::OtherCluster)
+            }
+            Some(owner) if owner != node => Err(Error::ForeignDisk(owner)),
+            _ => Ok(()),
+        }
+    }
 }
 
 pub struct IdentityFile {
@@ -88,6 +102,24 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
             .map_or(Ok(()), Err),
         Err(_) => Ok(()),
     }
+}
+
+/// Fails only for a disk that names another cluster or another node. It writes nothing.
+pub fn check_owner(disk: &dyn Disk, cluster: u64, node: NodeId) -> Result<(), Error> {
+    let mut slots = vec![0; 2 * SLOT_BYTES];
+    let _ = disk.open(PATH, false).and_then(|file| file.read_at(&mut slots, 0));
+    let mut identities = slots.chunks(SLOT_BYTES).filter_map(|slot| read_slot(slot).ok()?);
+    identities.try_for_each(|(_, identity)| identity.check_owner(cluster, node))
+}
+
+/// Copies the file, as it is, into a directory.
+pub fn copy_to(disk: &dyn Disk, dir: &str) -> io::Result<()> {
+    let mut slots = vec![0; 2 * SLOT_BYTES];
+    disk.open(PATH, false)?.read_at(&mut slots, 0)?;
+    let copy = disk.open(&format!("{dir}/{PATH}"), true)?;
+    copy.write_at(&slots, 0)?;
+    copy.sync()?;
+    disk.sync_dir(dir)
 }
 
 fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {

@@ -25,7 +25,7 @@ use baton_wire::{
 use disk::{blank_identity, role_dirs};
 use futures::{FutureExt, future::try_join_all};
 use identity::{Identity, IdentityFile};
-pub use salvage::salvage;
+pub use salvage::{salvage, stand_aside};
 use seat::Seat;
 
 use crate::{
@@ -33,6 +33,7 @@ use crate::{
     founding::{first_seats, read_founders},
     history::History,
     leases::Overdue,
+    roster::Absences,
 };
 
 /// The node's other roles follow closely, so few changes need keeping for them.
@@ -40,6 +41,16 @@ const HISTORY_DEPTH: usize = 256;
 
 /// The result of a task that ends only if the node must stop serving.
 type Forever = Result<Infallible, Error>;
+
+/// Whether the disk holds all that it ever promised.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    Unknown,
+    /// It is believed to, so its seat may run.
+    Trusted,
+    /// It does not, and the council has yet to agree to a fresh start. Nothing is written meanwhile.
+    Distrusted,
+}
 
 struct Agent {
     rpc: Rpc,
@@ -50,8 +61,7 @@ struct Agent {
     identity: RefCell<Identity>,
     /// Whoever holds the gate may take the file.
     file: (Gate, Cell<Option<IdentityFile>>),
-    /// The disk is believed to hold all that it ever promised, so its seat may vote.
-    trusted: Cell<bool>,
+    trust: Cell<Trust>,
     /// The highest serial among the replicas that have been found to lack part of their past.
     rolled_back_serial: Cell<Option<u32>>,
     /// The disk is being registered anew, so the council may not know it for a moment.
@@ -60,9 +70,10 @@ struct Agent {
     history: RefCell<History>,
     /// Who last answered a report, and when that was sent.
     heard: Cell<Option<(NodeId, Time)>>,
-    /// These two are as of that report.
+    /// These three are as of that report.
     seat_counts: RefCell<Vec<(NodeId, u64)>>,
     overdue: RefCell<Overdue>,
+    absences: RefCell<Absences>,
     /// The seats that have asked this one to vouch for them.
     askers: RefCell<BTreeSet<NodeId>>,
     seat: RefCell<Option<Seat>>,
@@ -115,19 +126,17 @@ impl Agent {
             ))
         };
         let ((file, identity), founders, role_dirs, space) = host.blocking(read).await?;
+        identity.iter().try_for_each(|it| it.check_owner(config.cluster, host.node()))?;
         let identity = match identity {
-            Some(Identity { node: Some(owner), .. }) if owner != host.node() => {
-                return Err(Error::ForeignDisk(owner));
-            }
-            Some(Identity { node: None, stamp, .. }) => {
-                Identity { stamp, ..founders_identity(host.node(), &founders) }
+            Some(Identity { node: None, cluster, stamp, .. }) => {
+                Identity { cluster, stamp, ..founders_identity(host.node(), &founders) }
             }
             Some(identity) if !identity.role_dirs.is_subset(&role_dirs) => {
                 tracing::warn!("a directory is gone from this disk, so the rest is not trusted");
-                blank_identity(&host, identity.peers)
+                blank_identity(&host, &config, identity.peers)
             }
             Some(identity) => identity,
-            None => blank_identity(&host, Vec::new()),
+            None => blank_identity(&host, &config, Vec::new()),
         };
         let rpc = Rpc::new(host);
         Ok(Self {
@@ -138,12 +147,13 @@ impl Agent {
             seat_counts: RefCell::new(identity.seat_counts.clone()),
             identity: RefCell::new(identity),
             file: (Gate::new(1), Cell::new(Some(file))),
-            trusted: Cell::new(false),
+            trust: Cell::new(Trust::Unknown),
             rolled_back_serial: Cell::new(None),
             is_registering: Cell::new(false),
             history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
             heard: Cell::new(None),
             overdue: RefCell::default(),
+            absences: RefCell::default(),
             askers: RefCell::default(),
             seat: RefCell::new(None),
             space: Cell::new(space),
@@ -161,8 +171,8 @@ impl Agent {
         self.history.borrow().map().version
     }
 
-    fn trust_disk(&self) {
-        self.trusted.set(true);
+    fn set_trust(&self, trust: Trust) {
+        self.trust.set(trust);
         self.changed.notify();
     }
 

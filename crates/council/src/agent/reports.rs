@@ -71,8 +71,9 @@ impl Agent {
             let was_registering = self.is_registering.get();
             let report = self.compose_report(known_trios.as_deref());
             let Some(briefing) = self.link.attempt(&report).await else { continue };
-            let is_outdated =
-                was_registering || report.stamp.disk != self.identity.borrow().stamp.disk;
+            let is_outdated = was_registering
+                || self.is_registering.get()
+                || report.stamp.disk != self.identity.borrow().stamp.disk;
             if is_outdated && briefing.is_err() {
                 self.host().sleep(HOLD).await;
                 continue;
@@ -116,6 +117,7 @@ impl Agent {
     fn take_briefing(&self, briefing: Briefing) {
         self.seat_counts.replace(briefing.seat_counts);
         self.overdue.replace(briefing.overdue);
+        self.absences.replace(briefing.absences);
         if briefing.update.version() > self.version() {
             let news = briefing.update.news_since(self.version());
             introduce(self.host(), &news);

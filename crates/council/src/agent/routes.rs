@@ -19,7 +19,7 @@ use super::Agent;
 use crate::{
     LABEL_MAX,
     leader::{Answer, Leader},
-    messages::{CheckIn, Forward, Register, Report},
+    messages::{CheckIn, Disclaim, Forward, Register, Report},
 };
 
 /// How long a call is held in the hope of an election's end, so that callers do not spin.
@@ -32,8 +32,14 @@ const HINT_AGE_MAX: Duration = Duration::from_secs(1);
 /// An honest mount has a few small requests in hand. Any more could queue in front of renewals.
 const RATION: Ration = Ration { requests: 32, bytes: 64 * 1024, largest: 16 * 1024 };
 /// The calls whose answers tell a node that it was removed. It may make no others.
-const FOR_THE_REMOVED: [u16; 5] =
-    [Join::METHOD, Renew::METHOD, CheckIn::METHOD, Register::METHOD, Report::METHOD];
+const FOR_THE_REMOVED: [u16; 6] = [
+    Join::METHOD,
+    Renew::METHOD,
+    CheckIn::METHOD,
+    Disclaim::METHOD,
+    Register::METHOD,
+    Report::METHOD,
+];
 
 const ANYONE: &[Role] = &[Role::Council, Role::Shard, Role::Store, Role::Mount, Role::Admin];
 
@@ -59,6 +65,7 @@ impl Agent {
         routes.add(&[Role::Store], Leader::report_complete);
         routes.add_with(&[Role::Council], Leader::check_in, |it: &CheckIn| Some(&it.endpoint));
         routes.add_with(&[Role::Council], Leader::register, |it| Some(&it.endpoint));
+        routes.add(&[Role::Council], Leader::disclaim);
         routes.add(&[Role::Council], Leader::report);
         routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
@@ -66,6 +73,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::invite);
         routes.add(&[Role::Admin], Leader::evict);
         routes.add(&[Role::Admin], Leader::write_off);
+        routes.add(&[Role::Admin], Leader::write_off_disks);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);
 
         let routes = Rc::new(routes);

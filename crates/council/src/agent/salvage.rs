@@ -4,18 +4,21 @@
 //! identity and its metadata, and comes back as an older disk would (I8): its replicas are rebuilt
 //! and its chunks are verified.
 
-use std::{io, time::Duration};
+use std::{convert::Infallible, future::pending, io, time::Duration};
 
 use baton_host::{Disk, Host};
 use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::admin::{GetStatus, Safety};
 
 use super::{
-    disk::{SHARD_DIR, blank_identity},
+    disk::{SHARD_DIR, blank_identity, move_files},
     identity::IdentityFile,
     seat, seeds,
 };
-use crate::{Config, Error};
+use crate::{
+    Config, Error,
+    messages::{CheckIn, Disclaim},
+};
 
 /// The damaged files are kept here, until the next ones take their place.
 const KEPT_IN: &str = "damaged";
@@ -40,7 +43,7 @@ pub async fn salvage(host: Host, config: Config) -> Result<(), Error> {
         }
         host.sleep(ASK_EVERY).await;
     }
-    let (disk, blank) = (host.disk(), blank_identity(&host, peers));
+    let (disk, blank) = (host.disk(), blank_identity(&host, &config, peers));
     // The identity goes first, so that no crash can leave an old replica with an empty log.
     host.blocking(move || file.write(&blank).and_then(|()| set_aside(&*disk))).await?;
     tracing::warn!("the damaged metadata is now in {KEPT_IN}/, and will be rebuilt");
@@ -48,15 +51,17 @@ pub async fn salvage(host: Host, config: Config) -> Result<(), Error> {
 }
 
 fn set_aside(disk: &dyn Disk) -> io::Result<()> {
-    for dir in [SHARD_DIR, seat::DIR] {
-        let kept_in = format!("{KEPT_IN}/{dir}");
-        disk.create_dir(dir)?;
-        disk.create_dir(&kept_in)?;
-        for name in disk.list(dir)? {
-            disk.rename(&format!("{dir}/{name}"), &format!("{kept_in}/{name}"))?;
-        }
-        disk.sync_dir(&kept_in)?;
-        disk.sync_dir(dir)?;
+    [SHARD_DIR, seat::DIR].into_iter().try_for_each(|dir| move_files(disk, dir, KEPT_IN))
+}
+
+/// Speaks for a node that must not use its disk: it tells the council so, and touches no file.
+pub async fn stand_aside(host: Host, config: Config) -> Infallible {
+    disclaim(&CouncilLink::new(Rpc::new(host.clone()), &config.seeds), &config).await;
+    pending().await
+}
+
+async fn disclaim(link: &CouncilLink, config: &Config) {
+    if let Some(recorded) = link.call(&CheckIn { endpoint: config.endpoint.clone() }).await {
+        link.call(&Disclaim { recorded }).await;
     }
-    Ok(())
 }

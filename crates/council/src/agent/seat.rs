@@ -7,7 +7,7 @@ use baton_host::{Either, race};
 use baton_wire::ReplicaId;
 use futures::future::join;
 
-use super::{Agent, Forever, disk::blank_identity};
+use super::{Agent, Forever, Trust, disk::blank_identity};
 use crate::{Error, founding::first_seats, leader::Leader, state::Council};
 
 pub const DIR: &str = "council/log";
@@ -40,7 +40,7 @@ impl Agent {
         let groups = self.open_groups().await?;
         if identity.seat_has_log && !groups.stored().contains(&(GROUP, replica)) {
             tracing::warn!("the council's log is gone from this disk, so the rest is not trusted");
-            self.identity.replace(blank_identity(self.host(), identity.peers));
+            self.identity.replace(blank_identity(self.host(), &self.config, identity.peers));
         }
         Ok(Some(groups))
     }
@@ -66,8 +66,9 @@ impl Agent {
     }
 
     async fn take_seats(&self, groups: &Groups<Council>) -> Forever {
-        self.changed.until(|| self.trusted.get()).await;
+        let may_sit = || self.trust.get() == Trust::Trusted;
         loop {
+            self.changed.until(may_sit).await;
             let due = self.due_seat();
             // The identity goes first. If it named a replica that had been erased, a restart would
             // bring that replica back without its votes.
@@ -75,7 +76,7 @@ impl Agent {
                 self.amend(|identity| (identity.seat, identity.seat_has_log) = (due, false))
                     .await?;
             }
-            let is_over = self.changed.until(|| self.due_seat() != due);
+            let is_over = self.changed.until(|| self.due_seat() != due || !may_sit());
             match due {
                 Some(replica) => {
                     race(is_over, self.sit(groups, replica)).await;
@@ -85,6 +86,7 @@ impl Agent {
                     is_over.await;
                 }
             }
+            groups.stop(GROUP);
             self.seat.take();
             self.changed.notify();
         }
@@ -153,7 +155,7 @@ impl Agent {
                 Rc::new(Leader::new(self.rpc.clone(), group.clone(), council.clone(), term));
             if self.heard.get().is_some_and(|(_, sent)| self.host().now() - sent < OVERDUE_AGE_MAX)
             {
-                leader.inherit(&self.overdue.borrow());
+                leader.inherit(&self.overdue.borrow(), &self.absences.borrow());
             }
             let lead = async {
                 leader.found(&self.founders).await;

@@ -14,7 +14,7 @@ use baton_host::race;
 use baton_wire::{Address, NodeId, Role};
 use futures::future::join_all;
 
-use super::{Agent, Forever};
+use super::{Agent, Forever, Trust};
 use crate::{
     messages::{Testimony, Vouch},
     state::QUORUM,
@@ -56,7 +56,7 @@ impl Agent {
             let answers = self.ask_witnesses(wait).await;
             let said = |testimony| answers.iter().filter(|&&it| it == Some(testimony)).count();
             let (vouchers, now) = (said(Testimony::NoObjection), self.host().now());
-            if self.trusted.get() {
+            if self.trust.get() != Trust::Unknown {
                 self.host().sleep(WAIT_LONGEST).await;
             } else if said(Testimony::RolledBack) > 0 {
                 return tracing::warn!(
@@ -67,7 +67,7 @@ impl Agent {
             } else if vouchers + 1 >= answers.len()
                 || now - *enough_since.get_or_insert(now) >= GRACE
             {
-                self.trust_disk();
+                self.set_trust(Trust::Trusted);
             }
             self.host().sleep(PAUSE).await;
             wait = (wait + PAUSE).min(WAIT_LONGEST);

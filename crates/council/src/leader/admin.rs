@@ -6,6 +6,7 @@ use baton_wire::{
     NodeId,
     admin::{
         Denied, Evict, GetMap, GetStatus, Invite, SetRebuildCap, SetStanding, Status, WriteOff,
+        WriteOffDisks,
     },
     map::{ClusterMap, Standing},
 };
@@ -84,6 +85,11 @@ impl Leader {
         }
         tracing::warn!(?trios, "an operator has given up on these trios' missing chunks");
         self.commit(Command::Plan(steps)).await
+    }
+
+    pub async fn write_off_disks(self: Rc<Self>, _: NodeId, asked: WriteOffDisks) -> Answer<()> {
+        tracing::warn!(nodes = ?asked.nodes, "an operator has given up on these nodes' disks");
+        self.commit(Command::WriteOffDisks(asked.nodes)).await
     }
 
     fn status(&self) -> Status {

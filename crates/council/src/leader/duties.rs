@@ -214,10 +214,14 @@ impl Leader {
         loop {
             let seats = self.council.state().map().council.clone();
             self.group.steer(seats.generation, &seats.wanted);
-            let Members { index, generation, voters, learners } = self.group.members();
-            let seated = Seated { index, generation, voters, learners };
-            let _ = self.seat(GroupId::Council, seated).await;
-            self.host().sleep(HOLD).await;
+            let Members { index, generation, voters, learners, is_swapping } = self.group.members();
+            if !is_swapping {
+                let seated = Seated { index, generation, voters, learners };
+                let _ = self.seat(GroupId::Council, seated).await;
+            }
+            // A swap may follow within a tick, and none of that is reported.
+            let has_changed = self.group.changed().until(|| self.group.members().index != index);
+            let _ = self.host().timeout(HOLD, has_changed).await;
             self.hand_over_if_set_aside();
         }
     }

@@ -11,7 +11,7 @@ use baton_wire::{
 
 use super::{Answer, Leader};
 use crate::{
-    messages::{Briefing, CheckIn, Register, Report, Stamp, Unwelcome},
+    messages::{Briefing, CheckIn, Disclaim, Register, Report, Stamp, Unwelcome},
     plan,
     state::{Command, GroupId, Seated},
 };
@@ -22,16 +22,37 @@ impl Leader {
         Ok(self.latest_stamp(node))
     }
 
+    pub async fn disclaim(self: Rc<Self>, node: NodeId, disclaim: Disclaim) -> Answer<()> {
+        if self.council.state().takes_disclaimer(node, disclaim.recorded) {
+            self.roster.borrow_mut().forget(node);
+            // Before the map changes, since that makes every node report at once.
+            self.roster.borrow_mut().note_asking(node);
+            self.commit(Command::Disclaim(node, disclaim.recorded)).await?;
+        }
+        Ok(())
+    }
+
     pub async fn register(
         self: Rc<Self>,
         node: NodeId,
         register: Register,
     ) -> Answer<Result<(), Unwelcome>> {
         if self.council.state().answer_register(node, &register).is_none() {
+            if self.may_need_disk(node)
+                && self.council.state().admits(node, register.stamp.disk).is_err()
+            {
+                return Ok(Err(Unwelcome::Needed));
+            }
             self.roster.borrow_mut().forget(node);
             self.commit(Command::Register(node, register.clone())).await?;
         }
         self.council.state().answer_register(node, &register).ok_or(NotLeader)
+    }
+
+    fn may_need_disk(&self, node: NodeId) -> bool {
+        let mut roster = self.roster.borrow_mut();
+        roster.note_asking(node);
+        self.council.state().needs_disk(node, |other| roster.has_heard_since_asking(node, other))
     }
 
     pub async fn report(
@@ -52,6 +73,7 @@ impl Leader {
             wants_trios: self.roster.borrow().trios(node).is_none(),
             seat_counts: if is_seat { self.seat_counts() } else { Vec::new() },
             overdue: if is_seat { self.leases.borrow().overdue() } else { Vec::new() },
+            absences: if is_seat { self.roster.borrow().absences(state.map()) } else { Vec::new() },
         }))
     }
 

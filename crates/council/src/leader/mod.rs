@@ -28,7 +28,7 @@ use status::Progress;
 
 use crate::{
     leases::{Leases, Overdue},
-    roster::Roster,
+    roster::{Absences, Roster},
     state::{Command, Council},
 };
 
@@ -90,7 +90,8 @@ impl Leader {
         }
     }
 
-    pub fn inherit(&self, overdue: &Overdue) {
+    pub fn inherit(&self, overdue: &Overdue, absences: &Absences) {
+        self.roster.borrow_mut().inherit(self.council.state().map(), absences);
         self.leases.borrow_mut().inherit(overdue);
     }
 

@@ -7,7 +7,7 @@ use baton_host::Time;
 use baton_wire::{
     NodeId, SessionId,
     admin::{NodeStatus, Safety, Status},
-    map::{ClusterMap, ShardInfo, Standing, VOTERS},
+    map::{ClusterMap, DiskState, ShardInfo, Standing, VOTERS},
 };
 
 use crate::{
@@ -66,15 +66,17 @@ pub fn status(
 ) -> Status {
     let map = state.map();
     let in_touch = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
+    let lacks_disk = |node| state.disk_state(node) != DiskState::Present;
+    let is_needed = |node: &NodeId| lacks_disk(*node) && state.needs_disk(*node, |_| true);
 
     let mut groups_by_voters = [0; VOTERS + 1];
     for (group, _) in state.groups() {
-        groups_by_voters[state.working_voters(group).count().min(VOTERS)] += 1;
+        groups_by_voters[state.strength(group, |_| true).min(VOTERS)] += 1;
     }
     let (mut trios_by_copies, mut lost_trios) = ([0; 4], Vec::new());
     for (&trio, info) in &map.trios {
         trios_by_copies[holders(info).filter(in_touch).count().min(3)] += 1;
-        lost_trios.extend(holders(info).next().is_none().then_some(trio));
+        lost_trios.extend(holders(info).all(lacks_disk).then_some(trio));
     }
     let is_led = |shard: &&ShardInfo| shard.leader.as_ref().is_some_and(in_touch);
     let leaderless_shards = map.shards.len() - map.shards.values().filter(is_led).count();
@@ -97,6 +99,7 @@ pub fn status(
         trios_by_copies,
         lost_trios,
         stranded_trios: stranded_trios(state, roster),
+        needed_disks: map.nodes.keys().copied().filter(is_needed).collect(),
         bytes_to_copy: bytes_to_copy(map, roster),
         copy_rate: progress.rate(),
         rebuild_cap: map.rebuild_cap,

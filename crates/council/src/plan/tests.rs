@@ -55,6 +55,8 @@ impl Model {
     fn register(&mut self, node: u32, rack: String, capacity: u64) {
         let node = NodeId(node);
         let recorded = self.council.state().disks.get(&node).map(|stamp| stamp.disk);
+        let lost = self.council.state().disks.get(&node).copied();
+        lost.into_iter().for_each(|lost| self.log(Command::Disclaim(node, lost)).unwrap());
         let stamp = Stamp { disk: recorded.unwrap_or(0) + 1, count: 0 };
         let register = Register { recorded, stamp, endpoint: String::new(), rack, capacity };
         self.log(Command::Register(node, register)).unwrap();

@@ -126,9 +126,22 @@ impl State {
     pub fn working_voters(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         let works = |voter: &&ReplicaId| {
             let info = self.map().nodes.get(&voter.node);
-            info.is_some_and(|info| !info.silent && voter.serial >= info.first_serial)
+            info.is_some_and(|info| !info.silent && info.has(**voter))
         };
         self.voters(group).iter().filter(works).map(|voter| voter.node)
+    }
+
+    /// How many working voters the group is sure to have. Its last report may be a swap behind, so
+    /// the replicas that it is moving to must be as sound as those that it has reported.
+    pub fn strength(&self, group: GroupId, works: impl Fn(NodeId) -> bool) -> usize {
+        let count = |replicas: &[ReplicaId]| {
+            let is_sound = |replica: &&ReplicaId| {
+                let info = self.map().nodes.get(&replica.node);
+                info.is_some_and(|info| !info.silent && info.has(**replica)) && works(replica.node)
+            };
+            replicas.iter().filter(is_sound).count()
+        };
+        count(self.voters(group)).min(self.seats(group).map_or(0, |seats| count(&seats.wanted)))
     }
 
     /// Whether the group has exactly the voters that it should.

@@ -50,6 +50,8 @@ pub enum Command {
     RebuildCap(Option<u64>),
     /// With the node's endpoint.
     Invite(NodeId, String),
+    Disclaim(NodeId, Stamp),
+    WriteOffDisks(Vec<NodeId>),
 }
 
 /// One decision of the planner.
@@ -160,6 +162,10 @@ impl Writer<'_> {
             Command::Complete(node, report) => self.complete(node, report),
             Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
             Command::RebuildCap(cap) => self.change(MapChange::RebuildCap(cap)),
+            Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
+            Command::WriteOffDisks(nodes) => {
+                nodes.into_iter().for_each(|node| self.write_off_disk(node));
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use baton_wire::{
     NodeId,
     admin::Denied,
-    map::{MapChange, NodeInfo, Standing, VOTERS},
+    map::{DiskState, MapChange, NodeInfo, Standing, VOTERS},
 };
 
 use super::{Condition, GroupId, QUORUM, State, Step, Writer, holders};
@@ -28,9 +28,50 @@ impl State {
         let recorded = self.disks.get(&node);
         match self.admits(node, asked.stamp.disk) {
             Ok(()) if recorded.is_some_and(|stamp| stamp.count < asked.stamp.count) => None,
-            Err(Unwelcome::OtherDisk) if recorded.map(|stamp| stamp.disk) == asked.recorded => None,
+            Err(Unwelcome::OtherDisk) if recorded.map(|stamp| stamp.disk) == asked.recorded => {
+                match self.disk_state(node) {
+                    _ if recorded.is_none() => None,
+                    DiskState::Present => Some(Err(Unwelcome::OtherDisk)),
+                    _ => self.needs_disk(node, |_| true).then_some(Err(Unwelcome::Needed)),
+                }
+            }
             answer => Some(answer),
         }
+    }
+
+    pub fn disk_state(&self, node: NodeId) -> DiskState {
+        self.map().nodes.get(&node).map_or(DiskState::Present, |info| info.disk)
+    }
+
+    /// Whether the node's word that it lacks the disk with this stamp is yet to be logged.
+    pub fn takes_disclaimer(&self, node: NodeId, recorded: Stamp) -> bool {
+        self.admits(node, recorded.disk).is_ok()
+            && self.disks.get(&node).is_some_and(|logged| recorded.continues(*logged))
+            && self.disk_state(node) == DiskState::Present
+    }
+
+    /// Whether the node's disk is missing, and voiding it might take a group's majority or a trio's
+    /// last copy. Other nodes count only if they are in touch, have their disks, and pass the test.
+    pub fn needs_disk(&self, node: NodeId, counts: impl Fn(NodeId) -> bool) -> bool {
+        let has_copy = |other: NodeId| {
+            let info = self.map().nodes.get(&other);
+            info.is_some_and(|info| !info.silent && info.disk == DiskState::Present)
+                && counts(other)
+        };
+        let is_last_copy =
+            |trio| holders(trio).any(|it| it == node) && !holders(trio).any(has_copy);
+        self.disk_state(node) == DiskState::Missing
+            && !cfg!(sabotage = "needed-disk")
+            && (self.needs_votes(node, &counts) || self.map().trios.values().any(is_last_copy))
+    }
+
+    /// Whether a group in which the node has a place lacks a majority of other working voters.
+    fn needs_votes(&self, node: NodeId, counts: impl Fn(NodeId) -> bool) -> bool {
+        self.groups().any(|(group, seats)| {
+            let others = self.working_voters(group).filter(|&it| it != node && counts(it));
+            seats.members.iter().chain(&seats.wanted).any(|replica| replica.node == node)
+                && others.count() < QUORUM
+        })
     }
 
     fn holds_anything(&self, node: NodeId) -> bool {
@@ -101,10 +142,10 @@ impl Writer<'_> {
         self.set_disk(node, stamp);
         let old = self.map().nodes.get(&node).cloned().unwrap_or_default();
         let first_serial = if is_lost { self.last_serial + 1 } else { old.first_serial };
-        let (stores, silent) = (true, false);
+        let (stores, silent, disk) = (true, false, DiskState::Present);
         self.set_node(
             node,
-            NodeInfo { endpoint, rack, capacity, first_serial, stores, silent, ..old },
+            NodeInfo { endpoint, rack, capacity, first_serial, stores, silent, disk, ..old },
         );
         if is_lost {
             self.void_holdings(node);
@@ -114,6 +155,21 @@ impl Writer<'_> {
     pub(super) fn invite(&mut self, node: NodeId, endpoint: String) {
         if !self.map().nodes.contains_key(&node) {
             self.set_node(node, NodeInfo { endpoint, ..NodeInfo::default() });
+        }
+    }
+
+    pub(super) fn disclaim(&mut self, node: NodeId, recorded: Stamp) {
+        if self.takes_disclaimer(node, recorded)
+            && let Some(info) = self.map().nodes.get(&node).cloned()
+        {
+            self.set_node(node, NodeInfo { disk: DiskState::Missing, silent: true, ..info });
+        }
+    }
+
+    pub(super) fn write_off_disk(&mut self, node: NodeId) {
+        let info = self.map().nodes.get(&node).filter(|info| info.disk == DiskState::Missing);
+        if let Some(info) = info.cloned() {
+            self.set_node(node, NodeInfo { disk: DiskState::WrittenOff, ..info });
         }
     }
 

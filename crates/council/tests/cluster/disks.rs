@@ -3,16 +3,16 @@
 use std::{cell::Cell, rc::Rc};
 
 use baton_council::{Error, Founder};
-use baton_rpc::Rpc;
+use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::{
     Address, NodeId, Role, ShardId,
     admin::SetStanding,
-    council::{Announce, DiskFailed, DiskRolledBack},
+    council::{Announce, DiskFailed, DiskRolledBack, ReportComplete, ReportSeats},
     map::Standing,
 };
 use baton_world::{DiskFaults, Verdict, World};
 
-use crate::harness::{Cluster, secs};
+use crate::harness::{CLUSTER, Cluster, secs};
 
 const CONSENSUS_METHODS: std::ops::Range<u16> = 500..600;
 
@@ -41,6 +41,22 @@ fn await_whole_council(cluster: &Cluster) {
     });
 }
 
+/// Speaks for the shards and the node's store. Until they have, no third disk can be spared.
+fn report_rebuilt(cluster: &Cluster, node: NodeId) {
+    let map = cluster.map();
+    for (&shard, info) in &map.shards {
+        let (generation, voters) = (info.seats.generation, info.seats.wanted.clone());
+        let (index, learners) = (map.version, Vec::new());
+        cluster
+            .ask(Role::Shard, &ReportSeats { shard, term: 1, index, generation, voters, learners });
+    }
+    let store = Rpc::new(cluster.world.host(node, Role::Store));
+    let link = CouncilLink::new(store, &[(cluster.leader(), String::new())]);
+    for (&trio, info) in &map.trios {
+        cluster.world.block_on(link.call(&ReportComplete { trio, epoch: info.epoch }));
+    }
+}
+
 fn count_votes_of(cluster: &Cluster, node: NodeId) -> Rc<Cell<u32>> {
     let count = Rc::new(Cell::new(0));
     let counter = count.clone();
@@ -57,10 +73,10 @@ fn fewer_than_five_cannot_found_a_cluster_and_no_disk_is_founded_twice() {
     let disk = World::new(0).disk(NodeId(0));
     let founder = |node| Founder { node, endpoint: String::new(), rack: String::new() };
     let founders: Vec<_> = nodes(5).map(founder).collect();
-    let refusal = baton_council::found(&*disk, &founders[..4]).unwrap_err();
+    let refusal = baton_council::found(&*disk, CLUSTER, &founders[..4]).unwrap_err();
     assert!(refusal.to_string().contains("at least 5 storage nodes"));
-    baton_council::found(&*disk, &founders).unwrap();
-    assert!(baton_council::found(&*disk, &founders).is_err());
+    baton_council::found(&*disk, CLUSTER, &founders).unwrap();
+    assert!(baton_council::found(&*disk, CLUSTER, &founders).is_err());
 }
 
 #[test]
@@ -71,6 +87,7 @@ fn each_seat_in_turn_is_wiped_and_rejoins_as_a_new_replica() {
         cluster.boot(node);
         assert_starts_afresh(&cluster, node);
         await_whole_council(&cluster);
+        report_rebuilt(&cluster, node);
     }
     assert!(cluster.map().council.members.iter().all(|replica| replica.serial > 5));
 }

@@ -23,6 +23,8 @@ use baton_world::World;
 /// The node from which tests speak as an operator, a shard or a store.
 pub const OUTSIDER: NodeId = NodeId(9000);
 
+pub const CLUSTER: u64 = 1;
+
 pub fn secs(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
 }
@@ -71,7 +73,7 @@ impl Cluster {
         };
         let founders: Vec<_> = (0..nodes).map(founder).collect();
         for founder in &founders {
-            baton_council::found(&*world.disk(founder.node), &founders).unwrap();
+            baton_council::found(&*world.disk(founder.node), CLUSTER, &founders).unwrap();
         }
         let (mounts, followers, exits, links) = Default::default();
         Self { world, mounts, followers, exits, links }
@@ -81,8 +83,12 @@ impl Cluster {
         self.followers.borrow_mut().remove(&node);
         self.exits.borrow_mut().remove(&node);
         let (host, exits) = (self.world.host(node, Role::Council), self.exits.clone());
-        let config =
-            Config { seeds: seeds(), endpoint: format!("node{node}:1"), rack: String::new() };
+        let config = Config {
+            cluster: CLUSTER,
+            seeds: seeds(),
+            endpoint: format!("node{node}:1"),
+            rack: String::new(),
+        };
         host.clone().spawn(async move {
             let error = baton_council::run(host, config).await.unwrap_err();
             exits.borrow_mut().insert(node, error);

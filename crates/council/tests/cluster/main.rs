@@ -6,4 +6,5 @@ mod harness;
 mod leases;
 mod members;
 mod notices;
+mod restless;
 mod scale;

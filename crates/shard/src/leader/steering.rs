@@ -87,6 +87,10 @@ impl Leader {
             self.group.changed().until(|| Some(self.group.members().index) != reported).await;
             let members = self.group.members();
             reported = Some(members.index);
+            // The council counts the failures that the group can bear from this report.
+            if members.is_swapping {
+                continue;
+            }
             let report = ReportSeats {
                 shard: self.shard,
                 term: self.term,

@@ -59,7 +59,7 @@ pub fn script_with(config: baton_shard::Config, body: impl AsyncFnOnce(Farm)) {
     let seeds = founders.iter().map(|f| (f.node, f.endpoint.clone())).collect();
     let farm = Farm { world: World::new(1), seeds, mounts: Rc::default(), config };
     for Founder { node, .. } in &founders {
-        baton_council::found(&*farm.disk(*node), &founders).unwrap();
+        baton_council::found(&*farm.disk(*node), 1, &founders).unwrap();
         farm.boot(*node);
     }
     farm.block_on(farm.timeout(SCRIPT_LIMIT, body(farm.clone()))).expect("the script hangs");
@@ -71,8 +71,10 @@ impl Farm {
     pub fn boot(&self, node: NodeId) {
         let (agent, shard) = (self.host(node, Role::Council), self.host(node, Role::Shard));
         let (seeds, endpoint, rack) = (self.seeds.clone(), format!("n{node}:1"), node.to_string());
-        let council =
-            baton_council::run(agent.clone(), baton_council::Config { seeds, endpoint, rack });
+        let council = baton_council::run(
+            agent.clone(),
+            baton_council::Config { cluster: 1, seeds, endpoint, rack },
+        );
         agent.spawn(async { council.await.unwrap() });
         let shards = baton_shard::run(shard.clone(), self.config.clone());
         shard.spawn(async { shards.await.unwrap() });

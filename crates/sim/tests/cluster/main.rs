@@ -4,6 +4,7 @@ mod costs;
 mod cuts;
 mod damage;
 mod differential;
+mod disk_changes;
 mod handoffs;
 mod healing;
 mod leases;

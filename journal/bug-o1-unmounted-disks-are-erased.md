@@ -1,0 +1,20 @@
+# O1: nodes that started once without their disks erased them
+
+**Seen.** Three nodes of eight booted before their data disks were mounted, or were reloaded with a mistyped `data_dir`. Back on their
+intact disks they erased their replicas, and saved files were gone for good.
+
+**Cause.** The council voided all that a node held as soon as it showed another disk, even a group's third voter. The real disk was then "another disk" too.
+
+**Fix.**
+- A node first says that it lacks its disk (`Disclaim`), which voids nothing. The council takes the new disk only if each of the node's groups has
+  three other working voters, and each of its trios another holder. That is checked when the command is applied. The leader also wants those
+  others to have reported since the node first asked, because the mark `silent` comes seconds late.
+- Until then the node writes nothing. `status` names it, and `write-off` lifts the refusal.
+- The shards' files on a distrusted disk move to `set-aside/`, with its identity. The council's log is still erased, and so are replicas whose
+  rollback is found while they run, but only once the council has agreed that the groups can do without them.
+- `reload` refuses another `data_dir`, and no message advises emptying a disk.
+
+**Tests.** `disk_changes` in the simulator's `cluster` suite, and `a_reload_refuses_another_data_directory` on real nodes.
+
+**Cost.** One more commit and a round of reports at each change of disk. After three real losses the nodes wait for an operator. `set-aside/` takes
+space until it is deleted. The map and the status have a new field each.
