@@ -67,7 +67,10 @@ impl Client {
     /// Starts committing what is buffered, and returning the write token with the last of it.
     pub(crate) fn give_back(&self, file: &Rc<File>) {
         if let Some(buffer) = file.buffer.borrow_mut().as_mut() {
-            buffer.is_wanted_back = true;
+            if !std::mem::replace(&mut buffer.is_wanted_back, true) && file.call.borrow().is_some()
+            {
+                self.spawn(|client| client.outwait_call(file.clone()));
+            }
             buffer.returning |= buffer.holds == 0;
         }
         self.seal(file);

@@ -18,7 +18,7 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Client, OpenHandle, Result, buffer::Buffer, handoff::LockCalls, locks::HeldLocks,
+    Client, Hold, OpenHandle, Result, buffer::Buffer, handoff::LockCalls, locks::HeldLocks,
     read_ahead::ReadAhead,
 };
 
@@ -59,6 +59,8 @@ pub(crate) struct File {
     pub(crate) write_floor: Cell<u64>,
     /// The leader found rival writers, so the token is not worth asking for until then.
     pub(crate) contended_until: Cell<Time>,
+    /// Keeps the token for a system call that may have more pieces to append.
+    pub(crate) call: RefCell<Option<Hold>>,
     pub(crate) locks: RefCell<HeldLocks>,
     /// How many closed descriptors have yet to drop their locks.
     pub(crate) releasing: Cell<usize>,
@@ -253,6 +255,7 @@ impl Client {
             buffer: RefCell::default(),
             write_floor: Cell::default(),
             contended_until: Cell::default(),
+            call: RefCell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
             late_unlocks: Cell::default(),
@@ -301,10 +304,25 @@ impl Client {
             true => Query::Stat { ino },
             false => Query::Read { ino, offset: 0, len: FIRST_READ },
         };
+        self.open_by(ino, access, query).await
+    }
+
+    /// Here a writer waits too. Later it would do so with the file's lock in the kernel, and
+    /// whoever then removes or renames the file would wait with the directory's.
+    pub async fn open_after_writer(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
+        let len = if access.write { 1 } else { FIRST_READ };
+        self.open_by(ino, access, Query::Read { ino, offset: 0, len }).await
+    }
+
+    async fn open_by(&self, ino: Ino, access: Access, query: Query) -> Result<(Attr, Handle)> {
         // From here on a census counts the file as open.
         let file = self.file(ino);
         let attr = self.attr_by(ino, query).await?;
         Ok((attr, self.0.files.borrow_mut().open(file, access)))
+    }
+
+    pub fn is_only_writer(&self, handle: Handle) -> bool {
+        self.handle(handle).is_ok_and(|open| open.access.write && open.file.writers.get() == 1)
     }
 
     /// `fsync`: everything written to the file on this mount so far is on three disks.

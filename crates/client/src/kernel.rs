@@ -38,6 +38,12 @@ pub trait Kernel {
         Box::pin(ready(Vec::new()))
     }
 
+    /// Finishes once the system call that is writing to the file now has ended, or if that cannot be
+    /// found out.
+    fn pass_lock(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
     /// Offers bytes of the file that has these attributes, which nobody has asked for yet. False if
     /// they were not taken.
     fn preload(&self, _attr: &Attr, _offset: u64, _parts: &[Bytes]) -> bool {

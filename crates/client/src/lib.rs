@@ -29,6 +29,7 @@ mod listing;
 mod locks;
 mod names;
 mod patience;
+mod pieces;
 mod read;
 mod read_ahead;
 mod recall;
@@ -56,6 +57,7 @@ pub use hold::Hold;
 pub use kernel::{Kernel, NoKernel};
 pub use listing::Listing;
 pub use names::Expected;
+pub use pieces::Piece;
 
 type Result<T> = std::result::Result<T, Errno>;
 

@@ -1,6 +1,6 @@
 //! Changing a file's content: into the buffer under the write token, or straight through.
 
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_host::Permit;
 use baton_wire::{
@@ -27,6 +27,15 @@ const CONTENDED_FOR: Duration = Duration::from_secs(1);
 const SEALED_MAX: usize = 6;
 /// What buffering one write costs besides its bytes.
 const WRITE_OVERHEAD: u64 = 160;
+
+impl Open {
+    /// Whether a write must be committed before it returns. One inside a locked range must outlive
+    /// the lock's holder. An append has no range.
+    pub(crate) fn must_write_through(&self, range: Option<Range<u64>>) -> bool {
+        let Range { start, end } = range.unwrap_or(0..u64::MAX);
+        self.access.sync || self.file.locks.borrow().covers_any(start, end)
+    }
+}
 
 impl Client {
     pub async fn write(&self, handle: Handle, offset: u64, data: Bytes) -> Result<()> {
@@ -111,18 +120,35 @@ impl Client {
         let end = end_of(offset.unwrap_or(0), &data)?;
         let file = &open.file;
         let _turn = file.turn.enter(1).await;
-        let memory = self.reserve(data.len() as u64 + WRITE_OVERHEAD).await?;
         let session = self.session().await?;
-        // A write inside a locked range must outlive its holder, so it is never buffered.
-        let (from, to) = offset.map_or((0, u64::MAX), |offset| (offset, end));
-        let through = open.access.sync || file.locks.borrow().covers_any(from, to);
         let may_acquire = is_worth_a_token(&open, offset, data.len());
-        if !through && self.make_room(session, &open, data.len(), may_acquire).await? {
+        if !open.must_write_through(offset.map(|offset| offset..end))
+            && let Some(memory) = self.admit(&open, data.len(), may_acquire).await?
+        {
             return self.buffer(file, offset, data, memory);
         }
         self.drain(file).await?;
         open.check()?;
         self.write_through(session, &open, offset, data).await
+    }
+
+    /// Gets the token, room and memory for a write, with no await left before it. `None`: write
+    /// through. The token comes first, since a dead holder keeps it for a lease, and memory is
+    /// shared by all files.
+    pub(crate) async fn admit(
+        &self,
+        open: &Open,
+        len: usize,
+        may_acquire: bool,
+    ) -> Result<Option<Permit>> {
+        while self.make_room(self.session().await?, open, len, may_acquire).await? {
+            let memory = self.reserve(len as u64 + WRITE_OVERHEAD).await?;
+            open.check()?;
+            if open.file.buffer.borrow().as_ref().is_some_and(|buffer| !buffer.returning) {
+                return Ok(Some(memory));
+            }
+        }
+        Ok(None)
     }
 
     /// Waits until there is memory for a write. This is what slows a fast writer down.
@@ -146,7 +172,7 @@ impl Client {
         }
     }
 
-    /// Gets the buffer ready for a write, with no await left before it. False: write through.
+    /// Gets the buffer ready for a write. False: write through.
     async fn make_room(
         &self,
         session: SessionId,
@@ -184,7 +210,7 @@ impl Client {
         }
     }
 
-    fn buffer(
+    pub(crate) fn buffer(
         &self,
         file: &Rc<File>,
         offset: Option<u64>,

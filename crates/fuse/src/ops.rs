@@ -1,5 +1,6 @@
 //! Serving each request with calls on the client. The kernel has already checked permissions.
 
+mod appends;
 mod attrs;
 mod births;
 mod create;
@@ -17,7 +18,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task};
-use baton_wire::{Errno, activity::Activity};
+use baton_wire::{Errno, Ino, activity::Activity};
 pub use files::{OpenFile, OpenFlags};
 pub use listing::Listings;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,7 @@ pub struct Filesystem {
     copiers: Pool,
     files: RefCell<Map<u64, OpenFile>>,
     listings: RefCell<Listings>,
+    sequels: RefCell<Map<Ino, appends::Sequel>>,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
     page_reads: locks::PageReads,
@@ -60,7 +62,7 @@ pub struct Handover {
 
 impl Filesystem {
     pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
-        let (files, listings, lock_waiters, page_reads, births) = Default::default();
+        let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
         Rc::new(Self {
@@ -70,6 +72,7 @@ impl Filesystem {
             copiers,
             files,
             listings,
+            sequels,
             lock_waiters,
             page_reads,
             births,
@@ -138,6 +141,7 @@ impl Filesystem {
         if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. }) {
             self.caches.heard_from(&request);
         }
+        self.end_call_before(&request, &op);
         if let Err(error) = self.within_fence(&request, op).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::IO {

@@ -1,8 +1,10 @@
 //! System calls whose requests do not say what the caller meant: asynchronous writes, `pwritev2`,
 //! writes that the kernel cuts into pieces, and `syncfs`.
 
+mod appends;
 #[path = "../common/mod.rs"]
 mod common;
+mod dead_writers;
 mod rollbacks;
 
 use std::{

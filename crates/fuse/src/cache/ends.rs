@@ -56,6 +56,14 @@ impl Ends {
         self.current.include(size) || self.former.is_some_and(|former| former.include(size))
     }
 
+    pub fn are_beyond(&self, offset: u64) -> bool {
+        offset < self.current.low && self.former.is_none_or(|former| offset < former.low)
+    }
+
+    pub fn is_one(&self) -> bool {
+        self.current.low == self.current.high
+    }
+
     /// A reply carries this size. The kernel may take it or discard it.
     pub fn told(&mut self, size: u64) {
         self.current = self.current.with(size);

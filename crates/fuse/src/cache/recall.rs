@@ -92,6 +92,18 @@ impl Kernel for Link {
         }
     }
 
+    /// A write holds the file's lock across all of its pieces.
+    fn pass_lock(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
+        let caches = self.caches();
+        Box::pin(async move {
+            if let Some(caches) = caches
+                && let Some(seen) = caches.knock(ino).await
+            {
+                caches.door.pass_lock(seen).await;
+            }
+        })
+    }
+
     fn preload(&self, attr: &Attr, offset: u64, parts: &[Bytes]) -> bool {
         self.caches().is_some_and(|caches| caches.preload(attr, offset, parts))
     }

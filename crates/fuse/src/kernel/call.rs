@@ -14,11 +14,34 @@ use super::caller;
 
 /// How long to wait for a caller to fall asleep. The call counts as hidden after that.
 const LOOKS_MAX: usize = 10_000;
+const YIELDS_MAX: usize = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// A system call's number and arguments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call(libc::c_long, [u64; 6]);
+
+/// What a call that writes says of itself.
+#[derive(Clone, Copy)]
+pub struct Write {
+    /// Those of `pwritev2`.
+    flags: i32,
+    pub length: Length,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Length {
+    Bytes(u64),
+    Buffers(u64),
+    Unknown,
+}
+
+impl Write {
+    /// Whether it appends, given whether its descriptor does.
+    pub fn appends(self, by_descriptor: bool) -> bool {
+        self.flags & libc::RWF_APPEND != 0 || by_descriptor && self.flags & libc::RWF_NOAPPEND == 0
+    }
+}
 
 impl Call {
     /// The call of a thread that is waiting for our reply. `None` if it is hidden.
@@ -29,7 +52,7 @@ impl Call {
         for look in 0..LOOKS_MAX {
             match caller::read(thread, "syscall")? {
                 text if !text.starts_with("running") => return Self::parse(&text),
-                _ if look == 0 => std::thread::yield_now(),
+                _ if look < YIELDS_MAX => std::thread::yield_now(),
                 _ => host.sleep(LOOK_EVERY).await,
             }
         }
@@ -44,6 +67,21 @@ impl Call {
         let [args @ .., _stack, counter] = words;
         // A worker of `io_uring` shows the call during which it was made, but has no program counter.
         (counter != 0).then_some(Self(number, args))
+    }
+
+    /// The numbers of a 32-bit program differ. None of its calls that write has one of these.
+    pub fn as_write(self) -> Option<Write> {
+        let Self(number, [_, _, count, _, _, flags]) = self;
+        let (length, flags) = match number {
+            libc::SYS_write | libc::SYS_pwrite64 => (Length::Bytes(count), 0),
+            libc::SYS_writev | libc::SYS_pwritev => (Length::Buffers(count), 0),
+            libc::SYS_pwritev2 => (Length::Buffers(count), flags as i32),
+            libc::SYS_splice | libc::SYS_copy_file_range => (Length::Unknown, 0),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_sendfile => (Length::Unknown, 0),
+            _ => return None,
+        };
+        Some(Write { flags, length })
     }
 
     pub fn is_truncation_to(self, size: u64) -> bool {

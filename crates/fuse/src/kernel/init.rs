@@ -14,7 +14,7 @@ const MINOR_THAT_TRACKS_EVICTION: u32 = 42;
 const MINOR_OF_LINUX_6_16: u32 = 44;
 
 pub const MAX_WRITE: usize = 1024 * 1024;
-const MAX_PAGES_PER_REQUEST: u16 = 256;
+pub const MAX_PAGES_PER_REQUEST: u16 = 256;
 /// High, so that reads of a dead writer's files cannot use up the slots that other files need.
 const MAX_BACKGROUND: u16 = 8192;
 

@@ -91,6 +91,7 @@ impl Filesystem {
     pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
         let (_, opened) = self.open_file(self.own_file(request)?, flags).await?;
+        self.settle_end(opened.handle, request.ino, flags).await;
         self.answer(request, &opened)
     }
 
@@ -115,7 +116,11 @@ impl Filesystem {
                 .await?;
         }
         let since = self.caches.now();
-        let (attr, handle) = self.client.open(ino, flags.access()).await?;
+        // For `CREATE` the kernel has the directory locked, and for `OPEN` nothing.
+        let (attr, handle) = match flags.has(libc::O_CREAT) {
+            true => self.client.open(ino, flags.access()).await?,
+            false => self.client.open_after_writer(ino, flags.access()).await?,
+        };
         let opened = self.adopt(&attr, handle, flags);
         // Nothing stands between a mapping and the pages, so old ones must go before the open ends.
         match self.tellable(attr, since, Need::Reply).await {
@@ -250,19 +255,16 @@ impl Filesystem {
             self.caches.raise_stake(ino, Stake::Writes);
             return self.answer(request, &written);
         }
-        self.caches.with_inode(ino, Inode::locked_again);
+        let ends = self.lock_ends(ino);
         let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
         }
         // The kernel's offset for an append is only its own idea of the size.
-        let (wrong_from, wrong_len) = if args.flags as i32 & libc::O_APPEND != 0 {
-            (self.client.append(handle, data).await?.min(args.offset), 0)
-        } else {
-            self.client.write(handle, args.offset, data).await?;
-            (args.offset, len)
-        };
+        let appended = self.place((request, args), data, ends, file.direct).await?;
+        let (wrong_from, wrong_len) =
+            appended.map_or((args.offset, len), |offset| (offset.min(args.offset), 0));
         self.caches.raise_stake(ino, Stake::Writes);
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.

@@ -1,0 +1,144 @@
+//! One call appends one whole record, whatever its flags, size or number of pieces.
+
+use std::{
+    fs::{self, File},
+    io::{self, IoSlice, Seek, Write},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::Barrier,
+    thread,
+};
+
+use crate::{Blind, Cluster, aio_write, appender, save};
+
+const RECORDS: usize = 8;
+const LARGE: usize = 5 << 19;
+
+fn pwritev2(file: &File, buffers: &[IoSlice], flags: i32) -> io::Result<usize> {
+    let (fd, count) = (file.as_raw_fd(), buffers.len() as i32);
+    // SAFETY: an `IoSlice` is an `iovec`.
+    let written = unsafe { libc::pwritev2(fd, buffers.as_ptr().cast(), count, 0, flags) };
+    usize::try_from(written).map_err(|_| io::Error::last_os_error())
+}
+
+fn in_pieces(record: &[u8]) -> Vec<IoSlice<'_>> {
+    record.chunks(10).map(IoSlice::new).collect()
+}
+
+/// Two nodes append records of this length at once, through descriptors that have these flags.
+/// None may fail, be lost or be torn.
+fn race(
+    cluster: &Cluster,
+    (name, len, flags): (&str, usize, i32),
+    append: impl Fn(&File, &[u8]) -> io::Result<usize> + Sync,
+) {
+    use std::os::unix::fs::OpenOptionsExt;
+    fs::write(cluster.mount(0).join(name), "").unwrap();
+    let open = |node| {
+        let path = cluster.mount(node).join(name);
+        File::options().write(true).custom_flags(flags).open(path).unwrap()
+    };
+    let (start, append) = (&Barrier::new(2), &append);
+    thread::scope(|scope| {
+        for (letter, file) in [(b'a', open(1)), (b'b', open(2))] {
+            scope.spawn(move || {
+                let record = vec![letter; len];
+                start.wait();
+                for _ in 0..RECORDS {
+                    assert_eq!(append(&file, &record).unwrap(), len, "{name}");
+                }
+                file.sync_all().unwrap();
+            });
+        }
+    });
+    let log = fs::read(cluster.mount(0).join(name)).unwrap();
+    let whole = |letter| log.chunks(len).filter(|it| *it == vec![letter; len]).count();
+    assert_eq!(
+        [whole(b'a'), whole(b'b'), log.len()],
+        [RECORDS, RECORDS, 2 * RECORDS * len],
+        "{name}"
+    );
+}
+
+fn race_with_large_records(cluster: &Cluster) {
+    const APPEND: i32 = libc::O_APPEND;
+    race(cluster, ("large", LARGE, APPEND), |mut file, record| file.write(record));
+    race(cluster, ("even", 2 << 20, APPEND), |mut file, record| file.write(record));
+    race(cluster, ("synced", LARGE, APPEND | libc::O_DSYNC), |mut file, record| file.write(record));
+    race(cluster, ("pieces", 6000, APPEND), |mut file, it| file.write_vectored(&in_pieces(it)));
+    race(cluster, ("aio", LARGE, APPEND), |file, record| aio_write(file, record, 0, 0));
+}
+
+#[test]
+fn records_that_the_kernel_cuts_up_stay_whole() {
+    race_with_large_records(&Cluster::up());
+}
+
+#[test]
+fn they_stay_whole_where_the_daemon_cannot_see_its_callers() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    race_with_large_records(&cluster);
+}
+
+#[test]
+fn a_flag_of_one_call_appends_like_that_of_a_descriptor() {
+    let cluster = Cluster::up();
+    let whole = |file: &File, it: &[u8]| pwritev2(file, &[IoSlice::new(it)], libc::RWF_APPEND);
+    race(&cluster, ("small", 7, 0), whole);
+    race(&cluster, ("large", LARGE, 0), whole);
+    race(&cluster, ("pieces", 6000, 0), |file, it| {
+        pwritev2(file, &in_pieces(it), libc::RWF_APPEND)
+    });
+}
+
+#[test]
+fn a_call_can_decline_to_append() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(1).join("f");
+    save(&path, b"head\n");
+    match pwritev2(&appender(&path), &[IoSlice::new(b"HEAD")], libc::RWF_NOAPPEND) {
+        // Linux knows the flag from 6.9 on.
+        Err(error) => assert_eq!(error.raw_os_error(), Some(libc::EOPNOTSUPP)),
+        Ok(_) => assert_eq!(fs::read(&path).unwrap(), b"HEAD\n"),
+    }
+}
+
+#[test]
+fn a_hidden_flag_never_overwrites_a_record() {
+    let cluster = Cluster::up();
+    let [here, there] = [1, 2].map(|node| cluster.mount(node).join("f"));
+    let file = File::create(&here).unwrap();
+    // Its close would bring the new size here.
+    let mut other = appender(&there);
+    other.write_all(b"theirs\n").unwrap();
+    let append = || aio_write(&file, b"mine\n", 0, libc::RWF_APPEND);
+    append().or_else(|_| append()).unwrap();
+    assert_eq!(fs::read(&there).unwrap(), b"theirs\nmine\n");
+}
+
+#[test]
+fn hidden_writes_are_not_refused_for_changes_from_before_the_open() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    let [here, there] = [1, 2].map(|node| cluster.mount(node).join("f"));
+    for _ in 0..4 {
+        save(&there, &[0; 1000]);
+        fs::metadata(&here).unwrap();
+    }
+    let file = File::options().write(true).open(&here).unwrap();
+    (0..100).for_each(|at| file.write_all_at(&[1; 500], at * 500).unwrap());
+    file.sync_all().unwrap();
+    assert!(fs::read(&there).unwrap() == [1; 50_000]);
+}
+
+/// An open bug: the kernel adds the length to its own offset, and a `WRITE`'s reply has no other.
+#[test]
+fn the_position_after_an_append_is_the_end_of_its_record() {
+    let cluster = Cluster::up();
+    let [mut mine, mut theirs] = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));
+    theirs.write_all(b"theirs\n").unwrap();
+    mine.write_all(b"mine\n").unwrap();
+    let position = mine.stream_position().unwrap();
+    assert_eq!(fs::read(cluster.mount(0).join("f")).unwrap(), b"theirs\nmine\n");
+    assert_eq!(position, 12);
+}

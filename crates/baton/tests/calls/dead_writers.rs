@@ -1,0 +1,91 @@
+//! Calls that wait for a dead node's file must not hold up calls on other files.
+//!
+//! No test judges how long a call takes. Each asks only that the other file was saved before the
+//! dead node's files came free, which takes a lease.
+
+use std::{
+    fs::{self, File},
+    io::{IoSlice, Write},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::PathBuf,
+    thread,
+    time::Duration,
+};
+
+use crate::{Cluster, appender, save};
+
+/// A workstation, so that its death disturbs no shard.
+const VICTIM: usize = 5;
+
+fn cluster() -> Cluster {
+    Cluster::up_with(&["--mounts", "6"])
+}
+
+/// Files that the victim has open, and their paths on node 1.
+fn held(cluster: &Cluster, count: usize) -> (Vec<PathBuf>, Vec<File>) {
+    let path = |node, number| cluster.mount(node).join(format!("held{number}"));
+    (0..count).map(|number| (path(1, number), appender(&path(VICTIM, number)))).unzip()
+}
+
+/// Kills the victim as it writes. Then makes the calls, a moment apart, and saves a new file.
+fn save_beside(cluster: &Cluster, mut held: Vec<File>, calls: &[Vec<&(dyn Fn() + Sync)>]) {
+    held.push(appender(&cluster.mount(VICTIM).join("witness")));
+    // Starting a program closes copies of our descriptors. For a file's only writer, that would
+    // give the token back.
+    let again = |file: &File| appender(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref());
+    let _second_writers: Vec<_> = held.iter().map(again).collect();
+    for file in &mut held {
+        // A record of many pieces takes the write token, even of a file that others have opened.
+        assert_eq!(file.write_vectored(&[IoSlice::new(b"x"); 600]).unwrap(), 600);
+    }
+    cluster.dev("kill", &[&VICTIM.to_string()]);
+    // This ends once the victim counts as caching nothing, which is long before its lease ends.
+    save(&cluster.mount(1).join("first"), b"x");
+    thread::scope(|scope| {
+        let witness = scope.spawn(|| fs::read(cluster.mount(2).join("witness")).unwrap());
+        for together in calls {
+            together.iter().for_each(|call| _ = scope.spawn(call));
+            thread::sleep(Duration::from_millis(300));
+        }
+        save(&cluster.mount(1).join("new"), b"x");
+        // If the save did wait for the lease, the witness has been read by now.
+        thread::sleep(Duration::from_millis(500));
+        assert!(!witness.is_finished(), "the save waited for the dead node's lease");
+    });
+}
+
+fn open_to_write(path: &PathBuf) -> File {
+    File::options().write(true).open(path).unwrap()
+}
+
+#[test]
+fn overwriting_and_removing_its_file_leaves_the_directory_free() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let overwrite = || fs::write(&paths[0], "again").unwrap();
+    let remove = || fs::remove_file(&paths[0]).unwrap();
+    save_beside(&cluster, held, &[vec![&overwrite], vec![&remove]]);
+}
+
+/// An open bug: the write waits with the file's lock, and the kernel's `unlink` with the directory's.
+#[test]
+fn so_does_a_write_through_a_descriptor_that_was_open_already() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let file = open_to_write(&paths[0]);
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let remove = || fs::remove_file(&paths[0]).unwrap();
+    save_beside(&cluster, held, &[vec![&write], vec![&remove]]);
+}
+
+#[test]
+fn writes_to_its_files_take_no_memory_from_others() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 130);
+    // Aligned, so that each write is one request of a whole MiB.
+    let bytes = vec![0u8; 2 << 20];
+    let bytes = &bytes[bytes.as_ptr().align_offset(1 << 16)..][..1 << 20];
+    let write = |file: File| move || file.write_all_at(bytes, 0).unwrap();
+    let writes: Vec<_> = paths.iter().map(open_to_write).map(write).collect();
+    save_beside(&cluster, held, &[writes.iter().map(|write| write as _).collect(), vec![]]);
+}

@@ -1,0 +1,186 @@
+//! Where a write goes, so that one call appends one whole record.
+//!
+//! A `WRITE` says too little. It has the descriptor's flags and not the call's, so `RWF_APPEND` looks
+//! like a write at the offset where the kernel takes the file to end. And it may be only one of the
+//! pieces into which the kernel has cut a call. `/proc` often shows the rest. Where it does not, we
+//! do what is right for every call that could have sent the request, or else refuse.
+
+use std::sync::LazyLock;
+
+use baton_client::{Handle, Piece};
+use baton_wire::{Errno, Ino};
+use bytes::Bytes;
+
+use super::{Filesystem, Result, files::OpenFlags};
+use crate::{
+    cache::{Ends, Need},
+    kernel::{
+        abi::{self, flag},
+        call::{Call, Length},
+        init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
+        request::{Node, Op, Request, UNKNOWN_THREAD},
+    },
+};
+
+/// The kernel cuts a call once it has this many parts of pages. An admin can lower the number.
+static PARTS_MAX: LazyLock<u64> = LazyLock::new(|| {
+    let limit = std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok();
+    let limit = limit.and_then(|text| text.trim().parse().ok());
+    limit.unwrap_or(u64::MAX).min(MAX_PAGES_PER_REQUEST.into())
+});
+
+/// How the next piece would look, after one that may not have been its call's last.
+#[derive(Clone, Copy)]
+pub struct Sequel {
+    handle: u64,
+    thread: u32,
+    /// The offset that the kernel would give it, and the one that it must get.
+    offset: u64,
+    at: u64,
+}
+
+impl Filesystem {
+    /// Makes a write that does not come from a mapping. If it may have been an append, this gives
+    /// the offset that it got.
+    pub(super) async fn place(
+        &self,
+        (request, args): (&Request, &abi::IoIn),
+        data: Bytes,
+        ends: Ends,
+        is_direct: bool,
+    ) -> Result<Option<u64>> {
+        let (ino, handle) = (request.ino, Handle(args.handle));
+        let by_descriptor = args.flags as i32 & libc::O_APPEND != 0;
+        let sequel = self.sequels.borrow_mut().remove(&ino).filter(|it| {
+            (it.handle, it.thread, it.offset) == (args.handle, request.pid, args.offset)
+        });
+        if sequel.is_none() {
+            self.client.end_call(ino);
+        }
+        let at_offset = async || {
+            self.client.end_call(ino);
+            self.client.write(handle, args.offset, data.clone()).await.map(|()| None)
+        };
+        let at_end = async |at, length| -> Result<Option<u64>> {
+            let is_last = is_last(args, length, is_direct);
+            let offset = self.client.append_piece(handle, data.clone(), Piece { at, is_last });
+            let Some(offset) = offset.await? else { return Ok(None) };
+            if !is_last {
+                let (thread, len) = (request.pid, u64::from(args.size));
+                let (offset, at) = (args.offset + len, offset + len);
+                let sequel = Sequel { handle: args.handle, thread, offset, at };
+                self.sequels.borrow_mut().insert(ino, sequel);
+            }
+            Ok(Some(offset))
+        };
+
+        if !by_descriptor && sequel.is_none() && ends.are_beyond(args.offset) {
+            return at_offset().await;
+        }
+        // The usual case needs no look: the offset is the file's end, so all calls mean the same.
+        if self.client.is_buffering_at(handle, args.offset)
+            && sequel.is_none_or(|sequel| sequel.at == args.offset)
+            && at_end(Some(args.offset), None).await?.is_some()
+        {
+            return Ok(None);
+        }
+        let write = Call::of(self.host(), request.pid).await.and_then(Call::as_write);
+        let length = write.map(|write| write.length);
+        let is_whole = length == Some(Length::Bytes(args.size.into()));
+        let follows = sequel.filter(|_| !is_whole).map(|sequel| sequel.at);
+        let may_be_append = sequel.is_some() || ends.include(args.offset);
+        let placed = match (write.map(|write| write.appends(by_descriptor)), by_descriptor) {
+            (Some(false), _) => return at_offset().await,
+            (None, false) if !may_be_append => return at_offset().await,
+            // Either `RWF_APPEND` or not. Only at the file's true end are both served.
+            (None, false) => at_end(Some(args.offset), None).await?,
+            // Probably `RWF_NOAPPEND`, but that is too little on which to overwrite bytes.
+            (None, true) if !may_be_append => None,
+            _ if follows.is_none() && is_last(args, length, is_direct) => {
+                self.client.end_call(ino);
+                Some(self.client.append(handle, data.clone()).await?)
+            }
+            _ => at_end(follows, length).await?,
+        };
+        if placed.is_none() {
+            return Box::pin(self.refuse(ino, is_direct)).await;
+        }
+        Ok(placed)
+    }
+
+    /// Tells the kernel where the file ends now, so that the same call will work next time.
+    async fn refuse<T>(&self, ino: Ino, is_direct: bool) -> Result<T> {
+        tracing::warn!(
+            %ino,
+            "ESTALE: cannot tell where a write belongs: another node has moved the file's end, or \
+             the call has flags that /proc does not show"
+        );
+        // A write through the page cache may hold the lock of a page that would have to go.
+        if is_direct {
+            let since = self.caches.now();
+            self.tellable(self.client.stat(ino).await?, since, Need::End).await?;
+            self.lock_ends(ino);
+        }
+        Err(Errno::STALE)
+    }
+
+    /// A file has been opened for writing. If the kernel's size for it is in doubt, a write that we
+    /// cannot see into could be taken for an append, and refused. Failing here risks only that.
+    pub(super) async fn settle_end(&self, handle: u64, ino: Ino, flags: OpenFlags) {
+        let is_sure = || self.caches.with_inode(ino, |inode| inode.ends.is_one()) != Some(false);
+        if !flags.writes() || flags.has(libc::O_APPEND) {
+            return;
+        }
+        let since = self.caches.now();
+        if !is_sure()
+            && let Ok(attr) = Box::pin(self.client.stat(ino)).await
+        {
+            let _ = self.tellable(attr, since, Need::End).await;
+        }
+        if self.client.is_only_writer(Handle(handle)) {
+            self.caches.with_inode(ino, |inode| inode.ends.forget_former());
+        }
+    }
+
+    /// Notes a request that cannot come between the pieces of a call.
+    pub(super) fn end_call_before(&self, request: &Request, op: &Op) {
+        let Some(sequel) = self.sequels.borrow().get(&request.ino).copied() else { return };
+        let has_ended = match op {
+            // These hold the file's lock, as the call does throughout.
+            Op::SetAttr(_) | Op::SetXattr { .. } | Op::Fallocate(_) => {
+                request.node == Node::from(request.ino)
+            }
+            Op::Fsync { .. } | Op::Flush(_) | Op::Lock { .. } | Op::GetAttr(_) | Op::Open(_) => {
+                request.pid == sequel.thread && request.pid != UNKNOWN_THREAD
+            }
+            Op::Release { handle } => *handle == sequel.handle,
+            _ => false,
+        };
+        if has_ended {
+            self.sequels.borrow_mut().remove(&request.ino);
+            self.client.end_call(request.ino);
+        }
+    }
+
+    /// Whether a write token may be being kept until this request has been served.
+    pub fn may_continue_a_call(&self, request: &Request, args: &abi::IoIn) -> bool {
+        let sequel = self.sequels.borrow().get(&Ino(request.node.0)).copied();
+        args.io_flags & flag::WRITE_CACHE == 0
+            && sequel.is_some_and(|it| (it.handle, it.offset) == (args.handle, args.offset))
+    }
+}
+
+/// Whether no other piece can follow this one from the same call.
+fn is_last(args: &abi::IoIn, length: Option<Length>, is_direct: bool) -> bool {
+    let (len, page) = (u64::from(args.size), rustix::param::page_size() as u64);
+    // Each buffer adds at most two parts of pages to the whole ones.
+    let parts_max = match length {
+        Some(Length::Bytes(total)) if total == len => return true,
+        Some(Length::Bytes(_)) => len / page + 2,
+        Some(Length::Buffers(buffers)) => len / page + buffers.saturating_mul(2).min(len),
+        Some(Length::Unknown) | None => len,
+    };
+    // A write through the page cache can be cut at the end of any page.
+    let may_be_cut_early = !is_direct && (args.offset + len).is_multiple_of(page);
+    parts_max < *PARTS_MAX && len < MAX_WRITE as u64 && !may_be_cut_early
+}
