@@ -9,6 +9,7 @@ mod claims;
 mod crowds;
 mod files;
 mod hoard;
+pub mod letting_go;
 mod listings;
 mod locks;
 mod logs;
@@ -194,6 +195,7 @@ fn mix(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     recorder.announce()?;
     while recorder.wanted() {
         thread::sleep(TICK);
+        recorder.args.while_exists.as_deref().map_or(Ok(()), letting_go::answer_if_done)?;
     }
     recorder.stopping.store(true, SeqCst);
     finish(threads)

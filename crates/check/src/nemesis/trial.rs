@@ -15,6 +15,7 @@ use super::{Args, Scenario, faults};
 use crate::clock::Clock;
 use crate::episode::{Episode, Fault, TOLERATED};
 use crate::history::{History, Line, Writer};
+use crate::record::letting_go;
 use crate::verify::{self, Finding, Verdict};
 
 /// How long a job may take to start or to end. It only keeps a hang from lasting for ever.
@@ -278,6 +279,21 @@ impl Trial<'_> {
                     "node {node} was not serving {REJOIN:?} after the fault was lifted: {error}"
                 );
                 thread::sleep(REJOIN_POLL);
+            }
+        }
+        let ask = |node: u32| {
+            let question = letting_go::question(&self.recorders()[node as usize].marker);
+            fs::write(&question, "").map(|()| (node, question))
+        };
+        let questions: Result<Vec<_>, _> =
+            (0..self.cluster.nodes).filter(struck).map(ask).collect();
+        for (node, question) in questions? {
+            while question.exists() {
+                ensure!(
+                    Instant::now() < deadline,
+                    "node {node}'s programs had dead descriptors {REJOIN:?} after the fault was lifted"
+                );
+                thread::sleep(REJOIN_POLL / 10);
             }
         }
         Ok(())

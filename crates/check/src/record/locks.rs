@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::{FlockOperation, OFlags};
 
@@ -37,7 +38,8 @@ pub fn programs() -> Vec<Program> {
     programs
 }
 
-/// If this node loses its lease at any time, the descriptor fails for good.
+/// If this node loses its lease at any time, the descriptor fails for good. The sentry then notes
+/// that, and closes it, as a program must that has lost a lock. Another takes its place.
 fn stand_sentry(site: &mut Site) -> Step {
     let file = site.act(Op::Open(Holder::Node(site.node)), || {
         let path = format!("locks/sentry-{}", fresh_version());
@@ -45,7 +47,9 @@ fn stand_sentry(site: &mut Site) -> Step {
         rustix::fs::flock(&file, FlockOperation::LockExclusive)?;
         Ok(file)
     })?;
-    site.sleep_until(Time::MAX);
+    // With nothing to save, `fsync` asks no other node, and fails only on a dead descriptor.
+    site.sleep_while(Time::MAX, || file.sync_data().is_ok());
+    site.recorder.alarms.fetch_add(u64::from(!site.stopping()), SeqCst);
     site.act(Op::Sentry, || file.write_all_at(b"awake", 0).and_then(|()| close(file)))
 }
 

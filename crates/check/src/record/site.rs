@@ -28,6 +28,8 @@ const READ_SIZE: usize = 256 << 10;
 pub struct Recorder {
     pub args: Args,
     pub stopping: AtomicBool,
+    /// How often the sentry has found its lock lost.
+    pub alarms: AtomicU64,
     clock: Clock,
     writer: Writer,
     next_id: AtomicU64,
@@ -39,6 +41,7 @@ impl Recorder {
         Self {
             args,
             stopping: AtomicBool::new(false),
+            alarms: AtomicU64::new(0),
             clock,
             writer,
             next_id: AtomicU64::new(0),
@@ -168,14 +171,23 @@ impl<'a> Site<'a> {
         thread::sleep(Duration::from_nanos(2 * self.recorder.clock.error()));
     }
 
-    /// Sleeps for a log-uniform time, so that bursts and lulls both happen.
+    /// Sleeps for a log-uniform time, so that bursts and lulls both happen. The sentry's alarm ends it,
+    /// so that the program soon finds its descriptors dead, and closes them.
     pub fn rest(&mut self, least_ms: f64, most_ms: f64) {
         let millis = self.log_uniform(least_ms, most_ms);
-        self.sleep_until(self.now() + (millis * 1e6) as Time);
+        let (until, alarms) = (self.now() + (millis * 1e6) as Time, &self.recorder.alarms);
+        let before = alarms.load(SeqCst);
+        self.sleep_while(until, || alarms.load(SeqCst) == before);
     }
 
     pub fn sleep_until(&self, until: Time) {
-        while let Some(left) = until.checked_sub(self.now()).filter(|_| !self.stopping()) {
+        self.sleep_while(until, || true);
+    }
+
+    pub fn sleep_while(&self, until: Time, goes_on: impl Fn() -> bool) {
+        while let Some(left) =
+            until.checked_sub(self.now()).filter(|_| !self.stopping() && goes_on())
+        {
             thread::sleep(Duration::from_nanos(left).min(TICK));
         }
     }
