@@ -155,6 +155,7 @@ fn state(node: &NodeStatus) -> String {
         (node.info.standing == Standing::Draining).then(|| "draining".into()),
         node.info.silent.then(|| format!("silent {:#}", HumanDuration(node.silent_for))),
         (node.info.disk != DiskState::Present).then(|| "disk missing".into()),
+        node.is_sick.then(|| "disk stalled".into()),
         node.info.full.then(|| "full".into()),
     ];
     let words: Vec<String> = words.into_iter().flatten().collect();
@@ -184,6 +185,11 @@ fn advice(status: &Status) -> Vec<String> {
              `baton write-off`."
                 .into()
         }),
+        about(
+            |node| node.is_sick,
+            "counted as silent, because the disk hangs or is full, or descriptors or memory have \
+             run out. Mend that; there is no need to restart.",
+        ),
         about(
             |node| is_missing(node) && !node.holds_nothing(),
             "silent. Start again if you can; after a minute the others make new copies.",
@@ -216,7 +222,7 @@ fn advice(status: &Status) -> Vec<String> {
 }
 
 fn is_missing(node: &NodeStatus) -> bool {
-    node.info.silent && node.info.standing == Standing::Active
+    node.info.silent && !node.is_sick && node.info.standing == Standing::Active
 }
 
 fn name_nodes(nodes: &[&NodeStatus]) -> String {
@@ -254,6 +260,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "stores": node.info.stores,
             "standing": format!("{:?}", node.info.standing).to_lowercase(),
             "silent_seconds": node.info.silent.then_some(node.silent_for.as_secs()),
+            "sick": node.is_sick,
             "full": node.info.full,
             "mounted": node.session.is_some(),
             "on_council": node.on_council,

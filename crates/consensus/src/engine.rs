@@ -250,6 +250,7 @@ impl<M: Machine> Engine<M> {
             replica.transfers.expire(now);
         }
         self.flush();
+        self.store.note_tick();
         self.store.checkpoint_if_due();
         self.report_rollback();
     }

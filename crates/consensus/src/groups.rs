@@ -1,6 +1,6 @@
 //! The handles through which a role uses its groups.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_host::Signal;
 use baton_rpc::Rpc;
@@ -77,6 +77,11 @@ impl<M: Machine> Groups<M> {
         self.0.flush_soon();
     }
 
+    /// How long the log has been waiting for the disk.
+    pub fn stalled_for(&self) -> Duration {
+        self.0.store.stalled_for()
+    }
+
     /// Waits for a failed sync, corruption or a poisoned table. All groups have then stopped.
     pub async fn failed(&self) -> Error {
         self.0.store.health.failed().await
@@ -101,6 +106,11 @@ impl<M: Machine> Group<M> {
     /// Notified when the leader or the members change, and when the group stops.
     pub fn changed(&self) -> &Signal {
         &self.replica.changed
+    }
+
+    /// See [`Groups::stalled_for`].
+    pub fn stalled_for(&self) -> Duration {
+        self.engine.store.stalled_for()
     }
 
     pub fn applied(&self) -> u64 {

@@ -19,6 +19,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     sync::Arc,
+    time::Duration,
 };
 
 use baton_host::{Gate, Host, Signal, Time};
@@ -66,6 +67,8 @@ pub(crate) struct Store {
     synced: Cell<u64>,
     saved: Cell<u64>,
     sync_finished: Signal,
+    /// For how many ticks records have waited with no sync finishing.
+    stalled_ticks: Cell<u32>,
 
     directory: Directory,
     state: RefCell<Arc<StateFile>>,
@@ -110,6 +113,7 @@ impl Store {
             synced: Cell::new(found.records),
             saved: Cell::new(found.saved),
             sync_finished: Signal::default(),
+            stalled_ticks: Cell::new(0),
             directory,
             state: RefCell::new(found.state),
             state_writer: Gate::new(1),
@@ -188,6 +192,17 @@ impl Store {
         self.synced.get()
     }
 
+    /// Ticks are counted rather than time, so that a pause of the process is not held against the disk.
+    pub fn note_tick(&self) {
+        if self.synced() < self.recorded() {
+            self.stalled_ticks.update(|ticks| ticks.saturating_add(1));
+        }
+    }
+
+    pub fn stalled_for(&self) -> Duration {
+        self.config.tick * self.stalled_ticks.get()
+    }
+
     /// Sends the pending records on their way to the disk. If they begin a batch, it gives a future
     /// that ends with the batch's sync, and must be run to its end.
     pub fn start_sync(self: &Rc<Self>) -> Option<impl Future<Output = ()> + use<>> {
@@ -202,6 +217,7 @@ impl Store {
             store.pending_bytes.update(|bytes| bytes - synced.entry_bytes);
             store.log_bytes.update(|bytes| bytes + synced.log_bytes);
             store.synced.update(|last| last.max(synced.last));
+            store.stalled_ticks.set(0);
             store.sync_finished.notify();
         })
     }

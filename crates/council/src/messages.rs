@@ -72,6 +72,8 @@ pub struct Report {
     pub capacity: u64,
     pub free: u64,
     pub full: bool,
+    /// The sender cannot use its disk, so this is no sign of life.
+    pub is_sick: bool,
     /// The bytes stored for each trio, if this leader may not know them.
     pub trios: Option<Vec<(TrioId, u64)>>,
 }

@@ -51,9 +51,11 @@ struct Heard {
 impl Roster {
     pub fn hear(&mut self, node: NodeId, mut report: Report) {
         let heard = self.agents.entry(node).or_default();
-        self.reports += 1;
-        heard.last_number = self.reports;
-        (heard.silence, heard.absence) = (Duration::ZERO, Duration::ZERO);
+        if !report.is_sick {
+            self.reports += 1;
+            heard.last_number = self.reports;
+            (heard.silence, heard.absence) = (Duration::ZERO, Duration::ZERO);
+        }
         if let Some(trios) = report.trios.take() {
             heard.trios = Some(trios);
         }
@@ -120,7 +122,7 @@ impl Roster {
                 Condition { silent: info.silent, full: info.full, capacity: info.capacity };
             let mut actual = logged;
             if let Some(report) = &heard.last {
-                (actual.silent, actual.full) = (false, report.full);
+                (actual.silent, actual.full) = (report.is_sick, report.full);
                 if report.capacity.abs_diff(info.capacity) > info.capacity / CAPACITY_TOLERANCE {
                     actual.capacity = report.capacity;
                 }
@@ -140,6 +142,11 @@ impl Roster {
     /// For how long the node has been silent when it should not have been.
     pub fn absence(&self, node: NodeId) -> Duration {
         self.agents.get(&node).map_or(Duration::ZERO, |heard| heard.absence)
+    }
+
+    /// Whether the node said that it cannot use its disk, when it last reported.
+    pub fn is_sick(&self, node: NodeId) -> bool {
+        self.last_report(node).is_some_and(|report| report.is_sick)
     }
 
     pub fn last_report(&self, node: NodeId) -> Option<&Report> {

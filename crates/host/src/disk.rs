@@ -24,6 +24,11 @@ pub trait Disk: Send + Sync {
     /// Makes the creations, renames and removals in a directory durable.
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
+    /// Whether a call by any of the node's roles is waiting for the end of a shortage: of room,
+    /// descriptors or memory. This alone never blocks.
+    fn is_short(&self) -> bool {
+        false
+    }
 }
 
 pub trait File: Send + Sync {

@@ -1,5 +1,7 @@
 //! A directory on a local file system as a node's [`Disk`].
 
+mod patient;
+
 use std::{
     fs::{self, DirBuilder, OpenOptions},
     io::{self, IoSliceMut},
@@ -14,6 +16,8 @@ use rustix::{
     fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs},
     io::{Errno, ReadWriteFlags, preadv2},
 };
+
+pub(crate) use self::patient::{Patience, Shortages};
 
 /// A data directory that no other process is using. Only its owner can read what is put there.
 pub struct DataDir {
@@ -124,7 +128,13 @@ fn create_dirs(path: &Path) -> io::Result<()> {
 }
 
 fn sync_dir(path: &Path) -> io::Result<()> {
-    fs::File::open(path)?.sync_all()
+    fs::File::open(path)?.sync_all().map_err(failed_sync)
+}
+
+/// Whatever the cause, the kernel may have dropped the bytes, and would report success next time.
+/// So the error loses its number, lest anyone take it for a shortage that can be waited out.
+fn failed_sync(error: io::Error) -> io::Error {
+    io::Error::other(format!("a sync failed: {error}"))
 }
 
 struct DataFile(fs::File);
@@ -182,7 +192,7 @@ impl File for DataFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.0.sync_data().map_err(failed_sync)
     }
 }
 

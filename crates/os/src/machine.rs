@@ -14,7 +14,7 @@ use tokio::{runtime, sync::oneshot, task::LocalSet};
 
 use crate::{
     CertificateError, Credentials, Identity,
-    disk::NoDisk,
+    disk::{NoDisk, Patience, Shortages},
     net::{Exchange, Listener, Switch, Traffic},
     platform::OsPlatform,
 };
@@ -24,6 +24,7 @@ use crate::{
 pub struct Machine {
     exchange: Arc<Exchange>,
     disk: Arc<dyn Disk>,
+    shortages: Shortages,
 }
 
 impl Machine {
@@ -33,7 +34,11 @@ impl Machine {
         source: Option<IpAddr>,
         disk: Arc<dyn Disk>,
     ) -> Result<Self, CertificateError> {
-        Ok(Self { exchange: Arc::new(Exchange::new(credentials, source)?), disk })
+        Ok(Self {
+            exchange: Arc::new(Exchange::new(credentials, source)?),
+            disk,
+            shortages: Shortages::default(),
+        })
     }
 
     /// For a command, which only calls other nodes.
@@ -58,11 +63,13 @@ impl Machine {
     /// Plays a role on the calling thread. When `main` ends, so do its tasks and connections.
     pub fn run<T>(&self, role: Role, main: impl AsyncFnOnce(Host) -> T) -> io::Result<T> {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let tasks = LocalSet::new();
+        let (tasks, patience) = (LocalSet::new(), Patience::new(role, self.shortages.clone()));
         let result = tasks.block_on(&runtime, async {
             let switch = Switch::start(self.exchange.clone(), role);
-            main(Host::new(Rc::new(OsPlatform::new(switch, self.disk.clone())))).await
+            main(Host::new(Rc::new(OsPlatform::new(switch, patience.wrap(self.disk.clone())))))
+                .await
         });
+        patience.end();
         {
             // Destructors in the role's tasks may set timers or spawn, which need these in scope.
             let (_runtime, _tasks) = (runtime.enter(), tasks.enter());

@@ -8,10 +8,10 @@ use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
     audit::{Digest, Explain, GetBusy, Locate, Scan},
-    council::DiskFailed,
+    council::{DiskFailed, Pulse},
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Doubt, Header, Refusal, ResignShards, Submit},
-    timing::HOLD,
+    timing::{HOLD, PULSE_EVERY},
     token::{Recall, RecallWrite},
 };
 use futures::future::join_all;
@@ -30,17 +30,17 @@ const DIRECTORY: &str = "shard";
 
 /// Runs the role. It returns only if its storage fails.
 pub async fn run(host: Host, config: Config) -> Result<(), Error> {
-    let rpc = Rpc::new(host.clone());
+    let rpc = Rpc::new(host);
     let failure = host_replicas(rpc.clone(), config).await;
     tracing::error!(%failure, "taking this disk out of service");
-    let agent = Address { node: host.node(), role: Role::Council };
-    rpc.cast(agent, &DiskFailed { cause: failure.to_string() });
+    rpc.cast(agent_of(&rpc), &DiskFailed { cause: failure.to_string() });
     rpc.close();
     Err(failure)
 }
 
 async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let map = MapWatch::follow_agent(rpc.clone()).await;
+    rpc.cast(agent_of(&rpc), &Pulse);
     let groups = match Groups::open(rpc.clone(), DIRECTORY, config.consensus).await {
         Ok(groups) => groups,
         Err(error) => return error.into(),
@@ -54,6 +54,7 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     };
     let host = around.rpc.host().clone();
     let _watcher = host.spawn_owned(around.fitness.clone().watch_disk(host.clone(), map.clone()));
+    let _pulse = host.spawn_owned(show_progress(around.rpc.clone(), groups.clone()));
     let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas: RefCell::default() });
     role.serve_leaders();
     role.serve_members();
@@ -63,6 +64,19 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
         if let Either::Left(error) = race(groups.failed(), changed).await {
             return error.into();
         }
+    }
+}
+
+fn agent_of(rpc: &Rpc) -> Address {
+    Address { node: rpc.host().node(), role: Role::Council }
+}
+
+async fn show_progress(rpc: Rpc, groups: Groups<ShardMachine>) {
+    loop {
+        if groups.stalled_for() < PULSE_EVERY * 2 {
+            rpc.cast(agent_of(&rpc), &Pulse);
+        }
+        rpc.host().sleep(PULSE_EVERY).await;
     }
 }
 

@@ -48,8 +48,12 @@ async fn agent(host: Host) {
     let info = TrioInfo { members, ..TrioInfo::default() };
     let trios = (0..TRIOS).map(|trio| (TrioId(trio as u32), info.clone())).collect();
     let map = ClusterMap { version: 1, trios, ..ClusterMap::default() };
-    let watched =
-        Watched { update: MapUpdate::whole(&map), heard_ago: Duration::ZERO, leader: None };
+    let watched = Watched {
+        update: MapUpdate::whole(&map),
+        heard_ago: Duration::ZERO,
+        is_sick: false,
+        leader: None,
+    };
     Rpc::new(host).serve(move |_, ask: WatchMap| {
         std::future::ready((ask.have == 0).then(|| watched.clone()))
     });

@@ -26,15 +26,17 @@ use std::{io, rc::Rc, time::Duration};
 
 use baton_host::{Gate, Host};
 use baton_rpc::{MapWatch, Rpc};
-use baton_wire::{Address, Cast, NodeId, Role, TrioId, council::DiskFailed, map::TrioInfo};
+use baton_wire::{
+    Address, Cast, NodeId, Role, TrioId,
+    council::{DiskFailed, Pulse},
+    map::TrioInfo,
+    timing::PULSE_EVERY,
+};
 
 use crate::{
     crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::MadeGood, seal::Seal, serve::Arrivals,
     shelf::Shelf,
 };
-
-/// How often the agent is told what the store holds, or that its disk has failed.
-const REPORT_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -84,6 +86,7 @@ struct Store {
 pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     let rpc = Rpc::new(host.clone());
     let map = MapWatch::follow_agent(rpc.clone()).await;
+    tell_agent(&rpc, &Pulse);
     let (shelf, seal) = open(&host)
         .await
         .inspect_err(|error| tell_agent(&rpc, &DiskFailed { cause: error.to_string() }))?;
@@ -119,12 +122,26 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     tracing::error!("the disk has failed, so this store takes no more chunks: {cause}");
     loop {
         tell_agent(&store.rpc, &DiskFailed { cause: cause.clone() });
-        host.sleep(REPORT_EVERY).await;
+        host.sleep(PULSE_EVERY).await;
     }
 }
 
 async fn open(host: &Host) -> io::Result<(Shelf, Seal)> {
-    Ok((Shelf::open(host.clone()).await?, Seal::open(host.clone()).await?))
+    let shelf = with_room(host, async || Shelf::open(host.clone()).await).await?;
+    Ok((shelf, with_room(host, async || Seal::open(host.clone()).await).await?))
+}
+
+/// Opening makes a few small files. A failed sync never passes for a lack of room.
+async fn with_room<T>(host: &Host, open: impl AsyncFn() -> io::Result<T>) -> io::Result<T> {
+    loop {
+        match open().await {
+            Err(error) if shelf::is_lack_of_room(&error) => {
+                tracing::warn!(%error, "waiting for room to open the chunk store");
+            }
+            outcome => return outcome,
+        }
+        host.sleep(PULSE_EVERY).await;
+    }
 }
 
 fn tell_agent(rpc: &Rpc, message: &impl Cast) {
@@ -134,8 +151,12 @@ fn tell_agent(rpc: &Rpc, message: &impl Cast) {
 impl Store {
     async fn report_load(self: Rc<Self>) {
         loop {
+            let began = self.host().now();
             tell_agent(&self.rpc, &self.shelf.load().await);
-            self.host().sleep(REPORT_EVERY).await;
+            if self.shelf.stalled_for() < self.host().now() - began + PULSE_EVERY * 2 {
+                tell_agent(&self.rpc, &Pulse);
+            }
+            self.host().sleep(PULSE_EVERY).await;
         }
     }
 

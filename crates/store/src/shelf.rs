@@ -28,7 +28,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-pub use self::append::Caching;
+pub use self::append::{Caching, is_lack_of_room};
 use self::{
     append::Lanes,
     index::{Check, Index},
@@ -166,9 +166,7 @@ impl Shelf {
 
     /// What is here, and whether there is room for more.
     pub async fn load(&self) -> StoreLoad {
-        let disk = self.0.host.disk();
-        let full =
-            self.0.host.blocking(move || disk.space()).await.is_ok_and(append::is_nearly_full);
+        let full = self.is_full().await;
         let trios = self.0.index.borrow().bytes_by_trio().clone().into_iter().collect();
         StoreLoad { trios, full }
     }

@@ -64,6 +64,8 @@ pub struct NodeStatus {
     pub info: NodeInfo,
     /// As far as this council leader knows. Zero for a workstation.
     pub silent_for: Duration,
+    /// It counts as silent although it reports, because it cannot use its disk.
+    pub is_sick: bool,
     /// Its mount's session, unless that has expired.
     pub session: Option<SessionId>,
     pub on_council: bool,

@@ -159,6 +159,8 @@ pub struct Watched {
     pub update: MapUpdate,
     /// The time since the agent sent the last report that the council answered.
     pub heard_ago: Duration,
+    /// The node's disk has stalled, or its roles are waiting for the end of a shortage.
+    pub is_sick: bool,
     /// Who answered it. A role that seldom calls the council would otherwise try a dead one first.
     pub leader: Option<NodeId>,
 }
@@ -170,6 +172,12 @@ pub struct DiskFailed {
     pub cause: String,
 }
 cast!(109, DiskFailed);
+
+/// A shard role or a store tells its own node's agent that its disk work is getting done. It does
+/// so as it starts, and then every [`PULSE_EVERY`](crate::timing::PULSE_EVERY) while that is true.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pulse;
+cast!(117, Pulse);
 
 /// A store tells its own node's agent what it holds, every second or two.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

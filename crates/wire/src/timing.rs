@@ -34,3 +34,6 @@ pub const ORPHAN_GRACE: Duration = Duration::from_secs(600);
 
 /// How often a mount sends keep-alives for its open files.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(120);
+
+/// How often a role shows its node's agent that its disk work is getting done.
+pub const PULSE_EVERY: Duration = Duration::from_secs(1);

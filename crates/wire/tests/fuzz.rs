@@ -21,7 +21,7 @@ fn fuzz_messages() {
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,
             council::Relay, council::Leave, council::ResignCouncil, council::FindStraggler);
         values!(bytes => council::Nudge, council::DiskFailed, council::StoreLoad,
-            council::DiskRolledBack, shard::Doubt);
+            council::DiskRolledBack, council::Pulse, shard::Doubt);
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver,

@@ -30,6 +30,9 @@ use super::{
 
 /// Without a handover the others elect new leaders anyway, so it is not worth a long wait.
 const RESIGN_LIMIT: Duration = Duration::from_secs(1);
+/// Programs do not wait meanwhile, so a disk that is only busy can be given plenty of time.
+const PROBE_LIMIT: Duration = Duration::from_secs(20);
+const PROBE: &str = "probe";
 const REJOIN_LIMIT: Duration = Duration::from_secs(30);
 const REJOIN_POLL: Duration = Duration::from_millis(20);
 
@@ -130,11 +133,24 @@ impl Node {
 
     async fn make_way_for(&self, binary: &Path) -> Result<()> {
         ensure!(!self.is_stand_in, successor::STANDING_IN);
+        self.probe_disk().await?;
         let (binary, account, mountpoint) =
             (binary.to_owned(), self.account.clone(), self.mountpoint.clone());
         let vet = move || successor::vet(&binary, &account, mountpoint.as_deref());
         self.rpc.host().blocking(vet).await?;
         self.hand_over().await
+    }
+
+    /// `exec` waits for every thread, and one that is in a hung disk would outlast the mount. A disk
+    /// that refuses the write holds no thread, so only the time matters.
+    async fn probe_disk(&self) -> Result<()> {
+        let (host, disk) = (self.rpc.host(), self.rpc.host().disk());
+        let probe = host.blocking(move || {
+            let _ = disk.open(PROBE, true).and_then(|it| it.write_at(&[1], 0).and(it.sync()));
+            let _ = disk.remove(PROBE);
+        });
+        let answered = host.timeout(PROBE_LIMIT, probe).await;
+        answered.map_err(|_| anyhow!("the disk does not answer, so a reload would end the mount"))
     }
 
     async fn hand_over(&self) -> Result<()> {

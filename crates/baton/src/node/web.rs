@@ -82,6 +82,9 @@ impl Site {
                 self.admin.rpc.call(self.node(), &WatchMap { have: 0 }, ROLE_PATIENCE).await;
             match watched {
                 Err(_) => return Some("this node has stopped storing data; its log says why"),
+                Ok(Some(watched)) if watched.is_sick => {
+                    return Some("this node cannot use its disk; its log says why");
+                }
                 Ok(Some(watched)) if watched.heard_ago < CUT_OFF => {}
                 Ok(_) => return Some("this node is out of touch with the council"),
             }

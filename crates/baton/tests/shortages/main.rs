@@ -3,12 +3,15 @@
 mod cgroup;
 #[path = "../common/mod.rs"]
 mod common;
+mod descriptors;
+mod disks;
 mod logs;
 mod threads;
 
 use std::{fs, time::Duration};
 
-use common::Cluster;
+use common::{Cluster, within};
+use serde_json::Value;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -19,6 +22,17 @@ fn family(cluster: &Cluster, node: usize) -> Vec<u32> {
     let lists = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children")));
     let children: String = lists.collect();
     [daemon].into_iter().chain(children.split_whitespace().map(|it| it.parse().unwrap())).collect()
+}
+
+fn await_status(cluster: &Cluster, condition: impl Fn(&Value) -> bool) {
+    within(PATIENCE, || {
+        let status = serde_json::from_str(&cluster.sh("baton status --json 2>&1 || true")).ok();
+        status.filter(&condition)
+    });
+}
+
+fn await_safe(cluster: &Cluster) {
+    await_status(cluster, |status| status["safety"] == "safe" && status["ready"] == true);
 }
 
 /// Saves a file through one mount, and reads it through another.

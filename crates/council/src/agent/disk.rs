@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 
 use baton_host::{Disk, Host};
 use baton_rpc::Seed;
-use baton_wire::map::ClusterMap;
+use baton_wire::{Role, map::ClusterMap};
 
 use super::{
     Agent, Forever, Trust,
@@ -205,6 +205,7 @@ impl Agent {
                 self.start_afresh().await?;
             }
             self.stamp().await?;
+            self.vitals.expect_nothing(Role::Council);
             let is_seated = self.seat.borrow().is_some();
             let nodes = if is_seated { 0 } else { self.history.borrow().map().nodes.len() };
             pause =
@@ -222,7 +223,9 @@ impl Agent {
             }
             Ok::<_, io::Error>((present, disk.space()?))
         };
+        self.vitals.expect_progress(Role::Council);
         let (present, space) = self.host().blocking(survey).await?;
+        self.vitals.expect_progress(Role::Council);
         self.space.set(space);
         let has_log = self.seat.borrow().as_ref().and_then(|seat| seat.replica_with_log());
         self.amend(|identity| {

@@ -6,6 +6,7 @@ mod reports;
 mod routes;
 mod salvage;
 mod seat;
+mod vitals;
 mod vouch;
 
 use std::{
@@ -27,6 +28,7 @@ use futures::{FutureExt, future::try_join_all};
 use identity::{Identity, IdentityFile};
 pub use salvage::{salvage, stand_aside};
 use seat::Seat;
+use vitals::Vitals;
 
 use crate::{
     Config, Error, Founder, LABEL_MAX,
@@ -79,6 +81,7 @@ struct Agent {
     seat: RefCell<Option<Seat>>,
     space: Cell<Space>,
     load: RefCell<Option<StoreLoad>>,
+    vitals: Vitals,
     failure: RefCell<Option<String>>,
     /// Notified when the map, the seat or what is known of the disk changes.
     changed: Signal,
@@ -106,6 +109,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         member.boxed_local(),
         agent.seek_vouchers().boxed_local(),
         agent.keep_seat(groups).boxed_local(),
+        agent.watch_vitals().boxed_local(),
         agent.await_disk_failure().boxed_local(),
     ];
     let outcome = try_join_all(tasks).await.map(drop);
@@ -158,6 +162,7 @@ impl Agent {
             seat: RefCell::new(None),
             space: Cell::new(space),
             load: RefCell::new(None),
+            vitals: Vitals::default(),
             failure: RefCell::new(None),
             changed: Signal::default(),
         })

@@ -6,7 +6,7 @@ use baton_host::{Signal, race};
 use baton_rpc::introduce;
 use baton_wire::{
     Address, Role, TrioId,
-    council::{DiskFailed, DiskRolledBack, Nudge, StoreLoad, WatchMap, Watched},
+    council::{DiskFailed, DiskRolledBack, Nudge, Pulse, StoreLoad, WatchMap, Watched},
     timing::HOLD,
 };
 
@@ -47,6 +47,12 @@ impl Agent {
                 agent.load.replace(Some(load));
             }
         });
+        let agent = self.clone();
+        self.rpc.listen(move |from, Pulse| {
+            if from.node == agent.host().node() && matches!(from.role, Role::Shard | Role::Store) {
+                agent.vitals.expect_progress(from.role);
+            }
+        });
     }
 
     /// A mount is refused: the council must know of every map that a mount has been shown.
@@ -60,6 +66,7 @@ impl Agent {
         Some(Watched {
             update: self.history.borrow().since(watch.have),
             heard_ago: self.host().now() - sent,
+            is_sick: self.vitals.is_sick(),
             leader: self.link.last_leader(),
         })
     }
@@ -110,6 +117,7 @@ impl Agent {
             capacity: space.total,
             free: space.free,
             full: load.as_ref().is_some_and(|load| load.full),
+            is_sick: self.vitals.is_sick(),
             trios: trios.filter(|_| trios != known_trios).map(<[_]>::to_vec),
         }
     }

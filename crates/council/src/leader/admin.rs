@@ -1,14 +1,15 @@
 //! Answers operators.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
     NodeId,
     admin::{
-        Denied, Evict, GetMap, GetStatus, Invite, SetRebuildCap, SetStanding, Status, WriteOff,
-        WriteOffDisks,
+        Denied, Evict, GetMap, GetStatus, Invite, Safety, SetRebuildCap, SetStanding, Status,
+        WriteOff, WriteOffDisks,
     },
     map::{ClusterMap, Standing},
+    timing::HOLD,
 };
 
 use super::{Answer, Leader, status::status};
@@ -17,10 +18,30 @@ use crate::{
     state::{Command, may_take_standing},
 };
 
+/// The map says who is silent only as long as the council can commit. While a commit is this late,
+/// no status is given...
+const COMMIT_LATE: Duration = Duration::from_secs(2);
+/// ...and from this on, the status says that the council is stuck.
+const COMMIT_STUCK: Duration = Duration::from_secs(9);
+
 impl Leader {
     pub async fn get_status(self: Rc<Self>, _: NodeId, _: GetStatus) -> Answer<Status> {
         self.confirm().await?;
-        Ok(self.status())
+        let waited = || self.committing_since.get().map(|since| self.host().now() - since);
+        while waited().is_some_and(|time| (COMMIT_LATE..COMMIT_STUCK).contains(&time)) {
+            self.host().sleep(HOLD / 3).await;
+        }
+        let mut status = self.status();
+        if waited() >= Some(COMMIT_STUCK) {
+            if status.safety != Safety::Lost {
+                status.safety = Safety::Unavailable;
+            }
+            for (node, condition) in self.roster.borrow().corrections(self.council.state().map()) {
+                let row = status.nodes.iter_mut().find(|row| row.node == node);
+                row.into_iter().for_each(|row| row.info.silent = condition.silent);
+            }
+        }
+        Ok(status)
     }
 
     pub async fn get_map(self: Rc<Self>, _: NodeId, _: GetMap) -> Answer<Box<ClusterMap>> {

@@ -191,7 +191,7 @@ impl Leader {
         }
     }
 
-    /// These commits also show whether our own disk is too slow for us to lead.
+    /// These commits also show whether the council can commit at all, and whether our own disk is too slow for us to lead.
     async fn log_stamps(&self) {
         let (since, mut slow_commits) = (self.host().now(), 0);
         loop {
@@ -199,7 +199,9 @@ impl Leader {
             let is_news = |(node, stamp): &_| self.council.state().disks.get(node) != Some(stamp);
             let stamps = self.roster.borrow().stamps().filter(is_news).collect();
             let proposed = self.host().now();
+            self.committing_since.set(Some(proposed));
             let _ = self.commit(Command::Stamps(stamps)).await;
+            self.committing_since.set(None);
             let now = self.host().now();
             slow_commits = if now - proposed > HOLD { slow_commits + 1 } else { 0 };
             if slow_commits >= SLOW_COMMITS_MAX && now - since > TENURE_MIN {
@@ -229,8 +231,11 @@ impl Leader {
     fn hand_over_if_set_aside(&self) {
         let state = self.council.state();
         let nodes = &state.map().nodes;
-        if nodes.get(&self.host().node()).is_some_and(|me| me.standing != Standing::Active) {
-            let mut voters = state.working_voters(GroupId::Council);
+        let me = self.host().node();
+        if nodes.get(&me).is_some_and(|info| info.standing != Standing::Active)
+            || self.roster.borrow().is_sick(me)
+        {
+            let mut voters = state.working_voters(GroupId::Council).filter(|node| *node != me);
             let successor = voters.find(|node| nodes.get(node).is_some_and(|it| it.is_serving()));
             successor.into_iter().for_each(|node| self.group.transfer(Some(node)));
         }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use baton_consensus::{Group, NotLeader};
-use baton_host::{Host, Signal};
+use baton_host::{Host, Signal, Time};
 use baton_rpc::Rpc;
 use baton_wire::{NodeId, admin::Denied, council::Usage};
 use futures::{
@@ -62,6 +62,8 @@ pub struct Leader {
     settling: Signal,
     /// How long it has been since anyone was missed.
     calm_for: Cell<Duration>,
+    /// When the latest of the regular commits was proposed, until it is done.
+    committing_since: Cell<Option<Time>>,
 }
 
 impl Leader {
@@ -87,6 +89,7 @@ impl Leader {
             awaited,
             settling,
             calm_for,
+            committing_since: Cell::new(None),
         }
     }
 

@@ -131,6 +131,7 @@ fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
             node,
             info: info.clone(),
             silent_for: roster.silence(node),
+            is_sick: roster.is_sick(node),
             session: session.filter(|&session| state.is_live(session)),
             on_council: false,
             shard_replicas: 0,

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use baton_wire::{
     Address, NodeId, Role,
     council::ReportSeats,
-    map::Standing,
     shard::{Answer, Detour, Refusal, Request},
     timing::HOLD,
 };
@@ -70,7 +69,7 @@ impl Leader {
         let (map, me) = (self.map.get(), self.host().node());
         let preferred = map.shards.get(&self.shard).and_then(|info| info.preferred);
         let must_go = !self.fitness.is_fit(self.host().now())
-            || map.nodes.get(&me).is_some_and(|info| info.standing != Standing::Active);
+            || map.nodes.get(&me).is_some_and(|info| !info.is_serving());
         let mut nodes: Vec<_> = self.group.members().voters.iter().map(|seat| seat.node).collect();
         nodes.retain(|node| {
             *node != me

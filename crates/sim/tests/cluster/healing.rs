@@ -1,5 +1,7 @@
 //! Rebuilds, growth and retirement, while one workstation keeps writing and another reads back.
 
+mod sickness;
+
 use std::{
     cell::{Cell, RefCell},
     ops::Deref,

@@ -7,6 +7,7 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind},
     sync::Arc,
+    time::Duration,
 };
 
 use baton_host::{Disk, File, Space, Time};
@@ -53,6 +54,10 @@ pub struct Lanes {
     idle: Vec<Tail>,
     unused: SegmentId,
     last_finished: Time,
+    /// When a lane last finished, or began while all were idle.
+    last_progress: Time,
+    /// A write has failed for lack of room, and no probe has succeeded since.
+    has_run_out: bool,
 }
 
 impl Lanes {
@@ -63,6 +68,8 @@ impl Lanes {
             idle: Vec::new(),
             unused,
             last_finished: Time::default(),
+            last_progress: Time::default(),
+            has_run_out: false,
         }
     }
 
@@ -139,6 +146,26 @@ impl Shelf {
         outcome.await.unwrap_or(Err(PutRefusal::DiskFailed))
     }
 
+    /// How long writes have been waiting for the disk.
+    pub fn stalled_for(&self) -> Duration {
+        let lanes = self.0.lanes.borrow();
+        if lanes.running == 0 { Duration::ZERO } else { self.0.host.now() - lanes.last_progress }
+    }
+
+    /// Free bytes say nothing of inodes and quotas, so a disk that has refused a write counts as
+    /// full until it takes one.
+    pub(super) async fn is_full(&self) -> bool {
+        let (disk, has_run_out) = (self.0.host.disk(), self.0.lanes.borrow().has_run_out);
+        let measure = move || {
+            disk.space().is_ok_and(is_nearly_full) || has_run_out && !takes_a_segment(&*disk)
+        };
+        let is_full = self.0.host.blocking(measure).await;
+        if has_run_out && !is_full {
+            self.0.lanes.borrow_mut().has_run_out = false;
+        }
+        is_full
+    }
+
     fn start_lanes(&self) {
         while let Some((site, batch)) = self.next_batch() {
             let (disk, (done, written)) = (self.0.host.disk(), oneshot::channel());
@@ -172,6 +199,9 @@ impl Shelf {
             lanes.queue.clear();
         }
         let first = lanes.queue.front().filter(|_| lanes.running < LANES)?.chunk;
+        if lanes.running == 0 {
+            lanes.last_progress = self.0.host.now();
+        }
         lanes.running += 1;
         if let Some(place) = self.0.vacancies.borrow_mut().take(segment::footprint(first)) {
             return Some((Site::Vacancy(place), lanes.take_batch(1)));
@@ -200,7 +230,11 @@ impl Shelf {
                 goes_on = Some(tail);
                 Err(PutRefusal::Full)
             }
-            (Err(Setback::Reserve | Setback::Full), _) => Err(PutRefusal::Full),
+            (Err(Setback::Reserve), _) => Err(PutRefusal::Full),
+            (Err(Setback::Full), _) => {
+                self.0.lanes.borrow_mut().has_run_out = true;
+                Err(PutRefusal::Full)
+            }
             (Err(Setback::Gone), _) => Err(PutRefusal::Busy),
             (Err(Setback::Failed(error)), _) => {
                 self.fail(&error);
@@ -210,6 +244,7 @@ impl Shelf {
         let (mut lanes, mut index) = (self.0.lanes.borrow_mut(), self.0.index.borrow_mut());
         lanes.running -= 1;
         lanes.last_finished = self.0.host.now();
+        lanes.last_progress = lanes.last_finished;
         if let (Site::Vacancy(place), false) = (site, is_used) {
             index.free(place);
         }
@@ -228,6 +263,19 @@ fn reserve(space: Space) -> u64 {
 /// Whether writers should go elsewhere, a little before their chunks would be refused.
 pub fn is_nearly_full(space: Space) -> bool {
     space.free < reserve(space) + reserve(space).min(CHUNK_MAX as u64)
+}
+
+pub fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
+/// Tries for as much as a new segment needs: two files, and a chunk's bytes.
+fn takes_a_segment(disk: &dyn Disk) -> bool {
+    let probes = ["store/probe-1", "store/probe-2"];
+    let write = |path| disk.open(path, true)?.write_at(&vec![1; CHUNK_MAX / probes.len()], 0);
+    let outcome = probes.into_iter().try_for_each(write);
+    probes.into_iter().for_each(|path| drop(disk.remove(path)));
+    !outcome.is_err_and(|error| is_lack_of_room(&error))
 }
 
 fn without_garbled(batch: Vec<Waiting>) -> Vec<Waiting> {
@@ -258,7 +306,7 @@ fn write(disk: &dyn Disk, site: Site, batch: &[Waiting]) -> Result<Written, Setb
     };
     let is_new = matches!(site, Site::Tail(tail) if tail.is_new());
     let classify = |error: io::Error| match error.kind() {
-        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Setback::Full,
+        _ if is_lack_of_room(&error) => Setback::Full,
         // For a new segment it is a directory that has gone, and no later write would fare better.
         ErrorKind::NotFound if !is_new => Setback::Gone,
         _ => Setback::Failed(error),

@@ -125,6 +125,7 @@ impl Farm {
                 Some(Watched {
                     update: MapUpdate::whole(&map),
                     heard_ago: Duration::ZERO,
+                    is_sick: false,
                     leader: None,
                 })
             }

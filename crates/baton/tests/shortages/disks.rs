@@ -1,0 +1,74 @@
+//! Disks that another program fills, and disks that hang.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use crate::{
+    PATIENCE, assert_works, await_safe, await_status,
+    common::{Cluster, small::Small, within},
+};
+
+/// Saves small files, which live in the metadata, until the condition holds. Gives how many.
+fn save_until(cluster: &Cluster, node: usize, condition: impl Fn() -> bool) -> usize {
+    let mut saved = 0;
+    within(PATIENCE, || {
+        for _ in 0..20 {
+            fs::write(cluster.mount(node).join(saved.to_string()), [saved as u8; 15_000]).unwrap();
+            saved += 1;
+        }
+        condition().then_some(saved)
+    })
+}
+
+#[test]
+fn a_node_whose_disk_was_full_comes_back_by_itself() {
+    let cluster = Small::up(&[256; 5]);
+    cluster.sh("cat /dev/zero >data/0/spill 2>&1 || true");
+    let saved = save_until(&cluster, 1, || cluster.log(0).contains("No space left on device"));
+    await_status(&cluster, |status| status["safety"] == "degraded");
+    cluster.sh("rm data/0/spill");
+    await_safe(&cluster);
+
+    cluster.dev("kill", &["3", "4"]);
+    for number in 0..saved {
+        let found = fs::read(cluster.mount(0).join(number.to_string())).unwrap();
+        assert!(found == [number as u8; 15_000], "file {number} is wrong");
+    }
+}
+
+#[test]
+fn a_disk_with_no_inodes_counts_as_full_until_it_has_some() {
+    let cluster = Small::up(&[256; 5]);
+    cluster.sh("mount -o remount,nr_inodes=$(($(df --output=iused data/0 | tail -1))) data/0");
+    (0..40).for_each(|round| assert_works(&cluster, round % 5, 2, &format!("frame-{round}")));
+    await_status(&cluster, |status| status["nodes"][0]["full"] == true);
+    cluster.sh("mount -o remount,nr_inodes=10000 data/0");
+    await_status(&cluster, |status| status["nodes"][0]["full"] == false);
+}
+
+/// A mounted file system that can be frozen. It is thawed and unmounted when dropped.
+struct Freezable(PathBuf);
+
+impl Drop for Freezable {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(&self.0).output();
+        let _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+#[test]
+fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
+    let cluster = Cluster::up();
+    cluster.dev("down", &[]);
+    let _disk = Freezable(cluster.dir().join("data/1"));
+    cluster.sh("mv data/1 founded; mkdir data/1
+        truncate -s 256M image; mkfs.ext4 -q image; mount -o loop image data/1
+        cp -a founded/. data/1");
+    cluster.dev("up", &[]);
+    cluster.sh("fsfreeze --freeze data/1");
+    await_status(&cluster, |status| status["safety"] == "degraded");
+    cluster.sh("timeout 60 baton reload -c conf/1/node.toml 2>complaint && exit 1
+        grep 'the disk does not answer' complaint");
+    assert_works(&cluster, 1, 0, "frame");
+    cluster.sh("fsfreeze --unfreeze data/1");
+    await_safe(&cluster);
+}

@@ -1,0 +1,177 @@
+//! A disk whose calls wait for the end of a shortage, instead of failing.
+//!
+//! A call that is refused for lack of room, descriptors or memory can be made again: a write names
+//! its place and repeats all its bytes. To the role it is then only a slow call, and nothing has to
+//! be recovered. A sync is never made again.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use baton_host::{Disk, File, Space};
+use baton_wire::Role;
+use rustix::io::Errno;
+
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const OF_THE_MACHINE: [Errno; 4] = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::AGAIN];
+const OF_ROOM: [Errno; 2] = [Errno::NOSPC, Errno::DQUOT];
+
+/// How many calls of a node's roles are waiting. Clones are the same.
+#[derive(Clone, Default)]
+pub(crate) struct Shortages(Arc<AtomicUsize>);
+
+/// What one life of one role waits for.
+pub(crate) struct Patience {
+    role: Role,
+    shortages: Shortages,
+    has_ended: AtomicBool,
+}
+
+struct Patient<T: ?Sized> {
+    inner: Arc<T>,
+    patience: Arc<Patience>,
+}
+
+impl Patience {
+    pub(crate) fn new(role: Role, shortages: Shortages) -> Arc<Self> {
+        Arc::new(Self { role, shortages, has_ended: AtomicBool::new(false) })
+    }
+
+    pub(crate) fn wrap(self: &Arc<Self>, inner: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        Arc::new(Patient { inner, patience: self.clone() })
+    }
+
+    /// The role has stopped. Its waiting calls fail, so that none lands in a later life's files.
+    pub(crate) fn end(&self) {
+        self.has_ended.store(true, SeqCst);
+    }
+
+    fn waits_for(&self, error: &io::Error) -> bool {
+        let is_among =
+            |errors: &[Errno]| Errno::from_io_error(error).is_some_and(|it| errors.contains(&it));
+        match self.role {
+            Role::Council | Role::Shard => is_among(&OF_THE_MACHINE) || is_among(&OF_ROOM),
+            // A store with no room sends writers elsewhere, and goes on deleting.
+            Role::Store => is_among(&OF_THE_MACHINE),
+            // They keep nothing that they cannot do without.
+            Role::Mount | Role::Admin => false,
+        }
+    }
+
+    fn persist<T>(&self, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut outcome = call();
+        let Some(error) = outcome.as_ref().err().filter(|error| self.waits_for(error)) else {
+            return outcome;
+        };
+        tracing::warn!(%error, role = ?self.role, "waiting for a shortage to pass");
+        self.shortages.0.fetch_add(1, SeqCst);
+        while outcome.as_ref().is_err_and(|error| self.waits_for(error)) {
+            thread::sleep(RETRY_AFTER);
+            if self.has_ended.load(SeqCst) {
+                break;
+            }
+            outcome = call();
+        }
+        self.shortages.0.fetch_sub(1, SeqCst);
+        outcome
+    }
+}
+
+impl Disk for Patient<dyn Disk> {
+    fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
+        let inner = self.patience.persist(|| self.inner.open(path, create))?;
+        Ok(Arc::new(Patient { inner, patience: self.patience.clone() }))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.patience.persist(|| self.inner.remove(path))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.patience.persist(|| self.inner.rename(from, to))
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        self.patience.persist(|| self.inner.create_dir(path))
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.patience.persist(|| self.inner.list(dir))
+    }
+
+    /// Only opening the directory can be put off: see [`super::failed_sync`].
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        self.patience.persist(|| self.inner.sync_dir(dir))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.patience.persist(|| self.inner.space())
+    }
+
+    fn is_short(&self) -> bool {
+        self.patience.shortages.0.load(SeqCst) > 0
+    }
+}
+
+impl File for Patient<dyn File> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.patience.persist(|| self.inner.read_at(buffer, offset))
+    }
+
+    fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        self.inner.read_cached_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.patience.persist(|| self.inner.write_at(bytes, offset))
+    }
+
+    fn drop_cached(&self, offset: u64, len: u64) {
+        self.inner.drop_cached(offset, len);
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.patience.persist(|| self.inner.size())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.patience.persist(|| self.inner.set_size(size))
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.inner.punch(offset, len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.inner.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::failed_sync, *};
+
+    #[test]
+    fn a_shortage_is_waited_out_but_not_by_a_sync_or_a_role_that_has_ended() {
+        let patience = Patience::new(Role::Shard, Shortages::default());
+        let attempts_with = |error: fn() -> io::Error| {
+            let mut attempts = 0;
+            let _ = patience.persist(|| {
+                attempts += 1;
+                if attempts < 3 { Err(error()) } else { Ok(()) }
+            });
+            attempts
+        };
+        assert_eq!(attempts_with(|| Errno::NOSPC.into()), 3);
+        assert_eq!(attempts_with(|| Errno::IO.into()), 1);
+        assert_eq!(attempts_with(|| failed_sync(Errno::NOSPC.into())), 1);
+        patience.end();
+        assert_eq!(attempts_with(|| Errno::NOSPC.into()), 1);
+    }
+}
