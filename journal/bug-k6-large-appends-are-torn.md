@@ -20,4 +20,4 @@ get, and fails if the file has moved on. The caller then sees a short count.
 **Tests.** `records_that_the_kernel_cuts_up_stay_whole`, and the same with a daemon that cannot see its callers.
 
 **Cost.** Contended records of that kind cost two commits and a recall, and a node that dies during one blocks the file for a
-lease. Recalling the token from a node that is writing at the end of a file takes a knock and a pass of the lock.
+lease. Recalling the token from a node that is writing at the end of a file takes a visit to the door and a pass of the lock.

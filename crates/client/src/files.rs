@@ -334,6 +334,13 @@ impl Client {
         self.0.files.borrow_mut().report_loss(&open)
     }
 
+    /// `syncfs`: the same for every file. It fails for as long as some loss has not been reported.
+    pub async fn sync_all(&self) -> Result<()> {
+        let files = self.0.files.borrow().all();
+        futures::future::try_join_all(files.iter().map(|file| self.drain(file))).await?;
+        self.0.files.borrow().untold.values().next().map_or(Ok(()), |cause| Err(*cause))
+    }
+
     /// `close`, of any descriptor: makes the writes durable, then drops the owner's range locks.
     pub async fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;

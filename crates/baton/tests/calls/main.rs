@@ -6,6 +6,7 @@ mod appends;
 mod common;
 mod dead_writers;
 mod rollbacks;
+mod syncfs;
 
 use std::{
     fs::{self, File},

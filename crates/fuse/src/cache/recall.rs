@@ -97,7 +97,7 @@ impl Kernel for Link {
         let caches = self.caches();
         Box::pin(async move {
             if let Some(caches) = caches
-                && let Some(seen) = caches.knock(ino).await
+                && let Some(seen) = caches.door.peek(ino).await
             {
                 caches.door.pass_lock(seen).await;
             }

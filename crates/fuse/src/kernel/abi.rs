@@ -42,6 +42,7 @@ pub mod opcode {
     pub const FALLOCATE: u32 = 43;
     pub const READDIRPLUS: u32 = 44;
     pub const RENAME2: u32 = 45;
+    pub const SYNCFS: u32 = 50;
 }
 
 /// What a notification says.
@@ -74,6 +75,7 @@ pub mod feature {
     pub const INIT_EXT: u64 = 1 << 30;
     pub const HAS_EXPIRE_ONLY: u64 = 1 << 35;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
+    pub const HAS_SYNCFS: u64 = 1 << 44;
 }
 
 /// Which fields of a [`SetAttrIn`] count.

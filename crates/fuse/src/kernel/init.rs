@@ -33,7 +33,8 @@ const WANTED: u64 = REQUIRED
     | HANDLE_KILLPRIV_V2
     | INIT_EXT
     | HAS_EXPIRE_ONLY
-    | DIRECT_IO_ALLOW_MMAP;
+    | DIRECT_IO_ALLOW_MMAP
+    | HAS_SYNCFS;
 
 /// What this kernel can do, and older ones cannot.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

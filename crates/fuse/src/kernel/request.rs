@@ -105,6 +105,7 @@ pub enum Op {
         unique: u64,
     },
     Statfs,
+    SyncAll,
     /// Succeeds with nothing to do.
     Nothing,
     /// Cannot be served. `ENOSYS` makes the kernel fall back, and not ask again.
@@ -185,6 +186,7 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
         opcode::SETLKW => Op::Lock { args: body.take()?, wait: true },
         opcode::INTERRUPT => Op::Interrupt { unique: body.take()? },
         opcode::STATFS => Op::Statfs,
+        opcode::SYNCFS => Op::SyncAll,
         // A change to a directory is durable before it returns.
         opcode::FSYNCDIR | opcode::DESTROY => Op::Nothing,
         _ => return Err(Errno::NOSYS),
