@@ -84,14 +84,22 @@ pub struct InviteArgs {
 }
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  baton join render01:7448 3f9a...c2 --mount /mnt/farm --rack row-b"
-)]
+#[command(after_help = "\
+It asks for the token that `init` or `invite` printed, or reads it from standard input or a file.
+
+Examples:
+  baton join render01:7448 --mount /mnt/farm --rack row-b
+  baton join render01:7448 --token-file /root/token --mount /mnt/farm")]
 pub struct JoinArgs {
     /// Where `init` or `invite` is waiting
     #[arg(value_parser = |text: &str| Endpoint::with_default_port(text, NODE_PORT + 1))]
     inviter: Endpoint,
-    token: Token,
+    /// It is taken only so that it can be refused with a reason.
+    #[arg(hide = true)]
+    exposed_token: Option<String>,
+    /// Take the token from this file, which only root should be able to read
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// This machine's name or address as the others reach it [default: the one facing the inviter]
     #[arg(long, value_parser = node_endpoint)]
     address: Option<Endpoint>,
@@ -110,8 +118,9 @@ fn lifetime(minutes: u32) -> Duration {
 pub fn init(args: &InitArgs) -> Result<ExitCode> {
     ensure!(args.nodes >= VOTERS, crate::TOO_FEW_NODES);
     let token = args.token_file.as_deref().map_or_else(Token::generate, Token::read)?;
-    let disk = args.place.claim()?;
+    args.place.ensure_no_node()?;
     let register = Register::create(args.place.config_dir())?;
+    let disk = args.place.claim()?;
     let desk = Desk::new(register, Purpose::Found, args.nodes);
     let me = args.place.application(&args.address);
     desk.note(&me)?;
@@ -126,7 +135,7 @@ pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
     let target = Target::at(&args.config);
     let config = target.config()?;
     let map = target.run(async |admin| admin.map().await)?;
-    let register = Register::open(&config.credentials, &map)?;
+    let register = Register::open(&config.credentials, &config.load_credentials()?, &map)?;
     let rights = if args.workstations { Rights::Workstation } else { Rights::Storage };
     let purpose = Purpose::Grow { rights, map: map.into(), clerk: Clerk::start(target) };
     let desk = Desk::new(register, purpose, args.nodes);
@@ -135,13 +144,20 @@ pub fn invite(args: &InviteArgs) -> Result<ExitCode> {
 }
 
 pub fn join(args: &JoinArgs) -> Result<ExitCode> {
+    ensure!(
+        args.exposed_token.is_none(),
+        "a token cannot be an argument, since other users can read those. If that was one, \
+         interrupt the inviter and start it again; give the new token in --token-file, or when asked"
+    );
+    args.place.ensure_no_node()?;
+    let token = args.token_file.as_deref().map_or_else(Token::ask, Token::read)?;
     let disk = args.place.claim()?;
     let address = match &args.address {
         Some(address) => address.clone(),
         None => install::address_facing(&args.inviter, NODE_PORT)?,
     };
     let me = args.place.application(&address);
-    args.token.machine()?.run(Role::Admin, async |host| {
+    token.machine()?.run(Role::Admin, async |host| {
         host.introduce(DESK, args.inviter.as_str());
         let rpc = Rpc::new(host);
         let admission = await_admission(&rpc, &me).await?;

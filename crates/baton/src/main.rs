@@ -12,6 +12,7 @@ mod logging;
 mod manual;
 mod members;
 mod node;
+mod places;
 mod status;
 mod top;
 mod tree;

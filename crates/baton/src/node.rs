@@ -2,12 +2,14 @@
 
 pub mod control;
 mod ending;
+mod port;
 mod roles;
 pub mod successor;
 mod web;
 
 use std::{
     io,
+    net::TcpListener,
     path::PathBuf,
     process::ExitCode,
     sync::Arc,
@@ -25,7 +27,7 @@ use futures::{FutureExt, channel::mpsc, future::select_all};
 use self::ending::Node;
 use crate::{
     config::{self, Config},
-    logging,
+    logging, places,
 };
 
 /// What the log says when the storage roles have had to stop. The runbook quotes it.
@@ -68,11 +70,16 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    let placeholder = port::inherit();
     let (text, is_stand_in) = successor::settings(&args.config)?;
     let mut config = Config::from_text(&text, &args.config)?;
     config.mount = args.mount.clone().or(config.mount);
+    let check_places =
+        || places::check(&config.data_dir, &config.credentials, config.mount.as_deref());
+    check_places()?;
     let credentials = config.load_credentials()?;
     if let Some(account) = &args.could_succeed {
+        DataDir::vet(&config.data_dir).with_context(|| cannot_use(&config))?;
         return successor::vet_self(&config, &credentials, account);
     }
     logging::start_for_daemon();
@@ -81,7 +88,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     baton_os::raise_priority();
     baton_os::raise_file_limit();
 
-    let (machine, listener, tenancy) = occupy(&config, &credentials, is_stand_in)?;
+    let (machine, listener, tenancy) = occupy(&config, &credentials, is_stand_in, placeholder)?;
+    // A user may have made a missing part of the path in the meantime.
+    check_places()?;
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
         let rpc = Rpc::new(host);
@@ -96,6 +105,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             account: successor::account(&config, &credentials),
             binary: std::env::current_exe()?,
             is_stand_in,
+            port: Arc::new(listener.socket()?),
         };
         let mount = config.mount.clone().map(|mountpoint| {
             let supervisor = successor::supervisor(args, &text, node.owner)?;
@@ -136,11 +146,14 @@ fn occupy(
     config: &Config,
     credentials: &Credentials,
     is_stand_in: bool,
+    placeholder: Option<TcpListener>,
 ) -> Result<(Machine, Listener, Tenancy)> {
+    let had_port = is_stand_in
+        || placeholder
+            .as_ref()
+            .is_some_and(|it| it.local_addr().is_ok_and(|at| at == config.listen));
     let attempt = || {
-        let disk = DataDir::lock(&config.data_dir).with_context(|| {
-            format!("cannot use the data directory {}", config.data_dir.display())
-        })?;
+        let disk = DataDir::lock(&config.data_dir).with_context(|| cannot_use(config))?;
         let (identity, cluster) = (credentials.identity()?, cluster_name(&credentials.authority));
         let refusal = baton_council::check_owner(&disk, cluster, identity.node).err();
         if identity.rights == Rights::Storage {
@@ -150,7 +163,12 @@ fn occupy(
         let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
         let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
         let machine = Machine::new(credentials, source, disk)?;
-        let listener = machine.listen(config.listen);
+        let listener = match had_port {
+            true => {
+                port::bind_beside_placeholder(config.listen).and_then(|it| machine.listen_on(it))
+            }
+            false => machine.listen(config.listen),
+        };
         let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
         Ok((machine, listener, Tenancy { cluster, refusal }))
     };
@@ -167,6 +185,10 @@ fn occupy(
         }
     }
     outcome
+}
+
+fn cannot_use(config: &Config) -> String {
+    format!("cannot use the data directory {}", config.data_dir.display())
 }
 
 /// A killed daemon's thread cannot exit while it waits for its own mount, and until then the daemon

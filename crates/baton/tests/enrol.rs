@@ -11,6 +11,7 @@ const MACHINES: &str = r#"
     place() { echo --config $1/node.toml --data-dir $1/data --mount $1/mnt; }
     await() { for _ in $(seq 600); do "$@" 2>/dev/null && return; sleep 0.1; done; "$@"; }
     start() { baton node --config $1/node.toml >$1/log 2>&1 & }
+    join() { grep -Eo '[0-9a-f]{64}' $1 | $(grep 'baton join' $1) "${@:2}"; }
     fails() { if "${@:2}" 2>complaint; then return 1; fi; grep "$1" complaint; }
 "#;
 
@@ -21,23 +22,23 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
         fails 'at least five' baton init $net.1 --nodes 4 $(place 1)
         printf %064d $RANDOM$RANDOM >token
         baton init $net.1 --token-file token $(place 1) >founding & waiting=($!)
-        await grep -q "join .* $(cat token)" founding
-        fails 'token is wrong' baton join $net.1 $(printf %064d 7) $(place 9)
-        for i in 2 3 4 5; do $(cat founding) --address $net.$i $(place $i) & waiting+=($!); done
+        await grep -q "$(cat token)" founding
+        fails 'token is wrong' baton join $net.1 --token-file <(printf %064d 7) $(place 9)
+        for i in 2 3 4 5; do join founding --address $net.$i $(place $i) & waiting+=($!); done
         for job in ${{waiting[@]}}; do wait $job; done
         for i in 1 2 3 4 5; do start $i; done
         for i in 1 2 3 4 5; do await mountpoint -q $i/mnt; done
         echo hello >2/mnt/greeting
         test $(stat -c %a 3/node.key) = 600
-        fails 'already a node' $(cat founding) $(place 2)
+        fails 'already a node' join founding $(place 2)
 
-        baton invite -c 1/node.toml >storing & await grep -q join storing
-        $(cat storing) --address $net.6 $(place 6); wait $!
-        baton invite -c 1/node.toml --workstations >mounting & await grep -q join mounting
-        $(cat mounting) --address $net.7 $(place 7); wait $!
+        baton invite -c 1/node.toml >storing & await grep -Eq '[0-9a-f]{{64}}' storing
+        join storing --address $net.6 $(place 6); wait $!
+        baton invite -c 1/node.toml --workstations >mounting & await grep -Eq '[0-9a-f]{{64}}' mounting
+        join mounting --address $net.7 $(place 7); wait $!
         for i in 6 7; do start $i; await mountpoint -q $i/mnt; grep hello $i/mnt/greeting; done
 
-        fails 'used up or expired' $(cat storing) --address $net.8 $(place 8)
+        fails 'used up or expired' join storing --address $net.8 $(place 8)
         fails 'token expired' baton invite -c 1/node.toml --minutes 0
         fails "lacks the cluster's authority" baton invite -c 2/node.toml
         fails 'workstation cannot administer' baton invite -c 7/node.toml"#

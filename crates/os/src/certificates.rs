@@ -1,8 +1,8 @@
 //! The cluster's certificate authority, and what a certificate says about its holder.
 //!
 //! Node 7's certificate names `7.node.baton`, and `7.storage.baton` too if it may store. Ordinary
-//! TLS name checks then prove both who a peer is and what it may do. Certificates are valid at any
-//! date, so a wrong wall clock cannot cut a node off.
+//! TLS name checks then prove both who a peer is and what it may do. Certificates are checked against a
+//! fixed date, so a wrong wall clock cannot cut a node off.
 
 use std::{
     fs::{self, DirBuilder, OpenOptions},
@@ -29,6 +29,8 @@ pub enum CertificateError {
     File(PathBuf, io::Error),
     #[error("{0} can be read by other users; run `chmod 600 {0}`")]
     Exposed(String),
+    #[error("{0} exists, and keys are never overwritten; move it away if its cluster is gone")]
+    Exists(PathBuf),
     #[error("cannot make a certificate: {0}")]
     Make(#[from] rcgen::Error),
     #[error("a certificate or key is damaged: {0}")]
@@ -118,6 +120,10 @@ impl Authority {
         &self.certificate
     }
 
+    pub fn is_that_of(&self, credentials: &Credentials) -> bool {
+        self.certificate.split_whitespace().eq(credentials.authority.split_whitespace())
+    }
+
     pub fn issue(
         &self,
         Identity { node, rights }: Identity,
@@ -177,6 +183,17 @@ impl Credentials {
         )
     }
 
+    /// Fails if [`Self::save`] would find its files there already.
+    pub fn ensure_none_in(dir: &Path) -> Result<(), CertificateError> {
+        ensure_missing(dir, [NODE_KEY, NODE_CERTIFICATE, AUTHORITY_CERTIFICATE])
+    }
+
+    /// Undoes [`Self::save`].
+    pub fn remove_from(dir: &Path) -> io::Result<()> {
+        let names = [NODE_KEY, NODE_CERTIFICATE, AUTHORITY_CERTIFICATE];
+        names.into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))
+    }
+
     pub fn identity(&self) -> Result<Identity, CertificateError> {
         let certificate = CertificateDer::from_pem_slice(self.certificate.as_bytes())?;
         Identity::of(&certificate).ok_or(CertificateError::Nameless)
@@ -194,12 +211,22 @@ fn read_secret(path: &Path) -> Result<String, CertificateError> {
     read(path)
 }
 
+fn ensure_missing<'a>(
+    dir: &Path,
+    names: impl IntoIterator<Item = &'a str>,
+) -> Result<(), CertificateError> {
+    let found =
+        names.into_iter().map(|name| dir.join(name)).find(|it| it.symlink_metadata().is_ok());
+    found.map_or(Ok(()), |path| Err(CertificateError::Exists(path)))
+}
+
 fn save_secrets(dir: &Path, files: &[(&str, &str)]) -> Result<(), CertificateError> {
+    ensure_missing(dir, files.iter().map(|(name, _)| *name))?;
     let save = || {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         for (name, text) in files {
             let mut options = OpenOptions::new();
-            options.write(true).create(true).truncate(true).mode(0o600);
+            options.write(true).create_new(true).mode(0o600);
             let mut file = options.open(dir.join(name))?;
             file.write_all(text.as_bytes())?;
             file.sync_data()?;

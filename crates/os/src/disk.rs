@@ -1,6 +1,7 @@
 //! A directory on a local file system as a node's [`Disk`].
 
 mod patient;
+mod tenure;
 
 use std::{
     fs::{self, DirBuilder, OpenOptions},
@@ -18,11 +19,12 @@ use rustix::{
 };
 
 pub(crate) use self::patient::{Patience, Shortages};
+use self::tenure::Tenure;
 
 /// A data directory that no other process is using. Only its owner can read what is put there.
 pub struct DataDir {
     root: PathBuf,
-    _lock: fs::File,
+    _tenure: Tenure,
 }
 
 impl DataDir {
@@ -30,15 +32,20 @@ impl DataDir {
     pub fn lock(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         create_dirs(&root)?;
-        // Locking the directory itself leaves an empty disk empty.
-        let lock = fs::File::open(&root)?;
-        match lock.try_lock() {
-            Ok(()) => Ok(Self { root, _lock: lock }),
-            Err(fs::TryLockError::Error(error)) => Err(error),
-            Err(fs::TryLockError::WouldBlock) => {
-                Err(io::Error::new(io::ErrorKind::ResourceBusy, "another node is using it"))
-            }
-        }
+        Ok(Self { _tenure: Tenure::take(&root)?, root })
+    }
+
+    /// Changes nothing, and fails if [`Self::lock`] would refuse the directory for its owner or mode.
+    pub fn vet(root: &Path) -> io::Result<()> {
+        if root.exists() { tenure::check(root).map(drop) } else { Ok(()) }
+    }
+
+    /// Whether the directory is missing, or has nothing that anybody stored.
+    pub fn is_unused(root: &Path) -> io::Result<bool> {
+        let is_spare = |name| name == "lost+found" || name == tenure::LOCK;
+        let is_spare =
+            |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| is_spare(it.file_name()));
+        Ok(!root.exists() || fs::read_dir(root)?.all(is_spare))
     }
 }
 
@@ -86,6 +93,7 @@ impl Disk for DataDir {
         let entries = fs::read_dir(self.root.join(dir))?;
         let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| name != tenure::LOCK);
         names.sort();
         Ok(names)
     }

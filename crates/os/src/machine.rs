@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, SocketAddr, TcpListener},
     rc::Rc,
     sync::Arc,
     thread,
@@ -57,7 +57,12 @@ impl Machine {
 
     /// Takes the node's one port. Connections wait until the listener is served.
     pub fn listen(&self, address: SocketAddr) -> io::Result<Listener> {
-        Listener::bind(self.exchange.clone(), address)
+        self.listen_on(TcpListener::bind(address)?)
+    }
+
+    /// The same with a port that is taken already.
+    pub fn listen_on(&self, socket: TcpListener) -> io::Result<Listener> {
+        Listener::on(self.exchange.clone(), socket)
     }
 
     /// Plays a role on the calling thread. When `main` ends, so do its tasks and connections.

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_council::Founder;
-use baton_os::{Authority, DataDir, Identity, Rights};
+use baton_os::{Authority, Credentials, DataDir, Identity, Rights};
 use baton_wire::{NodeId, map::VOTERS};
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
@@ -139,7 +139,14 @@ impl Cluster {
     fn set_up(&self, node: usize, authority: &Authority) -> Result<()> {
         let Member { stores, mounts } = self.members[node];
         let rights = if stores { Rights::Storage } else { Rights::Workstation };
-        authority.issue(Identity { node: id(node), rights })?.save(&self.conf_dir(node))?;
+        // A member that only starts or stops mounting keeps its key.
+        let (identity, dir) = (Identity { node: id(node), rights }, self.conf_dir(node));
+        let is_issued = Credentials::load(&dir).is_ok_and(|it| {
+            authority.is_that_of(&it) && it.identity().is_ok_and(|it| it == identity)
+        });
+        if !is_issued {
+            authority.issue(identity)?.save(&dir)?;
+        }
         if mounts {
             create_public_dir(&self.mountpoint(node))?;
         }

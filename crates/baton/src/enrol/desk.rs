@@ -66,7 +66,7 @@ impl Desk {
             .with_context(|| format!("cannot listen at {endpoint}"))?;
         let minutes = lifetime.as_secs() / 60;
         eprintln!("Run this on {} more machines within {minutes} minutes:\n", self.unconfirmed());
-        println!("    baton join {endpoint} {token}\n");
+        println!("    baton join {endpoint}\n\nand give it this token:\n\n    {token}\n");
 
         machine.run(Role::Council, async |host| {
             self.answer(&Rpc::new(host.clone()));
@@ -144,7 +144,7 @@ impl Desk {
             }
         };
         let Credentials { authority, certificate, key } =
-            self.0.register.borrow().issue(Identity { node, rights })?;
+            self.0.register.borrow_mut().issue(Identity { node, rights })?;
         Ok(Admission { authority, certificate, key, seeds, founders })
     }
 

@@ -11,7 +11,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_council::Founder;
-use baton_host::Disk;
 use baton_os::{Credentials, DataDir};
 
 use super::protocol::{Admission, Apply};
@@ -19,6 +18,7 @@ use crate::{
     config::{self, Config, Endpoint},
     dev::mounts,
     durable::replace_file,
+    places,
 };
 
 const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
@@ -50,18 +50,35 @@ impl Place {
         self.config.parent().filter(|dir| *dir != "").unwrap_or(Path::new("."))
     }
 
+    pub fn ensure_no_node(&self) -> Result<()> {
+        let config = self.config.display();
+        ensure!(!self.config.exists(), "{config} exists, so this machine is already a node");
+        Ok(())
+    }
+
     /// Checks that nothing would be overwritten, before any other machine comes to depend on this.
     pub fn claim(&self) -> Result<DataDir> {
         let (config, data_dir) = (self.config.display(), self.data_dir.display());
-        ensure!(!self.config.exists(), "{config} exists, so this machine is already a node");
-        fs::create_dir_all(self.config_dir()).with_context(|| format!("cannot write {config}"))?;
+        self.ensure_no_node()?;
+        let mount = Some(&*self.mount).filter(|_| !self.no_mount);
+        let check_places = || places::check(&self.data_dir, self.config_dir(), mount);
+        check_places()?;
+        Credentials::ensure_none_in(self.config_dir())
+            .context("the configuration file needs a directory of its own")?;
+        let ensure_unused = || -> Result<()> {
+            ensure!(
+                DataDir::is_unused(&self.data_dir)
+                    .with_context(|| format!("cannot use {data_dir}"))?,
+                "{data_dir} is not empty, and may hold another cluster's data; choose another with --data-dir"
+            );
+            Ok(())
+        };
+        ensure_unused()?;
         let disk =
             DataDir::lock(&self.data_dir).with_context(|| format!("cannot use {data_dir}"))?;
-        let is_empty = disk.list("")?.iter().all(|name| name == "lost+found");
-        ensure!(
-            is_empty,
-            "{data_dir} is not empty, and may hold another cluster's data; choose another with --data-dir"
-        );
+        // Only now can nobody else change them.
+        check_places().and_then(|()| ensure_unused())?;
+        fs::create_dir_all(self.config_dir()).with_context(|| format!("cannot write {config}"))?;
         Ok(disk)
     }
 
@@ -99,8 +116,10 @@ impl Place {
         Ok(replace_file(&self.config, config.to_text().as_bytes())?)
     }
 
+    /// Only after [`Self::install`], which has shown that the files are our own.
     pub fn uninstall(&self) {
-        let _ = fs::remove_file(&self.config);
+        let _ = fs::remove_file(&self.config)
+            .and_then(|()| Credentials::remove_from(self.config_dir()));
     }
 
     /// Starts the packaged service if there is one, and otherwise says how to start the node.

@@ -1,6 +1,12 @@
 //! The join token, and what an applicant and the desk say to each other.
 
-use std::{collections::BTreeMap, fmt, fs, path::Path, str::FromStr};
+use std::{
+    collections::BTreeMap,
+    fmt, fs,
+    io::{IsTerminal, stdin},
+    path::Path,
+    str::FromStr,
+};
 
 use anyhow::{Context, Result};
 use baton_os::{Authority, Identity, Machine, Rights};
@@ -26,6 +32,16 @@ impl Token {
     pub fn read(path: &Path) -> Result<Self> {
         let read = || fs::read_to_string(path)?.trim().parse().map_err(anyhow::Error::msg);
         read().with_context(|| format!("cannot take a token from {}", path.display()))
+    }
+
+    pub fn ask() -> Result<Self> {
+        if stdin().is_terminal() {
+            eprint!("Token: ");
+        }
+        let mut line = String::new();
+        stdin().read_line(&mut line)?;
+        let token = line.trim().parse().map_err(anyhow::Error::msg);
+        token.context("found no token on standard input; give it there, or in --token-file")
     }
 
     /// A machine that can talk to those with the same token, and to no other.

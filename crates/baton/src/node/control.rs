@@ -7,7 +7,10 @@ use std::{
     io::{self, BufRead, BufReader, Write},
     os::{
         linux::net::SocketAddrExt,
-        unix::net::{SocketAddr, UnixListener, UnixStream},
+        unix::{
+            fs::MetadataExt,
+            net::{SocketAddr, UnixListener, UnixStream},
+        },
     },
     path::{Path, PathBuf},
     process::ExitCode,
@@ -74,17 +77,24 @@ fn is_not_running(error: &anyhow::Error) -> bool {
 }
 
 pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
-    let owner = owner(&Config::load(config)?.load_credentials()?);
+    let config = Config::load(config)?;
+    let owner = owner(&config.load_credentials()?);
+    // Root may be reloading another user's node.
+    let user = std::fs::metadata(&config.credentials)?.uid();
     let binary = binary.map(std::path::absolute).transpose()?;
     let answer =
-        ask(owner, &Request::Reload { binary }).context("no node answers on this machine")?;
+        ask(owner, user, &Request::Reload { binary }).context("no node answers on this machine")?;
     if let Some(Err(why)) = answer {
         bail!("the node carries on as it was: {why}");
     }
     let deadline = Instant::now() + RETURN_LIMIT;
     loop {
-        if let Ok(Some(answer)) = ask(owner, &Request::Report) {
-            return answer.map_err(|why| anyhow!(why));
+        match ask(owner, user, &Request::Report) {
+            Ok(Some(answer)) => return answer.map_err(|why| anyhow!(why)),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                return Err(error).context("cannot tell whether the node has come back");
+            }
+            _ => {}
         }
         ensure!(Instant::now() < deadline, "the node has not come back; see its log");
         thread::sleep(RETURN_POLL);
@@ -93,12 +103,12 @@ pub fn reload(config: &Path, binary: Option<&Path>) -> Result<String> {
 
 /// If a stand-in is running, it will be about to exit.
 pub fn displace_stand_in(credentials: &Credentials) {
-    let _ = ask(owner(credentials), &Request::GiveWay);
+    let _ = ask(owner(credentials), geteuid().as_raw(), &Request::GiveWay);
 }
 
 /// The process that holds the node's socket, if it has been killed.
 pub fn remains(credentials: &Credentials) -> Option<u32> {
-    let node = UnixStream::connect_addr(&address(owner(credentials)).ok()?).ok()?;
+    let node = connect(owner(credentials), geteuid().as_raw()).ok()?;
     let pid = socket_peercred(&node).ok()?.pid.as_raw_nonzero().get() as u32;
     let status = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The state follows the name, which is in brackets.
@@ -110,9 +120,24 @@ pub fn owner(credentials: &Credentials) -> u64 {
     xxhash_rust::xxh3::xxh3_64(credentials.certificate.as_bytes())
 }
 
-/// `None` if the node hung up instead.
-fn ask(owner: u64, request: &Request) -> io::Result<Option<Answer>> {
+/// Anyone can take an abstract name while it is free, so the listener must be root, or us, or `user`.
+fn connect(owner: u64, user: u32) -> io::Result<UnixStream> {
     let node = UnixStream::connect_addr(&address(owner)?)?;
+    let peer = socket_peercred(&node)?;
+    let (uid, pid) = (peer.uid.as_raw(), peer.pid.as_raw_nonzero());
+    if [0, geteuid().as_raw(), user].contains(&uid) {
+        return Ok(node);
+    }
+    let why = format!(
+        "process {pid} of user {uid} has taken the node's control socket; end it, and then send \
+         the node SIGHUP, which reloads it"
+    );
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, why))
+}
+
+/// `None` if the node hung up instead.
+fn ask(owner: u64, user: u32, request: &Request) -> io::Result<Option<Answer>> {
+    let node = connect(owner, user)?;
     send(&node, request)?;
     receive(&node, ANSWER_LIMIT)
 }

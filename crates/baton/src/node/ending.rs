@@ -3,7 +3,9 @@
 
 use std::{
     io,
+    net::TcpListener,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -49,6 +51,7 @@ pub struct Node {
     /// The file that this process was started from. By now it may be a later release.
     pub binary: PathBuf,
     pub is_stand_in: bool,
+    pub port: Arc<TcpListener>,
 }
 
 enum Event {
@@ -128,7 +131,7 @@ impl Node {
             return error;
         }
         tracing::info!(binary = %binary.display(), "reloading");
-        successor::become_it(&binary)
+        successor::become_it(&binary, &self.port)
     }
 
     async fn make_way_for(&self, binary: &Path) -> Result<()> {

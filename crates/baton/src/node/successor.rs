@@ -7,6 +7,7 @@
 use std::{
     collections::BTreeMap,
     env, fs, io,
+    net::TcpListener,
     os::unix::process::CommandExt,
     path::{Path, absolute},
     process::{Command, ExitCode, Stdio},
@@ -17,7 +18,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use baton_os::{Credentials, Machine};
 
-use super::{Args, control};
+use super::{Args, control, port};
 use crate::config::Config;
 
 /// The runbook quotes this.
@@ -86,9 +87,13 @@ pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<()
     Ok(())
 }
 
-/// Keeps the pid, and so whatever watches over it.
-pub fn become_it(binary: &Path) -> ! {
-    let error = Command::new(binary).args(env::args_os().skip(1)).exec();
+/// Keeps the pid, and so whatever watches over it, and the port.
+pub fn become_it(binary: &Path, port: &TcpListener) -> ! {
+    let mut successor = Command::new(binary);
+    if let Err(error) = port::bequeath(port, &mut successor) {
+        tracing::warn!(%error, "the new daemon will have to take the port anew");
+    }
+    let error = successor.args(env::args_os().skip(1)).exec();
     tracing::error!(%error, "cannot run {}", binary.display());
     std::process::exit(1)
 }

@@ -2,8 +2,10 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod enrolment;
 mod import;
 mod owners;
+mod reloads;
 
 /// What every script here begins with.
 const TOOLS: &str = r#"

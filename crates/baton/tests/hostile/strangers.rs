@@ -42,7 +42,7 @@ fn a_certificate_is_listed_and_can_be_ended_before_its_node_has_ever_started() {
         baton invite -c conf/0/desk.toml >invitation &
         await grep -Eq '[0-9a-f]{64}' invitation
         desk=$(grep -Eo '[0-9.]+:7348' invitation)
-        baton join $desk $(grep -Eo '[0-9a-f]{64}' invitation) --address 127.0.0.1:1 \
+        grep -Eo '[0-9a-f]{64}' invitation | baton join $desk --address 127.0.0.1:1 \
             --config thief/node.toml --data-dir thief/data --no-mount
         baton rebuild-cap -c thief --off
 

@@ -54,12 +54,16 @@ struct Door {
 }
 
 impl Listener {
-    pub(crate) fn bind(exchange: Arc<Exchange>, address: SocketAddr) -> io::Result<Self> {
-        let socket = net::TcpListener::bind(address)?;
+    pub(crate) fn on(exchange: Arc<Exchange>, socket: net::TcpListener) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         rustix::net::listen(&socket, BACKLOG)?;
         let (commands, complained) = Default::default();
         Ok(Self { socket, door: Arc::new(Door { exchange, commands, complained }) })
+    }
+
+    /// The port stays taken for as long as this is open.
+    pub fn socket(&self) -> io::Result<net::TcpListener> {
+        self.socket.try_clone()
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {

@@ -1,14 +1,15 @@
 //! The TLS settings of every connection between nodes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use baton_wire::WIRE_VERSION;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier},
+    time_provider::TimeProvider,
 };
 
 use crate::{CertificateError, Credentials};
@@ -31,6 +32,17 @@ fn provider() -> Arc<CryptoProvider> {
     })
 }
 
+/// A certificate must have dates, and ours run from 1975 to 4096. They are checked against a day in
+/// 2001, so that the wall clock has no say.
+#[derive(Debug)]
+struct FixedDate;
+
+impl TimeProvider for FixedDate {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000)))
+    }
+}
+
 impl Tls {
     pub(super) fn new(credentials: &Credentials) -> Result<Self, CertificateError> {
         let provider = provider();
@@ -40,7 +52,7 @@ impl Tls {
         let chain = vec![CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?];
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedDate))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
@@ -50,7 +62,7 @@ impl Tls {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(|error| rustls::Error::General(error.to_string()))?;
-        let mut server = ServerConfig::builder_with_provider(provider)
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedDate))
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
