@@ -177,7 +177,7 @@ cast!(109, DiskFailed);
 /// so as it starts, and then every [`PULSE_EVERY`](crate::timing::PULSE_EVERY) while that is true.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pulse;
-cast!(117, Pulse);
+cast!(114, Pulse);
 
 /// A store tells its own node's agent what it holds, every second or two.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
