@@ -18,10 +18,10 @@ Dropping a name needs the directory's lock. A local create holds it while it wai
 this recall. The plan was to wait out the lifetime, which is up to 1.85 s. Instead, after 50 ms we *bar* the directory: drop its
 attributes, hold back its `GETATTR`, and return the token. No walk gets past that. Barring at once would be worse, because a
 second create that is queued for the lock asks for those attributes while it holds it, and then the lifetime must be waited
-out after all. That can still happen, and is why names in recently recalled directories get no lifetime.
+out after all. That did still happen, until [such a call was let through](bug-m8-changes-wait-out-a-lifetime.md).
 
 We also do not drop a *directory's* name, as planned, since that makes `getcwd` fail and detaches mounts, and a recall need not
-mean that the name changes. We expire it, once the replies that could revive it have landed.
+mean that the name changes. We expire it, once the replies that could revive it [have landed](bug-n1-late-lookup-revives-a-name.md).
 
 ## The size of an open file
 

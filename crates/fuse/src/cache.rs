@@ -11,6 +11,7 @@ mod eviction;
 mod handover;
 mod identity;
 mod inode;
+mod landing;
 mod ledger;
 mod lifetime;
 mod links;
@@ -30,12 +31,13 @@ use std::{
     cell::{Cell, RefCell},
     io,
     path::{Path, PathBuf},
+    rc::Rc,
     sync::Arc,
     time::Duration,
 };
 
 use baton_client::Stake;
-use baton_host::{Host, Map, Set, Signal, Time};
+use baton_host::{Host, Map, Set, Signal, Task, Time};
 use baton_wire::Ino;
 
 pub use door::{DOOR, Door};
@@ -52,10 +54,10 @@ use crate::{
     supervisor::Watch,
 };
 
-/// How long a caller may take, once its reply is written, to wake up and act on it. The kernel
-/// starts a lifetime only then, so lifetimes end this much before the window does.
+/// Lifetimes end this much before the window does. That covers a caller that acts on its reply
+/// promptly. For any other, see [`landing`].
 const WAKE_MARGIN: Duration = Duration::from_millis(100);
-/// How long after its end a lifetime is still revoked, in case its caller took even longer.
+/// How long after its end a lifetime is still revoked, so that nothing rests on exact times.
 const AFTERLIFE: Duration = Duration::from_secs(1);
 /// How long we wait for a caller to finish in the kernel. Its lock may have passed to another call,
 /// which is in turn waiting for us.
@@ -72,6 +74,9 @@ pub struct Caches {
     /// Every inode that the kernel has, or is about to have.
     inodes: RefCell<Map<Ino, Inode>>,
     names: RefCell<names::Names>,
+    in_hand: RefCell<landing::InHand>,
+    /// When the window is about to end, and the task that waits for that.
+    closing: RefCell<(Time, Option<Task>)>,
     nodes: RefCell<nodes::Nodes>,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
@@ -105,6 +110,8 @@ impl Caches {
             guard: Guard::new()?,
             inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
             names: RefCell::default(),
+            in_hand: RefCell::default(),
+            closing: RefCell::default(),
             nodes: RefCell::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
@@ -137,6 +144,7 @@ impl Caches {
     }
 
     pub fn tidy(&self) {
+        self.look_at_quiet_callers();
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());
@@ -145,7 +153,8 @@ impl Caches {
         self.door.let_go_if_idle();
     }
 
-    fn window_moved(&self, until: Time) {
+    fn window_moved(self: &Rc<Self>, until: Time) {
+        self.watch_window(until);
         self.watch.borrow().window_moved(until);
         self.renew(until);
     }

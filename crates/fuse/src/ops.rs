@@ -137,8 +137,8 @@ impl Filesystem {
         let is_ours = self.is_ours(&request);
         let (work, began) = (meter::work(&op).filter(|_| !is_ours), self.host().now());
         request.ino = self.caches.ino_of(request.node);
-        // These three may be sent in the background, and so say nothing about their thread.
-        if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. }) {
+        // These may be sent in the background, and so say nothing about their thread.
+        if !matches!(op, Op::Read(_) | Op::Write(..) | Op::Release { .. } | Op::ReleaseDir { .. }) {
             self.caches.heard_from(&request);
         }
         self.end_call_before(&request, &op);

@@ -6,6 +6,7 @@
 mod busy;
 #[path = "../common/mod.rs"]
 mod common;
+mod evictions;
 mod ids;
 mod lifetimes;
 mod names;

@@ -13,7 +13,7 @@ const STOPS: u64 = 4;
 /// How long programs keep at the stopped daemon's kernel after the change has returned.
 const LINGER: Duration = Duration::from_millis(300);
 
-fn signal(pid: u32, signal: i32) {
+pub fn signal(pid: u32, signal: i32) {
     // SAFETY: it only sends a signal, to a node of this test's own cluster.
     assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
 }

@@ -1,75 +1,61 @@
-//! Dropping names from the kernel, which takes the lock of their directory.
+//! Taking names back from the kernel, which takes the lock of their directory.
+//!
+//! A recall need not mean that a name changes. So a name is expired, and the kernel keeps it if the next
+//! lookup confirms it. Dropping it would detach the mounts on and below it, make `getcwd` fail there,
+//! and show a running program as deleted.
 
-use std::{rc::Rc, time::Duration};
+use std::{pin::pin, rc::Rc, time::Duration};
 
-use baton_host::{Either, Time, race};
+use baton_host::{Either, race};
 use baton_wire::{
     Ino,
     fs::{Entry, Kind, Name},
 };
-use futures::future::join;
 
 use super::{Caches, WAKE_MARGIN, names::Lease};
 use crate::kernel::{
     device::Device,
     request::{Node, Request},
+    stack::Stack,
 };
 
 /// How long an eviction may be held up before its directory is barred instead.
-const PATIENCE: Duration = Duration::from_millis(50);
-/// The least that is waited for an eviction, even of names whose lifetimes should be over.
+const PATIENCE: Duration = Duration::from_millis(5);
+/// The least that is waited for an eviction, even of names whose lifetimes are over.
 const WAIT_MIN: Duration = Duration::from_millis(5);
 
 pub type Batch = Vec<(Name, Lease)>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Manner {
-    /// At once. A closed file's pages go with its name.
-    ///
-    /// Directories are expired all the same. Dropping one would detach the mounts below it and make
-    /// `getcwd` fail in it, though a recall need not mean that its name changes.
-    Drop,
-    /// For names that will most likely be confirmed. It waits until the replies that could revive
-    /// them have landed.
-    Expire,
-}
-
 impl Caches {
-    /// Starts evicting names. They count as gone when that is done, or their lifetimes are over.
-    pub(super) fn evict(self: &Rc<Self>, dir: Node, batch: Batch, manner: Manner) {
-        let Some(until) = batch.iter().map(|(_, lease)| lease.until).max() else { return };
-        let meanings = batch.iter().filter_map(|(name, lease)| Some((name.clone(), lease.entry?)));
-        self.names.borrow_mut().directories.entry(dir).or_default().leaving.extend(meanings);
-        let all_expire = manner == Manner::Expire && self.features.expire_names;
-        let (expired, dropped): (Batch, Batch) = batch.into_iter().partition(|(_, lease)| {
-            lease.entry.is_some_and(|entry| all_expire || entry.kind == Kind::Dir)
-        });
-        let now = self.host.now();
-        let landed = self.names.borrow().landed(dir, expired.iter().map(|(name, _)| name));
-        let landed = landed.map_or(now, |time| time.max(now));
-        // A kernel that cannot expire names is left to let their lifetimes run out.
-        let (expired, outlived) = match self.features.expire_names {
-            true => (expired, now),
-            false => {
-                (Batch::new(), expired.iter().map(|(_, lease)| lease.until).fold(now, Time::max))
-            }
-        };
+    /// Starts evicting names. First the replies that could revive them must land. They then count as
+    /// gone when the kernel has been told, or when even lifetimes that began just then are over.
+    pub(super) fn evict(self: &Rc<Self>, dir: Node, batch: Batch) {
+        let Some(mut until) = batch.iter().map(|(_, lease)| lease.end()).max() else { return };
+        let (in_hand, length) =
+            self.in_hand.borrow().concerning(dir, batch.iter().map(|(name, _)| name));
         {
             let mut names = self.names.borrow_mut();
             let directory = names.directories.entry(dir).or_default();
+            let meanings =
+                batch.iter().filter_map(|(name, lease)| Some((name.clone(), lease.entry?)));
+            directory.leaving.extend(meanings);
             directory.evictions += 1;
             directory.evicted_until = directory.evicted_until.max(until);
-            directory.evictions_due = directory.evictions_due.max(landed).max(outlived);
         }
-        let dropping = self.clone().notify(dir, dropped, now, Device::drop_name);
-        let expiring = self.clone().notify(dir, expired, landed, Device::expire_name);
-        let caches = self.clone();
+        // A kernel that cannot expire names is left to let the lifetimes of directories run out.
+        let is_dir = |lease: &Lease| lease.entry.is_some_and(|entry| entry.kind == Kind::Dir);
+        let (outlived, told): (Batch, Batch) =
+            batch.into_iter().partition(|(_, lease)| !self.features.expire_names && is_dir(lease));
+        let (caches, telling) = (self.clone(), self.clone().notify(dir, told));
         self.host.spawn(async move {
-            let mut work = Box::pin(join(dropping, expiring));
-            let over = caches.host.sleep_until(until.max(now + WAIT_MIN));
-            let unfinished = matches!(race(&mut work, over).await, Either::Right(()));
-            if outlived > now {
-                caches.host.sleep_until(outlived).await;
+            caches.landed(in_hand).await;
+            let now = caches.host.now();
+            until = until.max(now + length.max(WAIT_MIN));
+            let mut telling = pin!(telling);
+            let over = caches.host.sleep_until(until);
+            let unfinished = matches!(race(&mut telling, over).await, Either::Right(()));
+            if !outlived.is_empty() {
+                caches.host.sleep_until(until).await;
             }
             if let Some(directory) = caches.names.borrow_mut().directories.get_mut(&dir) {
                 directory.evictions -= 1;
@@ -80,29 +66,22 @@ impl Caches {
             caches.progress.notify();
             if unfinished {
                 tracing::debug!(?dir, waited = ?(caches.host.now() - now), "outlived names in a locked directory");
-                work.await;
+                telling.await;
             }
         });
     }
 
-    fn notify(
-        self: Rc<Self>,
-        dir: Node,
-        batch: Batch,
-        start: Time,
-        how: fn(&Device, Node, &Name),
-    ) -> impl Future<Output = ()> {
+    fn notify(self: Rc<Self>, dir: Node, batch: Batch) -> impl Future<Output = ()> {
+        let can_expire = self.features.expire_names;
         for (name, ino) in files_in(&batch) {
             self.nodes.borrow_mut().begin_leaving(ino, (dir, name));
-            // The inode may go with its name, some time before we hear of it.
-            self.with_inode(ino, |inode| inode.is_built = false);
+            // The inode may go with a name that is dropped, some time before we hear of it.
+            self.with_inode(ino, |inode| inode.is_built &= can_expire);
         }
+        let how = if can_expire { Device::expire_name } else { Device::drop_name };
         async move {
             if batch.is_empty() {
                 return;
-            }
-            if start > self.host.now() {
-                self.host.sleep_until(start).await;
             }
             let job = move |device: &_| {
                 batch.iter().for_each(|(name, _)| how(device, dir, name));
@@ -118,14 +97,11 @@ impl Caches {
     /// for this very recall. Barring breaks that cycle. Every walk checks the directory's
     /// permissions before it uses a name there, so it stops at the attributes, which we hold back.
     pub(super) async fn evicted_or_barred(&self, dir: Node) {
-        let due = || {
-            let names = self.names.borrow();
-            let directory = names.directories.get(&dir).filter(|d| d.evictions > 0)?;
-            Some(directory.evictions_due + PATIENCE)
-        };
-        let Some(limit) = due() else { return };
-        let evicted = self.progress.until(|| due().is_none());
-        if self.host.timeout(limit - self.host.now(), evicted).await.is_err() {
+        let is_evicted =
+            || self.names.borrow().directories.get(&dir).is_none_or(|it| it.evictions == 0);
+        if !is_evicted()
+            && self.host.timeout(PATIENCE, self.progress.until(is_evicted)).await.is_err()
+        {
             self.bar(dir);
             self.drop_attr(self.ino_of(dir)).await;
         }
@@ -140,10 +116,19 @@ impl Caches {
 
     /// Wait for this before telling the kernel a directory's attributes. The way to the door uses
     /// no name that can change, and whoever has barred it may be waiting for the door.
+    ///
+    /// A change checks the directory's permissions once more when it has the lock, for which the eviction
+    /// is waiting. It may pass: its walk came before the bar, and the reply has no lifetime.
     pub async fn unbarred(&self, request: &Request) {
         let may_pass =
             || !self.names.borrow().is_barred(request.node) || self.door.is_thread(request.pid);
-        self.progress.until(may_pass).await;
+        if may_pass() {
+            return;
+        }
+        let stack = Box::pin(Stack::of_caller(&self.host, request.pid)).await;
+        if !stack.is_some_and(|stack| stack.checks_end_of_path()) {
+            self.progress.until(may_pass).await;
+        }
     }
 
     /// Ends once every call that has the directory locked now has let go of it.
@@ -172,8 +157,9 @@ impl Caches {
         to: (Node, &Name),
         moved: Entry,
     ) {
+        self.allow_for_late_callers();
+        self.in_hand.borrow_mut().hand_over(from, to);
         let mut names = self.names.borrow_mut();
-        names.hand_over(from, to);
         names.supersede(to, moved);
         let Some(source) = names.directories.get(&from.0) else { return };
         let mut lease =
@@ -188,11 +174,7 @@ impl Caches {
             return;
         }
         drop(names);
-        self.evict(
-            to.0,
-            lease.map(|lease| (to.1.clone(), lease)).into_iter().collect(),
-            Manner::Drop,
-        );
+        self.evict(to.0, lease.map(|lease| (to.1.clone(), lease)).into_iter().collect());
         if from.0 != to.0 {
             self.bar(to.0);
         }

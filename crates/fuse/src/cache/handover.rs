@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_host::{Map, Set, Time};
+use baton_host::{Map, Set};
 use baton_wire::Ino;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -85,7 +85,9 @@ impl Caches {
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
             // No token covers whatever list the kernel may have.
-            inode.uncovered_acl = Some(Time::default());
+            if std::mem::take(&mut inode.has_acl) {
+                self.device.drop_attr(nodes.own(*ino));
+            }
             if inode.readers > 0 {
                 inode.watch_slot = self.watch.get_mut().add(*ino);
             }

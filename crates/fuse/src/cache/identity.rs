@@ -8,7 +8,7 @@ use baton_wire::{
     fs::{Attr, Entry, Kind, Name},
 };
 
-use super::{Caches, Inode, eviction::Manner};
+use super::{Caches, Inode};
 use crate::kernel::request::{Node, Request};
 
 impl Caches {
@@ -102,7 +102,7 @@ impl Caches {
         });
         let batch =
             self.names.borrow_mut().directories.get_mut(&node).map(|d| d.leases.drain().collect());
-        self.evict(node, batch.unwrap_or_default(), Manner::Drop);
+        self.evict(node, batch.unwrap_or_default());
         self.bar(node);
     }
 
@@ -120,11 +120,7 @@ impl Caches {
             return;
         }
         let lease = self.names.borrow_mut().recalled(own, self.host.now()).leases.remove(name);
-        self.evict(
-            own,
-            lease.map(|lease| (name.clone(), lease)).into_iter().collect(),
-            Manner::Drop,
-        );
+        self.evict(own, lease.map(|lease| (name.clone(), lease)).into_iter().collect());
         self.bar(own);
     }
 

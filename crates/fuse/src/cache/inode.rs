@@ -101,9 +101,6 @@ pub struct Inode {
     pub has_acl: bool,
     /// It has been told of a change to its mode or owner, and may have discarded that reply.
     pub has_new_permissions: bool,
-    /// When it was last given one without a token. Attributes get no lifetime until it has gone.
-    #[serde(skip)]
-    pub uncovered_acl: Option<Time>,
     /// Open handles. Even one that cannot read can start read-ahead, and so lock pages.
     pub handles: u32,
     /// Open handles that can read or map the file. With none, no page can be reached.
@@ -175,7 +172,6 @@ impl Inode {
             recalled_at: None,
             has_acl: false,
             has_new_permissions: false,
-            uncovered_acl: None,
             handles: 0,
             readers: 0,
             watch_slot: None,

@@ -1,20 +1,22 @@
 //! Giving lifetimes to the names and attributes in a reply.
 
-use std::{cell::Cell, time::Duration};
-
-use baton_host::Time;
-use baton_wire::{
-    Ino,
-    fs::{Attr, Entry, Kind, Name, Timestamp},
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
 };
 
-use super::{Caches, WAKE_MARGIN, names::Lease, unrest::News};
-use crate::kernel::request::{Node, Request};
+use baton_host::Time;
+use baton_wire::fs::{Attr, Entry, Kind, Name, Timestamp};
+
+use super::{Caches, WAKE_MARGIN, landing::Gifts, names::Lease, unrest::News};
+use crate::kernel::request::{Node, Request, UNKNOWN_THREAD};
 
 /// The lifetimes of one reply. Nothing may be awaited between making it and sending it, so that no
 /// recall can come between the client's word and the record.
 pub struct Lifetimes<'a> {
     caches: &'a Caches,
+    thread: u32,
+    gifts: RefCell<Gifts>,
     now: Time,
     date: Timestamp,
     /// The guard's deadline, once a lifetime has been counted from it.
@@ -24,7 +26,7 @@ pub struct Lifetimes<'a> {
 impl Caches {
     /// The thread has finished with all earlier replies.
     pub fn heard_from(&self, request: &Request) {
-        self.names.borrow_mut().heard_from(request.pid);
+        self.has_landed(request.pid);
         let is_own = !self.is_spare(request.node);
         self.with_inode(request.ino, |inode| {
             inode.is_built |= is_own;
@@ -32,24 +34,21 @@ impl Caches {
         });
     }
 
-    /// The kernel is about to cache an access control list, or that there is none.
-    pub fn told_acl(&self, ino: Ino, has_token: bool) {
-        self.with_inode(ino, |inode| {
-            inode.has_acl = true;
-            inode.uncovered_acl = inode.uncovered_acl.max((!has_token).then(|| self.host.now()));
-        });
+    /// The kernel is about to be told an access control list, or that there is none. It keeps that with
+    /// no lifetime, unless the attributes are dropped while it is asking.
+    pub fn told_acl(&self, request: &Request, has_token: bool) {
+        if has_token && self.is_window_watched() && !self.is_spare(request.node) {
+            self.with_inode(request.ino, |inode| inode.has_acl = true);
+        } else {
+            self.device.drop_attr(request.node);
+        }
     }
 
-    /// The kernel drops an inode's lists just before it sends `GETATTR`. Call it as that arrives.
-    pub fn dropped_acl(&self, ino: Ino) {
-        self.with_inode(ino, |inode| {
-            inode.uncovered_acl.take_if(|told| *told + WAKE_MARGIN < self.host.now())
-        });
-    }
-
-    pub fn lifetimes(&self) -> Lifetimes<'_> {
+    pub fn lifetimes(&self, request: &Request) -> Lifetimes<'_> {
         Lifetimes {
             caches: self,
+            thread: request.pid,
+            gifts: RefCell::default(),
             now: self.host.now(),
             date: self.host.wall_clock(),
             start: Cell::new(None),
@@ -60,15 +59,17 @@ impl Caches {
 impl Lifetimes<'_> {
     /// `trusted` is the end of the window, if the attributes are held under a token.
     pub fn of_attr(&self, node: Node, attr: &Attr, trusted: Option<Time>) -> Duration {
-        let Some(end) = trusted else { return Duration::ZERO };
+        let Some(end) = self.if_followed(trusted) else { return Duration::ZERO };
         let is_barred = attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(node);
         if is_barred || self.caches.is_spare(node) {
             return Duration::ZERO;
         }
         let recorded = self.caches.with_inode(attr.ino, |inode| {
-            (inode.uncovered_acl.is_none() && inode.overcounts == 0).then(|| inode.attr_until = end)
+            (inode.overcounts == 0).then(|| inode.attr_until = inode.attr_until.max(end))
         });
-        recorded.flatten().map_or(Duration::ZERO, |()| self.until(end))
+        let Some(()) = recorded.flatten() else { return Duration::ZERO };
+        self.gifts.borrow_mut().inos.push(attr.ino);
+        self.until(end)
     }
 
     pub fn of_name(
@@ -92,7 +93,7 @@ impl Lifetimes<'_> {
             && self.caches.features.drop_names
             && !self.caches.is_spare(dir)
             && !self.caches.retries.borrow().withholds((dir, name));
-        let Some(until) = trusted.filter(|_| worthwhile) else {
+        let Some(until) = self.if_followed(trusted).filter(|_| worthwhile) else {
             entry.inspect(|entry| names.supersede((dir, name), *entry));
             return Duration::ZERO;
         };
@@ -103,25 +104,30 @@ impl Lifetimes<'_> {
             name,
             Lease { until, absent_until, entry, was_found, ..Lease::default() },
         );
+        self.gifts.borrow_mut().names.push(((dir, name.clone()), entry.is_none()));
         self.until(until)
-    }
-
-    /// Call it when a lookup's reply gives its name a lifetime.
-    pub fn hand_to(&self, thread: u32, place: (Node, &Name)) {
-        self.caches.names.borrow_mut().handed(thread, place, self.now);
     }
 
     /// Writes the reply. If it has become too late for its lifetimes, `without` is sent instead.
     pub fn send(self, unique: u64, body: &[u8], without: impl FnOnce() -> Vec<u8>) {
-        let Caches { device, guard, .. } = self.caches;
+        let Caches { device, guard, in_hand, .. } = self.caches;
         if self.start.get().is_none() {
             device.reply(unique, body);
-        } else if !guard.reply(device, unique, body) {
+        } else if guard.reply(device, unique, body) {
+            in_hand.borrow_mut().give(self.thread, self.gifts.take(), self.now);
+        } else {
             device.reply(unique, &without());
         }
     }
 
+    /// We could never tell when a caller outside our pid namespace had started a lifetime.
+    fn if_followed(&self, trusted: Option<Time>) -> Option<Time> {
+        trusted.filter(|_| self.thread != UNKNOWN_THREAD)
+    }
+
     fn until(&self, end: Time) -> Duration {
+        let mut gifts = self.gifts.borrow_mut();
+        gifts.length = gifts.length.max(end - self.now);
         let start = self.start.get().unwrap_or_else(|| self.caches.guard.deadline(self.now));
         self.start.set(Some(start));
         end - WAKE_MARGIN - start

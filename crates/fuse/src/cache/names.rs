@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use baton_host::{Map, Set, Time};
+use baton_host::{Map, Time};
 use baton_wire::fs::{Entry, Name};
 
 use super::{
-    AFTERLIFE, WAKE_MARGIN, nodes,
+    AFTERLIFE, nodes,
     unrest::{News, Unrest},
 };
-use crate::kernel::request::{Node, UNKNOWN_THREAD};
+use crate::kernel::request::Node;
 
 /// How many names are remembered as sought, at most.
 const SOUGHT_MAX: usize = 1 << 17;
@@ -24,6 +24,8 @@ const RENEW_FOR: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lease {
     pub until: Time,
+    /// The same if a caller that may have woken late did.
+    pub late_until: Time,
     /// The end of the last lifetime that was given to the name's absence.
     pub absent_until: Time,
     /// What the name was last said to mean, unless that was nothing.
@@ -34,7 +36,12 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub fn end(&self) -> Time {
+        self.until.max(self.late_until)
+    }
+
     pub fn merge(&mut self, other: Self) {
+        self.late_until = self.late_until.max(other.late_until);
         self.until = self.until.max(other.until);
         self.absent_until = self.absent_until.max(other.absent_until);
         self.entry = other.entry.or(self.entry);
@@ -61,8 +68,6 @@ pub struct Directory {
     pub leaving: Map<Name, Entry>,
     /// When the lifetimes in those batches end.
     pub evicted_until: Time,
-    /// When the batches should be done, if nothing holds them up.
-    pub evictions_due: Time,
     /// No walk may pass through the directory until the evictions are over.
     pub barred: bool,
     /// Nor until these changes of our own have been answered.
@@ -92,18 +97,11 @@ pub struct Names {
     pub directories: Map<Node, Directory>,
     /// Fingerprints of names that were looked up.
     sought: Box<[u32]>,
-    /// The lookup whose lifetime each thread may still be about to start: its name's hash, and when
-    /// it was answered. No other reply can overtake an eviction, for they hold the directory's lock.
-    in_hand: Map<u32, (u64, Time)>,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self {
-            directories: Map::default(),
-            sought: vec![0; SOUGHT_MAX].into(),
-            in_hand: Map::default(),
-        }
+        Self { directories: Map::default(), sought: vec![0; SOUGHT_MAX].into() }
     }
 }
 
@@ -188,33 +186,18 @@ impl Names {
         directory.unrest.changed_here(now);
     }
 
-    pub fn handed(&mut self, thread: u32, place: (Node, &Name), now: Time) {
-        self.in_hand.insert(thread, (nodes::hash(place), now));
-    }
-
-    /// A reply in hand starts the lifetime of whatever its name has been renamed to.
-    pub fn hand_over(&mut self, from: (Node, &Name), to: (Node, &Name)) {
-        let (from, to) = (nodes::hash(from), nodes::hash(to));
-        self.in_hand
-            .values_mut()
-            .filter(|(name, _)| *name == from)
-            .for_each(|(name, _)| *name = to);
-    }
-
-    /// A thread that asks again is done with its last reply.
-    pub fn heard_from(&mut self, thread: u32) {
-        if thread != UNKNOWN_THREAD {
-            self.in_hand.remove(&thread);
+    /// The name's lifetime may have begun late. If it is being evicted, the eviction allows for that.
+    pub fn prolong(&mut self, (dir, name): (Node, &Name), is_absence: bool, until: Time) {
+        let Some(directory) = self.directories.get_mut(&dir) else { return };
+        if directory.evictions > 0 {
+            directory.evicted_until = directory.evicted_until.max(until);
         }
-    }
-
-    /// When no reply can start the lifetime of any of these names again.
-    pub fn landed<'a>(&self, dir: Node, names: impl Iterator<Item = &'a Name>) -> Option<Time> {
-        let names: Set<_> = names.map(|name| nodes::hash((dir, name))).collect();
-        let concerned = self.in_hand.iter().filter(|(thread, (name, _))| {
-            names.contains(name) || (**thread == UNKNOWN_THREAD && !names.is_empty())
-        });
-        concerned.map(|(_, (_, answered))| *answered + WAKE_MARGIN).max()
+        let Some(lease) = directory.leases.get_mut(name) else { return };
+        lease.late_until = lease.late_until.max(until);
+        if is_absence {
+            lease.absent_until = lease.absent_until.max(until);
+            directory.absent_until = directory.absent_until.max(until);
+        }
     }
 
     /// What the kernel takes a name to mean, if a lifetime may be running for that.
@@ -242,9 +225,8 @@ impl Names {
 
     /// Forgets the lifetimes that are long over.
     pub fn sweep(&mut self, now: Time) {
-        self.in_hand.retain(|_, (_, answered)| *answered + WAKE_MARGIN > now);
         self.directories.retain(|_, directory| {
-            directory.leases.retain(|_, lease| lease.until + AFTERLIFE > now);
+            directory.leases.retain(|_, lease| lease.end() + AFTERLIFE > now);
             directory.visits.take_if(|(_, last)| now - *last > VISIT_MEMORY);
             !directory.leases.is_empty()
                 || directory.evictions > 0
@@ -302,13 +284,13 @@ mod tests {
     }
 
     #[test]
-    fn a_reply_has_landed_once_its_thread_asks_again() {
-        let (mut names, [a, b]) = (Names::default(), [b"a", b"b"].map(|n| Name::new(n).unwrap()));
-        names.handed(9, (Node(2), &a), Time(0));
-        assert_eq!(names.landed(Node(2), [&a].into_iter()), Some(Time(0) + WAKE_MARGIN));
-        assert_eq!(names.landed(Node(2), [&b].into_iter()), None);
-        names.heard_from(9);
-        assert_eq!(names.landed(Node(2), [&a].into_iter()), None);
+    fn a_lifetime_that_may_have_begun_late_is_remembered() {
+        let (mut names, name, end) =
+            (Names::default(), Name::new(b"a").unwrap(), Time(0) + RENEW_FOR);
+        names.record(Node(2), &name, Lease::default());
+        names.prolong((Node(2), &name), true, end);
+        names.sweep(end);
+        assert_eq!(names.recalled(Node(2), end).take_absences(end).len(), 1);
     }
 
     #[test]

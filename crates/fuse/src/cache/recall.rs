@@ -19,10 +19,7 @@ use baton_wire::{
 use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
 
-use super::{
-    AFTERLIFE, Caches, WAKE_MARGIN,
-    eviction::{Batch, Manner},
-};
+use super::{AFTERLIFE, Caches, WAKE_MARGIN, eviction::Batch};
 use crate::kernel::request::Node;
 
 /// How often to look for an inode that the kernel has been told of and has not built yet.
@@ -63,6 +60,7 @@ impl Kernel for Link {
 
     /// The caller of the change has the inode in hand, so it is not being built.
     fn changed(&self, ino: Ino) {
+        self.caches().inspect(|caches| caches.allow_for_late_callers());
         if let Some(caches) = self.caches().filter(|caches| !caches.try_drop_attr(ino)) {
             caches.host.clone().spawn(async move { caches.drop_attr(ino).await });
         }
@@ -116,6 +114,7 @@ impl Kernel for Link {
 
 impl Caches {
     fn forget(self: Rc<Self>, tokens: Vec<Token>) -> impl Future<Output = ()> {
+        self.allow_for_late_callers();
         let now = self.host.now();
         let (mut inos, mut batches) = (Vec::new(), Map::<Node, Batch>::default());
         for token in tokens {
@@ -146,10 +145,11 @@ impl Caches {
                 }
             }
         }
-        self.take_back(inos, batches, Manner::Drop)
+        self.take_back(inos, batches)
     }
 
     fn forget_all(self: Rc<Self>, shard: Option<ShardId>) -> impl Future<Output = ()> {
+        self.allow_for_late_callers();
         let now = self.host.now();
         let concerns = |ino: Ino| shard.is_none_or(|shard| ino.shard() == shard);
         let inos = (self.inodes.borrow().iter())
@@ -163,14 +163,13 @@ impl Caches {
             .filter(|(dir, _)| concerns(self.ino_of(**dir)))
             .map(|(dir, directory)| (*dir, directory.leases.drain().collect()))
             .collect();
-        self.take_back(inos, batches, Manner::Expire)
+        self.take_back(inos, batches)
     }
 
     fn take_back(
         self: Rc<Self>,
         inos: Vec<Ino>,
         batches: Map<Node, Batch>,
-        manner: Manner,
     ) -> impl Future<Output = ()> {
         for &ino in &inos {
             if self.being_built_in(ino).is_none() {
@@ -182,7 +181,7 @@ impl Caches {
             }
         }
         let dirs: Vec<_> = batches.keys().copied().collect();
-        batches.into_iter().for_each(|(dir, batch)| self.evict(dir, batch, manner));
+        batches.into_iter().for_each(|(dir, batch)| self.evict(dir, batch));
         async move {
             for dir in dirs {
                 self.evicted_or_barred(dir).await;
@@ -210,12 +209,20 @@ impl Caches {
         dropped.unwrap_or(true)
     }
 
+    pub(super) fn start_dropping_attr(self: &Rc<Self>, ino: Ino) {
+        if self.being_built_in(ino).is_some() || !self.try_drop_attr(ino) {
+            let caches = self.clone();
+            self.host.spawn(async move { caches.drop_attr(ino).await });
+        }
+    }
+
     /// Ends when the kernel builds the inode, says that it has forgotten it, or the lifetime ends.
     pub(super) async fn drop_attr(&self, ino: Ino) {
         loop {
             if let Some(dir) = self.being_built_in(ino) {
                 let _ = self.host.timeout(WAKE_MARGIN, self.pass_lock(dir)).await;
             }
+            self.allow_for_late_callers();
             if self.try_drop_attr(ino) {
                 return;
             }

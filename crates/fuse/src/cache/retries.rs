@@ -97,10 +97,8 @@ impl Caches {
         self.retries.borrow_mut().0.insert(request.pid, retry);
         // An earlier reply must not start a lifetime after the second try's lookup has ended it.
         for &(dir, name) in places {
-            let landed = self.names.borrow().landed(dir, [name].into_iter());
-            if let Some(time) = landed {
-                self.host.sleep_until(time).await;
-            }
+            let (tickets, _) = self.in_hand.borrow().concerning(dir, [name].into_iter());
+            self.landed(tickets).await;
         }
     }
 }

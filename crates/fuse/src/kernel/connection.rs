@@ -43,7 +43,13 @@ impl Connection {
                 "this kernel cannot drop cached names, so it gets none: lookups are slow"
             );
         }
-        Ok(Features { drop_names, ..features })
+        let sees_callers = super::stack::is_visible();
+        if !sees_callers {
+            tracing::warn!(
+                "cannot see callers' stacks in /proc, so the kernel gets no names to cache: lookups are slow"
+            );
+        }
+        Ok(Features { drop_names: drop_names && sees_callers, ..features })
     }
 
     pub fn device(&self) -> Arc<Device> {

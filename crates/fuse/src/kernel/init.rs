@@ -45,7 +45,7 @@ pub struct Features {
     pub expire_names: bool,
     /// Attributes in a lookup's reply cannot outlive an invalidation that overtakes the reply.
     pub safe_lookup_attrs: bool,
-    /// Dropping a name works. See [`Device::pass_lock`](super::device::Device).
+    /// Dropping a name works, and we can see when no reply will bring it back. See [`Device::pass_lock`](super::device::Device).
     pub drop_names: bool,
     /// Asking `/proc` for a sleeping thread's system call does not wait for a clock tick.
     pub cheap_look_at_calls: bool,

@@ -3,6 +3,10 @@
 use std::time::Duration;
 
 use baton_host::Host;
+use rustix::{
+    io::Errno,
+    process::{Pid, test_kill_process},
+};
 
 use super::caller;
 
@@ -38,6 +42,49 @@ impl Stack {
     pub fn is_in_rename(&self) -> bool {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
+
+    /// Whether the thread is checking its right to change or open a directory, and not to pass
+    /// through it. The walk has several callers and is large, so it is never inlined.
+    pub fn checks_end_of_path(&self) -> bool {
+        let is_walking = self.0.contains(" link_path_walk") || self.0.contains(" lookup_one");
+        self.0.contains(" fuse_permission+") && !is_walking
+    }
+}
+
+/// How far a thread that we have answered has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    MayBeWaking,
+    /// It is running or waiting for a processor, and its stack shows nothing of ours.
+    NoSign,
+    MovedOn,
+}
+
+pub fn progress(thread: u32) -> Progress {
+    match state(thread) {
+        // Our reply made it runnable, and until it has acted on that it can wait only for locks.
+        Some('R' | 'D') => match caller::read(thread, "stack") {
+            Some(stack) if !stack.contains(" fuse_") || waits_for_page(&stack) => Progress::NoSign,
+            _ => Progress::MayBeWaking,
+        },
+        Some(_) => Progress::MovedOn,
+        None if has_ended(thread) => Progress::MovedOn,
+        None => Progress::MayBeWaking,
+    }
+}
+
+/// Whether this process can see threads' stacks.
+pub fn is_visible() -> bool {
+    caller::read(std::process::id(), "stack").is_some()
+}
+
+/// A read or write that has got this far is done with names and attributes.
+fn waits_for_page(stack: &str) -> bool {
+    stack.contains(" filemap_read+") || stack.contains(" fuse_perform_write+")
+}
+
+fn has_ended(thread: u32) -> bool {
+    Pid::from_raw(thread as i32).is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
 }
 
 /// Not from `stat`, which waits for an `execve` that may be waiting for us.

@@ -59,7 +59,6 @@ impl Filesystem {
     }
 
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
-        self.caches.dropped_acl(request.ino);
         let since = self.caches.now();
         // A handle comes with it when the kernel is about to read, or to seek to the end.
         let need = if args.flags & abi::flag::GETATTR_HANDLE != 0 { Need::End } else { Need::Size };
@@ -84,7 +83,7 @@ impl Filesystem {
             attr = self.tellable(attr, since, need).await?;
         }
         let (attr, lifetimes) =
-            (self.caches.with_newest_permissions(attr), self.caches.lifetimes());
+            (self.caches.with_newest_permissions(attr), self.caches.lifetimes(request));
         let ttl = lifetimes.of_attr(request.node, &attr, self.client.trust_attr(&attr));
         let with = |ttl| convert::attr_out(convert::attr(&attr), ttl);
         let without = || with(Duration::ZERO).as_bytes().to_vec();
@@ -205,7 +204,7 @@ impl Filesystem {
         if ACLS.contains(&&name[..]) {
             let has_token =
                 self.client.cached_xattrs(request.ino).is_some_and(|held| held == xattrs);
-            self.caches.told_acl(request.ino, has_token);
+            self.caches.told_acl(request, has_token);
         }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;
         self.answer_within(request, value, room)

@@ -80,7 +80,7 @@ impl Filesystem {
         let dots = dots.iter().map(|(cookie, name, entry)| (*cookie, name, entry));
         let named = page.rest(args.offset).iter().map(|(name, entry)| (name.cookie(), name, entry));
 
-        let mut reply = Reply::new(self.caches.lifetimes(), args.size, plus);
+        let mut reply = Reply::new(self.caches.lifetimes(request), args.size, plus);
         for (cookie, name, entry) in dots.filter(|dot| dot.0 > args.offset).chain(named) {
             if !reply.has_room_for(name) {
                 break;
@@ -96,7 +96,7 @@ impl Filesystem {
     /// Answers the renewer with the names whose lifetimes it is time to renew.
     pub(super) fn renew(&self, request: &Request, args: &abi::IoIn) -> Result {
         let listing = self.client.cached_entries(request.ino, SMALL_DIRECTORY);
-        let mut reply = Reply::new(self.caches.lifetimes(), args.size, true);
+        let mut reply = Reply::new(self.caches.lifetimes(request), args.size, true);
         for (name, entry) in self.caches.due_names(request.node, listing) {
             if !reply.has_room_for(&name) {
                 break;

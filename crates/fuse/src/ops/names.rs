@@ -116,9 +116,6 @@ impl Filesystem {
         let node = self.caches.name(place, attr, seeker);
         let trusted = trusted.filter(|_| !self.caches.is_spare(node));
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
-        if seeker.is_some() && !name_ttl.is_zero() {
-            lifetimes.hand_to(request.pid, place);
-        }
         let can_revoke = occasion != Occasion::Made && self.caches.features.safe_lookup_attrs;
         let attr_ttl =
             lifetimes.of_attr(node, attr, self.client.trust_attr(attr).filter(|_| can_revoke));
@@ -136,7 +133,7 @@ impl Filesystem {
         if occasion == Occasion::Made {
             self.caches.changed_name((request.node, name));
         }
-        let lifetimes = self.caches.lifetimes();
+        let lifetimes = self.caches.lifetimes(request);
         let entry = self.entry(&lifetimes, request, name, attr, occasion);
         let without = || [convert::without_lifetimes(&entry).as_bytes(), trailer].concat();
         lifetimes.send(request.unique, &[entry.as_bytes(), trailer].concat(), without);

@@ -1,0 +1,224 @@
+//! Following each reply that gives a lifetime until its caller has acted on it.
+//!
+//! The kernel starts a lifetime when the caller wakes, which can be any time later. A lookup that only
+//! confirms a name holds no lock meanwhile, so it even undoes an expiry. A reply is therefore *in hand*
+//! until its thread asks again, or is seen to have moved on. For that long its lifetimes count as
+//! not having begun.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_host::{Map, Set, Time};
+use baton_wire::{Ino, fs::Name};
+
+use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
+use crate::kernel::{
+    request::Node,
+    stack::{self, Progress},
+};
+
+/// How soon, and at last how often, a thread that is being waited for is looked at.
+const LOOK_FIRST: Duration = Duration::from_millis(1);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// What one reply gives lifetimes to.
+#[derive(Default)]
+pub struct Gifts {
+    /// Each name, and whether the lifetime is that of its absence.
+    pub names: Vec<(Place, bool)>,
+    pub inos: Vec<Ino>,
+    /// The longest of the lifetimes, with [`WAKE_MARGIN`] added.
+    pub length: Duration,
+}
+
+struct Reply {
+    ticket: Ticket,
+    gifts: Gifts,
+    /// The recorded lifetimes allow for a landing up to [`WAKE_MARGIN`] after this.
+    allowed_from: Time,
+    /// At the last look its thread was running, and showed no sign of it.
+    seemed_landed: bool,
+}
+
+/// Names a reply: its thread and a serial number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Ticket(u32, u64);
+
+/// A thread waits for one reply at a time.
+#[derive(Default)]
+pub struct InHand {
+    replies: Map<u32, Reply>,
+    issued: u64,
+}
+
+impl InHand {
+    pub fn give(&mut self, thread: u32, gifts: Gifts, now: Time) {
+        self.issued += 1;
+        let ticket = Ticket(thread, self.issued);
+        self.replies
+            .insert(thread, Reply { ticket, gifts, allowed_from: now, seemed_landed: false });
+    }
+
+    /// A reply in hand starts the lifetime of whatever its name has been renamed to.
+    pub fn hand_over(&mut self, from: (Node, &Name), to: (Node, &Name)) {
+        for Reply { gifts, .. } in self.replies.values_mut() {
+            if gifts.names.iter().any(|((dir, name), _)| (*dir, name) == from) {
+                gifts.names.push(((to.0, to.1.clone()), false));
+            }
+        }
+    }
+
+    /// The replies that may yet start the lifetime of one of these names, and the longest lifetime.
+    pub fn concerning<'a>(
+        &self,
+        dir: Node,
+        names: impl Iterator<Item = &'a Name>,
+    ) -> (Vec<Ticket>, Duration) {
+        let names: Set<_> = names.collect();
+        let is_one = |((at, name), _): &(Place, bool)| *at == dir && names.contains(name);
+        let replies = self.replies.values().filter(|reply| reply.gifts.names.iter().any(is_one));
+        let (tickets, lengths): (_, Vec<_>) =
+            replies.map(|it| (it.ticket, it.gifts.length)).unzip();
+        (tickets, lengths.into_iter().max().unwrap_or_default())
+    }
+}
+
+impl Caches {
+    /// The thread has acted on its last reply.
+    pub(super) fn has_landed(&self, thread: u32) {
+        if let Some(mut reply) = self.in_hand.borrow_mut().replies.remove(&thread) {
+            self.prolong(&mut reply, WAKE_MARGIN);
+        }
+    }
+
+    /// Call it before concluding from the time that any lifetime is over.
+    pub(super) fn allow_for_late_callers(&self) {
+        for reply in self.in_hand.borrow_mut().replies.values_mut() {
+            self.prolong(reply, WAKE_MARGIN);
+        }
+    }
+
+    /// Looks at the threads that have made no request for a while.
+    pub(super) fn look_at_quiet_callers(&self) {
+        let (in_hand, now) = (self.in_hand.borrow(), self.host.now());
+        let quiet = in_hand.replies.values().filter(|reply| reply.allowed_from + WAKE_MARGIN < now);
+        let tickets: Vec<_> = quiet.map(|reply| reply.ticket).collect();
+        drop(in_hand);
+        for ticket in tickets {
+            self.is_in_hand(ticket);
+        }
+        self.allow_for_late_callers();
+    }
+
+    /// Ends once these replies have landed.
+    pub(super) async fn landed(&self, mut tickets: Vec<Ticket>) {
+        let mut pause = LOOK_FIRST;
+        loop {
+            tickets.retain(|ticket| self.is_in_hand(*ticket));
+            if tickets.is_empty() {
+                return;
+            }
+            self.host.sleep(pause).await;
+            pause = LOOK_EVERY.min(pause * 2);
+        }
+    }
+
+    /// Has what could outlast the window taken back just before it ends, unless it moves again.
+    pub(super) fn watch_window(self: &Rc<Self>, end: Time) {
+        let (caches, closing) = (Rc::downgrade(self), end.max(self.host.now()) - WAKE_MARGIN / 2);
+        let due = self.host.sleep_until(closing);
+        let task = self.host.spawn_owned(async move {
+            due.await;
+            caches.upgrade().inspect(|caches| caches.take_back_beyond(end));
+        });
+        self.closing.replace((closing, Some(task)));
+    }
+
+    /// Whether what the kernel is told now will be taken back if the window ends.
+    pub(super) fn is_window_watched(&self) -> bool {
+        self.host.now() < self.closing.borrow().0
+    }
+
+    /// That is the lifetimes which may have begun late, and access control lists, which have none.
+    fn take_back_beyond(self: &Rc<Self>, end: Time) {
+        for reply in self.in_hand.borrow_mut().replies.values_mut() {
+            self.prolong(reply, Duration::ZERO);
+        }
+        let batches: Vec<(Node, Batch)> = (self.names.borrow_mut().directories.iter_mut())
+            .map(|(dir, it)| (*dir, it.leases.extract_if(|_, lease| lease.end() > end).collect()))
+            .collect();
+        for (dir, batch) in batches.into_iter().filter(|(_, batch)| !batch.is_empty()) {
+            self.evict(dir, batch);
+            self.bar(dir);
+        }
+        let inos: Vec<_> = (self.inodes.borrow().iter())
+            .filter(|(_, inode)| inode.attr_until > end || inode.has_acl)
+            .map(|(ino, _)| *ino)
+            .collect();
+        inos.into_iter().for_each(|ino| self.start_dropping_attr(ino));
+    }
+
+    /// Looks at the reply's thread, unless it has been heard from.
+    fn is_in_hand(&self, ticket @ Ticket(thread, _): Ticket) -> bool {
+        let mut in_hand = self.in_hand.borrow_mut();
+        let Some(reply) = in_hand.replies.get_mut(&thread).filter(|it| it.ticket == ticket) else {
+            return false;
+        };
+        let progress = stack::progress(thread);
+        // A thread on a processor shows nothing. It may have been put there just now, but acting on
+        // a reply takes it microseconds, and if it is put off again in the midst, that shows.
+        let seemed_landed =
+            std::mem::replace(&mut reply.seemed_landed, progress == Progress::NoSign);
+        let is_in_hand = match progress {
+            Progress::MovedOn => false,
+            Progress::NoSign => !seemed_landed,
+            Progress::MayBeWaking => true,
+        };
+        drop(in_hand);
+        if !is_in_hand {
+            self.has_landed(thread);
+        }
+        is_in_hand
+    }
+
+    /// Records that the reply's lifetimes may begin now, if it is later than `margin` allows for.
+    fn prolong(&self, Reply { gifts, allowed_from, .. }: &mut Reply, margin: Duration) {
+        let now = self.host.now();
+        if now - *allowed_from < margin {
+            return;
+        }
+        *allowed_from = now;
+        for ((dir, name), is_absence) in &gifts.names {
+            self.names.borrow_mut().prolong((*dir, name), *is_absence, now + gifts.length);
+        }
+        for ino in &gifts.inos {
+            // If they have been dropped since, the kernel discards the reply's.
+            self.with_inode(*ino, |inode| {
+                if inode.attr_until != Time::default() {
+                    inode.attr_until = inode.attr_until.max(now + gifts.length);
+                }
+            });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_in_hand_follows_its_name_through_an_exchange() {
+        let (mut in_hand, [a, b]) =
+            (InHand::default(), [b"a", b"b"].map(|n| Name::new(n).unwrap()));
+        let count =
+            |in_hand: &InHand, name| in_hand.concerning(Node(2), [name].into_iter()).0.len();
+        in_hand.give(
+            9,
+            Gifts { names: vec![((Node(2), a.clone()), false)], ..Gifts::default() },
+            Time(0),
+        );
+        assert_eq!([count(&in_hand, &a), count(&in_hand, &b)], [1, 0]);
+        in_hand.hand_over((Node(2), &a), (Node(2), &b));
+        in_hand.hand_over((Node(2), &b), (Node(2), &a));
+        assert_eq!(count(&in_hand, &b), 1);
+    }
+}

@@ -1,0 +1,21 @@
+# N1: a directory that another node had replaced was found under its name for 2 s more
+
+**How it showed.** A niced thread on a busy core looks up `latest`. Another node runs `mv latest old; mv new latest`. After both have returned, every
+program on the first node reads the old directory, in over half of the tries. Replaced files and symbolic links could do it too.
+
+**Cause.** The kernel starts a lifetime when the caller wakes, and we took every caller to wake within 100 ms. A lookup that confirms a name holds no lock,
+so a later one undid the name's expiry. The same guess let us forget a lifetime, or sit it out, before it had begun.
+
+**Fix.** Every reply that gives a lifetime is *in hand* until its thread asks again, or `/proc` shows it ended, asleep, or twice running outside the file system
+(`cache/landing.rs`). Until then its lifetimes count as about to begin. An eviction waits for the replies in hand, with the directory barred, so the other node's change
+is not held up. Just before a window ends without renewal, whatever may have begun late is taken back.
+
+Rejected: dropping the name, which detaches mounts although most recalls change nothing; and no lifetime for directories, which costs a request for each step of every path.
+
+**Cost.** A starved thread holds up walks through that one directory on its own node until it runs. A recall may read `/proc` for each thread that has the name in hand.
+A daemon that is not root caches no names, and callers outside its pid namespace get no lifetimes.
+
+**Left.** A stopped daemon cannot take a late lifetime back; not yet attempted. A thread that is on a processor shows no stack, so two such looks, at least a millisecond apart, stand
+in for proof. Acting on a reply takes microseconds.
+
+**Test.** `a_lookup_that_wakes_late_does_not_bring_a_replaced_directory_back`, in `coherence/evictions.rs`.
