@@ -5,7 +5,7 @@ use std::rc::Rc;
 use baton_host::Time;
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, Data, Kind, SetAttr, XattrMode},
+    fs::{Attr, CAPABILITIES, Data, Kind, SetAttr, XattrMode},
     shard::{Answer, Change, Detail, Query},
 };
 use bytes::Bytes;
@@ -129,7 +129,7 @@ impl Client {
         }
         let change = Change::SetAttr { ino, set };
         let before = self.unsaved(ino);
-        if set.size.is_some() || set.mtime.is_some() {
+        if set.size.is_some() || set.mtime.is_some() || set.gives_privileges() {
             return attr_of(&self.change_content(ino, None, change).await?, ino);
         }
         let answer = self.change(self.session().await?, ino, change).await?;
@@ -185,7 +185,12 @@ impl Client {
         value: Option<Bytes>,
         mode: XattrMode,
     ) -> Result<()> {
+        // Writes that are still buffered would take them away again.
+        let gives_capabilities = name == CAPABILITIES && value.is_some();
         let change = Change::SetXattr { ino, name, value, mode, owner };
+        if gives_capabilities {
+            return self.change_content(ino, None, change).await.map(drop);
+        }
         self.change(self.session().await?, ino, change).await.map(drop)
     }
 }

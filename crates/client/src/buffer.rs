@@ -8,7 +8,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 use baton_host::Permit;
 use baton_wire::{
     Errno, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, Times, Timestamp},
+    fs::{CHUNK_MAX, Data, Extent, Strip, Times, Timestamp},
     token::WriteToken,
 };
 use bytes::Bytes;
@@ -46,6 +46,7 @@ pub(crate) struct Batch {
     pub(crate) mtime: Timestamp,
     /// What a program set the times to after these writes.
     pub(crate) times: Option<Times>,
+    pub(crate) strip: Strip,
     bytes: usize,
     memory: Vec<Permit>,
     /// The extents to commit, once the bytes are stored.
@@ -92,12 +93,14 @@ impl Buffer {
         offset: u64,
         data: Bytes,
         now: Timestamp,
+        strip: Strip,
         memory: Permit,
     ) -> bool {
         self.size = self.size.max(offset + data.len() as u64);
         let batch = self.open.get_or_insert_default();
         batch.bytes += data.len();
         batch.mtime = now;
+        batch.strip = batch.strip.max(strip);
         batch.memory.push(memory);
         batch.runs.lay(Extent { offset, data: Data::Inline(data) });
         batch.memory.len() == 1

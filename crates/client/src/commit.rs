@@ -7,7 +7,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{Data, Extent, INLINE_MAX, Times, Timestamp},
+    fs::{Data, Extent, INLINE_MAX, Strip, Times, Timestamp},
     shard::{Answer, Change},
     token::{Token, WriteToken},
 };
@@ -33,6 +33,7 @@ struct Ready {
     extents: Vec<Extent>,
     mtime: Timestamp,
     times: Option<Times>,
+    strip: Strip,
     /// Nothing follows them, and the token is to go back.
     release: bool,
 }
@@ -203,15 +204,22 @@ impl Client {
         file: &Rc<File>,
         session: SessionId,
         token: WriteToken,
-        Ready { batches, extents, mtime, times, release }: Ready,
+        Ready { batches, extents, mtime, times, strip, release }: Ready,
     ) -> Result<()> {
         let ino = file.ino;
         if batches == 0 {
             let released = self.release_token(session, token).map(Ok::<_, Errno>);
             self.in_line(file, released).await?;
         } else {
-            let write =
-                Change::Write { ino, extents, mtime, times, token: Some(token.number), release };
+            let write = Change::Write {
+                ino,
+                extents,
+                mtime,
+                times,
+                token: Some(token.number),
+                release,
+                strip,
+            };
             let submitted = self.submit_in_turn(session, ino, vec![Token::Inode(ino)], write);
             let answer = self.in_line(file, submitted).await?;
             if answer.outcome == Err(Errno::AGAIN) {
@@ -291,6 +299,7 @@ fn ready(file: &File) -> Option<Result<Ready>> {
             Some(Ok(extents)) if ready.extents.len() < EXTENTS_MAX && ready.times.is_none() => {
                 ready.extents.extend_from_slice(extents);
                 (ready.mtime, ready.times) = (batch.mtime, batch.times);
+                ready.strip = ready.strip.max(batch.strip);
                 ready.batches += 1;
             }
             Some(Err(cause)) if ready.batches == 0 => return Some(Err(*cause)),

@@ -9,7 +9,7 @@ use std::{
 use baton_host::{Gate, Map, Set, Signal, Time};
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::Attr,
+    fs::{Attr, Strip},
     shard::{Answer, Detail, Query},
     timing::KEEP_ALIVE_EVERY,
     token::{Census, Token, WriteToken},
@@ -61,6 +61,8 @@ pub(crate) struct File {
     pub(crate) contended_until: Cell<Time>,
     /// Keeps the token for a system call that may have more pieces to append.
     pub(crate) call: RefCell<Option<Hold>>,
+    /// See [`Client::strip_with_writes`].
+    pub(crate) strip: Cell<Strip>,
     pub(crate) locks: RefCell<HeldLocks>,
     /// How many closed descriptors have yet to drop their locks.
     pub(crate) releasing: Cell<usize>,
@@ -256,6 +258,7 @@ impl Client {
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             call: RefCell::default(),
+            strip: Cell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
             late_unlocks: Cell::default(),

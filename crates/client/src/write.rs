@@ -5,7 +5,7 @@ use std::{ops::Range, rc::Rc, time::Duration};
 use baton_host::Permit;
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, INLINE_MAX, Times},
+    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, INLINE_MAX, Strip, Times},
     shard::{Answer, Change, Detail},
 };
 use bytes::Bytes;
@@ -42,6 +42,11 @@ impl Client {
         self.write_at(handle, Some(offset), data).await.map(drop)
     }
 
+    /// Says what changes to the file's bytes take away from it, until the next such call.
+    pub fn strip_with_writes(&self, handle: Handle, strip: Strip) -> Result<()> {
+        self.handle(handle).map(|open| open.file.strip.set(strip))
+    }
+
     /// Writes at the end of the file, atomically. Gives the offset that the bytes got.
     pub async fn append(&self, handle: Handle, data: Bytes) -> Result<u64> {
         self.write_at(handle, None, data).await
@@ -51,14 +56,26 @@ impl Client {
     pub async fn punch(&self, handle: Handle, from: u64, to: u64) -> Result<()> {
         let open = self.handle(handle)?;
         let ino = open.file.ino;
-        self.change_content(ino, Some(&open), Change::Punch { ino, from, to }).await.map(drop)
+        self.change_content(
+            ino,
+            Some(&open),
+            Change::Punch { ino, from, to, strip: open.file.strip.get() },
+        )
+        .await
+        .map(drop)
     }
 
     /// Grows the file to `size` if it is smaller.
     pub async fn grow(&self, handle: Handle, size: u64) -> Result<()> {
         let open = self.handle(handle)?;
         let ino = open.file.ino;
-        self.change_content(ino, Some(&open), Change::Grow { ino, size }).await.map(drop)
+        self.change_content(
+            ino,
+            Some(&open),
+            Change::Grow { ino, size, strip: open.file.strip.get() },
+        )
+        .await
+        .map(drop)
     }
 
     /// Makes a change at the leader, in order with this mount's writes to the file.
@@ -221,7 +238,7 @@ impl Client {
         let buffer = slot.as_mut().ok_or(Errno::IO)?;
         let offset = offset.unwrap_or(buffer.size);
         end_of(offset, &data)?;
-        if buffer.write(offset, data, self.0.host.wall_clock(), memory) {
+        if buffer.write(offset, data, self.0.host.wall_clock(), file.strip.get(), memory) {
             self.seal_later(file, buffer.token, buffer.sealed_count());
         }
         let is_full = !buffer.has_room(1);
@@ -239,18 +256,25 @@ impl Client {
         offset: Option<u64>,
         data: Bytes,
     ) -> Result<u64> {
-        let (file, ino) = (&open.file, open.file.ino);
+        let (file, ino, strip) = (&open.file, open.file.ino, open.file.strip.get());
         let mut runs = Runs::default();
         runs.lay(Extent { offset: offset.unwrap_or(0), data: Data::Inline(data) });
         let mut extents = self.store(session, ino, &runs).await?;
         if let Some(offset) = offset {
             let mtime = self.0.host.wall_clock();
-            let write =
-                Change::Write { ino, extents, mtime, times: None, token: None, release: false };
+            let write = Change::Write {
+                ino,
+                extents,
+                mtime,
+                times: None,
+                token: None,
+                release: false,
+                strip,
+            };
             return self.change_drained(session, file, write).await.map(|_| offset);
         }
         open.appends.update(|appends| appends.saturating_add(1));
-        let append = Change::Append { ino, data: extents.pop().ok_or(Errno::INVAL)?.data };
+        let append = Change::Append { ino, data: extents.pop().ok_or(Errno::INVAL)?.data, strip };
         let answer = self.change_drained(session, file, append).await?;
         let Ok(Detail::Appended { offset, compact }) = answer.outcome else {
             return Err(unexpected(&answer));

@@ -213,11 +213,31 @@ pub struct SetAttr {
     pub owner: Option<u32>,
 }
 
+/// What a change to a file's bytes takes away from it. The shard does it, since only it knows what
+/// the file has at that moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Strip {
+    /// As on a local file system, when the bytes come from a mapping.
+    #[default]
+    Nothing,
+    Capabilities,
+    /// Also what [`SetAttr::drop_privileges`] clears, because the writer is not privileged.
+    Privileges,
+}
+
+/// The extended attribute that holds a file's capabilities.
+pub const CAPABILITIES: &[u8] = b"security.capability";
+
 /// New times of access and of modification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Times(pub Option<SetTime>, pub SetTime);
 
 impl SetAttr {
+    /// Whether it sets set-user-id or set-group-id.
+    pub fn gives_privileges(&self) -> bool {
+        self.mode.is_some_and(|mode| mode & 0o6000 != 0)
+    }
+
     /// Its times, if it sets the mtime and nothing but times, and cannot be refused for them.
     pub fn as_times(&self) -> Option<Times> {
         let times = Times(self.atime, self.mtime?);

@@ -14,7 +14,7 @@ use crate::{
     ChunkId, Errno, Ino, NodeId, SessionId, ShardId, call, cast,
     fs::{
         Attr, Caller, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode, SetAttr,
-        Times, Timestamp, XattrMode,
+        Strip, Times, Timestamp, XattrMode,
     },
     token::{Stamp, Token, WriteToken},
 };
@@ -129,9 +129,10 @@ pub enum Change {
         cached: [Option<Ino>; 2],
         caller: Caller,
     },
-    /// Setting the size or mtime recalls another session's write token.
+    /// Setting the size, the mtime or a set-id bit recalls another session's write token.
     SetAttr { ino: Ino, set: SetAttr },
-    /// No `value` removes the attribute. `owner` is as in [`SetAttr`].
+    /// No `value` removes the attribute. `owner` is as in [`SetAttr`]. Giving capabilities recalls
+    /// another session's write token.
     SetXattr { ino: Ino, name: Bytes, value: Option<Bytes>, mode: XattrMode, owner: Option<u32> },
     /// Gives [`Detail::Acquired`], after recalling all other sessions' tokens for the file.
     Acquire { ino: Ino },
@@ -151,13 +152,14 @@ pub enum Change {
         times: Option<Times>,
         token: Option<u64>,
         release: bool,
+        strip: Strip,
     },
     /// Writes at the end of the file, after recalling any other holder. Gives [`Detail::Appended`].
-    Append { ino: Ino, data: Data },
+    Append { ino: Ino, data: Data, strip: Strip },
     /// Makes `from..to` a hole, keeping the size. Recalls like a write.
-    Punch { ino: Ino, from: u64, to: u64 },
+    Punch { ino: Ino, from: u64, to: u64, strip: Strip },
     /// Grows the file to `size` if it is smaller. Recalls like a write.
-    Grow { ino: Ino, size: u64 },
+    Grow { ino: Ino, size: u64, strip: Strip },
     /// Stores the same bytes in fewer extents. `EAGAIN` if anything but an append has happened
     /// since `content_version`. No version changes and nothing is recalled.
     Compact { ino: Ino, content_version: u64, extent: Extent },

@@ -61,3 +61,33 @@ assert (error, os.stat(path).st_mode) == (0, 0o100755)
 "#,
     );
 }
+
+#[test]
+fn a_write_takes_away_privileges_that_another_node_gave_and_no_later_ones() {
+    python(
+        r#"
+import fcntl
+NAME, SETUID = "security.capability", struct.pack("<5I", 0x02000001, 1 << 7, 0, 0, 0)
+def give(it): os.chmod(it, 0o6777); os.setxattr(it, NAME, SETUID)
+def has(it): return (os.stat(it).st_mode & 0o6000, NAME in os.listxattr(it))
+def write(fd): os.pwrite(fd, b"program", 0)
+def saved(fd): os.setxattr(fd, "user.note", b"x"); write(fd); os.fsync(fd)
+def appending(fd): saved(fd); fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)
+def locked(fd): saved(fd); fcntl.lockf(fd, fcntl.LOCK_EX)
+def read_and_give(it): open(it).read(); give(it)
+changes = [
+    (saved, write), (write, write), (appending, write), (locked, write),
+    (saved, lambda fd: os.ftruncate(fd, 1)), (saved, lambda fd: os.posix_fallocate(fd, 0, 99)),
+]
+for index, (prepare, call) in enumerate(changes):
+    error, path = trial(read_and_give, call, prepare)
+    assert (error, has(path), has(path.replace("mnt/1", "mnt/0"))) == (0, (0, False), (0, False)), (index, error, has(path))
+
+# The write is still buffered when they are given, by another node or by the writer's own.
+assert has(trial(give, lambda fd: None, write)[1]) == (0o6000, True)
+assert has(trial(lambda it: None, lambda fd: (write(fd), os.chmod(fd, 0o4755)))[1]) == (0o4000, False)
+fd = os.open("mnt/0/installed", os.O_CREAT | os.O_WRONLY); write(fd); os.setxattr(fd, NAME, SETUID); os.close(fd)
+assert has("mnt/1/installed") == (0, True)
+"#,
+    );
+}

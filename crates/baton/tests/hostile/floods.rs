@@ -82,8 +82,15 @@ fn huge_requests(header: Header) -> Vec<(Role, Packet)> {
         let tokens = vec![(Token::Inode(Ino::ROOT), Default::default()); len / 4];
         let extents = vec![Extent { offset: 0, data: Data::Inline("x".into()) }; len / 4];
         let (ino, mtime) = (Ino::ROOT, Default::default());
-        let change =
-            Change::Write { ino, extents, mtime, times: None, token: None, release: false };
+        let change = Change::Write {
+            ino,
+            extents,
+            mtime,
+            times: None,
+            token: None,
+            release: false,
+            strip: Default::default(),
+        };
         [
             packet(&NeedTrio { avoid: vec![NodeId(99); len], have: 0 }),
             packet(&Ask { header, confirm: false, query: Query::Return { tokens } }),

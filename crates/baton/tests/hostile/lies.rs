@@ -149,7 +149,9 @@ fn a_chunk_cannot_be_given_a_second_length_or_trio() {
         let mut outcomes = Vec::new();
         let part = |chunk| Data::Chunk { chunk, skip: 15_000, len: 1_000 };
         for data in [longer, part(elsewhere), part(chunk)] {
-            outcomes.push(liar.submit(ino, Change::Append { ino, data }).await);
+            outcomes.push(
+                liar.submit(ino, Change::Append { ino, data, strip: Default::default() }).await,
+            );
         }
         outcomes
     });
@@ -175,7 +177,12 @@ fn a_chunk_that_comes_back_with_another_length_harms_no_reader() {
             let _ = liar.rpc.call_with(member.node, &put, image.clone(), ATTEMPT).await;
         }
         for (len, skip) in [(20_000, 0), (30_000, 25_000)] {
-            liar.submit(ino, Change::Punch { ino, from: 0, to: 1 << 20 }).await.unwrap();
+            liar.submit(
+                ino,
+                Change::Punch { ino, from: 0, to: 1 << 20, strip: Default::default() },
+            )
+            .await
+            .unwrap();
             let data = Data::Chunk { chunk: ChunkRef { len, ..chunk }, skip, len: 1_000 };
             let _may_be_condemned =
                 liar.submit(ino, write(ino, vec![Extent { offset: 0, data }])).await;
@@ -196,7 +203,7 @@ fn a_chunk_that_comes_back_with_another_length_harms_no_reader() {
 
 fn write(ino: Ino, extents: Vec<Extent>) -> Change {
     let (mtime, times, token, release) = Default::default();
-    Change::Write { ino, extents, mtime, times, token, release }
+    Change::Write { ino, extents, mtime, times, token, release, strip: Default::default() }
 }
 
 /// Noise hardly ever names a chunk, so this starts from real ones and changes a number or two.

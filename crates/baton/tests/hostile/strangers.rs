@@ -16,7 +16,7 @@ fn a_session_that_the_council_never_gave_out_gets_nothing() {
     let (family, mode) = (LockFamily::Flock, LockMode::Exclusive);
     let lock = Lock { family, owner: 1, pid: 1, mode, start: 0, end: i64::MAX as u64 };
     let lock = Change::Lock { ino, lock, wait: false, handoff: Default::default() };
-    let append = Change::Append { ino, data: Data::Inline("!".into()) };
+    let append = Change::Append { ino, data: Data::Inline("!".into()), strip: Default::default() };
     Liar::run(&victim, async |liar| {
         for incarnation in [liar.session.incarnation + 1, u32::MAX] {
             let session = SessionId { incarnation, ..liar.session };

@@ -8,7 +8,7 @@ use std::{rc::Rc, time::Duration};
 use baton_client::{Access, Handle, Stake};
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, SetAttr, XattrMode},
+    fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,6 @@ const READ_TRIES: usize = 64;
 const COPIED_APART: usize = 256 * 1024;
 /// The kernel's mark on the open that `execve` makes.
 const FOR_EXEC: i32 = 0x20;
-const CAPABILITIES: &[u8] = b"security.capability";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct OpenFlags {
@@ -251,6 +250,7 @@ impl Filesystem {
         let written = abi::SizeOut { size: args.size, padding: 0 };
         if args.io_flags & flag::WRITE_CACHE != 0 {
             // Dirty pages of a mapping. A purge may be waiting for this.
+            self.client.strip_with_writes(handle, Strip::Nothing)?;
             self.client.write(handle, args.offset, data).await?;
             self.caches.raise_stake(ino, Stake::Writes);
             return self.answer(request, &written);
@@ -283,6 +283,8 @@ impl Filesystem {
     }
 
     /// Writing takes away a file's capabilities and, unless the writer is privileged, its set-id bits.
+    /// Those that we know of go at once, so that this node's programs see it. Another node may have
+    /// given more, and those go in the commit of the write.
     async fn drop_privileges(
         &self,
         request: &Request,
@@ -316,6 +318,8 @@ impl Filesystem {
             }
             self.files.borrow_mut().insert(handle, OpenFile { has_written: true, ..file });
         }
+        let strip = if unprivileged { Strip::Privileges } else { Strip::Capabilities };
+        self.client.strip_with_writes(Handle(handle), strip)?;
         Ok(file)
     }
 

@@ -2,7 +2,7 @@
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{Kind, SetAttr, SetTime, Timestamp, XattrMode},
+    fs::{CAPABILITIES, Kind, SetAttr, SetTime, Strip, Timestamp, XattrMode},
     shard::Detail,
     token::Token,
 };
@@ -31,11 +31,13 @@ pub fn set_attr(
     set: &SetAttr,
 ) -> Result<Detail, Halt> {
     check_owner(draft, ino, set.owner)?;
-    if set.size.is_some() || set.mtime.is_some() {
+    // A write that was buffered before the privileges were given must not take them away.
+    if set.size.is_some() || set.mtime.is_some() || set.gives_privileges() {
         draft.exclude_writers(ino, session)?;
     }
     if let Some(size) = set.size {
         content::truncate(draft, session, ino, size)?;
+        strip(draft, ino, Strip::Capabilities)?;
     }
     if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() || set.drop_set_group {
         change_access(draft, ino)?;
@@ -49,7 +51,7 @@ pub fn set_attr(
     attr.mtime = choose_time(set.mtime, attr.mtime, now)?;
     attr.mode = set.mode.unwrap_or(attr.mode) & PERMISSION_BITS;
     if set.drop_privileges && attr.kind != Kind::Dir {
-        attr.mode &= if attr.mode & GROUP_EXECUTE == 0 { !SET_UID } else { !(SET_UID | SET_GID) };
+        attr.mode = without_privileges(attr.mode);
     }
     if set.drop_set_group {
         attr.mode &= !SET_GID;
@@ -60,6 +62,28 @@ pub fn set_attr(
         draft.put(Space::Xattrs.of(ino), &xattrs);
     }
     Ok(Detail::Done)
+}
+
+/// Call it after the change to the bytes, which must be the first to modify the inode.
+pub fn strip(draft: &mut Draft, ino: Ino, strip: Strip) -> Result<(), Halt> {
+    if strip == Strip::Nothing {
+        return Ok(());
+    }
+    let records = draft.records;
+    let inode = draft.load(ino)?;
+    let (mode, mut xattrs) = (inode.attr.mode, records.xattrs(inode));
+    if strip == Strip::Privileges && mode != without_privileges(mode) {
+        draft.modify(ino)?.attr.mode = without_privileges(mode);
+    }
+    if let Some(place) = xattrs.iter().position(|(name, _)| name == CAPABILITIES) {
+        xattrs.remove(place);
+        store_xattrs(draft, ino, &xattrs)?;
+    }
+    Ok(())
+}
+
+fn without_privileges(mode: u16) -> u16 {
+    mode & if mode & GROUP_EXECUTE == 0 { !SET_UID } else { !(SET_UID | SET_GID) }
 }
 
 /// The sender's kernel has checked too, but perhaps against an earlier owner.
@@ -86,6 +110,7 @@ fn choose_time(set: Option<SetTime>, old: Timestamp, now: Timestamp) -> Result<T
 
 pub fn set_xattr(
     draft: &mut Draft,
+    session: SessionId,
     ino: Ino,
     name: &Bytes,
     value: Option<&Bytes>,
@@ -99,6 +124,9 @@ pub fn set_xattr(
     }
     let records = draft.records;
     let mut xattrs = records.xattrs(draft.inode(ino)?);
+    if name == CAPABILITIES && value.is_some() {
+        draft.exclude_writers(ino, session)?;
+    }
     change_access(draft, ino)?;
     let attr = &mut draft.modify(ino)?.attr;
     let exists = xattrs.iter().any(|(other, _)| other == name);
@@ -113,12 +141,17 @@ pub fn set_xattr(
     if !fits(&xattrs) {
         return Err(Errno::NOSPC.into());
     }
-    attr.has_xattrs = !xattrs.is_empty();
-    match attr.has_xattrs {
-        true => draft.put(Space::Xattrs.of(ino), &xattrs),
-        false => draft.delete(Space::Xattrs.of(ino)),
-    }
+    store_xattrs(draft, ino, &xattrs)?;
     Ok(Detail::Done)
+}
+
+fn store_xattrs(draft: &mut Draft, ino: Ino, xattrs: &Xattrs) -> Result<(), Errno> {
+    draft.modify(ino)?.attr.has_xattrs = !xattrs.is_empty();
+    match xattrs.is_empty() {
+        true => draft.delete(Space::Xattrs.of(ino)),
+        false => draft.put(Space::Xattrs.of(ino), xattrs),
+    }
+    Ok(())
 }
 
 fn fits(xattrs: &Xattrs) -> bool {

@@ -160,22 +160,32 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
         Change::SetAttr { ino, set } => attributes::set_attr(draft, session, *ino, set),
         Change::SetXattr { ino, name, value, mode, owner } => {
             attributes::check_owner(draft, *ino, *owner)?;
-            attributes::set_xattr(draft, *ino, name, value.as_ref(), *mode)
+            attributes::set_xattr(draft, session, *ino, name, value.as_ref(), *mode)
         }
         Change::Acquire { ino } | Change::Demand { ino } => content::acquire(draft, session, *ino),
         Change::Release { tokens } => {
             tokens.iter().for_each(|token| content::release(draft, session, *token));
             Ok(Detail::Done)
         }
-        Change::Write { ino, extents, mtime, times, token, release } => {
+        Change::Write { ino, extents, mtime, times, token, release, strip } => {
             content::write(draft, session, *ino, extents, *mtime, *token, *release)?;
+            attributes::strip(draft, *ino, *strip)?;
             times.map_or(Ok(Detail::Done), |times| {
                 attributes::set_attr(draft, session, *ino, &times.into())
             })
         }
-        Change::Append { ino, data } => content::append(draft, session, *ino, data),
-        Change::Punch { ino, from, to } => content::punch(draft, session, *ino, *from, *to),
-        Change::Grow { ino, size } => content::grow(draft, session, *ino, *size),
+        Change::Append { ino, data, strip } => {
+            let detail = content::append(draft, session, *ino, data)?;
+            attributes::strip(draft, *ino, *strip).map(|()| detail)
+        }
+        Change::Punch { ino, from, to, strip } => {
+            let detail = content::punch(draft, session, *ino, *from, *to)?;
+            attributes::strip(draft, *ino, *strip).map(|()| detail)
+        }
+        Change::Grow { ino, size, strip } => {
+            let detail = content::grow(draft, session, *ino, *size)?;
+            attributes::strip(draft, *ino, *strip).map(|()| detail)
+        }
         Change::Compact { ino, content_version, extent } => {
             content::compact(draft, session, *ino, *content_version, extent)
         }

@@ -175,14 +175,17 @@ fn model(file: &mut Vec<Option<u8>>, chunks: &mut Vec<ChunkId>, ino: Ino, edit: 
                 times: None,
                 token: None,
                 release: false,
+                strip: Default::default(),
             }
         }
-        Edit::Append(len, inline) => {
-            Change::Append { ino, data: write(file, file.len() as u64, len, inline).data }
-        }
+        Edit::Append(len, inline) => Change::Append {
+            ino,
+            data: write(file, file.len() as u64, len, inline).data,
+            strip: Default::default(),
+        },
         Edit::Punch(from, to) => {
             file.iter_mut().take(to as usize).skip(from as usize).for_each(|byte| *byte = None);
-            Change::Punch { ino, from, to }
+            Change::Punch { ino, from, to, strip: Default::default() }
         }
         Edit::Truncate(size) => {
             file.resize(size as usize, None);
@@ -315,7 +318,8 @@ fn a_default_acl_replaces_the_umask_and_its_mask_follows_chmod() {
 fn one_appender_is_asked_to_compact_and_a_rewrite_voids_that() {
     let mut shard = Shard::new();
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
-    let append = Change::Append { ino, data: Data::Inline(vec![1; 1024].into()) };
+    let append =
+        Change::Append { ino, data: Data::Inline(vec![1; 1024].into()), strip: Default::default() };
     let asked: Vec<_> = (0..300)
         .filter_map(|_| match shard.change(append.clone()) {
             Ok(Detail::Appended { compact, .. }) => compact,
@@ -333,7 +337,7 @@ fn one_appender_is_asked_to_compact_and_a_rewrite_voids_that() {
     shard.change(append).unwrap();
     shard.change(compact(1)).unwrap();
     assert_eq!(shard.inode(ino).inline, 45 * 1024);
-    shard.change(Change::Punch { ino, from: 0, to: 1 }).unwrap();
+    shard.change(Change::Punch { ino, from: 0, to: 1, strip: Default::default() }).unwrap();
     assert_eq!(shard.change(compact(2)), Err(Errno::AGAIN));
 }
 

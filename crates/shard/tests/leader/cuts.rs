@@ -19,7 +19,15 @@ async fn riddled(mount: &Mount) -> Ino {
     let ino = mount.make(ROOT, "riddled", Kind::File).await.unwrap();
     let extents = (0..EXTENTS).map(|n| Extent { offset: 2 * n, data: Data::Inline("x".into()) });
     let (extents, mtime) = (extents.collect(), Default::default());
-    let write = Change::Write { ino, extents, mtime, times: None, token: None, release: false };
+    let write = Change::Write {
+        ino,
+        extents,
+        mtime,
+        times: None,
+        token: None,
+        release: false,
+        strip: Default::default(),
+    };
     mount.submit(ino, write).await.unwrap();
     ino
 }
@@ -53,7 +61,10 @@ fn no_old_byte_comes_back_when_the_leader_dies_during_a_truncation() {
         farm.sleep(ms(20)).await;
         assert!(!truncation.is_done());
         farm.power_cut(other.leader(ino.shard()));
-        other.submit(ino, Change::Grow { ino, size: 2 * EXTENTS }).await.unwrap();
+        other
+            .submit(ino, Change::Grow { ino, size: 2 * EXTENTS, strip: Default::default() })
+            .await
+            .unwrap();
         let answer = other.ask(ino, Query::Read { ino, offset: 0, len: u64::MAX }).await;
         let view = &answer.facts.views[0];
         assert_eq!((view.attr.size, view.attr.allocated), (2 * EXTENTS, 0));

@@ -340,7 +340,11 @@ impl Mount {
     }
 
     pub async fn append(&self, ino: Ino, text: &'static str) -> Result<Detail, Errno> {
-        self.submit(ino, Change::Append { ino, data: Data::Inline(text.into()) }).await
+        self.submit(
+            ino,
+            Change::Append { ino, data: Data::Inline(text.into()), strip: Default::default() },
+        )
+        .await
     }
 }
 
@@ -357,7 +361,15 @@ pub fn create(dir: Ino, label: &str, kind: Kind, write: bool) -> Change {
 pub fn buffered_write(token: WriteToken, text: &'static str, release: bool) -> Change {
     let extents = vec![Extent { offset: 0, data: Data::Inline(text.into()) }];
     let (ino, mtime) = (token.ino, Default::default());
-    Change::Write { ino, extents, mtime, times: None, token: Some(token.number), release }
+    Change::Write {
+        ino,
+        extents,
+        mtime,
+        times: None,
+        token: Some(token.number),
+        release,
+        strip: Default::default(),
+    }
 }
 
 pub fn attr_in(detail: &Detail) -> Attr {

@@ -20,7 +20,10 @@ fn chunk(mount: &Mount, ino: Ino, seq: u64) -> ChunkRef {
 
 async fn append_chunk(mount: &Mount, chunk: ChunkRef) -> Result<(), Errno> {
     let ino = chunk.id.ino;
-    mount.submit(ino, Change::Append { ino, data: Data::whole(chunk) }).await.map(drop)
+    mount
+        .submit(ino, Change::Append { ino, data: Data::whole(chunk), strip: Default::default() })
+        .await
+        .map(drop)
 }
 
 /// Stands in for one of the chunk's stores.
@@ -40,8 +43,10 @@ fn a_retry_gets_the_first_outcome_even_from_another_leader() {
     script(async |farm| {
         let (mount, shard) = (farm.mount().await, ROOT.shard());
         let ino = mount.make(ROOT, "log", Kind::File).await.unwrap();
-        let (seq, change) =
-            (mount.draw(shard), Change::Append { ino, data: Data::Inline("x".into()) });
+        let (seq, change) = (
+            mount.draw(shard),
+            Change::Append { ino, data: Data::Inline("x".into()), strip: Default::default() },
+        );
         let submit = Submit { header: mount.header(shard), seq, change };
         let first = mount.call(shard, &submit).await.unwrap();
         farm.kill(mount.leader(shard));
@@ -161,7 +166,10 @@ fn a_chunk_goes_only_when_its_last_extent_does() {
         let chunk = chunk(&mount, ino, 1);
         let (_store, deleted) = store_of(&farm, &mount, chunk);
         append_chunk(&mount, chunk).await.unwrap();
-        mount.submit(ino, Change::Punch { ino, from: 10, to: 20 }).await.unwrap();
+        mount
+            .submit(ino, Change::Punch { ino, from: 10, to: 20, strip: Default::default() })
+            .await
+            .unwrap();
         for (size, gone) in [(15, vec![]), (0, vec![chunk.id])] {
             let set = SetAttr { size: Some(size), ..SetAttr::default() };
             mount.submit(ino, Change::SetAttr { ino, set }).await.unwrap();

@@ -29,9 +29,10 @@ fn fuzz_changes() {
             times: None,
             token: None,
             release: false,
+            strip: Default::default(),
         },
-        Change::Append { ino, data: Data::Inline("def".into()) },
-        Change::Punch { ino, from: 4, to: 7 },
+        Change::Append { ino, data: Data::Inline("def".into()), strip: Default::default() },
+        Change::Punch { ino, from: 4, to: 7, strip: Default::default() },
         Change::Link { dir, name: name("l"), ino },
         Change::Rename {
             dir,
