@@ -55,5 +55,4 @@ differs stops, says that acknowledged changes may be lost, and leaves its disk a
 **Measured**, in the simulator, with a [new mix of faults](simulator.md) in which disks go back by as little as a millisecond:
 29 of 978 seeds failed before the change, and none of 139,091 after it, once two bugs in the change itself had been found.
 
-Chunks need no such care. A store that lacks one says so, the reader goes to another, and 45 s after each start a store compares
-its lists with the other members'.
+We thought that chunks needed no such care, and [were wrong](bug-c1-repair-deletes-good-copies.md).

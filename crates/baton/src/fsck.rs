@@ -17,7 +17,7 @@ const UNCHECKED: u8 = 2;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Exit status: 0 if all is well, 1 if anything is wrong or was just mended, 2 if the check could not
-be made.
+be made, or if --lost cannot tell about some files because their nodes do not answer.
 
 Examples:
   baton fsck --quick
@@ -56,6 +56,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             if let Problem::LostData { path, .. } = problem {
                 println!("{path}");
             }
+        }
+        let is_unknown = |problem: &&Problem| matches!(problem, Problem::UnreachableData { .. });
+        if let count @ 1.. = report.problems.iter().filter(is_unknown).count() {
+            eprintln!(
+                "baton: {count} more files cannot be read, but may be whole on nodes that do not \
+                 answer. Start those, or if they are gone for good, run `baton write-off`."
+            );
+            return Ok(ExitCode::from(UNCHECKED));
         }
     } else {
         print(&report);

@@ -136,7 +136,9 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool) -> Result<()> {
         if row.info.standing != Standing::Draining {
             bail!("the drain was cancelled");
         }
-        if row.holds_nothing() {
+        // A store drops each copy only once the trio's new members have verified theirs.
+        let is_empty = !row.info.stores || row.info.silent || (row.has_reported && row.stored == 0);
+        if row.holds_nothing() && is_empty {
             break;
         }
         let left = (row.trios + row.shard_replicas + usize::from(row.on_council)) as u64;
@@ -144,7 +146,10 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool) -> Result<()> {
         bar.set_length(total);
         bar.set_position(total - left);
         let (trios, replicas, rate) = (row.trios, row.shard_replicas, HumanBytes(status.copy_rate));
-        bar.set_message(format!("{trios} trios and {replicas} shard replicas left, {rate}/s"));
+        bar.set_message(match row.holds_nothing() {
+            true => format!("{} left for the others to verify", HumanBytes(row.stored)),
+            false => format!("{trios} trios and {replicas} shard replicas left, {rate}/s"),
+        });
         admin.rpc.host().sleep(POLL).await;
     }
     drop(bar);
@@ -200,9 +205,11 @@ async fn write_off(admin: &Admin, confirmed: bool) -> Result<()> {
         admin.ask(&WriteOff { trios }).await?;
         let left = admin.ask(&GetStatus).await?.stranded_trios.len();
         ensure!(left == 0, "{left} trios are left, for want of working nodes with room");
-        println!("Gave up on {count} trios. `baton fsck` lists the files that have lost data.");
+        println!(
+            "Gave up on {count} trios. `baton fsck --lost` lists the files that have lost data."
+        );
     } else {
-        bail!("{count} trios have no copy left; --yes gives up on their data for good");
+        bail!("{count} trios have no whole copy left; --yes gives up on their data for good");
     }
     Ok(())
 }

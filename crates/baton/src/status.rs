@@ -12,12 +12,15 @@ use baton_wire::{
 use indicatif::{HumanBytes, HumanDuration};
 use serde_json::json;
 
-use crate::admin::Target;
+use crate::admin::{Admin, Target};
 
 /// In a larger cluster, only the nodes that need attention are listed unless all are asked for.
 const NODES_LISTED: usize = 24;
 /// How many nodes one sentence names.
 const NODES_NAMED: usize = 8;
+/// Stores that have just started, or have a new council leader to tell, get this long to vouch.
+const VOUCH_PATIENCE: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -40,7 +43,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let answer = args.target.run(async |admin| {
-        Ok(match admin.ask(&GetStatus).await {
+        Ok(match survey(&admin).await {
             Ok(status) => Ok(status),
             Err(_) => Err(no_quorum::diagnose(&admin).await),
         })
@@ -64,6 +67,25 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }))
 }
 
+/// The council's status, with any claim of safety confirmed by the stores themselves.
+async fn survey(admin: &Admin) -> Result<Status> {
+    let (host, mut deadline) = (admin.rpc.host(), None);
+    loop {
+        let mut status = admin.ask(&GetStatus).await?;
+        let deadline = *deadline.get_or_insert(host.now() + VOUCH_PATIENCE);
+        status.nodes.iter().for_each(|row| host.introduce(row.node, &row.info.endpoint));
+        baton_council::confirm_safety(&admin.rpc, &mut status).await;
+        let may_pass = matches!(status.safety, Safety::Degraded | Safety::AtRisk)
+            && status.steady
+            && status.nodes.iter().any(is_in_doubt)
+            && status.nodes.iter().all(|row| !row.info.silent || row.holds_nothing());
+        if !may_pass || host.now() >= deadline {
+            return Ok(status);
+        }
+        host.sleep(POLL).await;
+    }
+}
+
 /// A word for programs, and a sentence for people.
 pub fn verdict(safety: Safety) -> (&'static str, &'static str) {
     match safety {
@@ -75,10 +97,9 @@ pub fn verdict(safety: Safety) -> (&'static str, &'static str) {
         Safety::Unavailable => {
             ("unavailable", "Some data is UNAVAILABLE until silent nodes return. Do not wipe them.")
         }
-        Safety::Lost => (
-            "lost",
-            "Some data may be LOST: every disk that held it is missing or was rolled back.",
-        ),
+        Safety::Lost => {
+            ("lost", "Some data may be LOST: every disk that held it is missing, old or damaged.")
+        }
     }
 }
 
@@ -142,7 +163,7 @@ fn print_nodes(status: &Status, nodes: &[&NodeStatus]) {
 }
 
 fn needs_attention(node: &NodeStatus) -> bool {
-    node.info.stores && (!node.info.is_serving() || node.info.full)
+    node.info.stores && (!node.info.is_serving() || node.info.full || is_in_doubt(node))
 }
 
 fn state(node: &NodeStatus) -> String {
@@ -156,6 +177,7 @@ fn state(node: &NodeStatus) -> String {
         node.info.silent.then(|| format!("silent {:#}", HumanDuration(node.silent_for))),
         (node.info.disk != DiskState::Present).then(|| "disk missing".into()),
         node.is_sick.then(|| "disk stalled".into()),
+        is_in_doubt(node).then(|| "in doubt".into()),
         node.info.full.then(|| "full".into()),
     ];
     let words: Vec<String> = words.into_iter().flatten().collect();
@@ -185,6 +207,12 @@ fn advice(status: &Status) -> Vec<String> {
              `baton write-off`."
                 .into()
         }),
+        (status.stranded_trios.is_empty() && !status.lost_trios.is_empty())
+            .then(|| "`baton fsck --lost` lists the damaged files. Restore or delete them.".into()),
+        about(
+            is_in_doubt,
+            "some copies do not count yet: the store is comparing or mending them, or does not answer.",
+        ),
         about(
             |node| node.is_sick,
             "counted as silent, because the disk hangs or is full, or descriptors or memory have \
@@ -219,6 +247,10 @@ fn advice(status: &Status) -> Vec<String> {
         (!status.steady).then(|| copying(status)),
     ];
     lines.into_iter().flatten().collect()
+}
+
+fn is_in_doubt(node: &NodeStatus) -> bool {
+    !node.info.silent && node.trios_in_doubt > 0
 }
 
 fn is_missing(node: &NodeStatus) -> bool {
@@ -267,6 +299,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "shard_replicas": node.shard_replicas,
             "shards_led": node.shards_led,
             "trios": node.trios,
+            "trios_in_doubt": node.trios_in_doubt,
             "capacity_bytes": node.info.capacity,
             "stored_bytes": node.stored,
             "free_bytes": node.free,

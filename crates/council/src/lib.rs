@@ -9,6 +9,7 @@
 //! other roles supplied with the map, and runs the council's replica if the node has a seat.
 
 mod agent;
+mod confirm;
 mod founding;
 #[cfg(test)]
 mod fuzz;
@@ -28,6 +29,7 @@ pub use agent::{
 };
 use baton_rpc::Seed;
 use baton_wire::NodeId;
+pub use confirm::confirm_safety;
 pub use founding::{Founder, found};
 
 #[derive(Clone, Debug)]

@@ -2,7 +2,7 @@
 
 use baton_wire::{
     Address, NodeId, TrioId, call,
-    council::{Led, Relay},
+    council::{Copies, Led, Relay},
     map::MapUpdate,
 };
 use bytes::Bytes;
@@ -76,6 +76,8 @@ pub struct Report {
     pub is_sick: bool,
     /// The bytes stored for each trio, if this leader may not know them.
     pub trios: Option<Vec<(TrioId, u64)>>,
+    /// `None` unless the node's store has spoken lately.
+    pub copies: Option<Copies>,
 }
 call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
 

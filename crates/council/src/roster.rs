@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use baton_wire::{
     NodeId, TrioId,
-    council::Usage,
-    map::{ClusterMap, Standing},
+    council::{Soundness, Usage},
+    map::{ClusterMap, Standing, TrioInfo},
     timing::LEASE,
 };
 
@@ -151,6 +151,16 @@ impl Roster {
 
     pub fn last_report(&self, node: NodeId) -> Option<&Report> {
         self.agents.get(&node)?.last.as_ref()
+    }
+
+    /// What the node's store last said of a trio that the map gives it.
+    pub fn soundness(&self, node: NodeId, trio: TrioId, info: &TrioInfo) -> Soundness {
+        let Some(copies) = self.last_report(node).and_then(|it| it.copies.as_ref()) else {
+            return Soundness::Doubted;
+        };
+        let is_new = trio.0 >= copies.known && info.epoch == 1;
+        let unlisted = if is_new { Soundness::Vouched } else { Soundness::Doubted };
+        copies.trios.iter().find(|it| it.0 == trio).map_or(unlisted, |it| it.1)
     }
 
     pub fn stamps(&self) -> impl Iterator<Item = (NodeId, Stamp)> {

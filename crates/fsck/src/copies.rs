@@ -30,7 +30,7 @@ const ATTEMPTS: usize = 3;
 /// What the stores say that they have.
 #[derive(Default)]
 pub struct Stock {
-    /// How many of its trio's holders list each chunk of the catalogue.
+    /// How many of its trio's holders list each chunk of the catalogue, and know of no damage to it.
     listed: Vec<u8>,
     garbage_bytes: u64,
     /// With their lengths.
@@ -45,6 +45,8 @@ pub struct Shortfalls(BTreeMap<ChunkId, Tally>);
 #[derive(Clone, Copy, Default)]
 struct Tally {
     good: usize,
+    /// How many holders gave no verdict on their copies.
+    unheard: usize,
     /// Some holder that should have had a good copy did not.
     was_harmed: bool,
 }
@@ -116,7 +118,7 @@ impl Checker<'_> {
         tallies.retain(|id, tally| {
             // The chunk may be deleted under this look too, so only what was seen before counts as harm.
             let before = earlier.0.get(id).copied().unwrap_or_default();
-            *tally = Tally { good: tally.good.max(before.good), ..before };
+            *tally = Tally { good: tally.good.max(before.good), unheard: tally.unheard, ..before };
             tally.good < COPIES || tally.was_harmed
         });
         Shortfalls(tallies)
@@ -143,7 +145,10 @@ impl Checker<'_> {
         let holders_of =
             |chunk: &ChunkRef| map.trios.get(&chunk.trio).into_iter().flat_map(holders);
         for chunk in chunks {
-            tallies.insert(chunk.id, Tally::default());
+            tallies.insert(
+                chunk.id,
+                Tally { unheard: holders_of(&chunk).count(), ..Tally::default() },
+            );
             for (node, _) in holders_of(&chunk).filter(|(node, _)| !is_silent(map, *node)) {
                 shares.entry(node).or_default().push(chunk);
             }
@@ -160,6 +165,7 @@ impl Checker<'_> {
                         .is_some_and(|t| holders(t).any(|h| h == (*node, true)))
                 };
                 let tally = tallies.entry(chunk.id).or_default();
+                tally.unheard -= usize::from(condition != Condition::Unknown);
                 tally.good += usize::from(condition == Condition::Good);
                 let is_bad = matches!(condition, Condition::Damaged | Condition::Absent);
                 tally.was_harmed |= is_bad && owes(map) && owes(&latest);
@@ -203,9 +209,9 @@ impl Checker<'_> {
 
 impl Stock {
     fn note(&mut self, node: NodeId, stored: Stored, catalogue: &Catalogue, leak_after: Duration) {
-        let Stored { chunk, age } = stored;
+        let Stored { chunk, age, is_damaged } = stored;
         if let Some(place) = catalogue.place_of(chunk.id) {
-            self.listed[place] = self.listed[place].saturating_add(1);
+            self.listed[place] = self.listed[place].saturating_add((!is_damaged).into());
             return;
         }
         self.garbage_bytes += u64::from(chunk.len);
@@ -248,19 +254,23 @@ impl Shortfalls {
 
     /// One problem for each file, the worst files first.
     pub fn describe(&self, catalogue: &Catalogue, namespace: &Namespace) -> Vec<Problem> {
-        let mut files: BTreeMap<Ino, (usize, u64)> = BTreeMap::new();
+        // The fewest copies of any chunk, and the bytes that are lost or out of reach.
+        let mut files: BTreeMap<Ino, (usize, u64, u64)> = BTreeMap::new();
         for (id, tally) in &self.0 {
             let Some((chunk, ino)) = catalogue.get(*id) else { continue };
-            let (copies, lost) = files.entry(ino).or_insert((COPIES, 0));
+            let (copies, lost, unreachable) = files.entry(ino).or_insert((COPIES, 0, 0));
             *copies = tally.good.min(*copies);
-            *lost += if tally.good == 0 { u64::from(chunk.len) } else { 0 };
+            if tally.good == 0 {
+                *(if tally.unheard == 0 { lost } else { unreachable }) += u64::from(chunk.len);
+            }
         }
         let mut files: Vec<_> = files.into_iter().collect();
-        files.sort_by_key(|(_, (copies, _))| *copies);
-        let describe = |(ino, (copies, bytes))| {
+        files.sort_by_key(|(_, (copies, lost, _))| (*copies, *lost == 0));
+        let describe = |(ino, (copies, lost, unreachable))| {
             let path = namespace.path(ino);
             match copies {
-                0 => Problem::LostData { path, ino, bytes },
+                0 if lost > 0 => Problem::LostData { path, ino, bytes: lost },
+                0 => Problem::UnreachableData { path, ino, bytes: unreachable },
                 COPIES => Problem::Mended { path, ino },
                 _ => Problem::FewCopies { path, ino, copies },
             }

@@ -32,8 +32,14 @@ impl Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "problem", rename_all = "snake_case")]
 pub enum Problem {
-    /// Reading this file gives an error: some of its chunks have no good copy that can be reached.
+    /// Reading this file gives an error: every holder of some chunk has said that it has no good copy.
     LostData {
+        path: String,
+        ino: Ino,
+        bytes: u64,
+    },
+    /// It gives an error too, but a store that did not answer may have what the others lack.
+    UnreachableData {
         path: String,
         ino: Ino,
         bytes: u64,
@@ -86,7 +92,10 @@ impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::LostData { path, bytes, .. } => {
-                write!(f, "{path}: DATA LOST: no good copy can be reached of {bytes} bytes")
+                write!(f, "{path}: DATA LOST: there is no good copy of {bytes} bytes")
+            }
+            Self::UnreachableData { path, bytes, .. } => {
+                write!(f, "{path}: {bytes} bytes can only be on stores that do not answer")
             }
             Self::FewCopies { path, copies, .. } => {
                 write!(f, "{path}: some of it has only {copies} of 3 good copies")

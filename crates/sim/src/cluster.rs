@@ -230,6 +230,13 @@ impl Cluster {
         self.ask(GetStatus).await
     }
 
+    /// What `baton status` shows.
+    pub async fn confirmed_status(&self) -> Status {
+        let mut status = self.status().await;
+        baton_council::confirm_safety(&self.operator, &mut status).await;
+        status
+    }
+
     /// Waits until all data is back on three nodes and nothing is moving, and then runs `fsck`
     /// until it is clean. The error says what was still wrong when the time ran out.
     pub async fn heal_and_check(&self, limit: Duration) -> Result<baton_fsck::Report, String> {

@@ -95,8 +95,9 @@ impl Store {
         match self.shelf.verify(chunk).await {
             _ if self.shelf.is_buried(chunk) => Custody::Garbage,
             Condition::Good => Custody::Verified,
-            _ => {
-                self.suspect(chunk, Some(former));
+            Condition::Unknown => Custody::Lacking,
+            Condition::Damaged | Condition::Absent => {
+                self.owe(chunk, former);
                 Custody::Lacking
             }
         }

@@ -23,7 +23,7 @@ impl Listing {
     /// With an epoch, the other store is sealed at it first.
     pub fn new(node: NodeId, trio: TrioId, epoch: Option<u64>) -> Self {
         let request = ListChunks { trio, epoch, after: None };
-        Self { node, request, is_over: false, coverage: Coverage::All }
+        Self { node, request, is_over: false, coverage: Coverage::Compared }
     }
 
     pub async fn next_page(&mut self, store: &Store) -> Option<Vec<Stored>> {

@@ -3,9 +3,10 @@
 //! A store answers writes and reads (`serve`) from its `shelf`. Everything else it works out
 //! from the cluster map by itself, so there is no plan to lose in a crash or an election:
 //!
-//! - where the map calls it incomplete, or its disk has lost files, it copies what it lacks (`rebuild`);
+//! - where the map calls it incomplete, and at each start, it copies what it lacks (`rebuild`);
 //! - it re-reads its chunks and compares lists with its fellow members (`scrub`);
 //! - it replaces any copy that turns out bad or absent (`mend`);
+//! - it tells the council which trios it has whole (`vouch`);
 //! - it drops the chunks of a trio that it has left once the members have verified theirs (`hand_over`);
 //! - it gives back the space of what nobody needs (`sweep`).
 
@@ -21,6 +22,7 @@ mod seal;
 mod serve;
 mod shelf;
 mod sweep;
+mod vouch;
 
 use std::{io, rc::Rc, time::Duration};
 
@@ -28,15 +30,18 @@ use baton_host::{Gate, Host};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Cast, NodeId, Role, TrioId,
-    council::{DiskFailed, Pulse},
+    council::{DiskFailed, Pulse, StoreLoad},
     map::TrioInfo,
     timing::PULSE_EVERY,
 };
 
 use crate::{
-    crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::MadeGood, seal::Seal, serve::Arrivals,
-    shelf::Shelf,
+    crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::Progress, seal::Seal, serve::Arrivals,
+    shelf::Shelf, vouch::Arrears,
 };
+
+/// A report goes out sooner when the store comes to vouch for a trio, but waits this long for more.
+const GATHER_NEWS: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -70,7 +75,8 @@ struct Store {
     seal: Seal,
     pacer: Pacer,
     suspects: Suspects,
-    made_good: MadeGood,
+    progress: Progress,
+    arrears: Arrears,
     arrivals: Arrivals,
     crowds: Crowds,
     /// The bytes of writes that have been let in and are not yet synced.
@@ -92,10 +98,12 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         .inspect_err(|error| tell_agent(&rpc, &DiskFailed { cause: error.to_string() }))?;
     map.changed().until(|| map.get().version >= seal.version()).await;
 
+    let progress = Progress::new(&map.get());
     let store = Rc::new(Store {
         pacer: Pacer::new(host.clone(), map.clone()),
         suspects: Suspects::default(),
-        made_good: MadeGood::default(),
+        progress,
+        arrears: Arrears::default(),
         arrivals: Arrivals::default(),
         crowds: Crowds::default(),
         writes: Gate::new(serve::WRITES_MAX),
@@ -111,6 +119,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         host.spawn_owned(store.clone().report_load()),
         host.spawn_owned(store.clone().rebuild_as_needed()),
         host.spawn_owned(store.clone().mend_suspects()),
+        host.spawn_owned(store.clone().work_off_arrears()),
         host.spawn_owned(store.clone().scrub()),
         host.spawn_owned(store.clone().compare_with_fellows()),
         host.spawn_owned(store.clone().sweep_orphans()),
@@ -152,11 +161,16 @@ impl Store {
     async fn report_load(self: Rc<Self>) {
         loop {
             let began = self.host().now();
-            tell_agent(&self.rpc, &self.shelf.load().await);
+            let load = self.shelf.load().await;
+            let copies = self.copies();
+            tell_agent(&self.rpc, &StoreLoad { copies: copies.clone(), ..load });
             if self.shelf.stalled_for() < self.host().now() - began + PULSE_EVERY * 2 {
                 tell_agent(&self.rpc, &Pulse);
             }
-            self.host().sleep(PULSE_EVERY).await;
+            let news = self.progress.changed.until(|| self.copies() != copies);
+            if self.host().timeout(PULSE_EVERY, news).await.is_ok() {
+                self.host().sleep(GATHER_NEWS).await;
+            }
         }
     }
 

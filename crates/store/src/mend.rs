@@ -17,10 +17,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most chunks that wait to be mended. The scrub finds again any that do not fit.
 const SUSPECTS_MAX: usize = 1024;
 
-/// Chunks that a request found damaged or absent, each with a store that is known to have it.
+/// Chunks that a request found damaged or absent.
 #[derive(Default)]
 pub struct Suspects {
-    chunks: RefCell<Vec<(ChunkRef, Option<NodeId>)>>,
+    chunks: RefCell<Vec<ChunkRef>>,
     added: Signal,
 }
 
@@ -44,12 +44,12 @@ struct Refusals {
 
 impl Store {
     /// Has the chunk checked and mended soon, if this store ought to have it.
-    pub fn suspect(&self, chunk: ChunkRef, source: Option<NodeId>) {
+    pub fn suspect(&self, chunk: ChunkRef) {
         let mut chunks = self.suspects.chunks.borrow_mut();
         // An incomplete member lacks many chunks, and the rebuild will bring them at its own pace.
         let is_owed = self.shelf.has(chunk) || self.is_complete(chunk.trio);
-        if is_owed && chunks.len() < SUSPECTS_MAX && !chunks.contains(&(chunk, source)) {
-            chunks.push((chunk, source));
+        if is_owed && chunks.len() < SUSPECTS_MAX && !chunks.contains(&chunk) {
+            chunks.push(chunk);
             self.suspects.added.notify();
         }
     }
@@ -58,8 +58,8 @@ impl Store {
         let Suspects { chunks, added } = &self.suspects;
         loop {
             added.until(|| !chunks.borrow().is_empty()).await;
-            let (chunk, source) = chunks.borrow_mut().remove(0);
-            self.mend(chunk, source, Urgency::LastCopy).await;
+            let chunk = chunks.borrow_mut().remove(0);
+            self.mend(chunk, self.creditor(chunk), Urgency::LastCopy).await;
         }
     }
 
@@ -95,10 +95,7 @@ impl Store {
                 .map_or(Mended::NotYet, |()| Mended::Done),
             Err(_) if self.shelf.is_buried(chunk) => Mended::Done,
             Err(Refusals { unheard: true, .. }) => Mended::NotYet,
-            Err(Refusals { damaged: true, .. }) => {
-                tracing::error!(?chunk, "every copy of a chunk that can be reached is damaged");
-                Mended::Ruined
-            }
+            Err(refusals) if refusals.damaged || self.shelf.has(chunk) => Mended::Ruined,
             Err(Refusals { denied: true, .. }) => Mended::Done,
             Err(_) => Mended::NotYet,
         }

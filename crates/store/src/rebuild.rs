@@ -1,13 +1,17 @@
-//! Getting all the chunks of a trio: as its new member, or after losing some.
+//! Getting all the chunks of a trio: as its new member, and after each start.
 //!
 //! The council only raises the trio's epoch and calls this store an incomplete member. The store
 //! seals the complete holders at that epoch, copies what it lacks of their lists, and reports.
 //! A write at an earlier epoch needed a holder's acknowledgement, so it is on the list; a write
 //! at this epoch needs ours.
 //!
-//! But "complete" is only the council's belief. A store that finds at its start that files are gone
-//! is *in doubt* about each of its trios, and says so with its lists, until it has copied what it
-//! lacks in the same way. Such a list is never enough while another holder might yet answer.
+//! But "complete" is only the council's belief. A disk may have lost files, or be older than it
+//! seems, so at each start a store copies what it lacks in the same way. It has *compared* a trio
+//! once it has all that is on the list of a holder that has itself compared, or on the lists of all
+//! the complete holders. Until then it does not vouch for the trio, and says so with its own lists.
+//!
+//! No timer ends a wait for a list, and a chunk that cannot be copied never counts as copied. The
+//! ways out are a holder's return, the deletion of the file, and `baton write-off`.
 //!
 //! The chunks already here are the only record of progress. So a rebuild resumes after any
 //! interruption, and a disk that was rolled back keeps all that passes its checksums.
@@ -19,10 +23,11 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Signal, race};
+use baton_host::{Signal, Time, race};
 use baton_wire::{
     NodeId, TrioId,
     council::ReportComplete,
+    map::ClusterMap,
     store::{Coverage, Stored},
 };
 use futures::{StreamExt, stream};
@@ -33,23 +38,52 @@ use crate::{Store, holders, inventory::Listing, mend::Mended};
 const CHUNKS_AHEAD: usize = 32;
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(5);
-/// Even with one full list, a holder that the council hears from gets this long to give its own.
-const AWAIT_SECOND_OPINION: Duration = Duration::from_secs(20);
-/// When only a holder that does not answer can have some chunks, it gets this long to return.
-const AWAIT_LAST_HOPE: Duration = Duration::from_secs(600);
+/// A holder whose list was not enough is asked again after this long, in case it has since compared.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
-/// The trios that have been made good since the shelf found a loss.
-#[derive(Default)]
-pub struct MadeGood {
-    trios: RefCell<BTreeSet<TrioId>>,
-    grown: Signal,
+/// How far this store has got with each trio since it started.
+pub struct Progress {
+    /// The trios that were made later were empty when this store first heard of them.
+    trios_at_start: usize,
+    proofs: RefCell<BTreeMap<TrioId, Proof>>,
+    pub changed: Signal,
+}
+
+/// What the lists that have been copied show, from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Proof {
+    Nothing,
+    /// A holder has given its list and knows of no loss. Only silent ones could contradict it.
+    /// That completes a member, since a repair must go on when any two nodes have died.
+    Unopposed,
+    Compared,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     /// This store is an incomplete member at that epoch.
     Incomplete(u64),
-    InDoubt,
+    Uncompared,
+}
+
+/// The complete holders whose lists have been copied, and when.
+type Heard = BTreeMap<NodeId, (Coverage, Time)>;
+
+impl Progress {
+    pub fn new(map: &ClusterMap) -> Self {
+        let (proofs, changed) = Default::default();
+        Self { trios_at_start: map.trios.len(), proofs, changed }
+    }
+
+    fn proof(&self, trio: TrioId) -> Proof {
+        self.proofs.borrow().get(&trio).copied().unwrap_or(Proof::Nothing)
+    }
+
+    fn set(&self, trio: TrioId, proof: Proof) {
+        if self.proofs.borrow_mut().insert(trio, proof) != Some(proof) {
+            self.changed.notify();
+        }
+    }
 }
 
 impl Store {
@@ -60,52 +94,64 @@ impl Store {
             let needed = self.lacking_trios();
             tasks.retain(|key, _| needed.contains(key));
             // The map may be too old to name all our trios until the council has been heard from.
-            if needed.is_empty() && !self.map.is_cut_off() {
+            let is_made_good = |(trio, _): &(TrioId, _)| self.coverage(*trio) >= Coverage::All;
+            if needed.iter().all(is_made_good) && !self.map.is_cut_off() {
                 self.shelf.note_made_good();
             }
             if !needed.is_empty() {
                 self.pacer.count_copiers();
             }
             for (trio, reason) in needed {
-                let start = || self.host().spawn_owned(self.clone().rebuild(trio, reason));
-                tasks.entry((trio, reason)).or_insert_with(start);
+                tasks.entry((trio, reason)).or_insert_with(|| {
+                    if reason != Reason::Uncompared {
+                        self.progress.set(trio, Proof::Nothing);
+                    }
+                    self.host().spawn_owned(self.clone().rebuild(trio, reason))
+                });
             }
-            race(self.map.changed().wait(), self.made_good.grown.wait()).await;
+            race(self.map.changed().wait(), self.progress.changed.wait()).await;
         }
     }
 
     /// How many of the trio's chunks this store has.
     pub fn coverage(&self, trio: TrioId) -> Coverage {
-        match self.is_complete(trio) {
-            false => Coverage::Some,
-            true if self.is_in_doubt(trio) => Coverage::AllButLost,
-            true => Coverage::All,
+        match self.progress.proof(trio) {
+            _ if !self.is_complete(trio) => Coverage::Some,
+            Proof::Nothing if !self.shelf.is_intact() => Coverage::AllButLost,
+            Proof::Compared if !self.owes(trio) => Coverage::Compared,
+            _ => Coverage::All,
         }
     }
 
-    fn is_in_doubt(&self, trio: TrioId) -> bool {
-        !self.shelf.is_intact() && !self.made_good.trios.borrow().contains(&trio)
+    pub fn has_compared(&self, trio: TrioId) -> bool {
+        self.progress.proof(trio) == Proof::Compared
     }
 
+    /// Also forgets what was proved of the trios that this store has left.
     fn lacking_trios(&self) -> Vec<(TrioId, Reason)> {
-        let map = self.map.get();
-        let lacking = map.trios.iter().filter_map(|(&trio, info)| {
-            match holders(info).find(|(node, _)| *node == self.host().node())? {
-                (_, false) => Some((trio, Reason::Incomplete(info.epoch))),
-                (_, true) => self.is_in_doubt(trio).then_some((trio, Reason::InDoubt)),
+        let (map, mut held, mut lacking) = (self.map.get(), BTreeSet::new(), Vec::new());
+        for (&trio, info) in &map.trios {
+            let Some((_, complete)) = holders(info).find(|it| it.0 == self.host().node()) else {
+                continue;
+            };
+            held.insert(trio);
+            if trio.0 as usize >= self.progress.trios_at_start && info.epoch == 1 {
+                self.progress.set(trio, Proof::Compared);
             }
-        });
-        lacking.collect()
+            if !complete {
+                lacking.push((trio, Reason::Incomplete(info.epoch)));
+            } else if !self.has_compared(trio) {
+                lacking.push((trio, Reason::Uncompared));
+            }
+        }
+        self.progress.proofs.borrow_mut().retain(|trio, _| held.contains(trio));
+        lacking
     }
 
     async fn rebuild(self: Rc<Self>, trio: TrioId, reason: Reason) {
         let started = self.host().now();
         self.copy_from_all(trio, reason).await;
-        tracing::debug!(%trio, took = ?(self.host().now() - started), "rebuilt a trio");
-        if !self.shelf.is_intact() {
-            self.made_good.trios.borrow_mut().insert(trio);
-            self.made_good.grown.notify();
-        }
+        tracing::debug!(%trio, took = ?(self.host().now() - started), "has all of a trio");
         // The map that records this ends the task.
         while let Reason::Incomplete(epoch) = reason
             && !self.shelf.has_failed()
@@ -116,61 +162,62 @@ impl Store {
     }
 
     async fn copy_from_all(&self, trio: TrioId, reason: Reason) {
-        // The complete holders whose lists have been copied.
-        let mut heard = BTreeMap::new();
-        if reason == Reason::InDoubt {
-            heard.insert(self.host().node(), Coverage::AllButLost);
+        let (mut heard, mut pause) = (Heard::new(), RETRY_MIN);
+        let mut goal = Proof::Unopposed;
+        if reason == Reason::Uncompared {
+            heard.insert(self.host().node(), (Coverage::AllButLost, self.host().now()));
+            goal = Proof::Compared;
         }
-        // Only the pauses count as waiting, since the copying itself may take any time.
-        let (mut waited, mut pause) = (Duration::ZERO, RETRY_MIN);
         loop {
-            let has_silent = self.trio(trio, |info| holders(info).any(|(n, _)| self.is_silent(n)));
-            let has_hope = has_silent && waited < AWAIT_LAST_HOPE;
+            let roll_call = self.roll_call(trio);
             for source in self.fellows(trio) {
-                if !heard.contains_key(&source)
-                    && let coverage = self.copy_from(source, trio, reason, has_hope).await
+                let is_fresh = |(_, at): &(_, Time)| self.host().now() - *at < ASK_AGAIN_AFTER;
+                if !heard.get(&source).is_some_and(is_fresh)
+                    && self.weigh(trio, &heard) < Proof::Compared
+                    && let coverage = self.copy_from(source, trio, reason).await
                     && coverage > Coverage::Some
                 {
-                    heard.insert(source, coverage);
+                    heard.insert(source, (coverage, self.host().now()));
                 }
             }
-            if self.patience(trio, &heard).is_some_and(|patience| waited >= patience) {
+            let proof = self.weigh(trio, &heard).max(self.progress.proof(trio));
+            self.progress.set(trio, proof);
+            if proof >= goal {
                 return;
             }
-            self.host().sleep(pause).await;
-            (waited, pause) = (waited + pause, RETRY_MAX.min(pause * 2));
+            let news = self.map.changed().until(|| self.roll_call(trio) != roll_call);
+            let _ = self.host().timeout(pause, news).await;
+            pause = RETRY_MAX.min(pause * 2);
         }
     }
 
-    /// How long the complete holders that have not been heard are worth waiting for. `None` is
-    /// for ever: only a complete holder's list shows what was written at earlier epochs.
-    fn patience(&self, trio: TrioId, heard: &BTreeMap<NodeId, Coverage>) -> Option<Duration> {
-        let best = *heard.values().max()?;
-        let worth = |node| match best {
-            Coverage::All if self.is_silent(node) => Duration::ZERO,
-            Coverage::All => AWAIT_SECOND_OPINION,
-            _ => AWAIT_LAST_HOPE,
-        };
+    /// The trio's complete holders, and whether each is silent.
+    fn roll_call(&self, trio: TrioId) -> Vec<(NodeId, bool)> {
         self.trio(trio, |info| {
-            let unheard = holders(info).filter(|(n, complete)| *complete && !heard.contains_key(n));
-            Some(unheard.map(|(node, _)| worth(node)).max().unwrap_or_default())
+            let complete = holders(info).filter(|(_, complete)| *complete);
+            complete.map(|(node, _)| (node, self.is_silent(node))).collect()
         })
     }
 
-    /// Copies what the source lists, and gives how much of the trio that has brought here. A chunk
-    /// that is beyond saving counts as here once there is no hope of a better copy.
-    async fn copy_from(
-        &self,
-        source: NodeId,
-        trio: TrioId,
-        reason: Reason,
-        has_hope: bool,
-    ) -> Coverage {
+    /// Only a complete holder's list shows what was written at earlier epochs.
+    fn weigh(&self, trio: TrioId, heard: &Heard) -> Proof {
+        let mut unheard = self.roll_call(trio);
+        unheard.retain(|(node, _)| !heard.contains_key(node));
+        match heard.values().map(|(coverage, _)| *coverage).max() {
+            Some(Coverage::Compared) => Proof::Compared,
+            Some(_) if unheard.is_empty() => Proof::Compared,
+            Some(Coverage::All) if unheard.iter().all(|(_, silent)| *silent) => Proof::Unopposed,
+            _ => Proof::Nothing,
+        }
+    }
+
+    /// Copies what the source lists, and gives how much of the trio that has brought here.
+    async fn copy_from(&self, source: NodeId, trio: TrioId, reason: Reason) -> Coverage {
         let epoch = match reason {
             Reason::Incomplete(epoch) => Some(epoch),
-            Reason::InDoubt => None,
+            Reason::Uncompared => None,
         };
-        // A disk that was rolled back is verified throughout. After a loss, the scrub sees to that.
+        // A disk that was rolled back is verified throughout. Otherwise the scrub sees to that.
         let is_wanted = |it: &Stored| epoch.is_some() || !self.shelf.seems_to_have(it.chunk);
         let (mut listing, mut has_all) = (Listing::new(source, trio, epoch), true);
         while let Some(page) = listing.next_page(self).await {
@@ -178,7 +225,7 @@ impl Store {
             let copies = wanted.map(|it| self.mend(it.chunk, Some(source), self.urgency(trio)));
             let mut outcomes = copies.buffer_unordered(CHUNKS_AHEAD);
             while let Some(outcome) = outcomes.next().await {
-                has_all &= outcome == Mended::Done || (outcome == Mended::Ruined && !has_hope);
+                has_all &= outcome == Mended::Done;
             }
         }
         if has_all { listing.coverage() } else { Coverage::Some }

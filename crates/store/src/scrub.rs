@@ -64,9 +64,9 @@ impl Store {
     async fn compare_with(&self, fellow: NodeId, trio: TrioId) {
         let mut listing = Listing::new(fellow, trio, None);
         while let Some(page) = listing.next_page(self).await {
-            for Stored { chunk, age } in page {
+            for Stored { chunk, age, .. } in page {
                 if age >= ARRIVED_BY && !self.shelf.has(chunk) && self.is_complete(trio) {
-                    self.mend(chunk, Some(fellow), self.urgency(trio)).await;
+                    self.owe(chunk, fellow);
                 }
             }
             self.host().sleep(PAGE_REST).await;

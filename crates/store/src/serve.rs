@@ -8,9 +8,9 @@ use baton_wire::{
     block::Blocks,
     fs::ChunkRef,
     store::{
-        COPIES, Condition, Coverage, DeleteChunks, HandOver, INVENTORY_MAX, Inventory, IsGone,
-        ListChunks, Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt, Served,
-        VerifyChunks,
+        Attest, COPIES, Condition, Coverage, DeleteChunks, HandOver, INVENTORY_MAX, Inventory,
+        IsGone, ListChunks, Ping, Purpose, PutChunk, PutRefusal, ReadBlocks, ReadRefusal, Receipt,
+        Served, VerifyChunks,
     },
     timing::HOLD,
 };
@@ -65,8 +65,10 @@ impl Store {
         self.rpc.serve(move |_, request: VerifyChunks| store.clone().verify(request));
         let store = self.clone();
         self.rpc.serve(move |from, offer: HandOver| store.clone().take_over(from.node, offer));
+        let store = self.clone();
+        self.rpc.serve(move |_, _: Attest| store.clone().attest());
         self.rpc.restrict(HandOver::METHOD, &[Role::Store]);
-        for method in [ListChunks::METHOD, VerifyChunks::METHOD] {
+        for method in [Attest::METHOD, ListChunks::METHOD, VerifyChunks::METHOD] {
             self.rpc.restrict(method, &[Role::Store, Role::Admin]);
         }
     }
@@ -152,11 +154,11 @@ impl Store {
             let trio = blocks.chunk.trio;
             // Two stores that both lack a chunk must not set each other looking for it for ever.
             if purpose != Purpose::Repair {
-                self.suspect(blocks.chunk, None);
+                self.suspect(blocks.chunk);
             }
             // A repair takes a complete store's word that a chunk has been deleted.
             let complete = match purpose {
-                Purpose::Repair => self.coverage(trio) == Coverage::All,
+                Purpose::Repair => self.coverage(trio) >= Coverage::All,
                 _ => self.is_complete(trio),
             };
             let epoch = self.trio(trio, |info| info.epoch);
@@ -203,7 +205,7 @@ impl Store {
         for chunk in request.chunks {
             let condition = self.shelf.verify(chunk).await;
             if condition != Condition::Good {
-                self.suspect(chunk, None);
+                self.suspect(chunk);
             }
             conditions.push(condition);
         }

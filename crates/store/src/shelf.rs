@@ -149,6 +149,32 @@ impl Shelf {
         }
     }
 
+    /// Notices files that have been deleted, which a store that reads from open ones would not.
+    pub async fn look_for_files(&self) {
+        let (disk, mut missing) = (self.0.host.disk(), self.0.index.borrow().segments());
+        match self.0.host.blocking(move || disk.list(segment::DIR)).await {
+            Ok(names) => {
+                names
+                    .iter()
+                    .filter_map(|it| SegmentId::parse(it))
+                    .for_each(|it| _ = missing.remove(&it));
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return self.fail(&error),
+            Err(_) => return,
+        }
+        if !missing.is_empty() {
+            let chunks = self.0.index.borrow().chunks_in(&missing);
+            for chunk in chunks {
+                self.verify(chunk).await;
+            }
+        }
+    }
+
+    /// Up to `limit` of the trio's chunks that are known to be damaged.
+    pub fn damaged(&self, trio: TrioId, limit: usize) -> Vec<ChunkRef> {
+        self.0.index.borrow().damaged(trio).take(limit).collect()
+    }
+
     /// Up to `limit` of the trio's chunks, in order.
     pub fn list(&self, trio: TrioId, after: Option<ChunkId>, limit: usize) -> Vec<Stored> {
         self.0.index.borrow().list(trio, after, limit, self.0.host.now())
@@ -168,7 +194,7 @@ impl Shelf {
     pub async fn load(&self) -> StoreLoad {
         let full = self.is_full().await;
         let trios = self.0.index.borrow().bytes_by_trio().clone().into_iter().collect();
-        StoreLoad { trios, full }
+        StoreLoad { trios, full, ..StoreLoad::default() }
     }
 
     /// Removes garbage, and remembers for a while not to take it in again.

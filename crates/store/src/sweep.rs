@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use baton_wire::{
     ChunkId, NodeId, ShardId, TrioId,
     shard::{Condemn, Refusal},
-    store::{DeleteChunks, Stored},
+    store::DeleteChunks,
 };
 
 use crate::Store;
@@ -58,24 +58,28 @@ impl Store {
                 let age_max = age_max.saturating_add(self.host().now() - began).as_secs();
                 let ages = self.config.orphan_grace.as_secs() + 1..=age_max;
                 page.retain(|stored| ages.contains(&stored.age.into()));
-                self.sweep_page(trio, page).await;
+                self.delete_unnamed(trio, page.iter().map(|it| it.chunk.id).collect()).await;
                 self.host().sleep(Duration::ZERO).await;
             }
         }
     }
 
-    async fn sweep_page(&self, trio: TrioId, page: Vec<Stored>) {
+    /// Deletes those of these chunks that nothing names. False if a shard could not say.
+    pub async fn delete_unnamed(&self, trio: TrioId, chunks: Vec<ChunkId>) -> bool {
         let mut by_shard: BTreeMap<ShardId, Vec<ChunkId>> = BTreeMap::new();
-        for Stored { chunk, .. } in page {
-            by_shard.entry(chunk.id.ino.shard()).or_default().push(chunk.id);
+        for id in chunks {
+            by_shard.entry(id.ino.shard()).or_default().push(id);
         }
+        let mut is_answered = true;
         for (shard, old) in by_shard {
             for chunks in old.chunks(CONDEMN_MAX) {
                 let garbage = self.condemn(Condemn { shard, chunks: chunks.to_vec() }).await;
+                is_answered &= garbage.is_some();
                 self.delete_everywhere(trio, garbage.unwrap_or_default()).await;
                 self.host().sleep(REST_PER_CHUNK * chunks.len() as u32).await;
             }
         }
+        is_answered
     }
 
     /// `None` if the shard cannot say now. The next pass asks again.

@@ -28,11 +28,12 @@ pub struct Status {
     pub leaderless_shards: usize,
     /// How many Raft groups, the council included, have 0, 1, .. 5 voters in touch.
     pub groups_by_voters: [usize; 6],
-    /// How many trios have 0, 1, 2 or 3 complete copies in touch.
+    /// How many trios have 0, 1, 2 or 3 copies in touch that their stores vouch for. A trio that
+    /// can be read has one at least.
     pub trios_by_copies: [usize; 4],
-    /// The trios whose every complete copy was on a disk that has been lost.
+    /// The trios whose every complete copy was on a disk that has been lost, or has the same damage.
     pub lost_trios: Vec<TrioId>,
-    /// Those, and the trios whose every holder is dead.
+    /// The trios that only the return of a dead node or a lost disk could repair.
     pub stranded_trios: Vec<TrioId>,
     /// The nodes that have started without their disks, which a group or a trio cannot do without.
     pub needed_disks: Vec<NodeId>,
@@ -73,6 +74,10 @@ pub struct NodeStatus {
     pub shards_led: usize,
     /// The trios that it is a member of, or is leaving.
     pub trios: usize,
+    /// Those that it is a complete holder of, but does not vouch for.
+    pub trios_in_doubt: usize,
+    /// Whether its store is running, and has told this council leader what it holds.
+    pub has_reported: bool,
     pub stored: u64,
     pub free: u64,
 }

@@ -186,8 +186,30 @@ pub struct StoreLoad {
     pub trios: Vec<(TrioId, u64)>,
     /// It refuses new chunks for lack of room.
     pub full: bool,
+    pub copies: Copies,
 }
 cast!(110, StoreLoad);
+
+/// What a store says of the trios that its map gives it. It vouches for no others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copies {
+    pub trios: Vec<(TrioId, Soundness)>,
+    /// How many trios there are in its map. Those that are made later begin empty.
+    pub known: u32,
+}
+
+/// What a store knows of its copy of a trio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Soundness {
+    /// It has every chunk, and knows of no damage. Only such a copy counts.
+    Vouched,
+    /// It is still copying, comparing lists or mending.
+    Doubted,
+    /// Its disk has lost files, and no other holder has yet shown what was in them.
+    Depleted,
+    /// A file names a chunk of which no holder in reach has a good copy.
+    Ruined,
+}
 
 /// Asks a council seat to pass a call on to the leader, which the sender cannot reach.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -118,6 +118,11 @@ call!(407, Store, IsGone => bool);
 pub struct Ping;
 call!(403, Store, Ping => bool);
 
+/// Asks whether a store vouches, at this moment, for every trio that it is a complete holder of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attest;
+call!(410, Store, Attest => bool);
+
 /// Lists a store's chunks of the trio in order, after sealing it at `epoch` if one is given.
 ///
 /// Sealed, the store never again acknowledges a write at an earlier epoch, even after a restart.
@@ -146,7 +151,10 @@ pub enum Coverage {
     Some,
     /// It is a complete holder, but its disk has lost files that may have been of this trio.
     AllButLost,
+    /// It is a complete holder, but its disk may be older than it knows.
     All,
+    /// It has also compared lists since it started, so no other holder's can add anything.
+    Compared,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -154,6 +162,8 @@ pub struct Stored {
     pub chunk: ChunkRef,
     /// Seconds since it arrived, or since the store started if that is less.
     pub age: u32,
+    /// The store knows that this copy is bad.
+    pub is_damaged: bool,
 }
 
 /// Reads these chunks from the disk and verifies them. The store repairs those that it should have

@@ -24,7 +24,7 @@ fn fuzz_messages() {
             council::DiskRolledBack, council::Pulse, shard::Doubt);
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
-            store::TraceLoan, store::HandOver,
+            store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
         calls!(bytes => token::Recall, token::RecallWrite, token::Census,
             token::AwaitReleases);

@@ -80,7 +80,7 @@ struct Agent {
     askers: RefCell<BTreeSet<NodeId>>,
     seat: RefCell<Option<Seat>>,
     space: Cell<Space>,
-    load: RefCell<Option<StoreLoad>>,
+    load: RefCell<Option<(StoreLoad, Time)>>,
     vitals: Vitals,
     failure: RefCell<Option<String>>,
     /// Notified when the map, the seat or what is known of the disk changes.

@@ -14,6 +14,8 @@ use super::{Agent, Forever};
 use crate::messages::{Briefing, Report};
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
+/// A store reports every second. One that has not for this long is hung, or has stopped.
+const VOUCHES_LAST: Duration = Duration::from_secs(3);
 
 /// What the council's nudges have said.
 #[derive(Default)]
@@ -44,7 +46,7 @@ impl Agent {
         let agent = self.clone();
         self.rpc.listen(move |from, load: StoreLoad| {
             if from.node == agent.host().node() {
-                agent.load.replace(Some(load));
+                agent.load.replace(Some((load, agent.host().now())));
             }
         });
         let agent = self.clone();
@@ -110,15 +112,18 @@ impl Agent {
 
     fn compose_report(&self, known_trios: Option<&[(TrioId, u64)]>) -> Report {
         let (load, space) = (self.load.borrow(), self.space.get());
-        let trios = load.as_ref().map(|load| load.trios.as_slice());
+        let fresh = load.as_ref().filter(|(_, at)| self.host().now() - *at < VOUCHES_LAST);
+        let load = load.as_ref().map(|(load, _)| load);
+        let trios = load.map(|load| load.trios.as_slice());
         Report {
             stamp: self.identity.borrow().stamp,
             have: self.version(),
             capacity: space.total,
             free: space.free,
-            full: load.as_ref().is_some_and(|load| load.full),
+            full: load.is_some_and(|load| load.full),
             is_sick: self.vitals.is_sick(),
             trios: trios.filter(|_| trios != known_trios).map(<[_]>::to_vec),
+            copies: fresh.map(|(load, _)| load.copies.clone()),
         }
     }
 

@@ -7,7 +7,9 @@ use baton_host::Time;
 use baton_wire::{
     NodeId, SessionId,
     admin::{NodeStatus, Safety, Status},
+    council::Soundness,
     map::{ClusterMap, DiskState, ShardInfo, Standing, VOTERS},
+    store::COPIES,
 };
 
 use crate::{
@@ -75,8 +77,12 @@ pub fn status(
     }
     let (mut trios_by_copies, mut lost_trios) = ([0; 4], Vec::new());
     for (&trio, info) in &map.trios {
-        trios_by_copies[holders(info).filter(in_touch).count().min(3)] += 1;
-        lost_trios.extend(holders(info).all(lacks_disk).then_some(trio));
+        let copies = holders(info).filter(in_touch).map(|node| roster.soundness(node, trio, info));
+        let copies = Vec::from_iter(copies);
+        trios_by_copies[count_copies(&copies, !holders(info).all(|it| in_touch(&it)))] += 1;
+        let may_return = holders(info).any(|node| !in_touch(&node) && !lacks_disk(node));
+        let is_lost = !may_return && (copies.is_empty() || copies.contains(&Soundness::Ruined));
+        lost_trios.extend(is_lost.then_some(trio));
     }
     let is_led = |shard: &&ShardInfo| shard.leader.as_ref().is_some_and(in_touch);
     let leaderless_shards = map.shards.len() - map.shards.values().filter(is_led).count();
@@ -105,6 +111,16 @@ pub fn status(
         rebuild_cap: map.rebuild_cap,
         nodes: node_statuses(state, roster),
     }
+}
+
+/// How many of the copies that are in touch can be relied on. One that is merely in doubt can most
+/// likely be read, so it is not reported as none at all.
+fn count_copies(copies: &[Soundness], has_silent: bool) -> usize {
+    let is_depleted = has_silent && copies.iter().all(|copy| *copy == Soundness::Depleted);
+    if copies.is_empty() || is_depleted || copies.contains(&Soundness::Ruined) {
+        return 0;
+    }
+    copies.iter().filter(|copy| **copy == Soundness::Vouched).count().clamp(1, COPIES)
 }
 
 fn safety(groups_by_voters: &[usize], trios_by_copies: &[usize]) -> Safety {
@@ -137,6 +153,9 @@ fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
             shard_replicas: 0,
             shards_led: 0,
             trios: 0,
+            trios_in_doubt: 0,
+            has_reported: roster.trios(node).is_some()
+                && roster.last_report(node).is_some_and(|report| report.copies.is_some()),
             stored: stored.fold(0, u64::saturating_add),
             free: roster.last_report(node).map_or(0, |report| report.free),
         };
@@ -155,7 +174,11 @@ fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
     for leader in map.shards.values().filter_map(|shard| shard.leader) {
         count(leader, |row| row.shards_led += 1);
     }
-    for trio in map.trios.values() {
+    for (&id, trio) in &map.trios {
+        for node in holders(trio).filter(|it| roster.soundness(*it, id, trio) != Soundness::Vouched)
+        {
+            count(node, |row| row.trios_in_doubt += 1);
+        }
         for node in trio.members.iter().map(|it| it.node).chain(trio.leaving.iter().copied()) {
             count(node, |row| row.trios += 1);
         }

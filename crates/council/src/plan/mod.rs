@@ -13,7 +13,7 @@ mod trios;
 use std::time::Duration;
 
 use baton_consensus::{Machine, Table};
-use baton_wire::{NodeId, TrioId};
+use baton_wire::{NodeId, TrioId, council::Soundness, map::TrioInfo};
 use layout::Layout;
 use spread::Evening;
 
@@ -76,11 +76,19 @@ pub fn trio_without(state: &State, roster: &Roster, avoid: &[NodeId]) -> Vec<Ste
     layout.steps
 }
 
-/// The trios that nothing can repair: every complete copy is on a lost disk or a dead node.
+/// The trios that nothing can repair: each complete copy is on a lost disk or a dead node, or else
+/// lacks what only a dead node can have.
 pub fn stranded_trios(state: &State, roster: &Roster) -> Vec<TrioId> {
+    let is_stranded = |trio, info: &TrioInfo| {
+        let is_dead = |node| roster.absence(node) >= REPLACE_AFTER;
+        let is_short = |node| {
+            matches!(roster.soundness(node, trio, info), Soundness::Depleted | Soundness::Ruined)
+        };
+        holders(info).all(|node| is_dead(node) || is_short(node))
+            && (holders(info).any(is_dead) || holders(info).next().is_none())
+    };
     let trios = state.map().trios.iter();
-    let is_dead = |node| roster.absence(node) >= REPLACE_AFTER;
-    trios.filter(|(_, info)| holders(info).all(is_dead)).map(|(&trio, _)| trio).collect()
+    trios.filter(|(trio, info)| is_stranded(**trio, info)).map(|(&trio, _)| trio).collect()
 }
 
 /// Puts those of these trios that are stranded back to work, without the chunks that they lack.

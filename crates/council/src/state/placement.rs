@@ -145,10 +145,12 @@ impl Writer<'_> {
         }
     }
 
+    /// The members do not vouch for the trio until they have compared lists, and a holder that
+    /// returns after all hands its chunks over to them.
     fn write_off(&mut self, trio: TrioId) {
         let is_silent = |node| self.map().nodes.get(&node).is_none_or(|info| info.silent);
         if let Some(mut info) = self.map().trios.get(&trio).cloned()
-            && holders(&info).all(is_silent)
+            && (holders(&info).any(is_silent) || holders(&info).next().is_none())
             && !info.members.iter().any(|member| is_silent(member.node))
         {
             info.members.iter_mut().for_each(|member| member.complete = true);

@@ -52,6 +52,11 @@ impl Leader {
         let mut lag = Lag::new(ORPHAN_GRACE);
         loop {
             let through = lag.tick(&self).await;
+            // Without a council no mount can send a keep-alive, so their silence shows nothing.
+            if self.map.is_cut_off() {
+                lag = Lag::new(ORPHAN_GRACE);
+                continue;
+            }
             while !self.records().orphans((0, Ino(0)), through, 1).is_empty() {
                 self.propose(Command::Reap { through }).await?;
             }

@@ -255,10 +255,11 @@ fn when_a_whole_trio_is_lost_only_its_files_fail_and_the_cluster_can_move_on() {
         world.sleep(MINUTE).await;
         cluster.ask(WriteOff { trios: all }).await;
         let status = cluster.status().await;
-        assert!(
-            status.safety == Safety::Safe
-                && doomed.iter().all(|it| status.nodes[it.0 as usize].holds_nothing())
-        );
+        assert!(doomed.iter().all(|it| status.nodes[it.0 as usize].holds_nothing()));
+        // The new members count once they have compared lists and reported that.
+        assert_eq!(status.safety, Safety::AtRisk);
+        world.sleep(SECOND).await;
+        assert_eq!(cluster.status().await.safety, Safety::Safe);
         let mut lost = 0;
         for (number, ino) in files.into_iter().enumerate() {
             match writer.get(ino).await {

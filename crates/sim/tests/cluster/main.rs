@@ -1,5 +1,6 @@
 //! Whole clusters in the simulated world: random seeds, and races told as scripts.
 
+mod copies;
 mod costs;
 mod cuts;
 mod damage;

@@ -1,7 +1,7 @@
 //! Where each chunk is, and which space is waiting to be given back.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::Bound::{Excluded, Included, Unbounded},
 };
@@ -34,6 +34,8 @@ pub struct Entry {
 pub struct Index {
     started: Time,
     chunks: BTreeMap<(TrioId, ChunkId), Entry>,
+    /// Those that have failed their check.
+    damaged: BTreeSet<(TrioId, ChunkId)>,
     bytes: BTreeMap<TrioId, u64>,
     /// For each segment, its chunks and vacancies, and one more while it is growing.
     holds: Map<SegmentId, u32>,
@@ -44,8 +46,8 @@ pub struct Index {
 
 impl Index {
     pub fn new(started: Time) -> Self {
-        let (chunks, bytes, holds, freed, buried, burials) = Default::default();
-        Self { started, chunks, bytes, holds, freed, buried, burials }
+        let (chunks, damaged, bytes, holds, freed, buried, burials) = Default::default();
+        Self { started, chunks, damaged, bytes, holds, freed, buried, burials }
     }
 
     pub fn get(&self, chunk: ChunkRef) -> Option<&Entry> {
@@ -70,6 +72,7 @@ impl Index {
         } else {
             self.hold(entry.place.segment);
             self.remove(chunk.trio, chunk.id);
+            self.damaged.extend((entry.check == Check::Failed).then_some((chunk.trio, chunk.id)));
             self.chunks.insert((chunk.trio, chunk.id), entry);
             *self.bytes.entry(chunk.trio).or_default() += u64::from(chunk.len);
         }
@@ -77,6 +80,7 @@ impl Index {
 
     pub fn remove(&mut self, trio: TrioId, id: ChunkId) {
         if let Some(Entry { place, len, .. }) = self.chunks.remove(&(trio, id)) {
+            self.damaged.remove(&(trio, id));
             let left = self.bytes.remove(&trio).unwrap_or(0) - u64::from(len);
             self.bytes.extend((left > 0).then_some((trio, left)));
             self.release(place.segment);
@@ -88,11 +92,34 @@ impl Index {
         self.freed.entry(place.segment).or_default().push(place);
     }
 
-    /// False if the chunk is no longer at that place.
+    /// False if that is no news, or the chunk is no longer at that place.
     pub fn set_check(&mut self, chunk: ChunkRef, place: Place, check: Check) -> bool {
-        let entry = self.chunks.get_mut(&(chunk.trio, chunk.id));
-        let entry = entry.filter(|entry| entry.place == place);
-        entry.map(|entry| entry.check = check).is_some()
+        let key = (chunk.trio, chunk.id);
+        let entry = self.chunks.get_mut(&key).filter(|entry| entry.place == place);
+        let Some(entry) = entry else { return false };
+        match check {
+            Check::Failed => self.damaged.insert(key),
+            _ => self.damaged.remove(&key),
+        };
+        mem::replace(&mut entry.check, check) != check
+    }
+
+    /// The trio's chunks that have failed their check.
+    pub fn damaged(&self, trio: TrioId) -> impl Iterator<Item = ChunkRef> {
+        let keys = self.damaged.range((trio, ChunkId::default())..);
+        let keys = keys.take_while(move |key| key.0 == trio);
+        keys.map(move |key| ChunkRef { id: key.1, trio, len: self.chunks[key].len })
+    }
+
+    /// The segments that are in use, of which some may have yet to be made.
+    pub fn segments(&self) -> BTreeSet<SegmentId> {
+        self.holds.keys().copied().collect()
+    }
+
+    /// This goes through the whole index.
+    pub fn chunks_in(&self, segments: &BTreeSet<SegmentId>) -> Vec<ChunkRef> {
+        let found = self.chunks.iter().filter(|(_, entry)| segments.contains(&entry.place.segment));
+        found.map(|(&(trio, id), entry)| ChunkRef { id, trio, len: entry.len }).collect()
     }
 
     pub fn list(
@@ -107,6 +134,7 @@ impl Index {
         let stored = entries.take(limit).map(|((_, id), entry)| Stored {
             chunk: ChunkRef { id: *id, trio, len: entry.len },
             age: self.seconds(now) - entry.arrived,
+            is_damaged: entry.check == Check::Failed,
         });
         stored.collect()
     }

@@ -47,8 +47,13 @@ fn a_block_that_is_bad_everywhere_is_an_error_and_spares_the_rest() {
     assert_eq!(mount.read(ruined), Err(ReadError::Unavailable));
     let first = farm.world.block_on(mount.chunks.get(ruined, 0, BLOCK as u32));
     assert!(first.unwrap().concat() == data[..BLOCK]);
+    // The new member gets the rest, but is not complete while it lacks a chunk that a file names.
     farm.replace(ruined.trio, 2, 3);
-    farm.await_whole();
+    farm.world.run_for(secs(900));
+    farm.assert_three_copies(&written);
+    assert!(!farm.is_whole());
+    farm.script.garbage.borrow_mut().insert(ruined.id);
+    assert!(farm.await_whole() < secs(10));
     farm.assert_three_copies(&written);
 }
 

@@ -10,13 +10,14 @@ use anyhow::{Context, ensure};
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
 
 /// Each switch, and what it removes.
-const SWITCHES: [(&str, &str); 7] = [
+const SWITCHES: [(&str, &str); 8] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
     ("promise", "the keeping of promises to withhold things from a mount"),
     ("duplicates", "the table of requests that have been applied"),
     ("third-sync", "the wait for a chunk's third copy"),
     ("hand-over", "the members' proof of their copies before a former holder drops its own"),
+    ("vouch", "the stores' doubts about their copies"),
     (NEEDS_MOUNTS, "the invalidation of the kernel's caches (this one mounts, so it needs root)"),
 ];
 

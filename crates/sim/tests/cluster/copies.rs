@@ -1,0 +1,228 @@
+//! `status` counts a copy only while its store vouches for it, and `fsck` calls data lost only when
+//! every holder has answered.
+
+use baton_fsck::{Options, Problem};
+use baton_sim::{Cluster, Mount, name};
+use baton_wire::{
+    Call, Ino, NodeId, Role,
+    admin::{Safety, WriteOff},
+    map::Seats,
+    store::{ListChunks, ReadBlocks},
+    timing::ORPHAN_GRACE,
+};
+use baton_world::Verdict;
+
+use crate::script::{MILLI, MINUTE, ROOT, SECOND, big};
+
+/// Where the first chunk's image starts in a segment, and a little more.
+const FIRST_IMAGE: u64 = 16 * 1024 + 100;
+
+/// A cluster with one file, of one chunk, whose three holders are the majority of no Raft group.
+struct Scene {
+    cluster: Cluster,
+    mount: Mount,
+    ino: Ino,
+    holders: [NodeId; 3],
+}
+
+fn play(script: impl AsyncFnOnce(&Scene, &Cluster)) {
+    for seed in 0.. {
+        let cluster = Cluster::new(seed, 12);
+        let scene = cluster.world.block_on(Scene::set(&cluster));
+        if let Some(scene) = scene {
+            let played = cluster.world.timeout(30 * MINUTE, script(&scene, &cluster));
+            cluster.world.block_on(played).expect("the script hangs");
+            return cluster.world.shutdown();
+        }
+        cluster.world.shutdown();
+    }
+}
+
+impl Scene {
+    async fn set(cluster: &Cluster) -> Option<Self> {
+        let mount = cluster.mount(cluster.add(None));
+        let ino = mount.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        cluster.world.sleep(5 * SECOND).await;
+        let mut holders = cluster.nodes();
+        holders.retain(|node| !segments(cluster, *node).is_empty());
+        let map = cluster.map().await;
+        let is_spared = |seats: &Seats| {
+            seats.members.iter().filter(|it| holders.contains(&it.node)).count() < 3
+        };
+        let mut groups = map.shards.values().map(|shard| &shard.seats).chain([&map.council]);
+        groups.all(is_spared).then_some(())?;
+        assert_eq!(cluster.status().await.safety, Safety::Safe);
+        Some(Self { cluster: cluster.clone(), mount, ino, holders: holders.try_into().ok()? })
+    }
+
+    /// Restarts the node without its chunks. With the roll gone too, nothing shows that it had any.
+    fn restart_without(&self, node: NodeId, prefixes: &[&str]) {
+        let world = &self.cluster.world;
+        world.kill(node);
+        for (path, _) in world.files(node) {
+            if prefixes.iter().any(|prefix| path.starts_with(prefix)) {
+                world.disk(node).remove(&path).unwrap();
+            }
+        }
+        self.cluster.start(node);
+    }
+
+    fn drop_packets(&self, method: u16) {
+        let verdict = move |it| if it == method { Verdict::Drop } else { Verdict::Pass };
+        self.cluster.world.set_filter(move |packet| verdict(packet.method()));
+    }
+
+    fn flip(&self, node: NodeId) {
+        assert!(self.cluster.world.flip_byte(node, &segments(&self.cluster, node)[0], FIRST_IMAGE));
+    }
+
+    async fn safety_after(&self, seconds: u32) -> Safety {
+        self.cluster.world.sleep(seconds * SECOND).await;
+        self.cluster.status().await.safety
+    }
+
+    async fn problems(&self, quick: bool) -> Vec<Problem> {
+        self.cluster.fsck(&Options { quick, ..Options::default() }).await.unwrap().problems
+    }
+
+    /// As soon as the status is safe, the chunk must be on three disks.
+    async fn await_safe(&self) {
+        self.cluster.until(|status| status.safety == Safety::Safe).await;
+        let running =
+            self.cluster.nodes().into_iter().filter(|it| self.cluster.world.is_running(*it));
+        assert!(running.filter(|node| !segments(&self.cluster, *node).is_empty()).count() >= 3);
+        let fresh = self.cluster.mount(self.cluster.add(None));
+        assert!(fresh.get(self.ino).await.unwrap() == big(1));
+    }
+}
+
+fn segments(cluster: &Cluster, node: NodeId) -> Vec<String> {
+    let paths = cluster.world.files(node).into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.starts_with("store/segments/")).collect()
+}
+
+const FILES: &[&str] = &["store/segments/"];
+const FILES_AND_ROLL: &[&str] = &["store/segments/", "store/roll/0"];
+
+#[test]
+fn a_store_that_restarts_without_a_chunk_does_not_count_until_it_has_it_again() {
+    for lost in [FILES, FILES_AND_ROLL] {
+        play(async |scene, cluster| {
+            scene.drop_packets(ReadBlocks::METHOD);
+            scene.restart_without(scene.holders[0], lost);
+            assert_eq!(scene.safety_after(20).await, Safety::Degraded);
+            cluster.world.clear_filter();
+            scene.await_safe().await;
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_is_known_to_be_bad_counts_neither_in_the_status_nor_in_a_quick_check() {
+    play(async |scene, cluster| {
+        scene.drop_packets(ReadBlocks::METHOD);
+        scene.flip(scene.holders[0]);
+        scene.problems(false).await;
+        assert_eq!(scene.safety_after(2).await, Safety::Degraded);
+        assert!(matches!(scene.problems(true).await[..], [Problem::FewCopies { copies: 2, .. }]));
+        cluster.world.clear_filter();
+        scene.await_safe().await;
+        assert_eq!(scene.problems(false).await, []);
+    });
+}
+
+#[test]
+fn a_chunk_that_is_bad_everywhere_shows_as_lost_until_its_file_is_deleted() {
+    play(async |scene, cluster| {
+        scene.holders.into_iter().for_each(|node| scene.flip(node));
+        assert!(matches!(scene.problems(false).await[..], [Problem::LostData { .. }]));
+        assert_eq!(scene.safety_after(5).await, Safety::Lost);
+        scene.mount.remove(ROOT, &name("f"), false).await.unwrap();
+        cluster.heal_and_check(MINUTE).await.unwrap();
+    });
+}
+
+#[test]
+fn a_store_that_hangs_does_not_count_although_its_agent_reports() {
+    play(async |scene, cluster| {
+        cluster.world.pause_role(scene.holders[0], Role::Store);
+        assert_eq!(scene.safety_after(6).await, Safety::Degraded);
+        cluster.world.resume_role(scene.holders[0], Role::Store);
+        scene.await_safe().await;
+    });
+}
+
+#[test]
+fn a_death_or_a_deletion_of_a_moment_ago_shows_in_the_confirmed_status() {
+    let harms: [fn(&Cluster, NodeId); 2] = [
+        |cluster, node| cluster.world.power_cut(node),
+        |cluster, node| cluster.world.disk(node).remove(&segments(cluster, node)[0]).unwrap(),
+    ];
+    for harm in harms {
+        play(async |scene, cluster| {
+            let before = cluster.confirmed_status().await;
+            assert_eq!(before.safety, Safety::Safe);
+            harm(cluster, *scene.holders.iter().find(|it| **it != before.council_leader).unwrap());
+            cluster.world.sleep(MILLI).await;
+            assert_eq!(cluster.confirmed_status().await.safety, Safety::Degraded);
+        });
+    }
+}
+
+#[test]
+fn a_holder_that_has_lost_files_waits_for_the_others_however_long_they_are_away() {
+    play(async |scene, cluster| {
+        let [depleted, away @ ..] = scene.holders;
+        away.into_iter().for_each(|node| cluster.world.kill(node));
+        scene.restart_without(depleted, FILES);
+        assert_eq!(scene.safety_after(700).await, Safety::Unavailable);
+        assert!(!cluster.status().await.stranded_trios.is_empty());
+        away.into_iter().for_each(|node| cluster.start(node));
+        scene.await_safe().await;
+    });
+}
+
+#[test]
+fn after_a_write_off_the_members_count_once_they_have_compared_and_a_dead_holder_may_yet_help() {
+    play(async |scene, cluster| {
+        let [depleted, dead @ ..] = scene.holders;
+        dead.into_iter().for_each(|node| cluster.world.kill(node));
+        scene.restart_without(depleted, FILES);
+        cluster.world.sleep(3 * MINUTE).await;
+        scene.drop_packets(ListChunks::METHOD);
+        cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
+        assert_eq!(scene.safety_after(10).await, Safety::AtRisk);
+        cluster.world.clear_filter();
+        cluster.until(|status| status.safety == Safety::Safe).await;
+        assert!(matches!(scene.problems(false).await[..], [Problem::LostData { .. }]));
+        cluster.start(dead[0]);
+        cluster.heal_and_check(MINUTE).await.unwrap();
+        scene.await_safe().await;
+    });
+}
+
+#[test]
+fn a_file_whose_holders_are_only_switched_off_is_not_called_lost() {
+    play(async |scene, cluster| {
+        scene.holders.into_iter().for_each(|node| cluster.world.kill(node));
+        cluster.world.sleep(20 * SECOND).await;
+        let problems = scene.problems(false).await;
+        assert!(!problems.iter().any(|it| matches!(it, Problem::LostData { .. })), "{problems:?}");
+        assert!(problems.iter().any(|it| matches!(it, Problem::UnreachableData { .. })));
+    });
+}
+
+#[test]
+fn an_open_unlinked_file_outlasts_a_long_outage_of_the_council() {
+    play(async |scene, cluster| {
+        let handle = scene.mount.open(scene.ino, false).await.unwrap();
+        scene.mount.remove(ROOT, &name("f"), false).await.unwrap();
+        // Only the council stops. The shard keeps its quorum and its leader.
+        let seats = cluster.map().await.council.members;
+        seats.iter().for_each(|seat| cluster.world.pause_role(seat.node, Role::Council));
+        cluster.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        seats.iter().for_each(|seat| cluster.world.resume_role(seat.node, Role::Council));
+        cluster.world.sleep(MINUTE).await;
+        assert!(scene.mount.read(handle, 0, 100_000).await.unwrap() == big(1));
+    });
+}
