@@ -8,7 +8,7 @@
 **Fix.** The change carries the owner that the inode must have, and the shard checks it in the log entry that makes the change
 (`fuse/src/ops/owner.rs`). If it is refused, the daemon reads the caller's capabilities from `/proc`, and tries again if one covers this
 inode, so `CAP_FOWNER`, `CAP_CHOWN` and user namespaces go on working. A plain `touch`, and keeping set-group-id through a `chmod`, are
-checked against current attributes. That check of `touch` is coarse: it refuses a stranger only if neither the group nor others may write.
+checked against current attributes.
 
 **Test.** `guards`: `owners::a_former_owner_can_change_nothing`.
 

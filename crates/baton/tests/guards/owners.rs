@@ -56,6 +56,15 @@ for index, call in enumerate(calls + [os.utime]):
     assert trial(lambda it: None, call)[0] == 0, index
     assert trial(take, call, keeps_capabilities=True)[0] == 0, index
 
+# A plain `touch` is for whoever may write.
+def touch(group, mode, *rules):
+    def take(it):
+        os.chown(it, 0, group); os.chmod(it, mode)
+        if rules: assert os.system(f"setfacl -m {','.join(rules)} {it}") == 0
+    return trial(take, os.utime)[0]
+assert [touch(0, 0o664), touch(USER, 0o646), touch(0, 0o666, f"u:{USER}:r"), touch(0, 0o660, f"g:{USER}:rw", "m:r")] == [errno.EACCES] * 4
+assert [touch(USER, 0o660), touch(0, 0o606), touch(0, 0o600, f"u:{USER}:rw"), touch(USER, 0o640, f"g:{USER}:rw")] == [0] * 4
+
 error, path = trial(lambda it: os.chown(it, -1, 0), lambda fd: os.chmod(fd, 0o2755))
 assert (error, os.stat(path).st_mode) == (0, 0o100755)
 "#,

@@ -31,7 +31,8 @@ ${2:-time.sleep(600)}" >lurker 2>&1 7>&- &
     mkfifo lines; cat lines >mnt/4/frame & writer=$!
     exec 7>lines
     finish() { echo last >&7; exec 7>&-; wait $writer; grep last mnt/0/frame; }
-    goes_on() { touch go; wait $reload; finish; }
+    # If the gap was long, a stand-in has answered the first reload.
+    goes_on() { touch go; wait $reload || true; finish; await baton reload -c conf/4/node.toml; }
 "#;
 
 fn reload(before: &str, script: &str) {
@@ -55,8 +56,7 @@ fn a_user_cannot_take_the_port() {
         r#"address=$(sed -nE 's/^listen = "(.*):(.*)"/"\1", \2/p' conf/4/node.toml)
         begin_reload
         lurk "it = socket.create_server(($address))"
-        goes_on; grep 'in use' lurker
-        baton reload -c conf/4/node.toml"#,
+        goes_on; grep 'in use' lurker"#,
     );
 }
 
@@ -66,18 +66,19 @@ fn a_user_who_has_the_control_socket_is_not_believed() {
         "",
         r#"sockets=$(readlink /proc/$(cat pid/node-4.pid)/fd/* | sed -n 's/^socket:\[\(.*\)\]/\1/p' || true)
         name=$(grep -wF "$sockets" /proc/net/unix | grep -o 'baton/.*/node$' | sort -u)
-        begin_reload
+        finish; baton dev kill . 4
         lurk "it = socket.socket(socket.AF_UNIX); it.bind('\\0$name'); it.listen()" "while True:
     peer = it.accept()[0]
     if b'Report' in peer.recv(999): peer.send(b'{\"Ok\": \"All is well.\"}\\n')
     peer.close()"
-        touch go; wait $reload || true
-        test $(grep -c 'All is well' reload.out) = 0
         fails "user $user" baton reload -c conf/4/node.toml"#,
     );
 }
 
 #[test]
 fn a_successor_that_hangs_does_not_keep_the_port_from_the_stand_in() {
-    reload("", "begin_reload; await grep -q 'standing in' log/4.log; finish");
+    reload(
+        "",
+        "begin_reload; await grep -q 'standing in' log/4.log; finish; touch go; await baton reload -c conf/4/node.toml",
+    );
 }

@@ -26,7 +26,7 @@ pub const WARMING: &str = "system.baton.warming";
 pub const WARMING_LASTS: Duration = Duration::from_secs(2);
 /// `ls -l` asks for this of every file, unless it is told that there is no such thing here.
 pub const SELINUX_LABEL: &[u8] = b"security.selinux";
-const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
+pub(super) const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
 
 impl Filesystem {
     /// Gives these attributes or newer ones, once it is safe to put them in a reply. Await nothing
@@ -186,7 +186,7 @@ impl Filesystem {
             }
             self.client.set_xattr_of(request.ino, owner, name.clone(), value.clone(), mode).await
         };
-        match ACLS.contains(&&name[..]) {
+        match self.takes_owner(request, &name).await? {
             true => self.as_owner(request, caller::Capability::ActAsOwner, change).await?,
             false => change(None).await?,
         }

@@ -5,10 +5,10 @@
 
 use baton_wire::{
     Errno,
-    fs::{Attr, SetAttr, SetTime},
+    fs::{Attr, Kind, SetAttr, SetTime},
 };
 
-use super::{Filesystem, Result, create::is_in_group};
+use super::{Filesystem, Result, attrs::ACLS, create::is_in_group};
 use crate::kernel::{
     caller::{self, Capability},
     request::Request,
@@ -57,7 +57,7 @@ impl Filesystem {
                     let attr = self.client.stat(ino).await?;
                     let excuses = [Capability::ActAsOwner, Capability::IgnoreModes];
                     if attr.uid != caller.uid
-                        && attr.mode & 0o022 == 0
+                        && !self.may_write(request, &attr).await?
                         && !excuses.into_iter().any(|it| is_capable(it, &attr))
                     {
                         return Err(Errno::ACCES);
@@ -69,5 +69,56 @@ impl Filesystem {
         };
         let change = async |owner| self.client.set_attr(ino, SetAttr { owner, ..set }).await;
         self.as_owner(request, capability, change).await
+    }
+
+    /// Whether only its owner may set or remove this attribute of the inode.
+    pub(super) async fn takes_owner(&self, request: &Request, name: &[u8]) -> Result<bool> {
+        if request.caller.uid == 0 || !name.starts_with(b"user.") {
+            return Ok(ACLS.contains(&name));
+        }
+        let attr = self.client.stat(request.ino).await?;
+        Ok(attr.kind == Kind::Dir && u32::from(attr.mode) & libc::S_ISVTX != 0)
+    }
+
+    /// For a caller who is not the owner, as acl(5) has it. If we cannot see the caller's groups,
+    /// the kernel's verdict stands.
+    async fn may_write(&self, request: &Request, attr: &Attr) -> Result<bool> {
+        const USER: u16 = 2;
+        const OWNING_GROUP: u16 = 4;
+        const GROUP: u16 = 8;
+        const WRITE: u16 = 2;
+        let xattrs = self.client.xattrs(attr.ino).await?;
+        let list = xattrs.iter().find(|(name, _)| name == ACLS[0]);
+        // Each entry is a tag, its rights and an id. They follow the list's version.
+        let entries: Vec<_> = match list.and_then(|(_, list)| list.get(4..)) {
+            Some(list) => (list.as_chunks::<8>().0.iter())
+                .map(|&[a, b, c, d, id @ ..]| {
+                    (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]), u32::from_le_bytes(id))
+                })
+                .collect(),
+            None => vec![(OWNING_GROUP, WRITE, 0)],
+        };
+        let caller = request.caller;
+        // The group's bits in the mode are the list's mask.
+        let allows = |rights: u16| rights & attr.mode >> 3 & WRITE != 0;
+        let mut verdict = None;
+        // With an empty mask, the kernel does not look at the list.
+        for (tag, rights, id) in
+            entries.into_iter().filter(|it| attr.mode & 0o070 != 0 || it.0 == OWNING_GROUP)
+        {
+            let group = match tag {
+                USER if id == caller.uid => return Ok(allows(rights)),
+                OWNING_GROUP => attr.gid,
+                GROUP => id,
+                _ => continue,
+            };
+            match (group == caller.gid).then_some(true).or_else(|| is_in_group(request.pid, group))
+            {
+                Some(true) => verdict = verdict.max(Some(allows(rights))),
+                Some(false) => {}
+                None => return Ok(true),
+            }
+        }
+        Ok(verdict.unwrap_or(attr.mode & WRITE != 0))
     }
 }
