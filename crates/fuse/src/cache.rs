@@ -18,6 +18,7 @@ mod links;
 mod names;
 mod nodes;
 mod pages;
+mod parents;
 mod permissions;
 mod pruning;
 mod recall;
@@ -50,7 +51,7 @@ pub use renewer::{FINISHED, UNFINISHED};
 pub use retries::Retry;
 
 use crate::{
-    kernel::{device::Device, guard::Guard, init::Features, pool::Pool},
+    kernel::{device::Device, guard::Guard, init::Features, pool::Pool, request::Node},
     supervisor::Watch,
 };
 
@@ -78,6 +79,9 @@ pub struct Caches {
     /// When the window is about to end, and the task that waits for that.
     closing: RefCell<(Time, Option<Task>)>,
     nodes: RefCell<nodes::Nodes>,
+    moves: RefCell<Map<Node, parents::Move>>,
+    /// The hashes of both names of each rename of ours that is under way.
+    renames: RefCell<Vec<[u64; 2]>>,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
@@ -113,6 +117,8 @@ impl Caches {
             in_hand: RefCell::default(),
             closing: RefCell::default(),
             nodes: RefCell::default(),
+            moves: RefCell::default(),
+            renames: RefCell::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),

@@ -11,6 +11,7 @@ mod locks;
 mod meter;
 mod names;
 mod owner;
+mod parents;
 mod rollback;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
@@ -122,7 +123,8 @@ impl Filesystem {
         self.host().spawn_owned(async move {
             loop {
                 caches.host.sleep(TIDY_EVERY).await;
-                if !filesystem.files.borrow().is_empty() {
+                let may_stay_busy = || caches.renewer.keeps_open && caches.door.is_attached();
+                if !filesystem.files.borrow().is_empty() || may_stay_busy() {
                     caches.door.hold();
                 }
                 caches.tidy();

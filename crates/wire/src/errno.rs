@@ -26,6 +26,7 @@ impl Errno {
     pub const NODATA: Self = Self(libc::ENODATA);
     pub const NOENT: Self = Self(libc::ENOENT);
     pub const NOLCK: Self = Self(libc::ENOLCK);
+    pub const NOMEM: Self = Self(libc::ENOMEM);
     pub const NOSPC: Self = Self(libc::ENOSPC);
     pub const NOSYS: Self = Self(libc::ENOSYS);
     pub const NOTDIR: Self = Self(libc::ENOTDIR);

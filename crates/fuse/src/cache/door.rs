@@ -5,7 +5,8 @@
 //! believes. The directory is in no listing, has a random name, and admits only our own user.
 //!
 //! The way to it leads through the mount point, which may be moved or covered, and through the root,
-//! whose shard may be out of reach. So it is held open for as long as any file is.
+//! whose shard may be out of reach. So it is held open for good. That makes the mount busy, so if it is
+//! to be unmounted, or has been detached, the door is held only while some file is open.
 
 use std::{
     cell::Cell,
@@ -22,7 +23,7 @@ use baton_wire::{
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use super::inode::{Permissions, blank};
-use crate::kernel::{convert, device::Device, pool::Pool};
+use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
 
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
@@ -75,6 +76,14 @@ impl Door {
         if !self.is_wanted.replace(true) {
             drop(self.knock(Ino::default()));
         }
+    }
+
+    /// Whether the door is held, on a mount that is still attached somewhere.
+    pub fn is_attached(&self) -> bool {
+        let Some(door) = lock(&self.way).held.clone() else { return false };
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+        rustix::fs::statx(&*door, "", flags, StatxFlags::empty())
+            .is_ok_and(|it| mount::is_attached(it.stx_dev_major, it.stx_dev_minor))
     }
 
     /// Call it regularly. While the door is held, the mount is busy.
@@ -153,6 +162,26 @@ impl Door {
             Seen::of(as_visitor(&way, fetch)?)
         });
         async move { seen.await? }
+    }
+
+    /// Looks a directory up under a hidden name in `parent`, and then again. True if the first found it.
+    pub fn bring(&self, dir: Node, parent: PathBuf) -> impl Future<Output = bool> + 'static {
+        let (way, name) = (self.way.clone(), format!("{}.{}", self.name, dir.0));
+        let found = self.threads.run(move |_| {
+            as_visitor(&way, || {
+                let resolve = ResolveFlags::NO_SYMLINKS;
+                let parent = rustix::fs::openat2(CWD, parent, HANDLE, Mode::empty(), resolve)?;
+                let look_up = || rustix::fs::openat(&parent, &name, HANDLE, Mode::empty());
+                look_up().map(|_| drop(look_up()))
+            })
+        });
+        async move { found.await == Some(Ok(())) }
+    }
+
+    /// The directory that such a name stands for.
+    pub fn directory_named(&self, name: &Name) -> Option<Node> {
+        let id = name.0.strip_prefix(self.name.as_bytes())?.strip_prefix(b".")?;
+        str::from_utf8(id).ok()?.parse().ok().map(Node)
     }
 
     /// Ends once the call that has the file locked now has let go of it.

@@ -59,6 +59,7 @@ impl Caches {
             || self.name_threads.is_busy()
             || self.prune_threads.is_busy()
             || self.door.is_busy()
+            || !self.moves.borrow().is_empty()
             || self.renewer.is_busy()
             || self.names.borrow().directories.values().any(|directory| directory.evictions > 0)
     }

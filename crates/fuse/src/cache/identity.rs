@@ -52,6 +52,9 @@ impl Caches {
         if self.own_node(attr.ino) != before {
             self.retire(attr.ino, before);
         }
+        if is_dir {
+            self.nodes.borrow_mut().lodge(node, place.0);
+        }
         self.looked_up(node, attr);
         self.enter_homes();
         if !self.is_spare(node) {
@@ -141,11 +144,16 @@ impl Caches {
         swapped: Option<Entry>,
     ) {
         {
-            let mut nodes = self.nodes.borrow_mut();
+            let (mut nodes, dirs) = (self.nodes.borrow_mut(), [from.0, to.0]);
             let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
             let [at_target, at_source] = [&to, &from].map(|place| nodes.vacate(place));
             nodes.arrive(&at_source, moved.ino, to);
             swapped.inspect(|swapped| nodes.arrive(&at_target, swapped.ino, from));
+            for (dir, left) in dirs.into_iter().zip([Some(moved), swapped]) {
+                if dirs[0] != dirs[1] && left.is_some_and(|entry| entry.kind == Kind::Dir) {
+                    nodes.doubt_lodgings(dir);
+                }
+            }
             nodes.end_call(request.pid);
         }
         self.enter_homes();

@@ -61,7 +61,7 @@ impl Lifetimes<'_> {
     pub fn of_attr(&self, node: Node, attr: &Attr, trusted: Option<Time>) -> Duration {
         let Some(end) = self.if_followed(trusted) else { return Duration::ZERO };
         let is_barred = attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(node);
-        if is_barred || self.caches.is_spare(node) {
+        if is_barred || self.caches.is_spare(node) || self.caches.is_astray(node, attr) {
             return Duration::ZERO;
         }
         let recorded = self.caches.with_inode(attr.ino, |inode| {

@@ -56,6 +56,8 @@ pub struct Nodes {
     homes: Map<Ino, Home>,
     /// The directories whose home is at a place. All but one have since lost that name.
     residents: Map<Place, Vec<Ino>>,
+    /// The parent under which the kernel has each other id of a directory, where that is known.
+    lodgings: Map<Node, Node>,
     seekers: Map<u32, Seeker>,
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
     #[serde(skip)]
@@ -80,6 +82,41 @@ impl Nodes {
 
     pub fn place_of(&self, dir: Node) -> Option<&Place> {
         self.homes.get(&self.ino(dir)).filter(|home| home.node == dir)?.place.as_ref()
+    }
+
+    /// Whether the kernel may have this directory anywhere but in `parent`. After a crash we do not
+    /// know where it has any, and moving them all would detach the mounts below them.
+    pub fn is_astray(&self, dir: Node, parent: Ino) -> bool {
+        let is_lost = |home: &Home| home.node == dir && home.lost_place.is_some();
+        match self.parent_of(dir) {
+            Some(known) => self.ino(known) != parent,
+            None => dir != Ino::ROOT.into() && !self.homes.get(&self.ino(dir)).is_some_and(is_lost),
+        }
+    }
+
+    fn parent_of(&self, dir: Node) -> Option<Node> {
+        self.place_of(dir).map(|place| place.0).or_else(|| self.lodgings.get(&dir).copied())
+    }
+
+    /// The kernel has been told of this directory in `parent`.
+    pub fn lodge(&mut self, dir: Node, parent: Node) {
+        let is_known = self.fresh.contains_key(&dir) || self.homes.contains_key(&Ino(dir.0));
+        if is_known && self.place_of(dir).is_none() {
+            self.lodgings.insert(dir, parent);
+        }
+    }
+
+    /// The directory is about to be moved, so no lookup may give this id again. Gives its parent.
+    pub fn uproot(&mut self, dir: Node) -> Option<Node> {
+        if !self.is_spare(dir) {
+            self.unplace(self.ino(dir));
+        }
+        self.lodgings.remove(&dir)
+    }
+
+    /// Our own rename may have moved any directory that had no home in `parent` out of it.
+    pub fn doubt_lodgings(&mut self, parent: Node) {
+        self.lodgings.retain(|_, known| *known != parent);
     }
 
     /// The id under which to tell the kernel of a directory. It may become the directory's own.
@@ -174,6 +211,7 @@ impl Nodes {
         let residents = self.residents.remove(place).unwrap_or_default();
         for ino in &residents {
             self.homes.entry(*ino).and_modify(|home| home.place = None);
+            self.lodgings.insert(self.own(*ino), place.0);
         }
         self.moved.extend(&residents);
         residents
@@ -200,12 +238,15 @@ impl Nodes {
             if self.own(ino) == node {
                 self.unplace(ino);
             }
+            self.lodgings.remove(&node);
         }
     }
 
     /// The kernel no longer has the inode under any id.
     pub fn remove(&mut self, ino: Ino) {
         self.unplace(ino);
+        self.lodgings.remove(&self.own(ino));
+        self.lodgings.remove(&ino.into());
         self.homes.remove(&ino);
     }
 
@@ -260,6 +301,7 @@ impl Nodes {
     }
 
     fn settle(&mut self, ino: Ino, node: Node, place: Place) {
+        self.lodgings.remove(&node);
         self.residents.entry(place.clone()).or_default().push(ino);
         self.homes.insert(ino, Home { node, place: Some(place), lost_place: None });
         self.moved.push(ino);
@@ -270,6 +312,7 @@ impl Nodes {
         self.moved.push(ino);
         home.lost_place = None;
         let Some(place) = home.place.take() else { return };
+        self.lodgings.insert(home.node, place.0);
         if let Some(residents) = self.residents.get_mut(&place) {
             residents.retain(|resident| *resident != ino);
             if residents.is_empty() {

@@ -25,6 +25,13 @@ pub fn checks_permission(thread: u32) -> bool {
     is_within(thread, " fuse_permission+")
 }
 
+/// Whether the thread's root is some directory below the root of its mount namespace.
+pub fn is_chrooted(thread: u32) -> bool {
+    *IS_OUR_PROC
+        && std::fs::read_link(format!("/proc/{thread}/root"))
+            .is_ok_and(|root| root.as_os_str() != "/")
+}
+
 /// Whether the thread is looking up the very name that it is to create with `O_EXCL`.
 pub fn creates_exclusively(thread: u32) -> bool {
     opens_exclusively(thread) && is_within(thread, " fuse_atomic_open+")

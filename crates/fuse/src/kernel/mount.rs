@@ -185,6 +185,14 @@ fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
     Ok(find_connections(&fs::read("/proc/self/mountinfo")?, path))
 }
 
+/// Whether the file system with this device number is mounted anywhere that we can see.
+pub fn is_attached(major: u32, minor: u32) -> bool {
+    let device = format!("{major}:{minor}");
+    let is_it = |line: &[u8]| line.split(|&byte| byte == b' ').nth(2) == Some(device.as_bytes());
+    fs::read("/proc/self/mountinfo")
+        .is_ok_and(|table| table.split(|&byte| byte == b'\n').any(is_it))
+}
+
 fn find_connections(table: &[u8], path: &Path) -> Vec<u32> {
     let escape = |&byte: &u8| match byte {
         b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),

@@ -43,11 +43,15 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
-    /// Whether the thread is checking its right to change or open a directory, and not to pass
-    /// through it. The walk has several callers and is large, so it is never inlined.
+    /// Whether the thread is passing through a directory, to a name in it or to its parent. The walk
+    /// has several callers and is large, so it is never inlined.
+    pub fn is_walking(&self) -> bool {
+        self.0.contains(" link_path_walk") || self.0.contains(" lookup_one")
+    }
+
+    /// Whether the thread is checking its right to change or open a directory.
     pub fn checks_end_of_path(&self) -> bool {
-        let is_walking = self.0.contains(" link_path_walk") || self.0.contains(" lookup_one");
-        self.0.contains(" fuse_permission+") && !is_walking
+        self.0.contains(" fuse_permission+") && !self.is_walking()
     }
 }
 

@@ -70,6 +70,9 @@ impl Filesystem {
                 None => Box::pin(self.client.stat(request.ino)).await?,
             },
         };
+        if self.caches.is_astray(request.node, &attr) {
+            Box::pin(self.follow_move(request)).await?;
+        }
         if attr.kind == Kind::Dir {
             self.caches.unbarred(request).await;
         }
@@ -94,8 +97,9 @@ impl Filesystem {
     /// The times in these attributes may be old. They then get no lifetime, so no `stat` shows them.
     fn permissions_for_walk(&self, request: &Request) -> Option<Attr> {
         let attr = self.client.cached_permissions(request.ino)?;
+        let parent = self.vouched_parent(request)?;
         caller::checks_permission(request.pid).then(|| self.client.walked(attr.ino))?;
-        Some(attr)
+        Some(Attr { parent, ..attr })
     }
 
     pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use baton_client::Listing;
 use baton_host::Map;
 use baton_wire::{
-    Errno, Ino,
+    Errno,
     fs::{Entry, Kind, NAME_MAX, Name},
     shard::SMALL_DIRECTORY,
 };
@@ -25,11 +25,17 @@ use crate::{
 /// The cookies of `.` and `..`.
 const DOT: u64 = 1;
 const DOT_DOT: u64 = 2;
+/// The memory that one user's handles may keep in pages, and that all users' may before only root's get
+/// more. Dropping a page in place of refusing one would spoil a listing of one instant.
+const USERS_BYTES_MAX: usize = 128 << 20;
+const ALL_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Listings {
     last_handle: u64,
     pages: Map<u64, Rc<Page>>,
+    /// The bytes in those, by user.
+    kept: Map<u32, usize>,
     /// The handles below this number lost their pages in a crash.
     lost_below: u64,
 }
@@ -38,15 +44,42 @@ impl Listings {
     pub fn after_crash(unused_handle: u64) -> Self {
         Self { last_handle: unused_handle, lost_below: unused_handle, ..Self::default() }
     }
+
+    /// A listing that has begun may go on, unless its page would grow.
+    fn keep(&mut self, handle: u64, page: Rc<Page>) -> Result {
+        let is_full = || {
+            self.kept.get(&page.user).is_some_and(|bytes| *bytes >= USERS_BYTES_MAX)
+                || page.user != 0 && self.kept.values().sum::<usize>() >= ALL_BYTES_MAX
+        };
+        if is_full() && self.pages.get(&handle).is_none_or(|old| old.bytes() < page.bytes()) {
+            return Err(Errno::NOMEM);
+        }
+        self.release(handle);
+        *self.kept.entry(page.user).or_default() += page.bytes();
+        self.pages.insert(handle, page);
+        Ok(())
+    }
+
+    fn release(&mut self, handle: u64) {
+        let Some(page) = self.pages.remove(&handle) else { return };
+        self.kept.entry(page.user).and_modify(|bytes| *bytes -= page.bytes());
+        self.kept.retain(|_, bytes| *bytes > 0);
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Page {
+    user: u32,
     after: u64,
     listing: Listing,
 }
 
 impl Page {
+    fn bytes(&self) -> usize {
+        let entry = |it: &(Name, Entry)| size_of_val(it) + it.0.0.len();
+        size_of::<Self>() + self.listing.entries.iter().map(entry).sum::<usize>()
+    }
+
     fn rest(&self, offset: u64) -> &[(Name, Entry)] {
         let entries = &self.listing.entries;
         &entries[entries.partition_point(|(name, _)| name.cookie() <= offset)..]
@@ -67,12 +100,12 @@ impl Filesystem {
     }
 
     pub(super) fn release_dir(&self, request: &Request, handle: u64) -> Result {
-        self.listings.borrow_mut().pages.remove(&handle);
+        self.listings.borrow_mut().release(handle);
         self.done(request)
     }
 
     pub(super) async fn read_dir(&self, request: &Request, args: &abi::IoIn, plus: bool) -> Result {
-        let (dir, page) = (request.ino, self.page(request.ino, args).await?);
+        let (dir, page) = (request.ino, self.page(request, args).await?);
         let dots =
             [(DOT, ".", dir), (DOT_DOT, "..", page.listing.parent)].map(|(at, name, ino)| {
                 (at, Name(Bytes::from_static(name.as_bytes())), Entry { ino, kind: Kind::Dir })
@@ -110,7 +143,8 @@ impl Filesystem {
         Ok(())
     }
 
-    async fn page(&self, dir: Ino, args: &abi::IoIn) -> Result<Rc<Page>> {
+    async fn page(&self, request: &Request, args: &abi::IoIn) -> Result<Rc<Page>> {
+        let dir = request.ino;
         let kept = self.listings.borrow().pages.get(&args.handle).cloned();
         if kept.is_none()
             && args.offset > DOT_DOT
@@ -127,8 +161,8 @@ impl Filesystem {
             Errno::STALE => Errno::NOENT,
             error => error,
         })?;
-        let page = Rc::new(Page { after, listing });
-        self.listings.borrow_mut().pages.insert(args.handle, page.clone());
+        let page = Rc::new(Page { user: request.caller.uid, after, listing });
+        self.listings.borrow_mut().keep(args.handle, page.clone())?;
         Ok(page)
     }
 

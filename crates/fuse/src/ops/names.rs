@@ -44,6 +44,13 @@ impl Filesystem {
             let door = convert::attr(&Door::attr());
             return self.answer(request, &convert::entry_out(door.ino, door, DOOR_TTL, DOOR_TTL));
         }
+        if let Some(dir) = self.caches.door.directory_named(name)
+            && self.caches.door.is_thread(request.pid)
+        {
+            let (attr, never) =
+                (convert::attr(&self.caches.show_moved(request, dir)?), Duration::ZERO);
+            return self.answer(request, &convert::entry_out(dir.0, attr, never, never));
+        }
         self.births.await_name(request.ino, name).await;
         if self.is_about_to_create(request, name) {
             let occasion = Occasion::Found { may_rename: false };
@@ -203,6 +210,7 @@ impl Filesystem {
         let places = [(request.node, name), (to_dir, to_name)];
         let expected = self.expected(request, places, mode);
         let files = self.caches.files_at(request, places[1]);
+        let _renaming = self.caches.renaming(places);
         let renamed = self.client.rename(from, to, mode, expected, request.caller).await;
         if renamed == Err(Errno::STALE) {
             self.caches.expect_retry(request, &places, mode == RenameMode::Replace).await;

@@ -1,0 +1,51 @@
+//! What an ordinary user may do with files and listings.
+
+use std::{
+    fs::{self, Permissions},
+    mem::MaybeUninit,
+    os::unix::fs::{PermissionsExt, chown},
+};
+
+use rustix::{
+    fs::{CWD, FileType, Mode, OFlags, RawDir, mknodat},
+    io::Errno,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
+
+use crate::{
+    common::Cluster,
+    names::{NOBODY, as_nobody, directory},
+};
+
+#[test]
+fn a_new_owner_can_change_the_mode_on_a_mount_that_knew_the_old_one() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("frame"));
+    fs::write(&there, "").unwrap();
+    fs::metadata(&here).unwrap();
+    chown(&there, Some(NOBODY), None).unwrap();
+    as_nobody(|| fs::set_permissions(&here, Permissions::from_mode(0o600))).unwrap();
+}
+
+#[test]
+fn one_users_unfinished_listings_are_bounded_and_hinder_no_other_user() {
+    const TRIES: usize = 900;
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let cluster = Cluster::up();
+    let [here, _] = directory(&cluster, 0);
+    for number in 0..500 {
+        let path = here.join(format!("{number:0255}"));
+        mknodat(CWD, path, FileType::RegularFile, Mode::empty(), 0).unwrap();
+    }
+    let begin = || {
+        let dir = rustix::fs::open(&here, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        RawDir::new(&dir, &mut [MaybeUninit::uninit(); 512]).next().transpose()?;
+        Ok::<_, Errno>(dir)
+    };
+    let begun: Vec<_> = as_nobody(|| (0..TRIES).map_while(|_| begin().ok()).collect());
+    assert_eq!(as_nobody(begin).err(), Some(Errno::NOMEM), "after {}", begun.len());
+    begin().unwrap();
+    drop(begun);
+    crate::common::within(std::time::Duration::from_secs(30), || as_nobody(begin).ok());
+}

@@ -1,0 +1,87 @@
+//! Programs that stay where they are while a directory is moved, or the mount point is covered.
+
+use std::{
+    fs::{self, File},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
+    thread,
+    time::Duration,
+};
+
+use rustix::fs::{AtFlags, statat};
+
+use crate::{common::Cluster, names::directory, rounds, while_checking};
+
+#[test]
+fn dot_dot_leads_to_the_new_parent_after_each_move_by_another_mount() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        let parents = ["wip", "final/lit", "final"];
+        for dir in ["wip/shot/sub", "final/lit"] {
+            fs::create_dir_all(there.join(dir)).unwrap();
+        }
+        let [shot, sub] =
+            ["wip/shot", "wip/shot/sub"].map(|dir| File::open(here.join(dir)).unwrap());
+        let ino = |dir, path| statat(dir, path, AtFlags::empty()).unwrap().st_ino;
+        for (from, to) in [(0, 1), (1, 2), (2, 0)].map(|(a, b)| (parents[a], parents[b])) {
+            fs::rename(there.join(from).join("shot"), there.join(to).join("shot")).unwrap();
+            if round % 2 == 0 {
+                fs::metadata(here.join(to).join("shot/sub")).unwrap();
+            }
+            let parent = fs::metadata(there.join(to)).unwrap().ino();
+            let check = || assert_eq!([ino(&sub, "../.."), ino(&shot, "..")], [parent; 2]);
+            // These make it a busy directory, whose attributes a walk does without.
+            while_checking(&[&check], || {
+                for frame in 0..round % 3 * 4 {
+                    fs::write(there.join(to).join(format!("shot/{frame}.{from:.1}")), "").unwrap();
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn an_open_directory_keeps_its_path_when_its_own_mount_moves_it_under_walkers() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, _] = directory(&cluster, round);
+        ["wip/shot", "final"].iter().for_each(|dir| fs::create_dir_all(here.join(dir)).unwrap());
+        let shot = File::open(here.join("wip/shot")).unwrap();
+        while_checking(&[&|| _ = statat(&shot, "..", AtFlags::empty()).unwrap()], || {
+            fs::rename(here.join("wip/shot"), here.join("final/shot")).unwrap();
+        });
+        let path = fs::read_link(format!("/proc/self/fd/{}", shot.as_raw_fd())).unwrap();
+        assert!(path.ends_with("final/shot"), "{path:?}");
+    });
+}
+
+#[test]
+fn a_working_directorys_path_follows_a_move_by_another_mount() {
+    Cluster::up().sh("mkdir -p mnt/1/wip/shot/sub mnt/1/final
+         other=$PWD/mnt/1
+         cd mnt/0/wip/shot/sub
+         mv $other/wip/shot $other/final/shot
+         [[ $(readlink /proc/$$/cwd) == */final/shot/sub ]]");
+}
+
+#[test]
+fn a_file_that_is_opened_below_a_covered_mount_point_follows_another_mounts_size() {
+    let cluster = Cluster::up();
+    fs::write(cluster.mount(1).join("log"), [1; 100]).unwrap();
+    let root = File::open(cluster.mount(0)).unwrap();
+    cluster.sh("mount -t tmpfs cover mnt/0");
+    // Long enough for an idle mount to let go of whatever it will, and for the file to count as quiet.
+    thread::sleep(Duration::from_secs(6));
+    let read = || {
+        let log = File::open(format!("/proc/self/fd/{}/log", root.as_raw_fd()))?;
+        log.read_at(&mut [0; 10], 0)?;
+        fs::write(cluster.mount(1).join("log"), [2; 200])?;
+        log.read_at(&mut [0; 1000], 0)
+    };
+    let len = read();
+    cluster.sh("umount mnt/0");
+    assert_eq!(len.unwrap(), 200);
+}

@@ -1,0 +1,103 @@
+//! Finding where another node has moved a directory that a walk is in, for `cache::parents`.
+
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Name},
+};
+
+use super::{Filesystem, Result};
+use crate::kernel::{caller, request::Request, stack::Stack};
+
+/// The kernel moves nothing while any rename between directories is under way on this mount.
+const MOVE_LIMIT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(1);
+/// No path can name more directories than this.
+const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
+
+impl Filesystem {
+    /// Ends once `..` leads to the directory's parent, if the caller may be about to take it.
+    pub(super) async fn follow_move(&self, request: &Request) -> Result {
+        let stack = Stack::of_caller(self.host(), request.pid).await;
+        if self.caches.door.is_thread(request.pid) || stack.is_some_and(|it| !it.is_walking()) {
+            return Ok(());
+        }
+        let follow = async {
+            while !self.try_to_follow(request).await? {
+                self.host().sleep(RETRY_AFTER).await;
+            }
+            Ok(())
+        };
+        self.host().timeout(MOVE_LIMIT, follow).await.unwrap_or(Err(Errno::STALE))
+    }
+
+    /// True if nothing is left to do.
+    async fn try_to_follow(&self, request: &Request) -> Result<bool> {
+        let dir = request.node;
+        self.caches.at_rest(dir).await;
+        let place = self.caches.place_of(dir);
+        let attr = self.client.stat(request.ino).await?;
+        if !self.caches.is_astray(dir, &attr) {
+            return Ok(true);
+        }
+        let path = self.path_to(attr.parent).await?;
+        // Otherwise a rename of our own may be the reason.
+        let is_unchanged = self.caches.is_at_rest(dir) && self.caches.place_of(dir) == place;
+        if let Some(path) = path.filter(|_| is_unchanged && self.caches.is_astray(dir, &attr)) {
+            // The path may lead to another id for its root, at which `..` would not stop.
+            if caller::is_chrooted(request.pid) {
+                return Err(Errno::STALE);
+            }
+            self.caches.start_move(dir, &attr, path);
+        }
+        Ok(false)
+    }
+
+    /// A directory's path below the root. `None` if it has changed meanwhile.
+    async fn path_to(&self, mut dir: Ino) -> Result<Option<PathBuf>> {
+        let mut names = Vec::new();
+        while dir != Ino::ROOT {
+            let attr = self.client.stat(dir).await?;
+            let Some(name) = self.name_of(&attr).await?.filter(|_| names.len() < DEPTH_MAX) else {
+                return Ok(None);
+            };
+            names.push(name);
+            dir = attr.parent;
+        }
+        Ok(Some(names.iter().rev().map(|name| OsStr::from_bytes(&name.0)).collect()))
+    }
+
+    async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {
+        if let Some((_, name)) = self.caches.place_of(self.caches.own_node(dir.ino))
+            && self.client.lookup(dir.parent, &name).await?.is_some_and(|it| it.ino == dir.ino)
+        {
+            return Ok(Some(name));
+        }
+        let mut after = 0;
+        loop {
+            let listing = self.client.list(dir.parent, after).await?;
+            let found = listing.entries.iter().find(|(_, entry)| entry.ino == dir.ino);
+            match listing.entries.last() {
+                Some((name, _)) if found.is_none() && !listing.last => after = name.cookie(),
+                _ => return Ok(found.map(|(name, _)| name.clone())),
+            }
+        }
+    }
+
+    /// The directory's parent, if a token shows that it still has the name by which the kernel knows it.
+    pub(super) fn vouched_parent(&self, request: &Request) -> Option<Ino> {
+        if request.ino == Ino::ROOT {
+            return Some(Ino::ROOT);
+        }
+        let (parent, name) = self.caches.place_of(request.node)?;
+        let parent = self.caches.ino_of(parent);
+        if !self.client.knows_name(parent, &name) {
+            // Nothing else would ask for that token, if this is a working directory.
+            let client = self.client.clone();
+            self.host().spawn(async move { _ = client.lookup(parent, &name).await });
+            return None;
+        }
+        self.client.trust_name(parent, &name, Some(request.ino)).map(|_| parent)
+    }
+}

@@ -1,0 +1,13 @@
+# K12: covering the mount point gave `EIO`
+
+**How it showed.** Something is mounted over the mount point. A program reaches the tree through a bind mount, opens a file, and gets `EIO` once another node has lengthened it.
+
+**Cause.** The daemon let go of its [hidden directory](kernel-coherence.md) while no file was open, and could not find it again.
+
+**Fix.** It holds that for as long as the mount is attached anywhere. After `umount -l` it lets go as before, so the mount still ends.
+
+**Cost.** A plain `umount` always finds a node's mount busy. An idle daemon reads the mount table once a second.
+
+**Left.** A node that is started with `--mount` must allow a plain `umount`, so it behaves as before.
+
+**Test.** The last in `coherence/places.rs`.
