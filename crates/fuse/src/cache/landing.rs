@@ -35,8 +35,8 @@ struct Reply {
     gifts: Gifts,
     /// The recorded lifetimes allow for a landing up to [`WAKE_MARGIN`] after this.
     allowed_from: Time,
-    /// At the last look its thread was running, and showed no sign of it.
-    seemed_landed: bool,
+    /// Since when every look has found its thread running, with no sign of it.
+    unseen_since: Option<Time>,
 }
 
 /// Names a reply: its thread and a serial number.
@@ -54,8 +54,7 @@ impl InHand {
     pub fn give(&mut self, thread: u32, gifts: Gifts, now: Time) {
         self.issued += 1;
         let ticket = Ticket(thread, self.issued);
-        self.replies
-            .insert(thread, Reply { ticket, gifts, allowed_from: now, seemed_landed: false });
+        self.replies.insert(thread, Reply { ticket, gifts, allowed_from: now, unseen_since: None });
     }
 
     /// A reply in hand starts the lifetime of whatever its name has been renamed to.
@@ -166,13 +165,11 @@ impl Caches {
         let progress = stack::progress(thread);
         // A thread on a processor shows nothing. It may have been put there just now, but acting on
         // a reply takes it microseconds, and if it is put off again in the midst, that shows.
-        let seemed_landed =
-            std::mem::replace(&mut reply.seemed_landed, progress == Progress::NoSign);
-        let is_in_hand = match progress {
-            Progress::MovedOn => false,
-            Progress::NoSign => !seemed_landed,
-            Progress::MayBeWaking => true,
-        };
+        let now = self.host.now();
+        reply.unseen_since =
+            (progress == Progress::NoSign).then(|| reply.unseen_since.unwrap_or(now));
+        let is_in_hand = progress != Progress::MovedOn
+            && reply.unseen_since.is_none_or(|since| now - since < LOOK_FIRST);
         drop(in_hand);
         if !is_in_hand {
             self.has_landed(thread);
