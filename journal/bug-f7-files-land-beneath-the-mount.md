@@ -13,3 +13,4 @@ top, and one dead mount stays beneath it until the node stops. That fallback has
 **Cost.** None.
 
 **Not fixed without root.** Such a node mounts through `fusermount3`, which calls `stat` on the mount point first, and so refuses a dead mount.
+`no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root` shows it, and is expected to fail.

@@ -1,7 +1,7 @@
 //! Open files and their handles: opening, syncing and closing.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, Ref, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::{Rc, Weak},
 };
@@ -46,6 +46,8 @@ pub(crate) struct Files {
     tidy_at: usize,
     /// The files that have lost buffered writes without any `fsync` or `close` having said so.
     untold: Map<Ino, Errno>,
+    /// The handles that were open on a file when its locks were lost.
+    pub(crate) lost_locks: Map<Handle, Ino>,
 }
 
 /// What all of this mount's handles on one inode share.
@@ -150,6 +152,7 @@ impl Files {
         if open.has_failed {
             self.handles[&open.handle].fence(open.handle);
         }
+        self.lost_locks.extend(open.has_lost_lock.then_some((open.handle, open.ino)));
     }
 
     pub(crate) fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
@@ -166,6 +169,7 @@ impl Files {
             ino: open.file.ino,
             access: open.access,
             has_failed: open.check().is_err(),
+            has_lost_lock: self.lost_locks.contains_key(&handle),
         };
         self.handles.iter().map(describe).collect()
     }
@@ -185,9 +189,11 @@ impl Files {
     pub(crate) fn fence(&mut self, was_saved: bool) -> Vec<Ino> {
         let is_harmless = was_saved && self.all().iter().all(|file| file.locks.borrow().is_empty());
         for (handle, open) in &self.handles {
-            if (open.access.write && !is_harmless) || !open.file.locks.borrow().is_empty() {
+            let was_locked = !open.file.locks.borrow().is_empty();
+            if (open.access.write && !is_harmless) || was_locked {
                 open.fence(*handle);
             }
+            self.lost_locks.extend(was_locked.then_some((*handle, open.file.ino)));
         }
         let mut robbed = Vec::new();
         for file in self.all() {
@@ -293,6 +299,20 @@ impl Client {
         self.file_if_open(ino).map(|file| file.fenced.borrow().clone()).unwrap_or_default()
     }
 
+    /// The handles that were open on a file when its locks were lost, and that file.
+    pub fn lost_locks(&self) -> Ref<'_, Map<Handle, Ino>> {
+        Ref::map(self.0.files.borrow(), |files| &files.lost_locks)
+    }
+
+    /// Whether some program may believe that it has a lock on the file, rightly or not.
+    pub fn may_seem_locked(&self, ino: Ino) -> bool {
+        let (file, lost) = (self.file_if_open(ino), self.lost_locks());
+        file.is_some_and(|file| {
+            !file.locks.borrow().is_empty()
+                || file.fenced.borrow().iter().any(|it| lost.contains_key(it))
+        })
+    }
+
     /// Writes that a program takes for done have been dropped before they reached the buffer.
     pub fn lose_writes(&self, ino: Ino, cause: Errno) {
         let file = self.file(ino);
@@ -368,6 +388,7 @@ impl Client {
     pub async fn release(&self, handle: Handle) {
         let Some(open) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
         let file = &open.file;
+        self.0.files.borrow_mut().lost_locks.remove(&handle);
         file.fenced.borrow_mut().retain(|fenced| *fenced != handle);
         if open.access.write {
             file.writers.update(|writers| writers - 1);

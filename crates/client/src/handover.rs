@@ -31,6 +31,8 @@ pub struct OpenHandle {
     pub access: Access,
     /// It has lost writes or locks, and gives `EIO` until it is closed.
     pub has_failed: bool,
+    /// It was open when the file's locks were lost.
+    pub has_lost_lock: bool,
 }
 
 /// What a file stands to lose if the daemon crashes, or has lost already.
@@ -98,7 +100,7 @@ impl Client {
         let files = self.0.files.borrow();
         let failed = files.open_handles().into_iter().filter(|open| open.has_failed);
         let failed = failed
-            .map(|open| (open.ino, if open.access.write { Stake::Writes } else { Stake::Locks }));
+            .map(|open| (open.ino, if open.has_lost_lock { Stake::Locks } else { Stake::Writes }));
         let untold = files.untold_losses().into_iter().map(|(ino, _)| (ino, Stake::Writes));
         let held = files.all().into_iter().filter_map(|file| {
             let is_unsaved = file.buffer.borrow().as_ref().is_some_and(|it| it.unsaved().is_some());

@@ -52,11 +52,16 @@ pub fn salvage(
     for entry in &entries {
         if let Entry::Handle { handle, ino, file } = *entry {
             let access = file.flags().access();
-            let has_failed = match access.write {
-                true => has_lost_locks || stakes.contains_key(&ino),
-                false => stakes.get(&ino) == Some(&Stake::Locks),
-            };
-            handles.push(OpenHandle { handle: Handle(handle), ino, access, has_failed });
+            let has_lost_lock = stakes.get(&ino) == Some(&Stake::Locks);
+            let has_failed =
+                has_lost_lock || access.write && (has_lost_locks || stakes.contains_key(&ino));
+            handles.push(OpenHandle {
+                handle: Handle(handle),
+                ino,
+                access,
+                has_failed,
+                has_lost_lock,
+            });
             files.insert(handle, file);
         }
     }

@@ -15,6 +15,7 @@ use std::{
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::kernel::{
+    abi::flag,
     aside,
     request::{Op, Request},
 };
@@ -71,7 +72,8 @@ impl Follower {
         if self.streak.get() >= STREAK_MIN {
             match self.next_look.get().checked_sub(1) {
                 Some(left) => self.next_look.set(left),
-                None => self.join_caller(now),
+                None if is_safe_to_look(op) => self.join_caller(now),
+                None => {}
             }
         }
     }
@@ -133,6 +135,17 @@ impl Follower {
     }
 }
 
+/// On some kernels, reading `/proc/PID/stat` waits for an `execve`, which may be waiting for us to
+/// close its files or save its pages. So the caller must be held in this request, and not by `execve`.
+fn is_safe_to_look(op: &Op) -> bool {
+    match op {
+        Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER != 0,
+        Op::Write(io, _) => io.io_flags & flag::WRITE_CACHE == 0,
+        Op::Flush(_) | Op::ReleaseDir { .. } => false,
+        _ => true,
+    }
+}
+
 /// The main thread is never pinned, so its CPUs are the process's.
 fn allowed() -> Option<CpuSet> {
     sched_getaffinity(Some(rustix::process::getpid())).ok()
@@ -142,5 +155,27 @@ fn allowed() -> Option<CpuSet> {
 pub fn run_anywhere() {
     if let Some(allowed) = allowed() {
         let _stays_where_it_is = sched_setaffinity(None, &allowed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::IntoBytes;
+
+    use super::*;
+    use crate::kernel::{
+        abi::{InHeader, opcode},
+        request::decode,
+    };
+
+    #[test]
+    fn a_caller_that_may_be_inside_execve_is_not_looked_at() {
+        for opcode in [opcode::FLUSH, opcode::READ, opcode::RELEASEDIR] {
+            let header = InHeader { opcode, pid: std::process::id(), ..Default::default() };
+            let (request, op) = decode(&[header.as_bytes(), &[0; 64]].concat()).unwrap();
+            let (follower, now) = (Rc::<Follower>::default(), Instant::now());
+            (0..4 * LOOK_EVERY).for_each(|_| follower.arrived(&request, &op, now));
+            assert!(follower.status.borrow().is_none(), "{op:?}");
+        }
     }
 }

@@ -11,6 +11,7 @@ pub mod guard;
 pub mod init;
 pub mod mount;
 pub mod pool;
+pub mod processes;
 pub mod remains;
 pub mod request;
 pub mod stack;

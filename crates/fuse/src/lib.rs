@@ -7,6 +7,7 @@
 //! - `follow` moves that thread to a busy caller's CPU.
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
 //! - `crash` makes up for a handover that was never written.
+//! - `dead_mounts` deals with the programs that still use a mount which no daemon has taken over.
 //! - `supervisor` is a second process, which drops mapped pages when this one goes silent, and
 //!   keeps the mount between two daemons.
 //!
@@ -14,6 +15,7 @@
 
 mod cache;
 mod crash;
+mod dead_mounts;
 mod follow;
 mod handover;
 mod kernel;

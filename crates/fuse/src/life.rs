@@ -13,9 +13,10 @@ use rustix::process::{getegid, geteuid};
 
 use crate::{
     cache::{Caches, Link},
+    dead_mounts,
     handover::Handover,
     kernel::{connection::Connection, device::Device, init::Features, mount},
-    ops::Filesystem,
+    ops::{Filesystem, Holders},
     session::Session,
     supervisor::{self, Supervisor, Watch},
 };
@@ -123,13 +124,13 @@ impl Makings {
     }
 
     async fn mount_afresh(self) -> io::Result<Mount> {
-        let mut connection = Connection::new(mount::mount(&self.mountpoint)?)?;
+        let mut connection = Connection::new(dead_mounts::replace(&self.mountpoint)?)?;
         let features = connection.negotiate().await?;
         let caches = Rc::new(self.new_caches(&connection, features)?);
         self.link.attach(&caches);
         caches.validate_ledger();
         tracing::info!(mountpoint = %self.mountpoint.display(), ?features, "mounted");
-        Ok(self.into_mount(connection, caches))
+        self.into_mount(connection, caches)
     }
 
     /// All is in place before the first await, and so before any task of the client has run.
@@ -141,7 +142,7 @@ impl Makings {
         let caches = Rc::new(caches);
         self.link.attach(&caches);
         caches.purge_open_files();
-        let mount = self.into_mount(connection, caches.clone());
+        let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
         let host = caches.host.clone();
         if handover.is_after_crash {
@@ -171,11 +172,12 @@ impl Makings {
         Ok(caches)
     }
 
-    fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> Mount {
+    fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> io::Result<Mount> {
         let Self { client, mountpoint, .. } = self;
-        let filesystem = Filesystem::new(client.clone(), caches.clone());
+        let holders = Holders::new(&mount::connections_at(&mountpoint)?, connection.device());
+        let filesystem = Filesystem::new(client.clone(), caches.clone(), holders);
         let session = Session::new(connection, filesystem.clone());
-        Mount { session, filesystem, caches, client, mountpoint }
+        Ok(Mount { session, filesystem, caches, client, mountpoint })
     }
 }
 
@@ -240,14 +242,20 @@ impl Mount {
         Ok(())
     }
 
-    /// The locks go last: until the unmount, programs may believe that they hold them.
+    /// The locks go last: until the unmount, programs may believe that they hold them. If any
+    /// does, the dead mount is left in place, so that the next daemon knows whom to refuse.
     async fn stop(&mut self) {
         let wound_down = self.session.wind_down(PATIENCE).await;
         if let Err(error) = &wound_down {
             tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost");
         }
-        self.caches.purge_last_pages().await;
-        match mount::unmount(&self.mountpoint) {
+        let holders = &self.filesystem.holders;
+        if self.caches.purge_last_pages().await && wound_down.is_ok() {
+            holders.estate.note_purged();
+        }
+        let must_stay = geteuid().is_root() && holders.are_any(&self.client);
+        let end = if must_stay { mount::abort } else { mount::unmount };
+        match end(&self.mountpoint) {
             Ok(()) => self.leave(wound_down.is_ok()).await,
             Err(error) => tracing::warn!(%error, "leaving the session to run out"),
         }

@@ -6,6 +6,7 @@ mod births;
 mod create;
 mod fence;
 mod files;
+mod holders;
 mod listing;
 mod locks;
 mod meter;
@@ -21,6 +22,7 @@ use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, Ino, activity::Activity};
 pub use files::{OpenFile, OpenFlags};
+pub use holders::Holders;
 pub use listing::Listings;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
@@ -52,6 +54,7 @@ pub struct Filesystem {
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
     page_reads: locks::PageReads,
     pub births: births::Births,
+    pub holders: Holders,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +65,7 @@ pub struct Handover {
 }
 
 impl Filesystem {
-    pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
+    pub fn new(client: Client, caches: Rc<Caches>, holders: Holders) -> Rc<Self> {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
@@ -77,6 +80,7 @@ impl Filesystem {
             lock_waiters,
             page_reads,
             births,
+            holders,
         })
     }
 
@@ -131,6 +135,7 @@ impl Filesystem {
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
+                filesystem.holders.review(&filesystem.client);
             }
         })
     }

@@ -37,6 +37,7 @@ pub use watch::Watch;
 use self::{purger::Purger, succession::Keeper, table::Shared};
 use crate::{
     crash,
+    dead_mounts::Estate,
     kernel::{device::Device, mount},
 };
 
@@ -96,9 +97,12 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     {
         return Ok(());
     }
-    purger.wait(LAST_PURGE_LIMIT);
+    let is_purged = purger.wait(LAST_PURGE_LIMIT);
     // While we hold a live connection, its number cannot have passed to another mount.
     if device.is_connected() {
+        if is_purged {
+            Estate::of(connection).note_purged();
+        }
         mount::abort_connection(&mountpoint, connection)?;
     }
     Ok(())

@@ -5,6 +5,7 @@ mod common;
 #[path = "../restart/farm.rs"]
 mod farm;
 mod handles;
+mod holders;
 mod mount_point;
 mod releases;
 mod rig;

@@ -1,12 +1,19 @@
-//! The directory beneath the mount stays out of reach while a node restarts.
+//! What programs can reach while a dead mount is replaced, and afterwards.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::{Read, Write},
+    os::unix::{fs::FileExt, process::ExitStatusExt},
+    process::{Child, Command, Stdio},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
 };
 
-use crate::farm::Farm;
+use crate::{
+    SOON,
+    common::{Cluster, within},
+    farm::Farm,
+};
 
 #[test]
 fn no_call_finds_the_bare_mount_point_and_no_dead_mount_is_left() {
@@ -30,4 +37,61 @@ fn no_call_finds_the_bare_mount_point_and_no_dead_mount_is_left() {
         "[ $(grep -c \" $PWD/mnt/0 .*nosuid,nodev,noatime.* fuse.baton baton \" /proc/self/mountinfo) = 1 ]
         baton dev down .; [ $(grep -c \" $PWD/\" /proc/self/mountinfo) = 0 ]",
     );
+}
+
+/// Open: `fusermount3` cannot mount on a dead mount.
+#[test]
+fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
+    Cluster::empty().sh(r#"
+        install $(command -v baton) baton; mkdir private; install -d -o nobody home
+        unshare --mount bash -euc '
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse
+            user="setpriv --reuid nobody --regid nogroup --clear-groups"
+            trap "rm -f watching; $user ./baton dev down home; wait" EXIT
+            $user ./baton dev up home; $user touch home/mnt/0/saved; touch watching
+            LC_ALL=C $user bash -c "while [ -e watching ]; do true < home/mnt/0/saved; done" 2>errors &
+            for _ in 1 2 3; do $user ./baton dev restart home 0; done
+            ! grep -m 1 "No such file" errors'
+    "#);
+}
+
+/// Runs a copy of `cat` from a node's mount, and gives a test of whether its first page can still be read.
+fn run_from_the_mount(farm: &Farm, node: usize) -> (Child, impl Fn() -> bool + use<>) {
+    farm.run(&format!("cd mnt/{node}; mkdir {node}; cp /bin/cat {node}"));
+    let path = farm.mount(node).join(format!("{node}/cat"));
+    let mut cat = Command::new(&path).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    cat.stdin.as_ref().unwrap().write_all(b".").unwrap();
+    cat.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let maps = fs::read_to_string(format!("/proc/{}/maps", cat.id())).unwrap();
+    let first = maps.lines().find(|line| line.ends_with(path.to_str().unwrap())).unwrap();
+    let address = u64::from_str_radix(first.split_once('-').unwrap().0, 16).unwrap();
+    let memory = File::open(format!("/proc/{}/mem", cat.id())).unwrap();
+    let has_page = move || memory.read_exact_at(&mut [0], address).is_ok();
+    assert!(has_page());
+    (cat, has_page)
+}
+
+#[test]
+fn no_page_of_a_dead_mount_is_read_once_the_node_is_back() {
+    let farm = Farm::up();
+    let (mut cat, has_page) = run_from_the_mount(&farm, 0);
+    farm.run("baton dev restart . 0");
+    within(SOON / 4, || (!has_page()).then_some(()));
+    cat.wait().unwrap();
+}
+
+#[test]
+fn a_program_whose_pages_the_supervisor_has_dropped_is_left_alone() {
+    let farm = Farm::up();
+    let survives = |node| {
+        let (mut cat, has_page) = run_from_the_mount(&farm, node);
+        farm.end(node, "KILL");
+        within(SOON, || fs::read_dir(farm.mount(node)).err());
+        farm.run(&format!("baton dev restart . {node}"));
+        within(SOON / 4, || (!has_page()).then_some(()));
+        cat.wait().unwrap().signal() != Some(libc::SIGKILL)
+    };
+    // On a busy machine, a supervisor may give up on its purge.
+    assert!((0..5).any(survives));
 }

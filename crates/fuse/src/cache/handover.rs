@@ -112,9 +112,9 @@ impl Caches {
         inos
     }
 
-    /// Mapped pages would stay readable after the unmount.
-    pub async fn purge_last_pages(self: &Rc<Self>) {
+    /// Mapped pages would stay readable after the unmount. True if they have all gone.
+    pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
         let purges = self.purge_open_files().into_iter().map(|ino| self.purged(ino));
-        let _ = self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await;
+        self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok()
     }
 }

@@ -14,7 +14,7 @@ use super::request::UNKNOWN_THREAD;
 const HEAD_LEN: usize = 4096;
 
 /// Whether `/proc` numbers threads as our requests do.
-static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
+pub(super) static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {
     let shown = std::fs::read_link("/proc/self");
     shown.is_ok_and(|pid| pid.as_os_str() == std::process::id().to_string().as_str())
 });
@@ -46,8 +46,8 @@ pub fn opens_exclusively(thread: u32) -> bool {
 
 /// Whether the thread is waiting for a lock. `None` if we cannot see it.
 pub fn is_held_up(thread: u32) -> Option<bool> {
-    // Its state follows its name, which is in brackets.
-    Some(read(thread, "stat")?.rsplit_once(") ")?.1.starts_with('D'))
+    // It may have gone on to an `execve`, which `stat` can wait for. A name's newlines are escaped.
+    Some(read(thread, "status")?.split_once("\nState:\t")?.1.starts_with('D'))
 }
 
 /// Whether the thread has a CPU or is waiting for one, and how many clock ticks it has spent

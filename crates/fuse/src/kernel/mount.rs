@@ -42,23 +42,26 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
     fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))
 }
 
-/// Mounts in place of any earlier mount of ours.
-pub fn mount(path: &Path) -> io::Result<Device> {
-    let fd = if geteuid().is_root() { mount_directly(path)? } else { mount_by_helper(path)? };
+/// Mounts in place of the dead mounts of ours that are there. Root leaves one that `must_stay`,
+/// with those below it, beneath the new mount.
+pub fn mount(path: &Path, must_stay: impl Fn(u32) -> bool) -> io::Result<Device> {
+    let is_root = geteuid().is_root();
+    let fd = if is_root { mount_directly(path, must_stay)? } else { mount_by_helper(path)? };
     rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
     Ok(Device::new(fd))
 }
 
-fn mount_directly(path: &Path) -> io::Result<OwnedFd> {
+fn mount_directly(path: &Path, must_stay: impl Fn(u32) -> bool) -> io::Result<OwnedFd> {
     let fd = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
         .map_err(|error| explain(error, "open", Path::new("/dev/fuse")))?;
     // The last dead mount stays until the new one is there, so no call finds the bare directory.
-    abort(path)?;
-    for _ in 1..connections_at(path)?.len() {
-        detach(path)?;
-    }
-    if connection_at(path)?.is_some() && mount_beneath(&fd, path).is_ok() {
-        return detach(path).map(|()| fd);
+    let dead = connections_at(path)?;
+    for (at, _) in dead.iter().enumerate().take_while(|(_, dead)| !must_stay(**dead)) {
+        if at + 1 < dead.len() {
+            detach(path)?;
+        } else if mount_beneath(&fd, path).is_ok() {
+            return detach(path).map(|()| fd);
+        }
     }
     let options = CString::new(format!(
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
@@ -181,7 +184,7 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u32>> {
 }
 
 /// The same for all of ours that lie on top of each other there, from the top down.
-fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
+pub fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
     Ok(find_connections(&fs::read("/proc/self/mountinfo")?, path))
 }
 

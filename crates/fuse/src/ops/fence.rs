@@ -2,7 +2,8 @@
 //!
 //! The shards refuse whatever a session sends after its lease has ended. But the mount then begins
 //! another, and its programs live on. So each change is checked here once a session is known to be
-//! good, and is then made in that session or not at all.
+//! good, and is then made in that session or not at all. Its handle must not be fenced, and its
+//! caller must not have lost a lock (see `holders`).
 
 use std::{pin::pin, rc::Rc};
 
@@ -73,6 +74,9 @@ fn author(op: &Op) -> Option<Author> {
 impl Filesystem {
     /// Every request is served through this.
     pub(super) async fn within_fence(self: &Rc<Self>, request: &Request, op: Op) -> Result {
+        if let Some(answered) = self.answer_inspection(request, &op) {
+            return answered;
+        }
         let author = author(&op);
         let serving = pin!(self.dispatch(request, op));
         let Some(author) = author else { return serving.await };
@@ -101,7 +105,14 @@ impl Filesystem {
         // The first check only spares the wait. A mount that has been away learns its fate in it.
         check()?;
         let session = self.client.session().await?;
-        check().map(|()| session)
+        check()?;
+        match author {
+            Author::Caller => self.check_caller(request, None).await?,
+            Author::Handle(handle) => self.check_caller(request, Some(handle)).await?,
+            // Only a fenced handle, or one that was opened with leave, can have been mapped.
+            Author::Mapping(_) => {}
+        }
+        Ok(session)
     }
 
     /// Pages belong to the file, not to a handle. A fenced one could read those that another has

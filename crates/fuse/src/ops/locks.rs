@@ -56,6 +56,7 @@ impl Filesystem {
         outcome?;
         if lock.mode != LockMode::Unlock {
             self.caches.raise_stake(request.ino, Stake::Locks);
+            self.holders.note_lock(request)?;
         }
         // A mapping must show what the lock's last holder wrote.
         if lock.mode != LockMode::Unlock && self.has_reachable_pages(request.ino) {

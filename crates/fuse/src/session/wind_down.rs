@@ -68,6 +68,7 @@ impl Session {
         } else if unfinished.get() != filesystem.client().lock_waiters()
             || unfinished.get() != filesystem.lock_requests()
             || !filesystem.births.is_empty()
+            || filesystem.holders.is_inspecting()
         {
             Some("some calls have not finished")
         } else {

@@ -34,10 +34,12 @@ impl Purger {
         }
     }
 
-    pub fn wait(&self, limit: Duration) {
+    /// True if every purge has finished.
+    pub fn wait(&self, limit: Duration) -> bool {
         let end = now() + limit;
         while self.busy.lock().is_ok_and(|busy| !busy.is_empty()) && now() < end {
             thread::sleep(Duration::from_millis(1));
         }
+        self.busy.lock().is_ok_and(|busy| busy.is_empty())
     }
 }

@@ -1,0 +1,194 @@
+//! A program that has lost a lock changes nothing until it closes the lock's file. Others go on.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Write},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{PermissionsExt, fchown, symlink},
+    },
+    process::{Child, Command, Stdio},
+    time::SystemTime,
+};
+
+use rustix::fs::{CWD, FileType, Mode, OFlags, RenameFlags, XattrFlags};
+
+use crate::{
+    SOON,
+    common::within,
+    farm::Farm,
+    rig::{SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
+};
+
+/// A shell on node 0. It finds the tree by its path, `$tree`.
+struct Job(Child);
+
+impl Job {
+    fn start(farm: &Farm, command: &[&str]) -> Self {
+        let mut shell = Command::new(command[0]);
+        shell.args(&command[1..]).env("tree", farm.mount(0));
+        Self(shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// The process that took the lock has exited, and the shell has the descriptor.
+    fn with_lock(farm: &Farm) -> Self {
+        let mut job = Self::start(farm, &["bash"]);
+        assert!(job.can("exec 9<$tree/lock && flock 9"));
+        job
+    }
+
+    fn begin(&mut self, command: &str) {
+        writeln!(self.0.stdin.as_ref().unwrap(), "{command}; echo $?").unwrap();
+    }
+
+    fn has_succeeded(&mut self) -> bool {
+        BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap() == "0"
+    }
+
+    fn can(&mut self, command: &str) -> bool {
+        self.begin(command);
+        self.has_succeeded()
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        let _ = self.0.wait();
+    }
+}
+
+fn farm_with_list() -> Farm {
+    let farm = Farm::up();
+    farm.run("cd mnt/1; touch lock; echo saved > list; echo stale > draft");
+    farm
+}
+
+/// Call it once the job's lock has gone, and node 0 serves again.
+fn only_the_old_holder_is_refused(farm: &Farm, mut old: Job) {
+    let mut next = Job::with_lock(farm);
+    assert!(next.can("echo next > $tree/note && mv $tree/note $tree/done"));
+    assert!(!old.can("echo stale > $tree/list"));
+    // This child does not have the descriptor.
+    assert!(!old.can("mv $tree/draft $tree/list 9<&-"));
+    assert_eq!(fs::read(farm.mount(1).join("list")).unwrap(), b"saved\n");
+    assert!(old.can("exec 9<&-; mv $tree/draft $tree/list"));
+}
+
+#[test]
+fn a_lock_that_went_with_the_lease_is_remembered_through_a_reload_and_a_crash() {
+    let farm = farm_with_list();
+    farm.run(SURVIVE_CRASHES);
+    let mut old = Job::with_lock(&farm);
+    end_lease(&farm);
+    assert!(!old.can("rm $tree/list"));
+    farm.run("baton dev reload . 0");
+    assert!(!old.can("rm $tree/list"));
+    farm.end(0, "KILL");
+    farm.run(SURVIVE_CRASHES);
+    only_the_old_holder_is_refused(&farm, old);
+}
+
+#[test]
+fn a_change_that_was_queued_during_a_pause_is_refused() {
+    let farm = farm_with_list();
+    let lock = farm.mount(0).join("lock");
+    // Only the shell's parent has the descriptor.
+    let mut old = Job::start(&farm, &["flock", "--close", lock.to_str().unwrap(), "bash"]);
+    assert!(old.can("cat $tree/list >/dev/null"));
+    farm.run("baton dev pause . 0");
+    old.begin("mv $tree/draft $tree/list");
+    farm.run("flock mnt/1/lock true; baton dev resume . 0");
+    assert!(!old.has_succeeded());
+    await_service(&farm);
+    assert!(!old.can("mv $tree/draft $tree/list"));
+    assert_eq!(fs::read(farm.mount(1).join("list")).unwrap(), b"saved\n");
+}
+
+#[test]
+fn a_lock_that_went_in_a_crash_is_remembered() {
+    let farm = farm_with_list();
+    farm.run(SURVIVE_CRASHES);
+    let old = Job::with_lock(&farm);
+    farm.end(0, "KILL");
+    farm.run(SURVIVE_CRASHES);
+    only_the_old_holder_is_refused(&farm, old);
+}
+
+#[test]
+fn a_lock_that_went_with_the_mount_is_remembered_by_later_mounts() {
+    let farm = farm_with_list();
+    let (mut old, mut idle) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    assert!(idle.can("exec 8<$tree/list"));
+    farm.end(0, "TERM");
+    farm.run("baton dev restart . 0");
+    assert!(!old.can("rm $tree/list"));
+    // A dead descriptor that had no lock is no bar.
+    assert!(idle.can("touch $tree/idle"));
+    farm.run("baton dev restart . 0; baton dev reload . 0");
+    only_the_old_holder_is_refused(&farm, old);
+
+    // The dead mount goes when it is no longer needed.
+    let layers = "baton dev restart . 0; grep -c \" $PWD/mnt/0 \" /proc/self/mountinfo";
+    within(SOON, || (farm.run(layers) == "1\n").then_some(()));
+}
+
+#[test]
+fn a_lock_is_remembered_though_the_daemon_and_its_supervisor_are_killed() {
+    let farm = farm_with_list();
+    let old = Job::with_lock(&farm);
+    farm.run("baton dev restart . 0");
+    only_the_old_holder_is_refused(&farm, old);
+    farm.run("baton dev down .; [ $(grep -c \" $PWD/\" /proc/self/mountinfo) = 0 ]");
+}
+
+#[test]
+fn no_call_of_a_process_that_has_lost_a_lock_changes_anything() {
+    let farm = farm_with_list();
+    farm.run("mkdir mnt/1/dir");
+    let at = |name: &str| farm.mount(0).join(name);
+    let (lock, list) = (open(&at("lock")), File::open(at("list")).unwrap());
+    rustix::fs::fsetxattr(&lock, "user.state", b"saved", XattrFlags::empty()).unwrap();
+    lock.lock().unwrap();
+    end_lease(&farm);
+
+    let os = |outcome: rustix::io::Result<()>| outcome.map_err(io::Error::from);
+    let opens = |path, flags| os(rustix::fs::open(path, flags, Mode::RWXU).map(drop));
+    let again = |file: &File| format!("/proc/thread-self/fd/{}", file.as_raw_fd()).into();
+    let outcomes = [
+        ("fchmod", lock.set_permissions(fs::Permissions::from_mode(0o600))),
+        ("fchown", fchown(&list, Some(1), Some(1))),
+        ("futimens", list.set_modified(SystemTime::UNIX_EPOCH)),
+        ("ftruncate", lock.set_len(9)),
+        ("fsetxattr", os(rustix::fs::fsetxattr(&list, "user.a", b"", XattrFlags::empty()))),
+        ("fremovexattr", os(rustix::fs::fremovexattr(&lock, "user.state"))),
+        ("open to write", opens(at("list"), OFlags::WRONLY)),
+        ("open to map", opens(again(&list), OFlags::RDWR)),
+        ("open to truncate", opens(at("list"), OFlags::RDONLY | OFlags::TRUNC)),
+        ("create", opens(at("new"), OFlags::RDONLY | OFlags::CREATE)),
+        ("mkdir", fs::create_dir(at("new"))),
+        ("mknod", os(rustix::fs::mknodat(CWD, at("new"), FileType::Fifo, Mode::RWXU, 0))),
+        ("symlink", symlink("list", at("new"))),
+        ("link", fs::hard_link(at("list"), at("new"))),
+        ("rename", fs::rename(at("draft"), at("list"))),
+        (
+            "exchange",
+            os(rustix::fs::renameat_with(CWD, at("draft"), CWD, at("list"), RenameFlags::EXCHANGE)),
+        ),
+        ("unlink", fs::remove_file(at("list"))),
+        ("rmdir", fs::remove_dir(at("dir"))),
+    ];
+    for (call, outcome) in outcomes {
+        assert!(is_eio(outcome), "{call}");
+    }
+    assert_eq!(fs::read(at("list")).unwrap(), b"saved\n");
+    drop(lock);
+    fs::rename(at("draft"), at("list")).unwrap();
+}
+
+/// Open: the kernel does not tell the daemon of these locks.
+#[test]
+fn a_lock_on_a_directory_excludes_other_nodes() {
+    let farm = Farm::up();
+    let [here, there] = [0, 1].map(|node| File::open(farm.mount(node)).unwrap());
+    assert!(here.try_lock().is_err() || there.try_lock().is_err());
+}

@@ -1,0 +1,75 @@
+//! What must be known about a mount even if its daemon and its supervisor die together.
+//!
+//! It matters only while the mount's programs live, so it is kept under `/run`: a directory for each
+//! connection, with an empty file for each fact. With no directory, the worst is assumed.
+
+use std::{fs, io, path::PathBuf};
+
+use baton_host::Set;
+use baton_wire::Ino;
+use rustix::process::geteuid;
+
+const PURGED: &str = "purged";
+
+/// A file has been locked.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Claim {
+    pub ino: Ino,
+    /// The process that did it, if `/proc` will not show us its descriptors.
+    pub hidden: Option<u32>,
+}
+
+impl Claim {
+    fn name(self) -> String {
+        format!("{}-{}", self.ino.0, self.hidden.unwrap_or(0))
+    }
+
+    fn named(name: &str) -> Option<Self> {
+        let (ino, process) = name.split_once('-')?;
+        let hidden = Some(process.parse().ok()?).filter(|process| *process != 0);
+        Some(Self { ino: Ino(ino.parse().ok()?), hidden })
+    }
+}
+
+pub struct Estate(PathBuf);
+
+impl Estate {
+    pub fn of(connection: u32) -> Self {
+        Self(match geteuid().as_raw() {
+            0 => format!("/run/baton/mounts/{connection}").into(),
+            user => format!("/run/user/{user}/baton/mounts/{connection}").into(),
+        })
+    }
+
+    /// Replaces the record of an earlier mount that had this number.
+    pub fn begin(&self) {
+        let _there_may_be_none = fs::remove_dir_all(&self.0);
+        if let Err(error) = fs::create_dir_all(&self.0) {
+            tracing::debug!(%error, "no record of locks is kept; after a crash any file may have had one");
+        }
+    }
+
+    pub fn claims(&self) -> Option<Set<Claim>> {
+        let entries: Vec<_> = fs::read_dir(&self.0).ok()?.collect::<io::Result<_>>().ok()?;
+        Some(entries.iter().filter_map(|entry| Claim::named(entry.file_name().to_str()?)).collect())
+    }
+
+    /// Call it before the program is told that it has the lock. A record that lacks it must go.
+    pub fn note(&self, claim: Claim) -> io::Result<()> {
+        let noted = fs::write(self.0.join(claim.name()), "");
+        noted.or_else(|_| if self.0.exists() { fs::remove_dir_all(&self.0) } else { Ok(()) })
+    }
+
+    pub fn forget(&self, claim: Claim) {
+        let _at_worst_it_overstates = fs::remove_file(self.0.join(claim.name()));
+    }
+
+    /// No mapping of the mount has a page left, and no read will be answered again.
+    pub fn note_purged(&self) {
+        let _at_worst_it_is_not_known = fs::write(self.0.join(PURGED), "");
+    }
+
+    pub fn is_purged(&self) -> bool {
+        self.0.join(PURGED).exists()
+    }
+}

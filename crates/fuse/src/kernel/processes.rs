@@ -1,0 +1,148 @@
+//! Who has a mount's files open or mapped, as `/proc` shows it.
+//!
+//! Any of this can wait for a process that is in turn waiting for us, so it is for helper threads.
+
+use std::{
+    fs, io,
+    os::fd::{AsFd, OwnedFd, RawFd},
+};
+
+use baton_wire::Ino;
+use rustix::{
+    fs::{AtFlags, CWD, FileType, StatxFlags},
+    io::Errno as OsError,
+    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+};
+
+use super::{caller::IS_OUR_PROC, request::UNKNOWN_THREAD};
+
+/// How often a walk to the first process starts again because one on the way has ended.
+const WALK_TRIES: usize = 16;
+const ANCESTORS_MAX: usize = 4096;
+/// How the kernel packs a device's number.
+const MINOR_BITS: u32 = 20;
+/// `KCMP_FILES`.
+const SAME_TABLE: libc::c_int = 2;
+
+/// A regular file, and the mount that it is on. A connection has the number of its mount's device.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct FileId {
+    pub connection: u32,
+    pub ino: Ino,
+}
+
+pub struct Descriptor {
+    thread: u32,
+    fd: RawFd,
+    pub file: FileId,
+}
+
+impl Descriptor {
+    /// Gives the calling thread the same open file. `None` if it has been closed meanwhile.
+    pub fn duplicate(&self) -> io::Result<Option<OwnedFd>> {
+        let thread = Pid::from_raw(self.thread as i32).ok_or(OsError::INVAL)?;
+        // Before Linux 6.9 there is no such flag, and only a process's first thread can be named.
+        let owner = pidfd_open(thread, PidfdFlags::from_bits_retain(libc::O_EXCL as u32))
+            .or_else(|_| pidfd_open(thread, PidfdFlags::empty()));
+        match owner.and_then(|owner| pidfd_getfd(owner, self.fd, PidfdGetfdFlags::empty())) {
+            Ok(copy) => Ok((identify(&copy, "")? == Some(self.file)).then_some(copy)),
+            Err(OsError::BADF | OsError::SRCH) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+pub fn all() -> io::Result<Vec<u32>> {
+    numbers_in("/proc")
+}
+
+/// The thread's process, and then its ancestors.
+pub fn lineage(thread: u32) -> io::Result<Vec<u32>> {
+    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
+        return Err(io::Error::other("the caller is outside this node's pid namespace"));
+    }
+    let walk = || {
+        let mut line = vec![status_number(thread, "Tgid:")?];
+        while line.len() < ANCESTORS_MAX {
+            match status_number(line[line.len() - 1], "PPid:")? {
+                0 => return Ok(line),
+                parent => line.push(parent),
+            }
+        }
+        Err(io::Error::other("the caller has too many ancestors"))
+    };
+    (1..WALK_TRIES).fold(walk(), |walked, _| walked.or_else(|_| walk()))
+}
+
+/// The thread's process, if we may not see its descriptors. The thread must be waiting for us.
+pub fn hidden_process(thread: u32) -> Option<u32> {
+    let refusal = fs::read_link(format!("/proc/{thread}/cwd")).err()?;
+    is_refusal(&refusal).then(|| status_number(thread, "Tgid:").ok())?
+}
+
+pub fn is_refusal(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
+}
+
+/// The regular files that any thread of the process has open. It has none once it has ended.
+pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
+    let (mut found, mut seen) = (Vec::new(), Vec::new());
+    for thread in unless_gone(numbers_in(&format!("/proc/{process}/task")))?.unwrap_or_default() {
+        if seen.iter().any(|other| share_descriptors(thread, *other)) {
+            continue;
+        }
+        seen.push(thread);
+        let table = format!("/proc/{process}/task/{thread}/fd");
+        for fd in unless_gone(numbers_in(&table))?.unwrap_or_default() {
+            let file = unless_gone(identify(CWD, &format!("{table}/{fd}")))?.flatten();
+            found.extend(file.map(|file| Descriptor { thread, fd: fd as RawFd, file }));
+        }
+    }
+    Ok(found)
+}
+
+/// Whether the process has mapped any file of this connection's mount.
+pub fn maps_from(process: u32, connection: u32) -> bool {
+    let device = format!("{:02x}:{:02x}", connection >> MINOR_BITS, connection % (1 << MINOR_BITS));
+    let threads = numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
+    // A first thread that has ended shows nothing.
+    let mut lists =
+        threads.iter().flat_map(|it| fs::read(format!("/proc/{process}/task/{it}/maps")));
+    lists.find(|list| !list.is_empty()).is_some_and(|list| {
+        String::from_utf8_lossy(&list).lines().any(|line| line.split(' ').nth(3) == Some(&device))
+    })
+}
+
+/// It asks for nothing, so no file system is asked either, and another user's is no error.
+fn identify(dir: impl AsFd, path: &str) -> io::Result<Option<FileId>> {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+    let status = rustix::fs::statx(dir, path, flags, StatxFlags::empty())?;
+    let connection = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor;
+    let is_file = FileType::from_raw_mode(status.stx_mode.into()) == FileType::RegularFile;
+    Ok(is_file.then_some(FileId { connection, ino: Ino(status.stx_ino) }))
+}
+
+fn share_descriptors(thread: u32, other: u32) -> bool {
+    // SAFETY: the call only compares two of the kernel's pointers.
+    unsafe { libc::syscall(libc::SYS_kcmp, thread, other, SAME_TABLE, 0, 0) == 0 }
+}
+
+fn status_number(thread: u32, label: &str) -> io::Result<u32> {
+    let status = fs::read(format!("/proc/{thread}/status"))?;
+    let status = String::from_utf8_lossy(&status);
+    let number = status.lines().find_map(|line| line.strip_prefix(label)?.trim().parse().ok());
+    number.ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
+    let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name()));
+    let names: Vec<_> = names.collect::<io::Result<_>>()?;
+    Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
+}
+
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}

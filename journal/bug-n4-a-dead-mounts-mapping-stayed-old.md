@@ -1,0 +1,16 @@
+# A mapping of a dead mount stayed old after the node was back
+
+**How it showed.** A daemon and its supervisor were killed together, and the node was started again. A program from before still loaded
+the old bytes long after another node had changed the file, with no error.
+
+**Cause.** Linux keeps a mount's pages when its connection ends. Only the supervisor dropped them, and only the connection can.
+
+**Fix.** A supervisor or a stopping daemon that has finished its last purge says so under `/run/baton/mounts`. If a new daemon finds a
+dead mount without that mark, it kills each process that maps one of its files, before it mounts (`fuse/src/dead_mounts.rs`). It uses `SIGKILL`,
+since a program can catch `SIGBUS` and read on. A process whose `/proc/PID/maps` is stuck holds the mount up for 2 s at most, and is dealt with later.
+
+**Tests.** `fencing`: `no_page_of_a_dead_mount_is_read_once_the_node_is_back`, `a_program_whose_pages_the_supervisor_has_dropped_is_left_alone`.
+
+**Cost.** Those programs die even if they would never have touched the mapping again, as do programs that were run from the mount.
+
+**What it does not reach.** While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see.
