@@ -34,6 +34,8 @@ when a replica starts, and nothing afterwards. Three details took thought:
 
 The council also stopped keeping spares, so that a stamp goes to all five seats at once.
 
+**The timers below have since been removed**, because they [lost data](bug-o3-an-old-disk-votes.md).
+
 **What cannot be survived.** Take voters A to E. A, B and C commit an entry; D and E have not got it yet. A goes back to a
 moment before, and B and C are out of reach. What A, D and E hold and can hear is now exactly what they would if the entry had
 never been proposed, A had merely restarted, and B and C had died. In that second history the group must go on, since any two

@@ -2,6 +2,7 @@
 
 mod admin;
 mod allocator;
+mod carry_on;
 mod config;
 mod dev;
 mod durable;
@@ -59,6 +60,8 @@ enum Command {
     Explain(explain::Args),
     #[command(flatten)]
     Members(members::Verb),
+    /// After a blackout, stop waiting for machines that will not return
+    CarryOn(carry_on::Args),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Fill this node's cache with a tree, ahead of a job
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
         Command::Top(args) => top::run(&args),
         Command::Explain(args) => explain::run(&args),
         Command::Members(verb) => members::run(verb),
+        Command::CarryOn(args) => carry_on::run(&args),
         Command::Import(args) => tree::import::run(&args),
         Command::Warm(args) => tree::warm::run(&args),
         Command::Manual(args) => manual::write(Cli::command(), &args),

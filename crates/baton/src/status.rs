@@ -194,6 +194,7 @@ fn advice(status: &Status) -> Vec<String> {
     let needed: Vec<_> =
         status.nodes.iter().filter(|node| status.needed_disks.contains(&node.node)).collect();
     let lines = [
+        (!status.awaited.is_empty()).then(|| crate::carry_on::advice(&status.awaited)),
         (!needed.is_empty()).then(|| {
             format!(
                 "{}: the disk is missing, and the cluster cannot do without it. Mount it and \
@@ -319,6 +320,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "trios_by_copies": status.trios_by_copies,
         "lost_trios": status.lost_trios,
         "stranded_trios": status.stranded_trios,
+        "awaited": status.awaited,
         "needed_disks": status.needed_disks,
         "rebuild": {
             "bytes_left": status.bytes_to_copy,

@@ -150,6 +150,28 @@ impl<M: Machine> Group<M> {
         self.replica.node.borrow_mut().wanted = Wanted { generation, voters };
     }
 
+    /// A replica that starts takes no part until a majority that is past this stage, or every
+    /// voter, has said how far its log goes. This names the voters that need not be waited for,
+    /// since their logs are lost. It is asked at each tick, and must not use the group.
+    pub fn excuse(&self, has_nothing: impl Fn(ReplicaId) -> bool + 'static) {
+        self.replica.node.borrow_mut().excuses = Box::new(has_nothing);
+    }
+
+    /// Spares the replica that wait. Only for one that provably never ran before: an empty log is no
+    /// proof, since the disk may be an older copy.
+    pub fn waive_probation(&self) {
+        self.drive(Node::waive_probation);
+    }
+
+    /// `None` if the replica is known to hold all that it ever acknowledged. Otherwise the nodes
+    /// whose answers it is waiting for, which are none if it is stopped or only catching up.
+    pub fn on_probation(&self) -> Option<Vec<NodeId>> {
+        if !self.replica.is_running() {
+            return Some(Vec::new());
+        }
+        Some(self.replica.node.borrow().awaited()?.iter().map(|voter| voter.node).collect())
+    }
+
     /// Tries to hand the lead to that node, or else to the most up-to-date follower. Nothing
     /// happens if it is silent or behind, or within a second of the last try.
     pub fn transfer(&self, to: Option<NodeId>) {

@@ -25,7 +25,7 @@ pub(crate) use self::inbound::LostEntry;
 use self::{
     elections::{ELECTION_TICKS, LOYAL_TICKS},
     pace::Pace,
-    probation::Probation,
+    probation::{Excuses, Probation},
     thrift::Thrift,
 };
 use crate::{
@@ -57,6 +57,7 @@ pub(crate) struct Node {
 
     /// Present until this replica is known to have all that it can ever have acknowledged.
     probation: Option<Probation>,
+    pub excuses: Excuses,
     /// What the leader had applied, to be compared when this replica gets that far.
     expected: Option<Fingerprint>,
 
@@ -121,6 +122,7 @@ impl Node {
             held: VecDeque::new(),
             unsent: Vec::new(),
             probation: Some(Probation::default()),
+            excuses: Box::new(|_| false),
             expected: None,
             ticks: 0,
             election_ticks: ELECTION_TICKS.start,

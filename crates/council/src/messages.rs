@@ -1,14 +1,15 @@
 //! What agents say to the council and to each other. No other role sends these.
 
+use baton_rpc::Seed;
 use baton_wire::{
-    Address, NodeId, TrioId, call,
+    Address, NodeId, ReplicaId, TrioId, call,
     council::{Copies, Led, Relay},
     map::MapUpdate,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{leases::Overdue, roster::Absences};
+use crate::{leases::Overdue, roster::Absences, state::GroupId};
 
 /// Which disk, and how far through its life. A count is synced before it is reported, so a disk
 /// that shows less than the council has heard is an older copy.
@@ -21,6 +22,10 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// On record for a node that an operator has given up on. No disk has it: one that is drawn is
+    /// odd, and the founders' has 32 bits.
+    pub const ABANDONED: u64 = 1 << 32;
+
     pub fn continues(self, recorded: Self) -> bool {
         self.disk == recorded.disk && self.count >= recorded.count
     }
@@ -78,6 +83,9 @@ pub struct Report {
     pub trios: Option<Vec<(TrioId, u64)>>,
     /// `None` unless the node's store has spoken lately.
     pub copies: Option<Copies>,
+    /// The replicas that do not vote yet, each with the nodes whose answers it is waiting for.
+    /// `None` while the shard role has not spoken, and so vouches for none of its votes.
+    pub on_probation: Option<Vec<(GroupId, Vec<NodeId>)>>,
 }
 call!(122, Council, Report => Led<Result<Briefing, Unwelcome>>);
 
@@ -99,7 +107,16 @@ pub struct Vouch {
     pub count: u64,
     pub endpoint: String,
 }
-call!(123, Council, Vouch => Testimony);
+call!(123, Council, Vouch => Witness);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Witness {
+    pub testimony: Testimony,
+    /// The council replica that it has. Of any other it says "I have nothing".
+    pub seat: Option<ReplicaId>,
+    /// The seats that it knows of. A blank node calls nobody, so only so can it be found and asked.
+    pub seats: Vec<Seed>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Testimony {

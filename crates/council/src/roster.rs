@@ -12,7 +12,7 @@ use baton_wire::{
 
 use crate::{
     messages::{Report, Stamp},
-    state::Condition,
+    state::{Condition, GroupId},
 };
 
 /// A node is marked silent after this long without a report, so that writers avoid it.
@@ -68,6 +68,24 @@ impl Roster {
     /// The node has started again, so what it reported before may no longer be so.
     pub fn forget(&mut self, node: NodeId) {
         self.agents.remove(&node);
+    }
+
+    /// The node lacks its disk, so what it reported before is no longer so. It is still absent.
+    pub fn discount(&mut self, node: NodeId) {
+        let Heard { silence, absence, .. } = self.agents.remove(&node).unwrap_or_default();
+        self.agents.insert(node, Heard { silence, absence, ..Heard::default() });
+    }
+
+    /// Whether the node has said that its replica of the group votes.
+    pub fn vouches_for_vote(&self, node: NodeId, group: GroupId) -> bool {
+        let on_probation = self.last_report(node).and_then(|it| it.on_probation.as_ref());
+        on_probation.is_some_and(|groups| groups.iter().all(|it| it.0 != group))
+    }
+
+    /// The nodes whose answers the node's replica of the group is waiting for.
+    pub fn awaited(&self, node: NodeId, group: GroupId) -> &[NodeId] {
+        let on_probation = self.last_report(node).and_then(|it| it.on_probation.as_ref());
+        on_probation.into_iter().flatten().find(|it| it.0 == group).map_or(&[], |it| &it.1)
     }
 
     /// The node asks to have its disk replaced. Only the first time counts.

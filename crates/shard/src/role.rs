@@ -1,14 +1,14 @@
 //! Hosts the replicas that the map names for this node, and routes each request to its shard.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_consensus::Groups;
-use baton_host::{Either, Host, race};
+use baton_host::{Either, Host, Signal, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
     audit::{Digest, Explain, GetBusy, Locate, Scan},
-    council::{DiskFailed, Pulse},
+    council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Doubt, Header, Refusal, ResignShards, Submit},
     timing::{HOLD, PULSE_EVERY},
@@ -28,6 +28,9 @@ use crate::{
 /// This role's part of the node's disk.
 const DIRECTORY: &str = "shard";
 
+const VOUCH_EVERY: Duration = Duration::from_secs(1);
+const PROBATION_POLL: Duration = Duration::from_millis(20);
+
 /// Runs the role. It returns only if its storage fails.
 pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     let rpc = Rpc::new(host);
@@ -41,6 +44,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
 async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let map = MapWatch::follow_agent(rpc.clone()).await;
     rpc.cast(agent_of(&rpc), &Pulse);
+    let first_new_shard = ShardId(map.get().shards.len() as u32);
     let groups = match Groups::open(rpc.clone(), DIRECTORY, config.consensus).await {
         Ok(groups) => groups,
         Err(error) => return error.into(),
@@ -55,7 +59,10 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let host = around.rpc.host().clone();
     let _watcher = host.spawn_owned(around.fitness.clone().watch_disk(host.clone(), map.clone()));
     let _pulse = host.spawn_owned(show_progress(around.rpc.clone(), groups.clone()));
-    let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas: RefCell::default() });
+    let (replicas, started) = Default::default();
+    let role =
+        Rc::new(ShardRole { around, groups: groups.clone(), replicas, started, first_new_shard });
+    let _reporter = host.spawn_owned(role.clone().report_probation());
     role.serve_leaders();
     role.serve_members();
     loop {
@@ -84,6 +91,11 @@ struct ShardRole {
     around: Surroundings,
     groups: Groups<ShardMachine>,
     replicas: RefCell<BTreeMap<ShardId, Replica>>,
+    /// Notified when a replica has been started.
+    started: Signal,
+    /// This and later shards were not in the role's first map, which is no older than any that it
+    /// had before a restart. So it has never run their replicas.
+    first_new_shard: ShardId,
 }
 
 impl ShardRole {
@@ -102,8 +114,26 @@ impl ShardRole {
             if let Some(id) = seat_of(node, info, &map).filter(|_| !replicas.contains_key(&shard)) {
                 let machine = Rc::new(ShardMachine(shard));
                 let group = self.groups.start(shard.0, id, &info.seats.founders, machine);
+                let watch = self.around.map.clone();
+                group.excuse(move |voter| has_nothing(&watch.get(), shard, voter));
+                if shard >= self.first_new_shard && info.seats.founders.contains(&id) {
+                    group.waive_probation();
+                }
                 replicas.insert(shard, Replica::start(self.around.clone(), shard, id, group));
+                self.started.notify();
             }
+        }
+    }
+
+    /// Tells the agent which replicas do not vote yet, so that the council does not count them.
+    async fn report_probation(self: Rc<Self>) {
+        let (rpc, host) = (&self.around.rpc, self.around.rpc.host());
+        let waiting = |(shard, it): (&ShardId, &Replica)| Some((*shard, it.group.on_probation()?));
+        loop {
+            let word = OnProbation(self.replicas.borrow().iter().filter_map(waiting).collect());
+            rpc.cast(agent_of(rpc), &word);
+            let pause = if word.0.is_empty() { VOUCH_EVERY } else { PROBATION_POLL };
+            race(self.started.wait(), host.sleep(pause)).await;
         }
     }
 
@@ -223,6 +253,18 @@ impl ShardRole {
 /// The request's shard, if the session that it names is the sender's.
 fn owns(from: Address, header: &Header) -> Option<ShardId> {
     (from.role == Role::Mount && from.node == header.session.node).then_some(header.shard)
+}
+
+/// Whether the map shows that a voter has no log to speak of: its node has said that it lacks the
+/// disk, or has never started, or the replica has left the group and so is being erased.
+fn has_nothing(map: &ClusterMap, shard: ShardId, voter: ReplicaId) -> bool {
+    let has_left = |info: &ShardInfo| {
+        let mut named = info.seats.members.iter().chain(&info.seats.wanted);
+        // Serials rise, so a later one shows that the map is not too old to know this voter.
+        named.clone().all(|it| *it != voter) && named.any(|it| it.serial > voter.serial)
+    };
+    map.nodes.get(&voter.node).is_some_and(|info| !info.has_started || !info.has(voter))
+        || map.shards.get(&shard).is_some_and(has_left)
 }
 
 /// The replica of this shard that the node should run, if any.

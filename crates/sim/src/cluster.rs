@@ -3,11 +3,11 @@
 use std::{cell::RefCell, collections::BTreeMap, fmt::Display, ops::Deref, rc::Rc, time::Duration};
 
 use baton_council::Founder;
-use baton_host::Host;
+use baton_host::{Host, race};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, NodeId, Role,
-    admin::{GetMap, GetStatus, Safety, Status},
+    admin::{Abandon, CarryOn, GetMap, GetStatus, Safety, Status},
     council::{Led, ResignCouncil},
     map::ClusterMap,
     shard::ResignShards,
@@ -16,7 +16,7 @@ use baton_world::World;
 use futures::{
     FutureExt, StreamExt,
     channel::mpsc,
-    future::{join, ready},
+    future::{join, join_all, ready},
 };
 
 use crate::{Mount, history::History};
@@ -218,6 +218,20 @@ impl Cluster {
     /// Asks the council as the operator, for however long it takes.
     pub async fn ask<C: Call<Reply = Led<T>>, T>(&self, request: C) -> T {
         self.council.call(&request).await
+    }
+
+    /// Does what `baton carry-on` does, until the council has agreed.
+    pub async fn carry_on(&self, without: &[NodeId]) {
+        let order = CarryOn { without: without.into() };
+        let tell_seats = async {
+            loop {
+                let nodes = self.nodes().into_iter().filter(|node| self.stores(*node));
+                join_all(nodes.map(|node| self.operator.call(node, &order, POLL))).await;
+                self.world.sleep(10 * POLL).await;
+            }
+        };
+        let abandon = async { self.ask(Abandon { nodes: without.into() }).await.expect("silent") };
+        race(abandon, tell_seats).await;
     }
 
     pub async fn map(&self) -> ClusterMap {

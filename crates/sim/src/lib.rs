@@ -19,6 +19,6 @@ mod workload;
 pub use check::Violation;
 pub use cluster::{Cluster, Tuning};
 pub use mount::{DISCONNECTED, Mount, name};
-pub use plan::{Plan, TURMOILS, Trouble, UPGRADES, UPHEAVALS};
+pub use plan::{MISHAPS, Plan, TURMOILS, Trouble, UPGRADES, UPHEAVALS};
 pub use run::{Report, run};
 pub use workload::Job;

@@ -6,6 +6,7 @@
 mod chaos;
 mod churn;
 mod disks;
+mod mishaps;
 mod upgrade;
 mod upheaval;
 
@@ -163,6 +164,10 @@ impl Nemesis {
             }
             Trouble::Upheaval | Trouble::Turmoil => {
                 self.upheaval(if trouble == Trouble::Turmoil { 3 } else { 0 }).await;
+                None
+            }
+            Trouble::Mishap => {
+                self.mishap().await?;
                 None
             }
             Trouble::Upgrade if self.chance(0.3) => Some(self.rolling_upgrade().await?),

@@ -40,6 +40,8 @@ pub enum Trouble {
     Turmoil,
     /// Daemons are replaced under open files: with no error at all, or else among other faults.
     Upgrade,
+    /// Nodes boot late after a blackout, or on old, empty or foreign disks. Nothing may be lost.
+    Mishap,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -48,6 +50,8 @@ pub const UPHEAVALS: Range<u64> = 1_000_000_000..2_000_000_000;
 pub const TURMOILS: Range<u64> = 2_000_000_000..3_000_000_000;
 /// The seeds that stand for [`Trouble::Upgrade`].
 pub const UPGRADES: Range<u64> = 3_000_000_000..4_000_000_000;
+/// The seeds that stand for [`Trouble::Mishap`].
+pub const MISHAPS: Range<u64> = 7_000_000_000..8_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -59,6 +63,7 @@ impl Plan {
             _ if UPHEAVALS.contains(&seed) => Trouble::Upheaval,
             _ if TURMOILS.contains(&seed) => Trouble::Turmoil,
             _ if UPGRADES.contains(&seed) => Trouble::Upgrade,
+            _ if MISHAPS.contains(&seed) => Trouble::Mishap,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -72,6 +77,7 @@ impl Plan {
             storage_nodes: rng.pick(match trouble {
                 // Seats move only where there are nodes to spare.
                 Trouble::Upheaval | Trouble::Turmoil => &[5, 6, 6, 7, 7, 8],
+                Trouble::Mishap => &[5, 5, 6, 8],
                 _ => &[5, 5, 5, 5, 6, 7],
             }),
             workstations: rng.pick(&[0, 0, 1, 2]),

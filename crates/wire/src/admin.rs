@@ -37,6 +37,8 @@ pub struct Status {
     pub stranded_trios: Vec<TrioId>,
     /// The nodes that have started without their disks, which a group or a trio cannot do without.
     pub needed_disks: Vec<NodeId>,
+    /// The silent nodes without whose answers some restarted replicas will not vote.
+    pub awaited: Vec<NodeId>,
     pub bytes_to_copy: u64,
     /// The bytes a second at which that has been falling.
     pub copy_rate: u64,
@@ -131,6 +133,32 @@ pub struct WriteOffDisks {
 }
 call!(720, Council, WriteOffDisks => Led<()>);
 
+/// Asks any storage node, with no need of a council, whom its seat is waiting for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetAwaited;
+call!(721, Council, GetAwaited => Awaited);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Awaited {
+    pub nodes: Vec<NodeId>,
+    /// The council's seats as far as this node knows, and where they listen.
+    pub seats: Vec<(NodeId, String)>,
+}
+
+/// Tells one seat to take these nodes for having nothing, so that a council can form without them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CarryOn {
+    pub without: Vec<NodeId>,
+}
+call!(722, Council, CarryOn => ());
+
+/// Has every group take these silent nodes for having nothing. They start afresh if they return.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Abandon {
+    pub nodes: Vec<NodeId>,
+}
+call!(723, Council, Abandon => Led<Result<(), Denied>>);
+
 /// Why the council will not do as the operator asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denied {
@@ -146,6 +174,8 @@ pub enum Denied {
     Needed,
     #[error("the node still holds data or replicas; drain it first")]
     NotDrained,
+    #[error("the node is in touch, so nobody is waiting for it")]
+    InTouch,
 }
 
 impl NodeStatus {

@@ -228,6 +228,12 @@ pub struct DiskRolledBack {
 }
 cast!(112, DiskRolledBack);
 
+/// From the shard role to its agent, again and again: the replicas that do not vote yet, each with
+/// the nodes whose answers it is waiting for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OnProbation(pub Vec<(ShardId, Vec<NodeId>)>);
+cast!(129, OnProbation);
+
 /// Expires the sender's own session, which it will never use again. The reply comes once that is
 /// logged.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -49,6 +49,8 @@ pub struct NodeInfo {
     /// The node's replicas with lower serials were on a disk that it has lost (I8).
     pub first_serial: u32,
     pub disk: DiskState,
+    /// False until a storage node has first registered, before which it runs no shard's replica.
+    pub has_started: bool,
 }
 
 /// Whether a node has the disk that the council has on record for it.

@@ -15,7 +15,8 @@ fn fuzz_messages() {
     fuzz(&[zeros()], 5_000, |bytes| {
         calls!(bytes => activity::GetActivity, admin::GetStatus, admin::GetMap, admin::SetStanding,
             admin::Evict, admin::Invite, admin::SetRebuildCap, admin::WriteOff);
-        calls!(bytes => admin::WriteOffDisks);
+        calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
+        values!(bytes => council::OnProbation);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,

@@ -5,6 +5,7 @@ use std::{cell::Cell, time::Duration};
 use anyhow::{Result, bail};
 use baton_host::{Either, Host, race};
 use baton_wire::{
+    NodeId,
     admin::{GetMap, GetStatus},
     audit::Scan,
     council::WatchMap,
@@ -22,6 +23,7 @@ use super::{
 };
 use crate::{
     admin::{Admin, Target},
+    carry_on,
     node::STOPPED_STORING,
 };
 
@@ -56,17 +58,36 @@ pub fn await_rejoin(cluster: &Cluster, started: &[Process]) -> Result<()> {
     };
     let stores_out = cluster.nodes().filter(|node| cluster.members[*node].stores).filter(is_out);
     let nodes: Vec<_> = started.iter().map(|process| process.node).collect();
+    let stores_out = stores_out.count();
     let must_succeed =
-        stores_out.count() <= VOTERS / 2 && !nodes.iter().any(|node| cluster.is_isolated(*node));
+        stores_out <= VOTERS / 2 && !nodes.iter().any(|node| cluster.is_isolated(*node));
     let patience = if must_succeed { PATIENCE } else { BRIEF_PATIENCE };
-    let wait =
-        async |admin: &Admin, stage: &Stage| await_nodes(cluster, &nodes, admin, stage).await;
+    let wait = async |admin: &Admin, stage: &Stage| {
+        let held_up = async {
+            loop {
+                admin.rpc.host().sleep(BRIEF_PATIENCE).await;
+                let awaited = if stores_out > 0 { awaited(admin).await } else { Vec::new() };
+                if !awaited.is_empty() {
+                    return eprintln!("started. {}", carry_on::advice(&awaited));
+                }
+            }
+        };
+        race(await_nodes(cluster, &nodes, admin, stage), held_up).await;
+    };
     match watch(cluster, started, patience, wait)? {
         Some(why) if must_succeed => return Err(gave_up(cluster, patience, why)),
         Some(_) => eprintln!("started, but not in service until enough of the cluster is in reach"),
         None => {}
     }
     Ok(())
+}
+
+/// The absent nodes that restarted replicas are waiting for.
+async fn awaited(admin: &Admin) -> Vec<NodeId> {
+    match admin.rpc.host().timeout(BRIEF_PATIENCE, admin.council.call(&GetStatus)).await {
+        Ok(status) => status.awaited,
+        Err(_) => carry_on::survey(admin).await.awaited,
+    }
 }
 
 /// What would be wrong if the wait ended now.

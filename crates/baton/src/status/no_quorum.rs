@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use baton_wire::{council::WatchMap, map::ClusterMap};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
-use crate::admin::Admin;
+use crate::{admin::Admin, carry_on};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -28,10 +28,17 @@ pub async fn diagnose(admin: &Admin) -> String {
         let state = if ask(*node).await.is_ok() { "answers" } else { "does NOT answer" };
         format!("  - {kind} {node}, at {endpoint}, {state}.\n")
     }));
+    let (lines, survey) = join(lines, carry_on::survey(admin)).await;
+    let advice = match &survey.awaited[..] {
+        [] => {
+            "Bring those machines or the network back, with their disks as they are. The cluster \
+               resumes by itself when three seats are in touch."
+                .into()
+        }
+        awaited => carry_on::advice(awaited),
+    };
     format!(
-        "The cluster's state is NOT KNOWN: the council did not answer.\n{}\
-         Bring those machines or the network back, with their disks as they are. The cluster \
-         resumes by itself when three seats are in touch.",
-        lines.await.concat()
+        "The cluster's state is NOT KNOWN: the council did not answer.\n{}{advice}",
+        lines.concat()
     )
 }

@@ -33,3 +33,34 @@ fn a_reload_refuses_another_data_directory() {
         test ! -e dtaa");
     assert!(complaint.contains("the data directory would change"), "{complaint}");
 }
+
+/// The old disk and the two that were away are a majority, and none of them has the file.
+#[test]
+fn an_old_disk_waits_for_late_nodes_and_status_names_them() {
+    let cluster = Cluster::up();
+    cluster.sh("baton dev kill . 3 4
+        baton dev pause . 0; cp -a data/0 old; baton dev resume . 0
+        echo saved > mnt/1/frame
+        baton dev kill . 0 1 2
+        baton dev wipe . 0; cp -a old/. data/0/
+        baton dev restart . 0 3 4");
+    let status = cluster.sh("if baton status 2>&1; then exit 1; fi");
+    assert!(status.contains("`baton carry-on --without 1,2`"), "{status}");
+    cluster.sh("baton dev restart . 1 2; baton fsck --wait 120; grep -q saved mnt/3/frame");
+}
+
+#[test]
+fn an_operator_can_go_on_without_two_nodes_after_a_blackout() {
+    let cluster = Cluster::up();
+    let refusals = cluster.sh("echo saved > mnt/1/frame
+        baton dev kill . 0 1 2 3 4
+        baton dev restart . 2 3 4
+        if baton carry-on --without 0,1 2>&1; then exit 1; fi
+        if baton carry-on --without 0,1,2 --yes 2>&1; then exit 1; fi");
+    assert!(refusals.contains("lost for good") && refusals.contains("node 2 answers"));
+    cluster.sh("baton carry-on --without 0,1 --yes
+        timeout 60 sh -c 'until grep -q saved mnt/3/frame; do sleep 0.2; done'
+        baton dev restart . 0 1
+        baton fsck --wait 120
+        test -s data/0/set-aside/*/shard/log");
+}

@@ -1,6 +1,7 @@
 //! Notices that a replica and its leader have committed different entries.
 //!
-//! That takes more failures than the group can survive: see `probation`. It cannot be mended, but
+//! That takes more failures than the group can survive, or an operator who has had it go on without
+//! a voter: see `probation`. It cannot be mended, but
 //! it must not go unseen. The replica that notices stops, and keeps what may be the only copy of
 //! the entries that its leader lacks.
 

@@ -6,9 +6,10 @@
 //! know, without a vote in it, and takes the longest of their logs as its *floor*: until its own
 //! log is as long, it neither stands for election nor backs a shorter one.
 //!
-//! A group must also come back with two voters gone for good, so the silent are waited for only so
-//! long. That goes wrong only if the disk is old *and* both of the other holders of an entry are
-//! away, which is a third failure, and which nobody who is present can tell from a plain restart.
+//! No timer ends the wait for answers. Those who are present cannot tell an old disk whose fellows
+//! are late from a sound one whose fellows have died, so only two things do: a majority that is past
+//! its own probation has answered, or every voter has. A voter that is known to have nothing counts
+//! as having answered. Only the role can know that, so it is asked: see `Group::excuse`.
 
 use std::collections::BTreeMap;
 
@@ -21,10 +22,8 @@ use crate::{
     message::{Body, Position},
 };
 
-/// How long a voter is waited for if it alone is silent. Only with a second old disk could it matter.
-const TICKS_FOR_ONE: u64 = 5;
-/// How long the silent are waited for if there are more. The group has no quorum meanwhile.
-const TICKS_FOR_MORE: u64 = 20;
+/// Says whether a voter is known to have nothing.
+pub(crate) type Excuses = Box<dyn Fn(ReplicaId) -> bool>;
 
 #[derive(Default)]
 pub struct Probation {
@@ -46,8 +45,6 @@ struct Round {
     asked: Replicas,
     /// Each with the term that it came in.
     answers: BTreeMap<ReplicaId, (u64, Position)>,
-    /// The tick since which a majority has answered.
-    majority_since: Option<u64>,
 }
 
 impl Round {
@@ -57,23 +54,20 @@ impl Round {
         }
     }
 
-    /// Whether all who may know more have answered, or have been waited for long enough.
-    fn is_over(&mut self, me: ReplicaId, now: u64) -> bool {
+    /// Whether all who may know more have answered.
+    fn is_over(&self, me: ReplicaId, excuses: &Excuses) -> bool {
         let (answers, membership) = (&self.answers, &self.membership);
-        let is_present = |voter: &ReplicaId| *voter == me || answers.contains_key(voter);
-        if !membership.is_quorum(is_present) {
-            return false;
-        }
-        // A majority that has proved its disks holds every committed entry.
-        if membership.is_quorum(|voter| answers.get(voter).is_some_and(|(_, it)| it.is_proven)) {
-            return true;
-        }
-        let patience = match membership.all_voters().filter(|voter| !is_present(voter)).count() {
-            0 => 0,
-            1 => TICKS_FOR_ONE,
-            _ => TICKS_FOR_MORE,
-        };
-        now >= *self.majority_since.get_or_insert(now) + patience
+        // Without a majority there can be no election, and so no reason to stop asking.
+        membership.is_quorum(|voter| *voter == me || answers.contains_key(voter))
+            // A majority that has proved its disks holds every committed entry.
+            && (membership.is_quorum(|voter| answers.get(voter).is_some_and(|it| it.1.is_proven))
+                || self.awaited(me, excuses).next().is_none()
+                || cfg!(sabotage = "probation"))
+    }
+
+    fn awaited(&self, me: ReplicaId, excuses: &Excuses) -> impl Iterator<Item = ReplicaId> {
+        let silent = self.membership.all_voters().filter(|it| !self.answers.contains_key(it));
+        silent.copied().filter(move |voter| *voter != me && !excuses(*voter))
     }
 
     fn voters_answers(&self) -> impl Iterator<Item = &(u64, Position)> {
@@ -94,6 +88,16 @@ impl Node {
 
     pub(super) fn may_stand(&self) -> bool {
         self.may_back(self.last_point())
+    }
+
+    /// `None` once the probation is over. Until then, the voters that have yet to answer.
+    pub fn awaited(&self) -> Option<Vec<ReplicaId>> {
+        let round = self.probation.as_ref().filter(|_| !self.may_stand())?.round.iter();
+        Some(round.flat_map(|round| round.awaited(self.me, &self.excuses)).collect())
+    }
+
+    pub fn waive_probation(&mut self) {
+        self.probation = None;
     }
 
     pub fn answer_inquiry(&mut self, from: ReplicaId, nonce: u64) {
@@ -147,7 +151,6 @@ impl Node {
                     membership: Membership::default(),
                     asked: Replicas::new(),
                     answers: BTreeMap::new(),
-                    majority_since: None,
                 });
             }
         }
@@ -155,11 +158,10 @@ impl Node {
     }
 
     fn carry_on_round(&mut self) {
-        let (me, now, stored) = (self.me, self.ticks, self.stored.clone());
-        let Some(round) = self.round() else { return };
+        let Some(round) = self.probation.as_mut().and_then(|it| it.round.as_mut()) else { return };
         // It may have moved on since the round began, as the log was replayed.
-        round.learn(&stored.log.borrow().applied.membership);
-        if round.is_over(me, now) {
+        round.learn(&self.stored.log.borrow().applied.membership);
+        if round.is_over(self.me, &self.excuses) {
             return self.end_round();
         }
         let voters: Vec<_> = round.membership.all_voters().copied().collect();

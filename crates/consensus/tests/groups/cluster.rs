@@ -33,6 +33,8 @@ struct Shared {
     running: RefCell<BTreeMap<u32, Vec<Group<Checked>>>>,
     /// How many disks each node has lost.
     lost_disks: RefCell<BTreeMap<u32, u32>>,
+    /// The serial with which each node last started.
+    serials: Rc<RefCell<BTreeMap<NodeId, u32>>>,
     failures: RefCell<BTreeMap<u32, Error>>,
     /// The highest count acknowledged in each group.
     promised: RefCell<BTreeMap<u32, u64>>,
@@ -86,13 +88,20 @@ impl Cluster {
         let (me, count) = (self.replica(node), self.groups);
         let founders = FOUNDERS.map(|node| ReplicaId { node: NodeId(node), serial: 1 });
         shared.failures.borrow_mut().remove(&node);
+        shared.serials.borrow_mut().insert(me.node, me.serial);
         host.spawn(async move {
             let failure = match Groups::open(rpc, "groups", config).await {
                 Err(error) => error,
                 Ok(groups) => {
                     let start = |group| {
                         let machine = Checked { group, ledger: shared.ledger.clone() };
-                        groups.start(group, me, &founders, Rc::new(machine))
+                        let group = groups.start(group, me, &founders, Rc::new(machine));
+                        // As the map would, once the node has come back on its new disk.
+                        let serials = shared.serials.clone();
+                        group.excuse(move |voter| {
+                            serials.borrow().get(&voter.node).is_some_and(|it| voter.serial < *it)
+                        });
+                        group
                     };
                     shared.running.borrow_mut().insert(node, (0..count).map(start).collect());
                     let _listed = Listed(shared.clone(), node);
@@ -107,6 +116,11 @@ impl Cluster {
     pub fn replace_disk(&self, node: u32) {
         self.world.wipe(NodeId(node));
         *self.shared.lost_disks.borrow_mut().entry(node).or_default() += 1;
+    }
+
+    /// As an operator would: nobody waits for these nodes any more, until they start again.
+    pub fn carry_on_without(&self, nodes: &[u32]) {
+        self.shared.serials.borrow_mut().extend(ids(nodes).into_iter().map(|it| (it, u32::MAX)));
     }
 
     pub fn failure(&self, node: u32) -> Option<Error> {

@@ -40,6 +40,21 @@ fn a_write_survives_on_its_last_good_disk_though_that_starts_last() {
 }
 
 #[test]
+fn an_old_disk_waits_for_the_other_holders_of_a_write_however_late_they_are() {
+    let (cluster, leader, [old, good, c, d]) = settled(0);
+    let copy = cluster.world.snapshot(NodeId(old));
+    cluster.world.isolate(&ids(&[c, d]));
+    cluster.write(0, 3);
+    cut_all_power(&cluster);
+    cluster.world.roll_back(NodeId(old), &copy);
+    [old, c, d].into_iter().for_each(|node| cluster.start(node));
+    cluster.world.run_for(600 * SECOND);
+    assert_eq!(cluster.group(old, 0).unwrap().on_probation().map(|it| it.len()), Some(2));
+    [leader, good].into_iter().for_each(|node| cluster.start(node));
+    cluster.settle(&FOUNDERS);
+}
+
+#[test]
 fn a_replica_that_has_forgotten_a_term_does_not_follow_the_leader_before_it() {
     let (cluster, deposed, [a, b, c, loyal]) = settled(1);
     let copies = [a, b, c].map(|node| (node, cluster.world.snapshot(NodeId(node))));
@@ -59,7 +74,7 @@ fn a_replica_that_has_forgotten_a_term_does_not_follow_the_leader_before_it() {
 }
 
 #[test]
-fn nobody_waits_for_ever_for_a_longer_log_that_has_died() {
+fn a_longer_log_that_has_died_is_waited_for_until_it_is_given_up_on() {
     let (cluster, leader, followers) = settled(2);
     cluster.world.isolate(&ids(&[leader]));
     assert!(!cluster.world.block_on(async {
@@ -70,10 +85,13 @@ fn nobody_waits_for_ever_for_a_longer_log_that_has_died() {
     FOUNDERS.into_iter().for_each(|node| cluster.start(node));
     cluster.world.run_for(200 * MS);
     [leader, followers[0]].into_iter().for_each(|node| cluster.world.power_cut(NodeId(node)));
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.claimants(0), []);
+    cluster.carry_on_without(&[leader, followers[0]]);
     assert!(cluster.await_that("a leader", || !cluster.claimants(0).is_empty()) < 5 * SECOND);
 }
 
-/// The third failure. In one case the old disk leads the same term twice, so no term tells.
+/// An operator goes on without the only two that have the entries. In one case the old disk leads the same term twice, so no term tells.
 #[test]
 fn replicas_that_have_come_to_differ_stop_and_say_so() {
     for forgets_a_term in [false, true] {
@@ -91,6 +109,9 @@ fn replicas_that_have_come_to_differ_stop_and_say_so() {
         cluster.world.isolate(&ids(&[leader, good]));
         cluster.world.roll_back(NodeId(old), &copy);
         cluster.start(old);
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.claimants(0), []);
+        cluster.carry_on_without(&[leader, good]);
         cluster.forget_promises();
         cluster.world.run_for(5 * SECOND);
         assert_eq!(cluster.await_leader(0).0, 3);

@@ -20,7 +20,7 @@ use baton_host::{Gate, Host, Signal, Space, Time};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     NodeId,
-    council::{DiskFailed, StoreLoad},
+    council::{DiskFailed, OnProbation, StoreLoad},
     map::ClusterMap,
 };
 use disk::{blank_identity, role_dirs};
@@ -29,6 +29,7 @@ use identity::{Identity, IdentityFile};
 pub use salvage::{salvage, stand_aside};
 use seat::Seat;
 use vitals::Vitals;
+use vouch::Excused;
 
 use crate::{
     Config, Error, Founder, LABEL_MAX,
@@ -78,7 +79,10 @@ struct Agent {
     absences: RefCell<Absences>,
     /// The seats that have asked this one to vouch for them.
     askers: RefCell<BTreeSet<NodeId>>,
+    excused: Rc<RefCell<Excused>>,
     seat: RefCell<Option<Seat>>,
+    /// What the shard role last said.
+    on_probation: RefCell<Option<OnProbation>>,
     space: Cell<Space>,
     load: RefCell<Option<(StoreLoad, Time)>>,
     vitals: Vitals,
@@ -99,6 +103,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     agent.serve_own_roles();
     agent.serve_testimony();
     let nudges = agent.listen_for_nudges();
+    agent.listen_for_probation(&nudges);
     let member = async {
         agent.check_in().await?;
         try_join_all([agent.report(&nudges).boxed_local(), agent.keep_stamping().boxed_local()])
@@ -159,7 +164,9 @@ impl Agent {
             overdue: RefCell::default(),
             absences: RefCell::default(),
             askers: RefCell::default(),
+            excused: Rc::default(),
             seat: RefCell::new(None),
+            on_probation: RefCell::new(None),
             space: Cell::new(space),
             load: RefCell::new(None),
             vitals: Vitals::default(),

@@ -5,13 +5,18 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use baton_host::{Signal, race};
 use baton_rpc::introduce;
 use baton_wire::{
-    Address, Role, TrioId,
-    council::{DiskFailed, DiskRolledBack, Nudge, Pulse, StoreLoad, WatchMap, Watched},
+    Address, NodeId, Role, TrioId,
+    council::{
+        DiskFailed, DiskRolledBack, Nudge, OnProbation, Pulse, StoreLoad, WatchMap, Watched,
+    },
     timing::HOLD,
 };
 
 use super::{Agent, Forever};
-use crate::messages::{Briefing, Report};
+use crate::{
+    messages::{Briefing, Report},
+    state::GroupId,
+};
 
 const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// A store reports every second. One that has not for this long is hung, or has stopped.
@@ -21,6 +26,8 @@ const VOUCHES_LAST: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Nudges {
     version: Cell<u64>,
+    /// The node has something to report that should not wait.
+    has_news: Cell<bool>,
     arrived: Signal,
 }
 
@@ -78,6 +85,7 @@ impl Agent {
         loop {
             let sent = self.host().now();
             let was_registering = self.is_registering.get();
+            nudges.has_news.set(false);
             let report = self.compose_report(known_trios.as_deref());
             let Some(briefing) = self.link.attempt(&report).await else { continue };
             let is_outdated = was_registering
@@ -91,7 +99,9 @@ impl Agent {
             known_trios = report.trios.or(known_trios).filter(|_| !briefing.wants_trios);
             self.heard.set(Some((briefing.leader, sent)));
             self.take_briefing(briefing);
-            let behind = nudges.arrived.until(|| nudges.version.get() > self.version());
+            let behind = nudges
+                .arrived
+                .until(|| nudges.version.get() > self.version() || nudges.has_news.get());
             race(behind, self.host().sleep_until(sent + REPORT_EVERY)).await;
             nudges.version.set(0);
         }
@@ -110,6 +120,27 @@ impl Agent {
         nudges
     }
 
+    pub(super) fn listen_for_probation(self: &Rc<Self>, nudges: &Rc<Nudges>) {
+        let (agent, nudges) = (self.clone(), nudges.clone());
+        self.rpc.listen(move |from, word: OnProbation| {
+            if from == (Address { node: agent.host().node(), role: Role::Shard }) {
+                let is_clear = word.0.is_empty();
+                let before = agent.on_probation.replace(Some(word));
+                if is_clear != before.is_some_and(|before| before.0.is_empty()) {
+                    nudges.has_news.set(true);
+                    nudges.arrived.notify();
+                }
+            }
+        });
+    }
+
+    fn replicas_on_probation(&self) -> Option<Vec<(GroupId, Vec<NodeId>)>> {
+        let shards = self.on_probation.borrow().clone()?.0.into_iter();
+        let seat = self.seat.borrow().as_ref().and_then(|seat| seat.group.on_probation());
+        let shards = shards.map(|(shard, awaited)| (GroupId::Shard(shard), awaited));
+        Some(shards.chain(seat.map(|awaited| (GroupId::Council, awaited))).collect())
+    }
+
     fn compose_report(&self, known_trios: Option<&[(TrioId, u64)]>) -> Report {
         let (load, space) = (self.load.borrow(), self.space.get());
         let fresh = load.as_ref().filter(|(_, at)| self.host().now() - *at < VOUCHES_LAST);
@@ -124,6 +155,7 @@ impl Agent {
             is_sick: self.vitals.is_sick(),
             trios: trios.filter(|_| trios != known_trios).map(<[_]>::to_vec),
             copies: fresh.map(|(load, _)| load.copies.clone()),
+            on_probation: self.replicas_on_probation(),
         }
     }
 

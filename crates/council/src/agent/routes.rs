@@ -74,6 +74,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::evict);
         routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::write_off_disks);
+        routes.add(&[Role::Admin], Leader::abandon);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);
 
         let routes = Rc::new(routes);

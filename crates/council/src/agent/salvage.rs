@@ -7,13 +7,14 @@
 use std::{convert::Infallible, future::pending, io, time::Duration};
 
 use baton_host::{Disk, Host};
-use baton_rpc::{CouncilLink, Rpc};
+use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::admin::{GetStatus, Safety};
 
 use super::{
     disk::{SHARD_DIR, blank_identity, move_files},
     identity::IdentityFile,
     seat, seeds,
+    vouch::testify_to_nothing,
 };
 use crate::{
     Config, Error,
@@ -33,7 +34,7 @@ pub async fn salvage(host: Host, config: Config) -> Result<(), Error> {
     let disk = host.disk();
     let (mut file, identity) = host.blocking(move || IdentityFile::open(&*disk)).await?;
     let peers = identity.map(|identity| identity.peers).unwrap_or_default();
-    let link = CouncilLink::new(Rpc::new(host.clone()), &seeds(&config, &peers));
+    let link = disclaim(&host, &config, seeds(&config, &peers)).await;
     loop {
         let status = link.call(&GetStatus).await;
         let us = status.nodes.iter().find(|row| row.node == host.node());
@@ -54,14 +55,20 @@ fn set_aside(disk: &dyn Disk) -> io::Result<()> {
     [SHARD_DIR, seat::DIR].into_iter().try_for_each(|dir| move_files(disk, dir, KEPT_IN))
 }
 
-/// Speaks for a node that must not use its disk: it tells the council so, and touches no file.
+/// Speaks for a node that must not use its disk: it says so, and touches no file.
 pub async fn stand_aside(host: Host, config: Config) -> Infallible {
-    disclaim(&CouncilLink::new(Rpc::new(host.clone()), &config.seeds), &config).await;
+    disclaim(&host, &config, config.seeds.clone()).await;
     pending().await
 }
 
-async fn disclaim(link: &CouncilLink, config: &Config) {
+/// Says that this node has nothing, so that no restarted replica waits for it: to the seats, from
+/// now on, and then through the council to the shards.
+async fn disclaim(host: &Host, config: &Config, seeds: Vec<Seed>) -> CouncilLink {
+    let rpc = Rpc::new(host.clone());
+    let link = CouncilLink::new(rpc.clone(), &seeds);
+    testify_to_nothing(&rpc, seeds);
     if let Some(recorded) = link.call(&CheckIn { endpoint: config.endpoint.clone() }).await {
         link.call(&Disclaim { recorded }).await;
     }
+    link
 }

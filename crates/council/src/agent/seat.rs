@@ -104,6 +104,8 @@ impl Agent {
     async fn sit(&self, groups: &Groups<Council>, replica: ReplicaId) {
         let (council, founders) = (Rc::new(Council::default()), first_seats(&self.founders));
         let group = groups.start(GROUP, replica, &founders, council.clone());
+        let (excused, log) = (self.excused.clone(), council.clone());
+        group.excuse(move |voter| excused.borrow().covers(voter) || log.state().is_void(voter));
         self.seat.replace(Some(Seat {
             replica,
             group: group.clone(),

@@ -4,19 +4,28 @@
 //! latest stamps. A stamp that the council has logged is known to two other seats at least, so if
 //! all but one of the others have no objection, this disk is not older than that stamp.
 //!
-//! With two seats dead only two others can answer, and the council must still form. Their word is
-//! taken after a short wait. It is wrong only if this disk was rolled back, *and* both were cut off
-//! from the council before that, *and* both of the others are away now.
+//! With two seats dead only two others can answer. Their word is taken after a short wait, which
+//! proves nothing, but only lets the replica start. It votes when its probation is over, and the
+//! same questions tell it which voters have nothing and need not be waited for.
 
-use std::{rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_host::race;
-use baton_wire::{Address, NodeId, Role};
+use baton_rpc::{Rpc, Seed};
+use baton_wire::{
+    Address, Call, NodeId, ReplicaId, Role,
+    admin::{Awaited, CarryOn, GetAwaited},
+};
 use futures::future::join_all;
 
 use super::{Agent, Forever, Trust};
 use crate::{
-    messages::{Testimony, Vouch},
+    messages::{Testimony, Vouch, Witness},
     state::QUORUM,
 };
 
@@ -27,10 +36,77 @@ const PAUSE: Duration = Duration::from_millis(20);
 const WAIT_FIRST: Duration = Duration::from_millis(50);
 const WAIT_LONGEST: Duration = Duration::from_millis(800);
 
+/// What this node has been told, since it started, of voters that have nothing.
+#[derive(Default)]
+pub struct Excused {
+    /// The council replica that each witness last said it had.
+    seats: BTreeMap<NodeId, Option<ReplicaId>>,
+    by_operator: BTreeSet<NodeId>,
+}
+
+impl Excused {
+    pub fn covers(&self, voter: ReplicaId) -> bool {
+        self.seats.get(&voter.node).is_some_and(|seat| *seat != Some(voter))
+            || self.by_operator.contains(&voter.node)
+    }
+}
+
+/// Answers for a node that runs no agent, since its disk is damaged or is not its own.
+pub fn testify_to_nothing(rpc: &Rpc, seats: Vec<Seed>) {
+    let host = rpc.host().clone();
+    rpc.serve(move |from, vouch: Vouch| {
+        host.introduce(from.node, &vouch.endpoint);
+        ready(Witness { testimony: Testimony::NotSeated, seat: None, seats: Vec::new() })
+    });
+    rpc.serve(move |_, GetAwaited| ready(Awaited { nodes: Vec::new(), seats: seats.clone() }));
+    rpc.restrict(Vouch::METHOD, &[Role::Council]);
+    rpc.restrict(GetAwaited::METHOD, &[Role::Admin]);
+}
+
 impl Agent {
     pub(super) fn serve_testimony(self: &Rc<Self>) {
         let agent = self.clone();
-        self.rpc.serve(move |from, vouch: Vouch| std::future::ready(agent.testify(from, &vouch)));
+        self.rpc.serve(move |from, vouch: Vouch| {
+            let testimony = agent.testify(from, &vouch);
+            let seats = if from.role == Role::Council { agent.known_seats() } else { Vec::new() };
+            ready(Witness { testimony, seat: agent.sound_seat(), seats })
+        });
+        let agent = self.clone();
+        self.rpc.serve(move |_, GetAwaited| {
+            ready(Awaited { nodes: agent.awaited(), seats: agent.known_seats() })
+        });
+        let excused = self.excused.clone();
+        self.rpc.serve(move |_, CarryOn { without }| {
+            excused.borrow_mut().by_operator.extend(without);
+            ready(())
+        });
+        self.rpc.restrict(GetAwaited::METHOD, &[Role::Admin]);
+        self.rpc.restrict(CarryOn::METHOD, &[Role::Admin]);
+    }
+
+    /// The replica on this disk, whether it runs yet or not, unless it has lost part of its past.
+    fn sound_seat(&self) -> Option<ReplicaId> {
+        self.identity.borrow().seat.filter(|seat| {
+            self.trust.get() != Trust::Distrusted
+                && self.rolled_back_serial.get() < Some(seat.serial)
+        })
+    }
+
+    fn awaited(&self) -> Vec<NodeId> {
+        let seat = self.seat.borrow();
+        seat.as_ref().and_then(|seat| seat.group.on_probation()).unwrap_or_default()
+    }
+
+    /// Those on the disk's identity, and those in the replica's log.
+    fn known_seats(&self) -> Vec<Seed> {
+        let mut seats = BTreeMap::from_iter(self.identity.borrow().peers.clone());
+        if let Some(seat) = &*self.seat.borrow() {
+            let (members, state) = (seat.group.members(), seat.council.state());
+            let seed =
+                |it: &ReplicaId| Some((it.node, state.map().nodes.get(&it.node)?.endpoint.clone()));
+            seats.extend(members.voters.iter().filter_map(seed));
+        }
+        seats.into_iter().collect()
     }
 
     /// Asking is also how a seat makes itself known to one that missed its coming. So a seat goes
@@ -45,7 +121,7 @@ impl Agent {
             self.changed.until(is_leaderless).await;
             self.host().sleep(WAIT_LONGEST).await;
             if is_leaderless() {
-                self.ask_witnesses(WAIT_FIRST).await;
+                self.ask_witnesses(WAIT_LONGEST).await;
             }
         }
     }
@@ -59,6 +135,7 @@ impl Agent {
             if self.trust.get() != Trust::Unknown {
                 self.host().sleep(WAIT_LONGEST).await;
             } else if said(Testimony::RolledBack) > 0 {
+                self.set_trust(Trust::Distrusted);
                 return tracing::warn!(
                     "this disk is older than the other seats remember; it will not vote"
                 );
@@ -79,13 +156,22 @@ impl Agent {
     async fn ask_witnesses(&self, wait: Duration) -> Vec<Option<Testimony>> {
         let mut witnesses = self.askers.borrow().clone();
         witnesses.extend(self.identity.borrow().peers.iter().map(|peer| peer.0));
+        witnesses.extend(self.awaited());
         witnesses.remove(&self.host().node());
         let count = self.identity.borrow().stamp.count;
         let vouch = Vouch { count, endpoint: self.config.endpoint.clone() };
-        join_all(
-            witnesses.into_iter().map(async |node| self.rpc.call(node, &vouch, wait).await.ok()),
-        )
-        .await
+        let ask = async |node| {
+            let witness = self.rpc.call(node, &vouch, wait).await.ok()?;
+            self.excused.borrow_mut().seats.insert(node, witness.seat);
+            let known = self.known_seats();
+            for (seat, endpoint) in &witness.seats {
+                if self.version() == 0 && known.iter().all(|it| it.0 != *seat) {
+                    self.host().introduce(*seat, endpoint);
+                }
+            }
+            Some(witness.testimony)
+        };
+        join_all(witnesses.into_iter().map(ask)).await
     }
 
     fn testify(&self, from: Address, vouch: &Vouch) -> Testimony {

@@ -5,8 +5,8 @@ use std::{rc::Rc, time::Duration};
 use baton_wire::{
     NodeId,
     admin::{
-        Denied, Evict, GetMap, GetStatus, Invite, Safety, SetRebuildCap, SetStanding, Status,
-        WriteOff, WriteOffDisks,
+        Abandon, Denied, Evict, GetMap, GetStatus, Invite, Safety, SetRebuildCap, SetStanding,
+        Status, WriteOff, WriteOffDisks,
     },
     map::{ClusterMap, Standing},
     timing::HOLD,
@@ -23,9 +23,13 @@ use crate::{
 const COMMIT_LATE: Duration = Duration::from_secs(2);
 /// ...and from this on, the status says that the council is stuck.
 const COMMIT_STUCK: Duration = Duration::from_secs(9);
+/// Long enough for a node to find a new leader and report to it.
+const ROLL_CALL: Duration = Duration::from_millis(1500);
+const ROLL_CALL_POLL: Duration = Duration::from_millis(10);
 
 impl Leader {
     pub async fn get_status(self: Rc<Self>, _: NodeId, _: GetStatus) -> Answer<Status> {
+        self.await_roll_call().await;
         self.confirm().await?;
         let waited = || self.committing_since.get().map(|since| self.host().now() - since);
         while waited().is_some_and(|time| (COMMIT_LATE..COMMIT_STUCK).contains(&time)) {
@@ -111,6 +115,44 @@ impl Leader {
     pub async fn write_off_disks(self: Rc<Self>, _: NodeId, asked: WriteOffDisks) -> Answer<()> {
         tracing::warn!(nodes = ?asked.nodes, "an operator has given up on these nodes' disks");
         self.commit(Command::WriteOffDisks(asked.nodes)).await
+    }
+
+    pub async fn abandon(
+        self: Rc<Self>,
+        _: NodeId,
+        Abandon { nodes }: Abandon,
+    ) -> Answer<Result<(), Denied>> {
+        self.await_roll_call().await;
+        for node in &nodes {
+            let (state, roster) = (self.council.state(), self.roster.borrow());
+            match state.map().nodes.get(node).filter(|info| info.stores) {
+                None => return Ok(Err(Denied::Unknown)),
+                Some(info) if !info.silent && roster.last_report(*node).is_some() => {
+                    return Ok(Err(Denied::InTouch));
+                }
+                Some(_) => {}
+            }
+        }
+        tracing::warn!(?nodes, "an operator has had the groups go on without these nodes");
+        self.log(Command::Abandon(nodes)).await
+    }
+
+    /// A new leader has heard nobody vouch for anything. This waits until those who can have.
+    async fn await_roll_call(&self) {
+        let is_due = || {
+            let (state, roster) = (self.council.state(), self.roster.borrow());
+            let mut nodes = state.map().nodes.iter();
+            nodes.any(|(&node, info)| {
+                info.stores
+                    && !info.silent
+                    && info.standing != Standing::Removed
+                    && roster.last_report(node).is_none()
+                    && roster.silence(node) < ROLL_CALL
+            })
+        };
+        while is_due() {
+            self.host().sleep(ROLL_CALL_POLL).await;
+        }
     }
 
     fn status(&self) -> Status {

@@ -24,7 +24,7 @@ impl Leader {
 
     pub async fn disclaim(self: Rc<Self>, node: NodeId, disclaim: Disclaim) -> Answer<()> {
         if self.council.state().takes_disclaimer(node, disclaim.recorded) {
-            self.roster.borrow_mut().forget(node);
+            self.roster.borrow_mut().discount(node);
             // Before the map changes, since that makes every node report at once.
             self.roster.borrow_mut().note_asking(node);
             self.commit(Command::Disclaim(node, disclaim.recorded)).await?;

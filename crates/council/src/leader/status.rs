@@ -1,11 +1,11 @@
 //! Sums up the cluster for an operator.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_host::Time;
 
 use baton_wire::{
-    NodeId, SessionId,
+    NodeId, SessionId, ShardId,
     admin::{NodeStatus, Safety, Status},
     council::Soundness,
     map::{ClusterMap, DiskState, ShardInfo, Standing, VOTERS},
@@ -71,9 +71,12 @@ pub fn status(
     let lacks_disk = |node| state.disk_state(node) != DiskState::Present;
     let is_needed = |node: &NodeId| lacks_disk(*node) && state.needs_disk(*node, |_| true);
 
-    let mut groups_by_voters = [0; VOTERS + 1];
+    let (mut groups_by_voters, mut awaited) = ([0; VOTERS + 1], BTreeSet::new());
     for (group, _) in state.groups() {
-        groups_by_voters[state.strength(group, |_| true).min(VOTERS)] += 1;
+        let strength = state.strength(group, |node| roster.vouches_for_vote(node, group));
+        groups_by_voters[strength.min(VOTERS)] += 1;
+        let waits = state.working_voters(group).flat_map(|node| roster.awaited(node, group));
+        awaited.extend(waits.filter(|node| !in_touch(node)));
     }
     let (mut trios_by_copies, mut lost_trios) = ([0; 4], Vec::new());
     for (&trio, info) in &map.trios {
@@ -84,8 +87,11 @@ pub fn status(
         let is_lost = !may_return && (copies.is_empty() || copies.contains(&Soundness::Ruined));
         lost_trios.extend(is_lost.then_some(trio));
     }
-    let is_led = |shard: &&ShardInfo| shard.leader.as_ref().is_some_and(in_touch);
-    let leaderless_shards = map.shards.len() - map.shards.values().filter(is_led).count();
+    let is_led = |(shard, info): &(&ShardId, &ShardInfo)| {
+        let is_waiting = |node| !roster.awaited(node, GroupId::Shard(**shard)).is_empty();
+        info.leader.is_some_and(|node| in_touch(&node) && !is_waiting(node))
+    };
+    let leaderless_shards = map.shards.len() - map.shards.iter().filter(is_led).count();
     let steady = state.groups().all(|(group, seats)| state.is_steady(group, seats))
         && map.trios.values().flat_map(|trio| &trio.members).all(|member| member.complete);
     Status {
@@ -106,6 +112,7 @@ pub fn status(
         lost_trios,
         stranded_trios: stranded_trios(state, roster),
         needed_disks: map.nodes.keys().copied().filter(is_needed).collect(),
+        awaited: awaited.into_iter().collect(),
         bytes_to_copy: bytes_to_copy(map, roster),
         copy_rate: progress.rate(),
         rebuild_cap: map.rebuild_cap,

@@ -134,14 +134,15 @@ impl State {
     /// How many working voters the group is sure to have. Its last report may be a swap behind, so
     /// the replicas that it is moving to must be as sound as those that it has reported.
     pub fn strength(&self, group: GroupId, works: impl Fn(NodeId) -> bool) -> usize {
-        let count = |replicas: &[ReplicaId]| {
+        let count = |replicas: &[ReplicaId], works: &dyn Fn(NodeId) -> bool| {
             let is_sound = |replica: &&ReplicaId| {
                 let info = self.map().nodes.get(&replica.node);
                 info.is_some_and(|info| !info.silent && info.has(**replica)) && works(replica.node)
             };
             replicas.iter().filter(is_sound).count()
         };
-        count(self.voters(group)).min(self.seats(group).map_or(0, |seats| count(&seats.wanted)))
+        let wanted = self.seats(group).map_or(0, |seats| count(&seats.wanted, &|_| true));
+        count(self.voters(group), &works).min(wanted)
     }
 
     /// Whether the group has exactly the voters that it should.

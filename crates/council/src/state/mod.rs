@@ -52,6 +52,7 @@ pub enum Command {
     Invite(NodeId, String),
     Disclaim(NodeId, Stamp),
     WriteOffDisks(Vec<NodeId>),
+    Abandon(Vec<NodeId>),
 }
 
 /// One decision of the planner.
@@ -163,6 +164,7 @@ impl Writer<'_> {
             Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
             Command::RebuildCap(cap) => self.change(MapChange::RebuildCap(cap)),
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
+            Command::Abandon(nodes) => self.abandon(&nodes),
             Command::WriteOffDisks(nodes) => {
                 nodes.into_iter().for_each(|node| self.write_off_disk(node));
             }

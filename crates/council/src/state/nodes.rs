@@ -1,7 +1,7 @@
 //! Storage nodes and their disks in the log.
 
 use baton_wire::{
-    NodeId,
+    NodeId, ReplicaId,
     admin::Denied,
     map::{DiskState, MapChange, NodeInfo, Standing, VOTERS},
 };
@@ -37,6 +37,12 @@ impl State {
             }
             answer => Some(answer),
         }
+    }
+
+    /// Whether a replica is lost for good. Once so, always so, and so an old state may be asked.
+    pub fn is_void(&self, replica: ReplicaId) -> bool {
+        self.map().nodes.get(&replica.node).is_some_and(|info| replica.serial < info.first_serial)
+            || self.disks.get(&replica.node).is_some_and(|stamp| stamp.disk == Stamp::ABANDONED)
     }
 
     pub fn disk_state(&self, node: NodeId) -> DiskState {
@@ -142,10 +148,20 @@ impl Writer<'_> {
         self.set_disk(node, stamp);
         let old = self.map().nodes.get(&node).cloned().unwrap_or_default();
         let first_serial = if is_lost { self.last_serial + 1 } else { old.first_serial };
-        let (stores, silent, disk) = (true, false, DiskState::Present);
+        let (stores, has_started, silent, disk) = (true, true, false, DiskState::Present);
         self.set_node(
             node,
-            NodeInfo { endpoint, rack, capacity, first_serial, stores, silent, disk, ..old },
+            NodeInfo {
+                endpoint,
+                rack,
+                capacity,
+                first_serial,
+                stores,
+                silent,
+                disk,
+                has_started,
+                ..old
+            },
         );
         if is_lost {
             self.void_holdings(node);
@@ -163,6 +179,19 @@ impl Writer<'_> {
             && let Some(info) = self.map().nodes.get(&node).cloned()
         {
             self.set_node(node, NodeInfo { disk: DiskState::Missing, silent: true, ..info });
+        }
+    }
+
+    /// The groups go on without these nodes, which may hold entries that the groups then lack. So
+    /// the nodes must not come back as they were, unless some group has no majority without them.
+    pub(super) fn abandon(&mut self, nodes: &[NodeId]) {
+        let records = nodes.iter().filter_map(|node| Some((*node, *self.disks.get(node)?)));
+        let records: Vec<_> = records.collect();
+        records.iter().for_each(|&(node, recorded)| self.disclaim(node, recorded));
+        for (node, recorded) in records {
+            if !self.needs_votes(node, |_| true) {
+                self.set_disk(node, Stamp { disk: Stamp::ABANDONED, ..recorded });
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use baton_council::{Error, Founder};
 use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::{
     Address, NodeId, Role, ShardId,
-    admin::SetStanding,
+    admin::{CarryOn, GetAwaited, SetStanding},
     council::{Announce, DiskFailed, DiskRolledBack, ReportComplete, ReportSeats},
     map::Standing,
 };
@@ -54,6 +54,17 @@ fn report_rebuilt(cluster: &Cluster, node: NodeId) {
     let link = CouncilLink::new(store, &[(cluster.leader(), String::new())]);
     for (&trio, info) in &map.trios {
         cluster.world.block_on(link.call(&ReportComplete { trio, epoch: info.epoch }));
+    }
+}
+
+/// Checks that the seats which can vote wait for just these nodes, and tells them not to.
+fn carry_on(cluster: &Cluster, without: &[NodeId]) {
+    let (world, order) = (&cluster.world, CarryOn { without: without.into() });
+    let operator = Rpc::new(world.host(NodeId(9001), Role::Admin));
+    for node in nodes(5).filter(|node| !without.contains(node)) {
+        let awaited = world.block_on(operator.call(node, &GetAwaited, secs(1.0))).unwrap();
+        assert!(awaited.nodes.is_empty() || awaited.nodes == without, "{awaited:?}");
+        world.block_on(operator.call(node, &order, secs(1.0))).unwrap();
     }
 }
 
@@ -127,7 +138,7 @@ fn restarting_an_old_copy_again_and_again_does_not_make_it_current() {
 }
 
 #[test]
-fn after_a_power_cut_of_all_the_cluster_returns_unaided_even_with_two_seats_dead() {
+fn after_a_power_cut_of_all_the_cluster_returns_unaided_or_with_seats_dead_when_told_to() {
     for seed in 0..20 {
         let mut cluster = Cluster::start(seed, 6);
         cluster.world.run_for(cluster.world.rng().duration(secs(0.0)..secs(5.0)));
@@ -135,6 +146,12 @@ fn after_a_power_cut_of_all_the_cluster_returns_unaided_even_with_two_seats_dead
         nodes(6).for_each(|node| cluster.world.power_cut(node));
         let returning = || nodes(6).skip(seed as usize % 3);
         returning().for_each(|node| cluster.boot(node));
+        let dead: Vec<_> = nodes(seed as u32 % 3).collect();
+        if !dead.is_empty() {
+            cluster.world.run_for(secs(60.0));
+            assert!(returning().all(|node| !cluster.is_up(node)), "seed {seed}");
+            carry_on(&cluster, &dead);
+        }
         cluster.wait_until("all are back", 7.0, |it| returning().all(|node| it.is_up(node)));
         let map = cluster.map();
         assert_eq!(map.shards[&ShardId(1)].term, 7);
@@ -155,6 +172,9 @@ fn a_rolled_back_seat_does_not_vote_even_after_a_power_cut_of_all() {
     assert_eq!(votes.get(), 0);
     assert!(nodes(3).all(|node| !cluster.followers.borrow().contains_key(&node)));
     cluster.boot(NodeId(3));
+    cluster.world.run_for(secs(20.0));
+    assert!(votes.get() == 0 && !cluster.is_up(NodeId(3)));
+    carry_on(&cluster, &[NodeId(4)]);
     cluster.wait_until("a council forms", 8.0, |it| it.is_up(NodeId(3)));
     assert_starts_afresh(&cluster, node);
 }

@@ -8,6 +8,7 @@ mod differential;
 mod disk_changes;
 mod handoffs;
 mod healing;
+mod late_boots;
 mod leases;
 mod link_counts;
 mod metadata;

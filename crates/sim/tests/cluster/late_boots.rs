@@ -1,0 +1,124 @@
+//! Blackouts after which some machines are late, or never return.
+
+use baton_sim::{Cluster, name};
+use baton_wire::{
+    NodeId,
+    admin::{GetAwaited, Safety},
+};
+
+use crate::{
+    disk_changes::{expect_all_well, fill, tell},
+    script::{MINUTE, ROOT, SECOND, big},
+};
+
+fn start(cluster: &Cluster, nodes: impl IntoIterator<Item = u32>) {
+    nodes.into_iter().for_each(|node| cluster.start(NodeId(node)));
+}
+
+fn cut_all_power(cluster: &Cluster) {
+    cluster.nodes().into_iter().for_each(|node| cluster.world.power_cut(node));
+}
+
+async fn expect_service(cluster: &Cluster) {
+    let serving = cluster.until(|status| status.ready && status.safety <= Safety::AtRisk);
+    cluster.world.timeout(30 * SECOND, serving).await.expect("the cluster does not serve");
+}
+
+#[test]
+fn an_old_disk_does_not_outvote_two_nodes_however_late_they_are() {
+    for seed in 0..3 {
+        tell(seed, 5, async |cluster| {
+            let world = &cluster.world;
+            [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
+            world.sleep(4 * SECOND).await;
+            let copy = world.snapshot(NodeId(0));
+            let files = fill(cluster, 10).await;
+            cut_all_power(cluster);
+            world.roll_back(NodeId(0), &copy);
+            start(cluster, [0, 3, 4]);
+            world.sleep(5 * MINUTE).await;
+            let awaited = cluster.operator().call(NodeId(3), &GetAwaited, SECOND).await.unwrap();
+            assert_eq!(awaited.nodes, [1, 2].map(NodeId));
+            start(cluster, [1, 2]);
+            expect_all_well(cluster, &files).await;
+        });
+    }
+}
+
+/// Nodes 6 and 7 have no seat, so there is a council, and it knows which shards wait.
+#[test]
+fn status_names_whom_the_shards_wait_for_and_an_operator_can_go_on_without_them() {
+    tell(0, 8, async |cluster| {
+        let (files, gone) = (fill(cluster, 20).await, [6, 7].map(NodeId));
+        cut_all_power(cluster);
+        start(cluster, 0..6);
+        cluster.world.sleep(3 * MINUTE).await;
+        let status = cluster.status().await;
+        assert_eq!((status.safety, status.ready), (Safety::Unavailable, false));
+        assert_eq!(status.awaited, gone);
+        cluster.carry_on(&gone).await;
+        expect_service(cluster).await;
+        start(cluster, 6..8);
+        cluster.world.sleep(5 * SECOND).await;
+        expect_all_well(cluster, &files).await;
+        let map = cluster.map().await;
+        assert!(gone.iter().all(|node| map.nodes[node].first_serial > 0));
+    });
+}
+
+#[test]
+fn nodes_that_were_given_up_on_are_not_waited_for_after_the_next_blackout() {
+    tell(0, 5, async |cluster| {
+        fill(cluster, 5).await;
+        cut_all_power(cluster);
+        start(cluster, 0..3);
+        cluster.carry_on(&[3, 4].map(NodeId)).await;
+        expect_service(cluster).await;
+        cluster.world.sleep(5 * SECOND).await;
+        cut_all_power(cluster);
+        start(cluster, 0..3);
+        expect_service(cluster).await;
+    });
+}
+
+#[test]
+fn a_blackout_with_two_damaged_disks_mends_itself() {
+    for paths in [["council/log/state"; 2], ["shard/state"; 2], ["shard/state", "identity"]] {
+        tell(0, 5, async |cluster| {
+            let (world, files) = (&cluster.world, fill(cluster, 5).await);
+            cut_all_power(cluster);
+            for (node, path) in [1, 2].map(NodeId).into_iter().zip(paths) {
+                let size = world.disk(node).open(path, false).unwrap().size().unwrap();
+                (20..size).step_by(512).for_each(|at| _ = world.flip_byte(node, path, at));
+            }
+            start(cluster, 0..5);
+            expect_service(cluster).await;
+            expect_all_well(cluster, &files).await;
+        });
+    }
+}
+
+#[test]
+fn with_two_nodes_in_trouble_nothing_waits() {
+    tell(0, 5, async |cluster| {
+        let mount = cluster.mount(cluster.add(None));
+        cluster.world.power_cut(NodeId(4));
+        for node in 0..4 {
+            cluster.restart(NodeId(node));
+            cluster.world.sleep(5 * SECOND).await;
+            assert_eq!(cluster.status().await.groups_by_voters, [0, 0, 0, 0, 6, 0]);
+            mount.put(ROOT, &name(&node.to_string()), 0, big(1)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_new_shard_does_not_wait_for_a_founder_that_has_died() {
+    tell(0, 5, async |cluster| {
+        let newcomer = cluster.add(Some("rack-5".into()));
+        cluster.until(|status| status.nodes.iter().filter(|it| it.info.stores).count() == 6).await;
+        cluster.world.power_cut(newcomer);
+        cluster.until(|status| status.shards == 6).await;
+        expect_service(cluster).await;
+    });
+}
