@@ -18,7 +18,8 @@ lock passed on. When the node was back, the first job renamed its old copy over 
 of both processes.
 
 **Cost.** A program must close a lost lock before it can go on, so the checker's programs now do. Meanwhile each change on that node costs
-a walk through `/proc`. A file's first lock makes an empty file under `/run`, and every lock reads one link in `/proc`. The handover's format changed.
+a walk through `/proc`: making a file took 14 ms rather than 1.5, in one run on an overloaded machine.
+A file's first lock makes an empty file under `/run`, and every lock reads one link in `/proc`. The handover's format changed.
 
 **What failed.** Refusing whenever any ancestor is unreadable refused everybody, since even root may be denied one. A hidden ancestor now
 counts only if it took one of the locks.

@@ -60,7 +60,9 @@ fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
 fn run_from_the_mount(farm: &Farm, node: usize) -> (Child, impl Fn() -> bool + use<>) {
     farm.run(&format!("cd mnt/{node}; mkdir {node}; cp /bin/cat {node}"));
     let path = farm.mount(node).join(format!("{node}/cat"));
-    let mut cat = Command::new(&path).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut cat = Command::new(&path);
+    let mut cat =
+        cat.current_dir(farm.dir()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     cat.stdin.as_ref().unwrap().write_all(b".").unwrap();
     cat.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     let maps = fs::read_to_string(format!("/proc/{}/maps", cat.id())).unwrap();

@@ -34,13 +34,14 @@ fn a_page_that_an_outage_kept_from_being_saved_is_reported_and_not_served() {
     let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
     let (file, mapping) = dirty_page(&here);
     farm.run("baton dev pause . 2 3 4");
-    assert!(mapping.sync().is_err());
+    // It fails, unless a busy machine has had the page saved already.
+    let _ = mapping.sync();
     farm.run("baton dev resume . 2 3 4");
     await_service(&farm);
 
     // The kernel gives a failure to one `close`, whoever's it is.
     let seen = within(SOON, || fs::read(&here).ok());
-    let (is_confirmed, saved) = (file.sync_all().is_ok(), fs::read(&there).unwrap());
+    let (is_confirmed, saved) = (file.sync_all().is_ok(), within(SOON, || fs::read(&there).ok()));
     assert!(saved == b"new" || (!is_confirmed && close(file).is_err() && seen == saved));
 }
 
@@ -58,7 +59,7 @@ fn a_page_that_was_being_saved_in_a_crash_is_reported() {
     await_service(&farm);
 
     within(SOON, || fs::read(&here).ok());
-    assert!(close(file).is_err() || fs::read(&there).unwrap() == b"new");
+    assert!(close(file).is_err() || within(SOON, || fs::read(&there).ok()) == b"new");
 }
 
 #[test]
