@@ -130,7 +130,10 @@ impl Client {
         let change = Change::SetAttr { ino, set };
         let before = self.unsaved(ino);
         if set.size.is_some() || set.mtime.is_some() || set.gives_privileges() {
-            return attr_of(&self.change_content(ino, None, change).await?, ino);
+            let file = self.file(ino);
+            let attr = attr_of(&self.change_content(ino, None, change).await?, ino)?;
+            self.settle_truncation(&file).await?;
+            return Ok(attr);
         }
         let answer = self.change(self.session().await?, ino, change).await?;
         self.attr_in(&answer, ino, before)

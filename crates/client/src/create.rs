@@ -6,7 +6,7 @@ use baton_wire::{
     shard::Change,
 };
 
-use crate::{Access, Client, Handle, Result, names::made};
+use crate::{Access, Client, Handle, Result, names::made, watch::Unknown};
 
 /// The most unused inode numbers that are kept for one shard.
 const RESERVED_MAX: usize = 64;
@@ -84,6 +84,10 @@ impl Client {
             numbers.push_back(Ino::reserved_at(dir.shard(), token.number));
         }
         self.0.files.borrow_mut().insert(handle, file, access);
+        // A recall or a refresh may have overtaken the answer, and found the file closed.
+        if self.cached_attr(attr.ino).is_none() {
+            self.watch(attr.ino.shard(), vec![attr.ino], Unknown::NotYet);
+        }
         Ok(attr)
     }
 }

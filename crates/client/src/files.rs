@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Client, Hold, OpenHandle, Result, buffer::Buffer, handoff::LockCalls, locks::HeldLocks,
-    read_ahead::ReadAhead,
+    read_ahead::ReadAhead, watch::Freshness,
 };
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
@@ -31,6 +31,8 @@ pub struct Handle(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
+    /// The handle can reach the kernel's pages of the file.
+    pub read: bool,
     pub write: bool,
     /// Every write is durable when it returns.
     pub sync: bool,
@@ -65,6 +67,7 @@ pub(crate) struct File {
     pub(crate) call: RefCell<Option<Hold>>,
     /// See [`Client::strip_with_writes`].
     pub(crate) strip: Cell<Strip>,
+    pub(crate) freshness: Cell<Freshness>,
     pub(crate) locks: RefCell<HeldLocks>,
     /// How many closed descriptors have yet to drop their locks.
     pub(crate) releasing: Cell<usize>,
@@ -148,6 +151,9 @@ impl Files {
     }
 
     pub(crate) fn reopen(&mut self, file: Rc<File>, open: OpenHandle) {
+        if open.access.write {
+            file.inherit_unsettled();
+        }
         self.insert(open.handle, file, open.access);
         if open.has_failed {
             self.handles[&open.handle].fence(open.handle);
@@ -265,6 +271,7 @@ impl Client {
             contended_until: Cell::default(),
             call: RefCell::default(),
             strip: Cell::default(),
+            freshness: Cell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
             late_unlocks: Cell::default(),
@@ -323,21 +330,23 @@ impl Client {
 
     /// Opening to read waits for another node's buffered writes. A writer waits at its first write.
     pub async fn open(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
-        let query = match access.write {
-            true => Query::Stat { ino },
-            false => Query::Read { ino, offset: 0, len: FIRST_READ },
-        };
-        self.open_by(ino, access, query).await
+        self.open_by(ino, access, (!access.write).then_some(FIRST_READ)).await
     }
 
     /// Here a writer waits too. Later it would do so with the file's lock in the kernel, and
     /// whoever then removes or renames the file would wait with the directory's.
     pub async fn open_after_writer(&self, ino: Ino, access: Access) -> Result<(Attr, Handle)> {
         let len = if access.write { 1 } else { FIRST_READ };
-        self.open_by(ino, access, Query::Read { ino, offset: 0, len }).await
+        self.open_by(ino, access, Some(len)).await
     }
 
-    async fn open_by(&self, ino: Ino, access: Access, query: Query) -> Result<(Attr, Handle)> {
+    /// `len` is how much of the extent map to ask for, if any.
+    async fn open_by(&self, ino: Ino, access: Access, len: Option<u64>) -> Result<(Attr, Handle)> {
+        let query = match len {
+            _ if access.read => Query::Open { ino, len },
+            Some(len) => Query::Read { ino, offset: 0, len },
+            None => Query::Stat { ino },
+        };
         // From here on a census counts the file as open.
         let file = self.file(ino);
         let attr = self.attr_by(ino, query).await?;
@@ -348,23 +357,41 @@ impl Client {
         self.handle(handle).is_ok_and(|open| open.access.write && open.file.writers.get() == 1)
     }
 
-    /// `fsync`: everything written to the file on this mount so far is on three disks.
+    /// `fsync`: everything written to the file on this mount so far is on three disks, and no mount
+    /// can show anything older.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
+        let file = self.save(handle).await?;
+        self.settle(&file).await
+    }
+
+    /// The same after one piece of a write. While the call keeps the token for its next piece, other
+    /// mounts' reads wait for it, and so would their refreshes.
+    pub async fn sync_piece(&self, handle: Handle) -> Result<()> {
+        let file = self.save(handle).await?;
+        if file.is_kept_for_call() { Ok(()) } else { self.settle(&file).await }
+    }
+
+    async fn save(&self, handle: Handle) -> Result<Rc<File>> {
         let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
         if open.check().is_ok() {
             self.drain(&open.file).await?;
         }
-        self.0.files.borrow_mut().report_loss(&open)
+        self.0.files.borrow_mut().report_loss(&open).map(|()| open.file.clone())
     }
 
     /// `syncfs`: the same for every file. It fails for as long as some loss has not been reported.
     pub async fn sync_all(&self) -> Result<()> {
         let files = self.0.files.borrow().all();
-        futures::future::try_join_all(files.iter().map(|file| self.drain(file))).await?;
+        let sync = async |file| {
+            self.drain(file).await?;
+            self.settle(file).await
+        };
+        futures::future::try_join_all(files.iter().map(sync)).await?;
         self.0.files.borrow().untold.values().next().map_or(Ok(()), |cause| Err(*cause))
     }
 
-    /// `close`, of any descriptor: makes the writes durable, then drops the owner's range locks.
+    /// `close`, of any descriptor: makes the writes durable, drops the owner's range locks, and
+    /// settles the file. The next holder of a lock does not need that: it refreshes by itself.
     pub async fn flush(&self, handle: Handle, lock_owner: u64) -> Result<()> {
         let open = self.0.files.borrow().handles.get(&handle).cloned().ok_or(Errno::BADF)?;
         let file = &open.file;
@@ -381,7 +408,8 @@ impl Client {
             if open.access.write {
                 self.0.files.borrow_mut().untold.remove(&file.ino);
             }
-        })
+        })?;
+        if open.access.write { self.settle(file).await } else { Ok(()) }
     }
 
     /// The last close of a handle. Nobody waits for what is left to do, so it never gives up.

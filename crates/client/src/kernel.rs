@@ -1,7 +1,7 @@
 //! The second cache that tokens must keep coherent.
 
 use baton_host::Time;
-use baton_wire::{Ino, ShardId, fs::Attr, token::Token};
+use baton_wire::{Errno, Ino, ShardId, fs::Attr, token::Token};
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, ready};
 
@@ -10,10 +10,11 @@ use futures::future::{LocalBoxFuture, ready};
 /// The tokens are already void in the daemon when it is called. Each future finishes once the
 /// kernel can no longer serve the old values (I4).
 pub trait Kernel {
-    /// A directory's [`Token::Inode`] also covers every name that is absent from it.
+    /// A directory's [`Token::Inode`] also covers every name that is absent from it. A file's pages
+    /// stay until [`Self::refresh`].
     fn forget(&self, tokens: Vec<Token>) -> LocalBoxFuture<'static, ()>;
 
-    /// Forgets everything that is cached under one shard's tokens, or under any.
+    /// Forgets everything that is cached under one shard's tokens, or under any, and the pages too.
     fn forget_all(&self, shard: Option<ShardId>) -> LocalBoxFuture<'static, ()>;
 
     /// This mount's own change or commit has replaced the inode's attributes. No recall follows.
@@ -22,6 +23,11 @@ pub trait Kernel {
     /// Buffered writes to the file have been dropped. Its version is what it was before them, so
     /// nothing else will show that pages which hold them are wrong.
     fn dropped_writes(&self, _ino: Ino) {}
+
+    /// Fetches an open file's attributes, gives the kernel its size, and drops any older pages.
+    fn refresh(&self, _ino: Ino) -> LocalBoxFuture<'static, Result<(), Errno>> {
+        Box::pin(ready(Ok(())))
+    }
 
     /// Finishes once the client has been given every request that the kernel has queued by now.
     fn caught_up(&self) -> LocalBoxFuture<'static, ()> {

@@ -10,6 +10,7 @@
 //! | a request to a shard, and its retries | `request`, `detour`, `doubt`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
+//! | mapped files, here and on other mounts | `patch`, `watch` |
 //! | a restart of the daemon under open files | `handover` |
 
 mod attrs;
@@ -28,6 +29,7 @@ mod line;
 mod listing;
 mod locks;
 mod names;
+mod patch;
 mod patience;
 mod pieces;
 mod read;
@@ -36,6 +38,7 @@ mod recall;
 mod request;
 mod runs;
 mod session;
+mod watch;
 mod write;
 
 use std::{

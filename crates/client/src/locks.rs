@@ -188,6 +188,10 @@ impl Client {
         outcome
     }
 
+    pub fn has_locks(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| !file.locks.borrow().is_empty())
+    }
+
     /// Whether the handle's release will drop a lock.
     pub fn has_locked_through(&self, handle: Handle) -> bool {
         let file = self.0.files.borrow().file_of(handle);

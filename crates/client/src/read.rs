@@ -56,7 +56,7 @@ impl Client {
                 // The chunk may have been replaced and deleted since we got the extents.
                 Err(ReadError::Missing) if failed_version != Some(attr.content_version) => {
                     failed_version = Some(attr.content_version);
-                    self.0.cache.borrow_mut().shard(ino.shard()).void(&[Token::Inode(ino)]);
+                    self.forget_extents(ino);
                 }
                 // A store that is out of reach cannot confirm that.
                 Err(ReadError::Unavailable) if self.is_replaced(&attr).await => {}
@@ -65,6 +65,10 @@ impl Client {
         }
         tracing::error!(%ino, offset, "EIO: no store could supply a good copy of a chunk");
         Err(Errno::IO)
+    }
+
+    pub(crate) fn forget_extents(&self, ino: Ino) {
+        self.0.cache.borrow_mut().shard(ino.shard()).void(&[Token::Inode(ino)]);
     }
 
     /// It is asked when the caller's patience has run out already, so it does not wait long.

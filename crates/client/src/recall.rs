@@ -6,13 +6,13 @@ use baton_wire::{
     Call, Role, ShardId,
     shard::Query,
     timing::HOLD,
-    token::{Census, Progress, Recall, RecallWrite, Stamp, Token},
+    token::{Census, Progress, Recall, RecallWrite, Refresh, Stamp, Token},
 };
 
 use crate::Client;
 
 /// How long to work on a recall before saying so. The leader takes silence for death.
-const ANSWER_WITHIN: Duration = HOLD.saturating_sub(Duration::from_millis(100));
+pub(crate) const ANSWER_WITHIN: Duration = HOLD.saturating_sub(Duration::from_millis(100));
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const SWEEPS_PER_IDLE_CHECK: u32 = 60;
 /// A token that has not been used for this long goes back, so that writers need not recall it.
@@ -34,7 +34,9 @@ impl Client {
         self.0.rpc.serve(move |_, census| client.clone().on_census(census));
         let client = self.clone();
         self.0.rpc.serve(move |_, request| client.clone().on_await_releases(request));
-        for method in [Recall::METHOD, RecallWrite::METHOD, Census::METHOD] {
+        let client = self.clone();
+        self.0.rpc.serve(move |_, refresh| client.clone().on_refresh(refresh));
+        for method in [Recall::METHOD, RecallWrite::METHOD, Refresh::METHOD, Census::METHOD] {
             self.0.rpc.restrict(method, &[Role::Shard]);
         }
     }
@@ -50,8 +52,11 @@ impl Client {
         let mut tokens = recall.tokens;
         tokens.extend(self.names_in_renames(|name| tokens.contains(name)));
         // The kernel is told even of tokens that we no longer have: it may not have dropped them.
+        // A file that is opened after this is shown by the leader again.
+        let is_watching = self.has_any_open(&tokens);
         let mut forgotten = self.0.kernel.forget(tokens);
         match self.0.host.timeout(ANSWER_WITHIN, &mut forgotten).await {
+            Ok(()) if is_watching => Progress::Watching { expiry: self.0.session.borrow().expiry },
             Ok(()) => Progress::Done { expiry: self.0.session.borrow().expiry },
             Err(_) => {
                 self.0.host.spawn(forgotten);
@@ -124,7 +129,9 @@ impl Client {
         let evict = |token: &Token| {
             Some((token.clone(), self.0.cache.borrow_mut().shard(shard).evict(token, time)?))
         };
-        let tokens: Vec<_> = tokens.iter().filter_map(evict).collect();
+        // The leader would lose track of an open file.
+        let is_closed = |token: &&Token| !self.has_any_open(std::slice::from_ref(token));
+        let tokens: Vec<_> = tokens.iter().filter(is_closed).filter_map(evict).collect();
         let any = !tokens.is_empty();
         if any {
             self.spawn(|client| client.return_tokens(shard, tokens));

@@ -222,6 +222,9 @@ impl Client {
                 self.note_write_floors(&answer);
                 flight.learn_own(&answer, &pending.touched, self.0.host.now());
                 if answer.outcome.is_ok() {
+                    if submit.change.rewrites().is_some() {
+                        self.note_watchers(&answer);
+                    }
                     answer.facts.views.iter().for_each(|view| self.0.kernel.changed(view.attr.ino));
                 } else if answer.outcome == Err(Errno::IO) {
                     tracing::warn!(%shard, "EIO: a change came too late, after its write token or its chunks were gone");

@@ -11,7 +11,7 @@ use baton_wire::{
 };
 use futures::future::join;
 
-use crate::{Client, Result, patience::Patience};
+use crate::{Client, Result, patience::Patience, watch::Unknown};
 
 #[derive(Default)]
 pub(crate) struct Session {
@@ -241,13 +241,16 @@ impl Client {
         let version = map.version;
         let revocations = map.sessions.get(&id.node).map_or(0, |info| info.revocations);
         let revoked = std::mem::replace(&mut session.revocations, revocations) != revocations;
-        session.noticed = version;
+        let is_first = std::mem::replace(&mut session.noticed, version) == 0;
         session.expiry = session.expiry.max(map.expiry);
         let terms: Vec<_> = map.shards.iter().map(|(shard, info)| (*shard, info.term)).collect();
         drop((map, session));
 
         if revoked {
             self.void_tokens(None);
+        }
+        if revoked || is_first {
+            self.watch_again(None, if revoked { Unknown::NoLonger } else { Unknown::NotYet });
         }
         for (shard, term) in terms {
             self.learn_term(shard, term);
@@ -265,6 +268,7 @@ impl Client {
         let known = self.0.cache.borrow_mut().shard(shard).raise_term(term);
         if known != 0 && known < term {
             self.void_tokens(Some(shard));
+            self.watch_again(Some(shard), Unknown::NotYet);
         }
         known <= term
     }
@@ -272,17 +276,22 @@ impl Client {
     /// Voids read tokens in memory now, grants in flight included, and starts purging the kernel.
     pub(crate) fn void_tokens(&self, shard: Option<ShardId>) {
         self.0.cache.borrow_mut().void_all(shard);
+        let purge = self.0.kernel.forget_all(shard);
+        // The shard may go on to show one name of our rename, so its other name must go too.
+        let is_there = |name: &Token| Some(name.ino().shard()) == shard;
+        let other_names = self.0.kernel.forget(self.names_in_renames(is_there));
+        self.delay_acknowledgement(async { _ = join(purge, other_names).await });
+    }
+
+    /// Counts this among the purges, for which the acknowledgement of a notice waits.
+    pub(crate) fn delay_acknowledgement(&self, work: impl Future<Output = ()> + 'static) {
         let mut session = self.0.session.borrow_mut();
         let number = session.next_purge;
         session.next_purge += 1;
         session.purges.insert(number);
         drop(session);
-        let purge = self.0.kernel.forget_all(shard);
-        // The shard may go on to show one name of our rename, so its other name must go too.
-        let is_there = |name: &Token| Some(name.ino().shard()) == shard;
-        let other_names = self.0.kernel.forget(self.names_in_renames(is_there));
         self.spawn(|client| async move {
-            join(purge, other_names).await;
+            work.await;
             client.0.session.borrow_mut().purges.remove(&number);
             client.0.session_changed.notify();
         });

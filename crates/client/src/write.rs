@@ -107,7 +107,7 @@ impl Client {
         if file.losses() > losses { Err(Errno::IO) } else { Ok(true) }
     }
 
-    async fn change_drained(
+    pub(crate) async fn change_drained(
         &self,
         session: SessionId,
         file: &Rc<File>,

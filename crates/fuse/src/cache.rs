@@ -3,7 +3,8 @@
 //! The kernel caches names and attributes for a lifetime that we choose, and pages until we drop
 //! them. A lifetime is given only under a token, and ends before the window does. The token can be
 //! recalled sooner, so each lifetime is recorded. Pages are covered by attributes: every `read`
-//! checks those first, and we drop old pages before we tell the kernel of a newer version.
+//! checks those first, and we drop old pages before we tell the kernel of a newer version. Mappings
+//! check nothing, so after a change the leader has us refresh each open file.
 
 mod door;
 mod ends;
@@ -25,6 +26,7 @@ mod recall;
 mod renewal;
 mod renewer;
 mod retries;
+mod twins;
 mod unrest;
 mod victims;
 
@@ -82,6 +84,7 @@ pub struct Caches {
     moves: RefCell<Map<Node, parents::Move>>,
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
+    twins: RefCell<twins::Twins>,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
@@ -119,6 +122,7 @@ impl Caches {
             nodes: RefCell::default(),
             moves: RefCell::default(),
             renames: RefCell::default(),
+            twins: RefCell::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),
@@ -155,7 +159,7 @@ impl Caches {
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());
         self.victims.borrow_mut().sweep(&self.nodes.borrow());
-        self.watch.borrow_mut().check();
+        self.watch.borrow_mut().tend(self.host.now());
         self.door.let_go_if_idle();
     }
 

@@ -141,7 +141,7 @@ impl Makings {
         caches.take_over(handover.caches);
         let caches = Rc::new(caches);
         self.link.attach(&caches);
-        caches.purge_open_files();
+        caches.purge_open_files(|_| true);
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
         let host = caches.host.clone();
@@ -173,9 +173,10 @@ impl Makings {
     }
 
     fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> io::Result<Mount> {
-        let Self { client, mountpoint, .. } = self;
+        let Self { client, link, mountpoint, .. } = self;
         let holders = Holders::new(&mount::connections_at(&mountpoint)?, connection.device());
         let filesystem = Filesystem::new(client.clone(), caches.clone(), holders);
+        link.attach_filesystem(&filesystem);
         let session = Session::new(connection, filesystem.clone());
         Ok(Mount { session, filesystem, caches, client, mountpoint })
     }

@@ -9,6 +9,7 @@ mod files;
 mod holders;
 mod listing;
 mod locks;
+mod mappings;
 mod meter;
 mod names;
 mod owner;

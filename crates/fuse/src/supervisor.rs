@@ -80,11 +80,15 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         .inspect(|_| table.can_keep.store(true.into(), SeqCst))
         .inspect_err(|error| tracing::warn!(%error, "the mount cannot be kept through a restart"));
 
-    let mut pause = Duration::ZERO;
+    let (mut pause, mut purged_for) = (Duration::ZERO, None);
     while !death.happens_within(pause) {
-        pause = Time(table.window_end.load(SeqCst)) - now();
+        let window_end = Time(table.window_end.load(SeqCst));
+        pause = window_end - now();
         if pause.is_zero() {
-            purger.purge(table.open_files());
+            match purged_for.replace(window_end) == Some(window_end) {
+                true => purger.purge_again(table.open_files()),
+                false => purger.purge(table.open_files()),
+            }
             pause = REPEAT_EVERY;
         }
     }

@@ -12,7 +12,7 @@ use baton_wire::{
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Doubt, Header, Refusal, ResignShards, Submit},
     timing::{HOLD, PULSE_EVERY},
-    token::{Recall, RecallWrite},
+    token::{Recall, RecallWrite, Refresh},
 };
 use futures::future::join_all;
 
@@ -165,6 +165,7 @@ impl ShardRole {
         relay::serve::<Resolve>(&rpc);
         relay::serve::<Recall>(&rpc);
         relay::serve::<RecallWrite>(&rpc);
+        relay::serve::<Refresh>(&rpc);
 
         self.around.rpc.serve(move |from, detour: Detour| {
             let rpc = rpc.clone();

@@ -185,7 +185,8 @@ impl Mount {
         let lock = Rc::new(Cell::new(Some(self.kernel.lock(dir).await)));
         let held = lock.clone();
         let made = self.request("create", (dir, name.clone()), async move |daemon, key| {
-            let (inode, access) = (new_inode(Kind::File, tag), Access { write: true, sync: false });
+            let (inode, access) =
+                (new_inode(Kind::File, tag), Access { read: false, write: true, sync: false });
             if tag % 2 == 1
                 && let Some(reserved) = daemon.client.reserve_file(dir)
             {
@@ -271,7 +272,7 @@ impl Mount {
 
     pub async fn open(&self, ino: Ino, write: bool) -> Outcome<Handle> {
         let opened = self.request("open", (ino, write), async |daemon, (ino, write)| {
-            Ok(daemon.client.open(ino, Access { write, sync: false }).await?.1.0)
+            Ok(daemon.client.open(ino, Access { read: !write, write, sync: false }).await?.1.0)
         });
         opened.await.map(Handle)
     }

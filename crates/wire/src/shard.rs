@@ -70,6 +70,8 @@ pub enum Query {
     /// Recalls another session's write token, then gives a view whose layout starts at `offset`
     /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
     Read { ino: Ino, offset: u64, len: u64 },
+    /// `Read` from the file's start, or with no `len` `Stat`, for a handle that can be mapped.
+    Open { ino: Ino, len: Option<u64> },
     /// Gives the [`Facts::page`] of entries whose cookies exceed `after`. Unless it is to have
     /// `names_only`, their tokens and views come too.
     List { dir: Ino, after: u64, names_only: bool },
@@ -82,6 +84,10 @@ pub enum Query {
     AwaitLock { ino: Ino, ticket: u64 },
     /// Restarts the grace period of those that are orphans, and gives them.
     KeepAlive { inos: Vec<Ino> },
+    /// Names the sender's open files to a leader that has not heard of them, or has revoked it.
+    Watch { inos: Vec<Ino> },
+    /// Succeeds once no other mount's kernel can show less than this version of the file's content.
+    Settle { ino: Ino, version: u64 },
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
     /// delivers the header.
     Return { tokens: Vec<(Token, Stamp)> },
@@ -183,6 +189,18 @@ pub struct Handoff {
 }
 
 impl Change {
+    /// The file whose bytes or size it may change.
+    pub fn rewrites(&self) -> Option<Ino> {
+        match self {
+            Self::Write { ino, .. }
+            | Self::Append { ino, .. }
+            | Self::Punch { ino, .. }
+            | Self::Grow { ino, .. } => Some(*ino),
+            Self::SetAttr { ino, set } => set.size.map(|_| *ino),
+            _ => None,
+        }
+    }
+
     /// Whether it commits writes whose calls have returned. Its write token orders it against
     /// everything else, so it may land however late.
     pub fn is_buffered(&self) -> bool {
@@ -243,6 +261,8 @@ pub struct View {
     /// The file's write tokens with lower numbers have ended. Their holders may not know that, and
     /// must not lay what they still have buffered over this view: others may have written since.
     pub write_floor: u64,
+    /// In the answer to a change: another mount may have the file open. See [`Query::Settle`].
+    pub is_watched: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use crate::{Ino, SessionId, ShardId, call, fs::Name};
 /// The right to cache something. It lives in the leader's memory and ends with the leader's term.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Token {
-    /// Attributes and extended attributes; a file's extents and pages; a directory's listing, and
+    /// Attributes and extended attributes; a file's extents; a directory's listing, and
     /// so the absence of every name that is not in it.
     Inode(Ino),
     /// What one name in a directory means, or that it is absent.
@@ -66,9 +66,31 @@ pub enum Progress {
     /// Neither the daemon nor its kernel can serve the old value. They may have served it while
     /// knowing of the expiries up to this number, so the shard logs those fences first (I3).
     Done { expiry: u64 },
+    /// The same, from a mount that has some of those files open. It watches them from now on.
+    Watching { expiry: u64 },
     /// Ask again. The number rises whenever the holder gets some of its data stored.
     Working(u64),
     /// That session is not this mount's. Its kernel may outlive it, so this returns nothing.
+    NotMine,
+}
+
+/// Asks a mount to have its kernel show at least these versions of the files' content: their sizes,
+/// and no older page. It is repeated until the answer is [`Refreshed::Done`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refresh {
+    pub session: SessionId,
+    pub files: Vec<(Ino, u64)>,
+}
+call!(304, Mount, Refresh => Refreshed);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refreshed {
+    /// The other files are closed, and will be brought up to date when they are opened.
+    Done {
+        open: Vec<Ino>,
+    },
+    Working,
+    /// As [`Progress::NotMine`].
     NotMine,
 }
 

@@ -27,7 +27,7 @@ fn fuzz_messages() {
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);
-        calls!(bytes => token::Recall, token::RecallWrite, token::Census,
+        calls!(bytes => token::Recall, token::RecallWrite, token::Refresh, token::Census,
             token::AwaitReleases);
     });
 }

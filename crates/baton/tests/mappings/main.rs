@@ -3,17 +3,90 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod lapses;
+mod refreshes;
 mod sizes;
+mod stores;
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path, sync::mpsc, thread, time::Duration};
+use std::{
+    fs::File, io, os::unix::fs::FileExt, path::Path, ptr, sync::mpsc, thread, time::Duration,
+};
 
-use rustix::fs::MemfdFlags;
+use rustix::{
+    fs::MemfdFlags,
+    mm::{MapFlags, MsyncFlags, ProtFlags},
+};
 
 /// No call takes this long unless it is stuck.
 const PATIENT: Duration = Duration::from_secs(60);
 
 fn writer(path: &Path) -> File {
     File::options().write(true).open(path).unwrap()
+}
+
+fn updater(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+fn signal(pid: u32, signal: i32) {
+    // SAFETY: it only sends a signal, to a process of this test's own cluster.
+    assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
+}
+
+/// A shared mapping.
+struct Mapping {
+    address: usize,
+    len: usize,
+}
+
+impl Mapping {
+    fn to_read(file: &File, len: usize) -> Self {
+        Self::new(file, len, ProtFlags::READ)
+    }
+
+    fn to_write(file: &File, len: usize) -> Self {
+        Self::new(file, len, ProtFlags::READ | ProtFlags::WRITE)
+    }
+
+    fn new(file: &File, len: usize, access: ProtFlags) -> Self {
+        // SAFETY: the kernel picks the address.
+        let address =
+            unsafe { rustix::mm::mmap(ptr::null_mut(), len, access, MapFlags::SHARED, file, 0) };
+        Self { address: address.unwrap() as usize, len }
+    }
+
+    fn word(&self, offset: usize) -> *mut u64 {
+        assert!(offset.is_multiple_of(8) && offset < self.len);
+        (self.address + offset) as *mut u64
+    }
+
+    fn load(&self, offset: usize) -> u64 {
+        // SAFETY: the word is aligned, and within the mapping.
+        u64::from_le(unsafe { self.word(offset).read_volatile() })
+    }
+
+    fn store(&self, offset: usize, value: u64) {
+        // SAFETY: as above.
+        unsafe { self.word(offset).write_volatile(value.to_le()) }
+    }
+
+    fn sync(&self) {
+        // SAFETY: it is the whole of the mapping.
+        unsafe { rustix::mm::msync(self.address as _, self.len, MsyncFlags::SYNC) }.unwrap();
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing refers into the mapping.
+        let _ = unsafe { rustix::mm::munmap(self.address as _, self.len) };
+    }
+}
+
+fn word_at(path: &Path, offset: usize) -> u64 {
+    let mut word = [0; 8];
+    File::open(path).unwrap().read_exact_at(&mut word, offset as u64).unwrap();
+    u64::from_le_bytes(word)
 }
 
 /// What `sendfile` gives.

@@ -29,7 +29,14 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         version,
         content_version: version,
     };
-    let view = View { attr, layout: None, granted: true, grants_access: false, write_floor: 0 };
+    let view = View {
+        attr,
+        layout: None,
+        granted: true,
+        grants_access: false,
+        write_floor: 0,
+        is_watched: false,
+    };
     let facts = Facts { views: vec![view], names, page };
     Answer { stamp: Stamp::default(), expiry: 0, outcome: Ok(Detail::Done), facts }
 }

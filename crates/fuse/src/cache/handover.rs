@@ -7,7 +7,7 @@ use baton_wire::Ino;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Caches, Inode, nodes::Nodes, retries::Retries, victims::Victims};
+use super::{Caches, Inode, nodes::Nodes, retries::Retries, twins::Twins, victims::Victims};
 use crate::crash::Entry;
 
 /// A purge sticks at a page whose read will now never be answered.
@@ -21,6 +21,7 @@ pub struct Handover {
     door: u64,
     inodes: Map<Ino, Inode>,
     nodes: Nodes,
+    twins: Twins,
     victims: Victims,
     retries: Retries,
     callers: Set<u32>,
@@ -43,11 +44,12 @@ impl Handover {
             {
                 inode.handles += 1;
                 inode.readers += u32::from(file.flags().reads());
+                inode.storers += u32::from(file.flags().may_store());
                 inode.is_paged |= file.flags().reads();
             }
         }
-        let (victims, retries) = Default::default();
-        Self { door, inodes, nodes, victims, retries, callers }
+        let (twins, victims, retries) = Default::default();
+        Self { door, inodes, nodes, twins, victims, retries, callers }
     }
 }
 
@@ -73,6 +75,7 @@ impl Caches {
             door: self.door.number(),
             inodes: self.inodes.borrow().clone(),
             nodes: self.nodes.borrow().clone(),
+            twins: self.twins.borrow().clone(),
             victims: self.victims.borrow().clone(),
             retries: self.retries.borrow().clone(),
             callers: self.callers.borrow().clone(),
@@ -80,7 +83,7 @@ impl Caches {
     }
 
     pub fn take_over(&mut self, from: Handover) {
-        let Handover { door, mut inodes, mut nodes, victims, mut retries, callers } = from;
+        let Handover { door, mut inodes, mut nodes, twins, victims, mut retries, callers } = from;
         retries.take_over(self.host.now());
         self.door.rename(door);
         nodes.take_over(self.host.now());
@@ -94,7 +97,7 @@ impl Caches {
             }
         }
         (self.inodes, self.nodes, self.victims) = (inodes.into(), nodes.into(), victims.into());
-        (self.retries, self.callers) = (retries.into(), callers.into());
+        (self.retries, self.callers, self.twins) = (retries.into(), callers.into(), twins.into());
         self.enter_all();
     }
 
@@ -104,9 +107,10 @@ impl Caches {
         self.callers.borrow_mut().remove(&thread)
     }
 
-    /// Starts dropping the pages that can be reached: no token covers them, and nobody polls.
-    pub fn purge_open_files(self: &Rc<Self>) -> Vec<Ino> {
-        let open = |(ino, inode): (&Ino, &Inode)| (inode.readers > 0).then_some(*ino);
+    /// Starts dropping the pages that can be reached: nobody may be keeping them up to date.
+    pub fn purge_open_files(self: &Rc<Self>, concerns: impl Fn(Ino) -> bool) -> Vec<Ino> {
+        let open =
+            |(ino, inode): (&Ino, &Inode)| (inode.readers > 0 && concerns(*ino)).then_some(*ino);
         let inos: Vec<_> = self.inodes.borrow().iter().filter_map(open).collect();
         inos.iter().for_each(|ino| self.start_purge(*ino));
         inos
@@ -114,7 +118,7 @@ impl Caches {
 
     /// Mapped pages would stay readable after the unmount. True if they have all gone.
     pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
-        let purges = self.purge_open_files().into_iter().map(|ino| self.purged(ino));
+        let purges = self.purge_open_files(|_| true).into_iter().map(|ino| self.purged(ino));
         self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok()
     }
 }

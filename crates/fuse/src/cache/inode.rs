@@ -35,6 +35,8 @@ pub enum Need {
     Size,
     /// The same, for a caller with a handle, though it may be one that cannot read: a seek to the end.
     End,
+    /// That, and the file's pages.
+    Pages,
 }
 
 /// Names a file's content. Buffered writes change the time and size before the version.
@@ -105,6 +107,10 @@ pub struct Inode {
     pub handles: u32,
     /// Open handles that can read or map the file. With none, no page can be reached.
     pub readers: u32,
+    /// Those among them that can write too, and so store into a mapping.
+    pub storers: u32,
+    /// An append has landed beyond the offset that the kernel gave it, or before.
+    pub has_stray_appends: bool,
     #[serde(skip)]
     pub watch_slot: Option<u32>,
     /// Purges of the whole file that have not finished.
@@ -113,9 +119,6 @@ pub struct Inode {
     /// One task at a time brings the kernel up to date.
     #[serde(skip)]
     pub settling: bool,
-    /// A task is watching for changes, because pages were read without a token.
-    #[serde(skip)]
-    pub polled: bool,
     /// The newest attributes told to the kernel, with the size that it should now have.
     told: Attr,
     /// The range within which the kernel's size lies.
@@ -174,10 +177,11 @@ impl Inode {
             has_new_permissions: false,
             handles: 0,
             readers: 0,
+            storers: 0,
+            has_stray_appends: false,
             watch_slot: None,
             purging: 0,
             settling: false,
-            polled: false,
             told: attr,
             floor: attr.size,
             ceiling: attr.size,
@@ -239,6 +243,20 @@ impl Inode {
         self.pages.is_some_and(|pages| pages != Content::of(attr))
     }
 
+    /// Whether its pages may be the buffer of some `read`. A purge would orphan those, and the bytes
+    /// would vanish. So they are purged only for their own sake, and not just because the file's
+    /// version has moved, as it does with each of their write-backs.
+    pub fn spares_pages(&self) -> bool {
+        self.storers > 0 && self.pages.is_some()
+    }
+
+    /// Whether the pages must go before these attributes are told. Those that are spared are kept
+    /// right by the refreshes that follow other nodes' changes.
+    pub fn must_purge_for(&self, attr: &Attr, need: Need) -> bool {
+        let are_spared = self.spares_pages() && need != Need::Pages && attr.size == self.told.size;
+        self.has_pages_older_than(attr) && !are_spared
+    }
+
     /// Call it when the read arrives, not when it is answered: its pages are locked already.
     pub fn read_pages(&mut self) {
         self.pages.get_or_insert(self.newest);
@@ -275,14 +293,14 @@ impl Inode {
 
     /// Whether these attributes can be told with nothing done first.
     pub fn admits(&self, attr: &Attr, since: Tick, need: Need) -> bool {
-        if self.readers == 0 && need != Need::End {
+        if self.readers == 0 && matches!(need, Need::Reply | Need::Size) {
             return true;
         }
         let size_is_known = self.size_for(attr, since) == self.told.size && self.reaches(attr.size);
         !self.settling
             && self.purging == 0
             && !self.supersedes(attr, since)
-            && !self.has_pages_older_than(attr)
+            && !self.must_purge_for(attr, need)
             && (size_is_known || !self.needs_size(need))
     }
 

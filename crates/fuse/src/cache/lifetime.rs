@@ -59,6 +59,12 @@ impl Caches {
 impl Lifetimes<'_> {
     /// `trusted` is the end of the window, if the attributes are held under a token.
     pub fn of_attr(&self, node: Node, attr: &Attr, trusted: Option<Time>) -> Duration {
+        // The kernel would purge the file for a new time. So it is made to discard the reply, which a
+        // `stat` shows all the same.
+        if self.caches.with_inode(attr.ino, |inode| inode.spares_pages()) == Some(true) {
+            self.caches.device.drop_attr(node);
+            return Duration::ZERO;
+        }
         let Some(end) = self.if_followed(trusted) else { return Duration::ZERO };
         let is_barred = attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(node);
         if is_barred || self.caches.is_spare(node) || self.caches.is_astray(node, attr) {

@@ -76,7 +76,7 @@ impl Caches {
         }
         let has_old_pages = self.with_inode(ino, |inode| {
             inode.expect(attr);
-            inode.has_pages_older_than(attr)
+            inode.must_purge_for(attr, need)
         });
         if has_old_pages == Some(true) {
             self.start_purge(ino);
@@ -158,7 +158,8 @@ impl Caches {
     async fn push_size(self: &Rc<Self>, ino: Ino, size: u64, writer: Writer) -> bool {
         let give_up = self.host.now() + PATIENCE;
         let (mut looks, mut patience, mut voided) = (FuturesUnordered::new(), KNOCK_PATIENCE, None);
-        let mut is_stuck = false;
+        // A knock brings the new time as well, for which the kernel purges. It may not be needed.
+        let mut peeks = self.with_inode(ino, |inode| inode.spares_pages()) == Some(true);
         while self.host.now() < give_up {
             self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
@@ -175,11 +176,10 @@ impl Caches {
                 self.device.drop_attr(ino.into());
             }
             looks.push(async move {
-                let seen =
-                    if is_stuck { self.door.peek(ino).await } else { self.knock(ino).await }?;
+                let seen = if peeks { self.door.peek(ino).await } else { self.knock(ino).await }?;
                 self.with_inode(ino, |inode| inode.confirm_size(check, seen.size))
             });
-            is_stuck = match race(looks.next(), self.host.sleep(patience)).await {
+            peeks = match race(looks.next(), self.host.sleep(patience)).await {
                 Either::Left(Some(Some(true))) if writer == Writer::HeldUp => return true,
                 Either::Left(Some(Some(_))) => false,
                 Either::Left(_) => break,
@@ -270,13 +270,22 @@ impl Caches {
         if begun != Some(true) {
             return;
         }
+        let (caches, began) = (self.clone(), self.tick());
         let purge = self.page_threads.run(move |device| device.drop_pages(ino, 0, 0));
-        let caches = self.clone();
         self.host.spawn(async move {
             purge.await;
             caches.with_inode(ino, |inode| inode.purging = inode.purging.saturating_sub(1));
             caches.progress.notify();
+            caches.forget_twins(ino, 0..u64::MAX, began).await;
         });
+    }
+
+    /// Has the kernel write back whatever has been stored into mappings of the file.
+    pub async fn save_stores(self: &Rc<Self>, ino: Ino) {
+        if self.with_inode(ino, |inode| inode.storers > 0) == Some(true) {
+            self.start_purge(ino);
+            self.purged(ino).await;
+        }
     }
 
     pub(super) async fn purged(&self, ino: Ino) {
@@ -285,7 +294,7 @@ impl Caches {
     }
 
     /// Drops the pages that a write past the page cache has made wrong. `len` 0 means all the rest.
-    async fn purge_written(&self, ino: Ino, offset: u64, len: u64) {
+    pub async fn purge_written(&self, ino: Ino, offset: u64, len: u64) {
         self.purge_if_closed(ino, |_| true);
         if self.with_inode(ino, |inode| inode.has_pages()) == Some(true) {
             self.page_threads.run(move |device| device.drop_pages(ino, offset, len)).await;
@@ -336,9 +345,16 @@ impl Caches {
     }
 
     /// Counts a handle. Settle the attributes before using it.
-    pub fn add_handle(&self, attr: &Attr, flags: OpenFlags) {
-        self.purge_if_closed(attr.ino, |inode| inode.has_pages_older_than(attr));
+    pub fn add_handle(self: &Rc<Self>, attr: &Attr, flags: OpenFlags) {
+        // The pages that are there already have no twins.
+        let is_first_storer = |inode: &mut Inode| flags.may_store() && inode.storers == 0;
+        let is_first_storer = self.with_inode(attr.ino, is_first_storer) == Some(true);
+        self.purge_if_closed(attr.ino, |inode| is_first_storer || inode.has_pages_older_than(attr));
+        if is_first_storer {
+            self.start_purge(attr.ino);
+        }
         self.with_inode(attr.ino, |inode| {
+            inode.storers += u32::from(flags.may_store());
             inode.handles += 1;
             if flags.reads() {
                 inode.readers += 1;
@@ -352,6 +368,10 @@ impl Caches {
         self.with_inode(ino, |inode| {
             inode.handles = inode.handles.saturating_sub(1);
             inode.readers = inode.readers.saturating_sub(flags.reads().into());
+            inode.storers = inode.storers.saturating_sub(flags.may_store().into());
+            if inode.storers == 0 {
+                self.twins.borrow_mut().remove(ino);
+            }
             inode.is_paged &= inode.readers > 0;
             if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0) {
                 self.watch.borrow_mut().remove(slot);

@@ -12,7 +12,7 @@ use std::{
 use baton_client::Kernel;
 use baton_host::{Map, Time};
 use baton_wire::{
-    Ino, ShardId,
+    Errno, Ino, ShardId,
     fs::{Attr, Kind},
     token::Token,
 };
@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
 
 use super::{AFTERLIFE, Caches, WAKE_MARGIN, eviction::Batch};
-use crate::kernel::request::Node;
+use crate::{kernel::request::Node, ops::Filesystem};
 
 /// How often to look for an inode that the kernel has been told of and has not built yet.
 const RETRY_EVERY: Duration = Duration::from_millis(1);
@@ -29,6 +29,7 @@ const RETRY_EVERY: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub struct Link {
     caches: OnceCell<Weak<Caches>>,
+    filesystem: OnceCell<Weak<Filesystem>>,
     window_end: Cell<Time>,
 }
 
@@ -36,6 +37,10 @@ impl Link {
     pub fn attach(&self, caches: &Rc<Caches>) {
         caches.window_moved(self.window_end.get());
         self.caches.get_or_init(|| Rc::downgrade(caches));
+    }
+
+    pub fn attach_filesystem(&self, filesystem: &Rc<Filesystem>) {
+        self.filesystem.get_or_init(|| Rc::downgrade(filesystem));
     }
 
     fn caches(&self) -> Option<Rc<Caches>> {
@@ -66,9 +71,16 @@ impl Kernel for Link {
         }
     }
 
-    /// Unlike a recall, this purges a closed file too. Its next `open` waits for that.
+    /// This purges a closed file too. Its next `open` waits for that.
     fn dropped_writes(&self, ino: Ino) {
         self.caches().inspect(|caches| caches.start_purge(ino));
+    }
+
+    fn refresh(&self, ino: Ino) -> LocalBoxFuture<'static, Result<(), Errno>> {
+        match self.filesystem.get().and_then(Weak::upgrade) {
+            Some(filesystem) => Box::pin(async move { filesystem.refresh(ino).await }),
+            None => Box::pin(async { Ok(()) }),
+        }
     }
 
     /// The kernel's queue is first in, first out, so a request of our own marks its end.
@@ -163,7 +175,15 @@ impl Caches {
             .filter(|(dir, _)| concerns(self.ino_of(**dir)))
             .map(|(dir, directory)| (*dir, directory.leases.drain().collect()))
             .collect();
-        self.take_back(inos, batches)
+        // A closed file's pages can wait for its next open, and are kept if it is unchanged.
+        let open = self.purge_open_files(concerns);
+        let taken_back = self.clone().take_back(inos, batches);
+        async move {
+            taken_back.await;
+            for ino in open {
+                self.purged(ino).await;
+            }
+        }
     }
 
     fn take_back(
@@ -175,10 +195,6 @@ impl Caches {
             if self.being_built_in(ino).is_none() {
                 self.try_drop_attr(ino);
             }
-            // A closed file's pages can wait for its next open, and are kept if it is unchanged.
-            if self.with_inode(ino, |inode| inode.readers > 0) == Some(true) {
-                self.start_purge(ino);
-            }
         }
         let dirs: Vec<_> = batches.keys().copied().collect();
         batches.into_iter().for_each(|(dir, batch)| self.evict(dir, batch));
@@ -188,7 +204,6 @@ impl Caches {
             }
             for ino in inos {
                 self.drop_attr(ino).await;
-                self.purged(ino).await;
             }
         }
     }

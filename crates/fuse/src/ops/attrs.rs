@@ -51,20 +51,19 @@ impl Filesystem {
         Err(Errno::IO)
     }
 
-    /// Drops the file's pages if it has changed. True if a token covers them from now on.
-    pub(super) async fn revalidate(&self, ino: Ino) -> Result<bool> {
-        let since = self.caches.now();
-        let attr = self.tellable(self.client.stat(ino).await?, since, Need::Size).await?;
-        Ok(self.client.cached_attr(ino) == Some(attr))
-    }
-
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
         let since = self.caches.now();
         // A handle comes with it when the kernel is about to read, or to seek to the end.
-        let need = if args.flags & abi::flag::GETATTR_HANDLE != 0 { Need::End } else { Need::Size };
+        let need = match args.flags & abi::flag::GETATTR_HANDLE {
+            0 => Need::Size,
+            _ if self.files.borrow().get(&args.handle).is_some_and(|it| it.is_direct()) => {
+                Need::End
+            }
+            _ => Need::Pages,
+        };
         let attr = match self.client.cached_attr(request.ino) {
             Some(attr) => attr,
-            None if need == Need::End => Box::pin(self.client.stat_for_read(request.ino)).await?,
+            None if need != Need::Size => Box::pin(self.client.stat_for_read(request.ino)).await?,
             None => match self.permissions_for_walk(request) {
                 Some(attr) => attr,
                 None => Box::pin(self.client.stat(request.ino)).await?,

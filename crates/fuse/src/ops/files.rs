@@ -24,9 +24,6 @@ use crate::{
 
 /// How long after a recall or a truncation a file is opened past the page cache.
 const COOL_DOWN: Duration = Duration::from_secs(5);
-/// How soon, and at last how often, a file whose pages have no token is checked for changes.
-const POLL_FIRST: Duration = Duration::from_millis(2);
-const POLL_EVERY: Duration = Duration::from_millis(250);
 /// How often a read starts again because the file grew or shrank under it.
 const READ_TRIES: usize = 64;
 /// Copying a reply of this size takes longer than handing it to another thread.
@@ -58,8 +55,13 @@ impl OpenFlags {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY
     }
 
+    /// A shared mapping can be written only through a handle that can also read.
+    pub fn may_store(self) -> bool {
+        self.reads() && self.writes()
+    }
+
     pub fn access(self) -> Access {
-        Access { write: self.writes(), sync: self.has(libc::O_DSYNC) }
+        Access { read: self.reads(), write: self.writes(), sync: self.has(libc::O_DSYNC) }
     }
 }
 
@@ -73,6 +75,10 @@ pub struct OpenFile {
 impl OpenFile {
     pub fn flags(self) -> OpenFlags {
         self.flags
+    }
+
+    pub fn is_direct(self) -> bool {
+        self.direct
     }
 
     /// For the ledger. What it leaves out mattered only at the open, or only spares some work.
@@ -121,8 +127,10 @@ impl Filesystem {
             false => self.client.open_after_writer(ino, flags.access()).await?,
         };
         let opened = self.adopt(&attr, handle, flags);
-        // Nothing stands between a mapping and the pages, so old ones must go before the open ends.
-        match self.tellable(attr, since, Need::Reply).await {
+        // Nothing stands between a mapping and the pages or the size, so both must be right before
+        // the open ends. The reply to `CREATE` has a size that the kernel cannot discard.
+        let need = if flags.has(libc::O_CREAT) { Need::Reply } else { Need::End };
+        match self.tellable(attr, since, need).await {
             Ok(attr) => Ok((attr, opened)),
             Err(error) => {
                 self.close(ino, opened.handle).await;
@@ -153,7 +161,9 @@ impl Filesystem {
         }
         let recalled_at = self.caches.with_inode(attr.ino, |inode| inode.recalled_at).flatten();
         let is_hot = recalled_at.is_some_and(|time| self.host().now() - time < COOL_DOWN);
-        flags.writes() || is_hot || self.client.trust_attr(attr).is_none()
+        // A cached read would have the pages purged after each of a mapping's write-backs.
+        let is_mapped = self.caches.with_inode(attr.ino, |it| it.spares_pages()) == Some(true);
+        flags.writes() || is_hot || is_mapped || self.client.trust_attr(attr).is_none()
     }
 
     pub(super) async fn read(self: &Rc<Self>, request: &Request, args: &abi::IoIn) -> Result {
@@ -189,7 +199,8 @@ impl Filesystem {
                 if len < u64::from(args.size) {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
                 }
-                self.poll_unless_covered(ino);
+                let pages = args.offset..args.offset + u64::from(args.size);
+                self.caches.filling_pages(ino, pages, &parts);
                 return Ok(parts);
             }
         }
@@ -216,69 +227,43 @@ impl Filesystem {
         Ok(!overruns())
     }
 
-    /// No recall will come for pages that were read without a token, and a mapping never asks.
-    fn poll_unless_covered(self: &Rc<Self>, ino: Ino) {
-        let held = self.client.cached_attr(ino);
-        let must_start = self.caches.with_inode(ino, |inode| {
-            let covered = held.is_some_and(|attr| !inode.has_pages_older_than(&attr));
-            !covered && !std::mem::replace(&mut inode.polled, true)
-        });
-        if must_start == Some(true) {
-            self.host().spawn(self.clone().poll(ino));
-        }
-    }
-
-    async fn poll(self: Rc<Self>, ino: Ino) {
-        let mut pause = POLL_FIRST;
-        loop {
-            self.host().sleep(pause).await;
-            pause = POLL_EVERY.min(pause * 2);
-            if !self.has_reachable_pages(ino) || self.revalidate(ino).await == Ok(true) {
-                break;
-            }
-        }
-        self.caches.with_inode(ino, |inode| inode.polled = false);
-    }
-
-    pub(super) fn has_reachable_pages(&self, ino: Ino) -> bool {
-        self.caches.with_inode(ino, |inode| inode.readers > 0 && inode.has_pages()) == Some(true)
-    }
-
     pub(super) async fn write(&self, request: &Request, args: &abi::IoIn, data: Bytes) -> Result {
         let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
         self.activity.borrow_mut().bytes_written += len;
         let written = abi::SizeOut { size: args.size, padding: 0 };
         if args.io_flags & flag::WRITE_CACHE != 0 {
-            // Dirty pages of a mapping. A purge may be waiting for this.
-            self.client.strip_with_writes(handle, Strip::Nothing)?;
-            self.client.write(handle, args.offset, data).await?;
-            self.caches.raise_stake(ino, Stake::Writes);
-            return self.answer(request, &written);
+            return self.write_back(request, args, data).await;
         }
         let ends = self.lock_ends(ino);
         let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
+            self.caches.writing_pages(ino, args, &data);
         }
         // The kernel's offset for an append is only its own idea of the size.
         let appended = self.place((request, args), data, ends, file.direct).await?;
         let (wrong_from, wrong_len) =
             appended.map_or((args.offset, len), |offset| (offset.min(args.offset), 0));
         self.caches.raise_stake(ino, Stake::Writes);
+        if appended.is_some_and(|offset| offset != args.offset) {
+            self.caches.with_inode(ino, |inode| inode.has_stray_appends = true);
+        }
+        // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
+        let mut synced = Ok(());
+        if args.flags as i32 & libc::O_DSYNC != 0 && file.direct {
+            synced = self.client.sync_piece(handle).await;
+        }
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
             self.caches.purge_for_growth(ino, (wrong_from, wrong_len), args.offset + len).await;
         }
+        synced?;
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
         let now = self.caches.tick();
         self.caches
             .with_inode(ino, |inode| inode.wrote(args.offset..args.offset + len, request.pid, now));
-        // `pwritev2` can ask this of a single write.
-        if args.flags as i32 & libc::O_DSYNC != 0 && !file.flags.has(libc::O_DSYNC) {
-            self.client.sync(handle).await?;
-        }
         self.answer(request, &written)
     }
 
@@ -336,6 +321,8 @@ impl Filesystem {
         self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
         if erases {
             self.client.punch(handle, args.offset, end).await?;
+            // The kernel clears the pages at the hole's ends in place, which would pass for stores.
+            self.caches.purge_written(request.ino, args.offset, args.len).await;
         }
         if args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 {
             self.client.grow(handle, end).await?;
@@ -350,12 +337,16 @@ impl Filesystem {
         // The caller has the file's lock.
         self.caches.with_inode(request.ino, Inode::locked_again);
         self.client.sync(Handle(handle)).await?;
+        self.refresh_after_appends(request.ino).await?;
         self.done(request)
     }
 
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
         self.client.flush(Handle(args.handle), args.lock_owner).await?;
+        if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {
+            self.refresh_after_appends(request.ino).await?;
+        }
         // Then the release is in the queue when `close` returns, where a rival's request finds it.
         if self.client.has_locked_through(Handle(args.handle)) {
             self.page_reads.await_earlier(args.handle, request).await;

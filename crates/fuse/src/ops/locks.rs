@@ -50,6 +50,10 @@ impl Filesystem {
         // before the next read. So an interrupt is kept even if the lock is not queued yet.
         let (interrupt, interrupted) = oneshot::channel();
         self.lock_waiters.borrow_mut().insert(request.unique, interrupt);
+        // Whoever is let in by this must find what was stored under the lock.
+        if lock.mode != LockMode::Exclusive && self.client.has_locks(request.ino) {
+            self.caches.save_stores(request.ino).await;
+        }
         let outcome =
             self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
@@ -57,10 +61,8 @@ impl Filesystem {
         if lock.mode != LockMode::Unlock {
             self.caches.raise_stake(request.ino, Stake::Locks);
             self.holders.note_lock(request)?;
-        }
-        // A mapping must show what the lock's last holder wrote.
-        if lock.mode != LockMode::Unlock && self.has_reachable_pages(request.ino) {
-            self.revalidate(request.ino).await?;
+            // The lock's last holder need not have synced or closed the file.
+            self.refresh(request.ino).await?;
         }
         self.done(request)
     }

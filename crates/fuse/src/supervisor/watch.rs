@@ -69,10 +69,24 @@ impl Watch {
         }
     }
 
+    /// Call it regularly. It replaces a supervisor that has ended, but gives whoever killed it one
+    /// round in which to kill this process too, unless the window has ended.
+    pub fn tend(&mut self, now: Time) {
+        let was_missing = self.process.is_none();
+        self.check();
+        let is_needed = self.shared.table().window_end.load(SeqCst) <= now.0;
+        if (was_missing || is_needed)
+            && self.device.is_connected()
+            && let Err(error) = self.ensure_supervisor()
+        {
+            tracing::error!(%error, "mapped files could become stale if this node lost touch");
+        }
+    }
+
     /// Says so, once, if the supervisor has ended.
-    pub fn check(&mut self) {
+    fn check(&mut self) {
         if let Some(Ok(Some(status))) = self.process.as_mut().map(Child::try_wait) {
-            tracing::warn!(%status, "the mount's supervisor has ended; `baton reload` starts another");
+            tracing::warn!(%status, "the mount's supervisor has ended; starting another");
             self.process = None;
             self.shared.table().can_keep.store(false.into(), SeqCst);
         }

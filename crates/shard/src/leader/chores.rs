@@ -170,6 +170,7 @@ impl Leader {
             self.activity.stop_if_unwatched(self.host().now());
             let evicted = self.tokens.borrow_mut().sweep(SWEEP_BATCH);
             self.recall(evicted);
+            self.tend_watchers();
             let txns = self.transactions.finished.take();
             if !txns.is_empty() {
                 self.propose(Command::Forget { txns }).await?;

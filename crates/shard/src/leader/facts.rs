@@ -29,6 +29,7 @@ pub struct Report<'a> {
     pub names_only: bool,
     /// Files in contended directories get no layout, since they are seldom read back at once.
     pub is_sparing: bool,
+    pub answers_change: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -49,6 +50,7 @@ impl<'a> Report<'a> {
             follows_unsent: false,
             names_only: false,
             is_sparing: false,
+            answers_change: false,
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,
@@ -141,7 +143,14 @@ impl<'a> Report<'a> {
             && inode.attr.kind == Kind::Dir
             && self.grant(inode, Token::Access(inode.attr.ino));
         let attr = inode.attr;
-        self.facts.views.push(View { attr, layout, granted, grants_access, write_floor });
+        let is_file = attr.kind == Kind::File;
+        if is_file && !granted {
+            self.leader.watchers.add(attr.ino, self.session, self.serial, false);
+        }
+        let is_watched =
+            is_file && self.answers_change && self.leader.is_watched(attr.ino, self.session);
+        let view = View { attr, layout, granted, grants_access, write_floor, is_watched };
+        self.facts.views.push(view);
     }
 
     pub fn view_if_granted(&mut self, ino: Ino) {

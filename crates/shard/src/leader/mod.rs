@@ -16,6 +16,7 @@ mod steering;
 mod submit;
 mod tokens;
 mod waits;
+mod watchers;
 mod withholding;
 
 use std::{
@@ -83,6 +84,7 @@ pub struct Leader {
     tokens: RefCell<TokenTable>,
     heat: RefCell<HeatMap>,
     recalls: Recalls,
+    watchers: watchers::Watchers,
     proposed: withholding::Proposed,
     transactions: Transactions,
     suspects: Suspects,
@@ -151,6 +153,7 @@ impl Leader {
             tokens: RefCell::new(TokenTable::new(node, around.tokens_max)),
             heat: RefCell::default(),
             recalls: Recalls::default(),
+            watchers: Default::default(),
             proposed: Default::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),

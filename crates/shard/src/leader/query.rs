@@ -46,13 +46,16 @@ impl Leader {
             }
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
+            Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
+            Query::Watch { inos } => Ok(self.watch(session, &inos)),
+            Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             query => return self.describe(session, !ask.confirm, &query).await,
         };
         Ok(Report::new(&self, session, false).finish(outcome))
     }
 
     /// Answers a question about inodes or names, once nothing that it shows is in doubt.
-    async fn describe(
+    pub(super) async fn describe(
         self: &Rc<Self>,
         session: SessionId,
         may_grant: bool,

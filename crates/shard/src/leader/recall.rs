@@ -8,7 +8,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Signal, Time, race};
 use baton_wire::{
-    Ino, SessionId,
+    Call, Ino, SessionId,
     council::Revoke,
     shard::Refusal,
     timing::SEIZE_AFTER,
@@ -21,7 +21,7 @@ use crate::state::{Command, draft::Footprint, inode::Writer};
 /// How long a mount may work on a recall before the council is asked to void its tokens.
 const WORKING_MAX: Duration = Duration::from_secs(3);
 /// The pause before asking again, after an answer that came early or not at all.
-const RETRY: Duration = Duration::from_millis(50);
+pub(super) const RETRY: Duration = Duration::from_millis(50);
 /// With more holders in its way than this, a request waits for the last of them to answer before it
 /// counts them again. Counting after every answer would take time in the square of their number.
 const RECOUNT_MAX: usize = 32;
@@ -135,10 +135,7 @@ impl Leader {
 
     async fn see_through(self: Rc<Self>, recall: Recall) {
         let (session, serial) = (recall.session, recall.stamp.serial);
-        let is_void = || {
-            self.tokens.borrow().void_through(session) >= serial
-                || self.records().is_released(session)
-        };
+        let is_void = || self.is_void(session, serial);
         if !is_void() {
             race(self.ask_until_done(&recall), self.recalls.voided.until(is_void)).await;
         }
@@ -151,18 +148,36 @@ impl Leader {
         let (session, started) = (recall.session, self.host().now());
         loop {
             let pause = self.host().now() + RETRY;
-            let give_up_early = async {
-                self.map.changed().until(|| self.is_silent(session)).await;
-                self.revoke(session, recall.stamp.serial);
-                std::future::pending().await
-            };
-            match race(self.routes.call(session.node, recall), give_up_early).await.into_inner() {
-                Some(Progress::Done { expiry }) => return self.know_expiry(expiry).await,
+            match self.call_or_revoke(session, recall.stamp.serial, recall).await {
+                Some(done @ (Progress::Done { expiry } | Progress::Watching { expiry })) => {
+                    self.watchers.recalled(recall, matches!(done, Progress::Watching { .. }));
+                    return self.know_expiry(expiry).await;
+                }
                 Some(Progress::Working(_)) if self.host().now() - started < WORKING_MAX => {}
                 _ => self.revoke(session, recall.stamp.serial),
             }
             self.host().sleep_until(pause).await;
         }
+    }
+
+    /// Makes one attempt, and starts to revoke the session at once if the council finds it silent.
+    pub(super) async fn call_or_revoke<C: Call + Clone>(
+        self: &Rc<Self>,
+        session: SessionId,
+        serial: u64,
+        request: &C,
+    ) -> Option<C::Reply> {
+        let give_up_early = async {
+            self.map.changed().until(|| self.is_silent(session)).await;
+            self.revoke(session, serial);
+            std::future::pending().await
+        };
+        race(self.routes.call(session.node, request), give_up_early).await.into_inner()
+    }
+
+    /// Whether what the session got up to this serial has ended, without its word.
+    pub(super) fn is_void(&self, session: SessionId, serial: u64) -> bool {
+        self.tokens.borrow().void_through(session) >= serial || self.records().is_released(session)
     }
 
     fn is_silent(&self, session: SessionId) -> bool {
@@ -171,7 +186,7 @@ impl Leader {
     }
 
     /// Has the council void all that the session was granted up to `serial`, and maybe more.
-    fn revoke(self: &Rc<Self>, session: SessionId, serial: u64) {
+    pub(super) fn revoke(self: &Rc<Self>, session: SessionId, serial: u64) {
         let mut revoking = self.recalls.revoking.borrow_mut();
         match revoking.get_mut(&session) {
             Some(needed) => *needed = serial.max(*needed),

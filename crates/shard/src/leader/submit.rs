@@ -153,7 +153,15 @@ impl Leader {
         let promises = self.promises_for(order.session, &cleared);
         let _proposal = self.proposed.add(&promises);
         let order = Order { cleared, promises, calm: self.calm_mark(), ..order.clone() };
-        Ok(self.propose(Command::Change(Box::new(order))).await?.receipt)
+        let (session, rewritten) = (order.session, order.change.rewrites());
+        let is_create = matches!(order.change, Change::Create { .. });
+        let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
+        match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {
+            (Some(Ok(Detail::Made { attr, .. })), _) if is_create => self.note_birth(attr.ino),
+            (Some(Ok(_)), Some(ino)) => self.note_new_content(ino, session),
+            _ => {}
+        }
+        Ok(receipt)
     }
 
     pub(super) fn note_heat(&self, session: SessionId, footprint: &Footprint, recalled: &[Token]) {
@@ -187,7 +195,7 @@ impl Leader {
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;
         let (mut report, mut draft) = (Report::new(self, session, true), self.rehearsal());
-        report.is_sparing = true;
+        (report.is_sparing, report.answers_change) = (true, true);
         for subject in &shown.seen {
             let ino = subject.ino();
             match (subject, draft.load(ino)) {

@@ -7,7 +7,8 @@
 //! after a quorum's confirmation. Once that mount is the last straggler, a new leader can show and
 //! change whatever is so withheld from it (I4).
 //!
-//! If the mount wants a token after all, the promise is lifted first, which costs it a commit.
+//! If the mount wants a token after all, or to open the file for reading, the promise is lifted
+//! first, which costs it a commit.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -110,7 +111,7 @@ impl Leader {
         Promises { changed, born }
     }
 
-    fn promise(&self, ino: Ino, node: NodeId) -> Option<Promise> {
+    pub(super) fn promise(&self, ino: Ino, node: NodeId) -> Option<Promise> {
         self.records().promise(&self.records().inode(ino)?, node)
     }
 
@@ -119,7 +120,7 @@ impl Leader {
         let (inode, now) = (self.records().inode(ino)?, self.host().now());
         let heat = self.heat.borrow();
         let has_rivals = heat.has_rivals(ino, now);
-        if has_rivals && heat.is_read_here(ino, now) {
+        if has_rivals && heat.is_read_here(ino, now) || self.is_open_here(ino) {
             return None;
         }
         if self.tokens.borrow().is_held_here(ino) {

@@ -22,3 +22,4 @@ mod space;
 mod succession;
 mod tokens;
 mod trust;
+mod watchers;

@@ -1,0 +1,135 @@
+//! After another node's `close` or `fsync`, an open file has its new size and none of its old pages.
+
+use std::{
+    fs::{self, File},
+    io::{Seek, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
+};
+
+use crate::{
+    Mapping, PATIENT,
+    common::{Cluster, within},
+    sent, signal, updater, word_at, writer,
+};
+
+/// Each version is a word longer than the last.
+fn version(number: u64) -> Vec<u8> {
+    number.to_le_bytes().repeat(number as usize)
+}
+
+fn save(path: &Path, number: u64) {
+    let file = File::options().write(true).create(true).truncate(false).open(path).unwrap();
+    file.write_all_at(&version(number), 0).unwrap();
+    file.sync_data().unwrap();
+}
+
+#[track_caller]
+fn shows(file: &File, number: u64) {
+    assert_eq!(sent(file, 0, 4096).unwrap(), version(number));
+}
+
+#[test]
+fn a_busy_reader_never_gets_the_version_before() {
+    const VERSIONS: u64 = 100;
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    save(&there, 1);
+    let (reader, saved) = (File::open(&here).unwrap(), AtomicU64::new(1));
+    let mapping = Mapping::to_read(&reader, 8);
+    let looks: [&(dyn Fn() -> u64 + Sync); 2] =
+        [&|| mapping.load(0), &|| sent(&reader, 0, 4096).unwrap().len() as u64 / 8];
+    thread::scope(|scope| {
+        let saver = scope.spawn(|| {
+            for number in 2..=VERSIONS {
+                save(&there, number);
+                saved.store(number, SeqCst);
+            }
+        });
+        for look in looks.iter().cycle().take_while(|_| !saver.is_finished()) {
+            let oldest = saved.load(SeqCst);
+            assert!(look() >= oldest);
+        }
+    });
+}
+
+#[test]
+fn every_kind_of_handle_has_the_new_end() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("file");
+    save(&path(0), 1);
+    let (reader, updater) = (File::open(path(1)).unwrap(), updater(&path(2)));
+    let mut appender = File::options().append(true).open(path(3)).unwrap();
+    let mapping = Mapping::to_write(&updater, 4096);
+    assert_eq!(mapping.load(0), 1);
+    // This close alone must settle the file.
+    writer(&path(0)).write_all(&version(5)).unwrap();
+    shows(&reader, 5);
+    appender.write_all(b"!").unwrap();
+    assert_eq!(appender.stream_position().unwrap(), 41);
+    mapping.store(16, 77);
+    mapping.sync();
+    assert_eq!(word_at(&path(4), 16), 77);
+}
+
+#[test]
+fn a_synchronous_write_and_a_truncation_by_name_need_no_close() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    save(&there, 1);
+    let reader = File::open(&here).unwrap();
+    shows(&reader, 1);
+    let name = std::ffi::CString::new(there.to_str().unwrap()).unwrap();
+    // SAFETY: the name outlives the call.
+    assert_eq!(unsafe { libc::truncate(name.as_ptr(), 16) }, 0);
+    assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 16);
+    let mut synchronous = File::options();
+    let synchronous = synchronous.write(true).custom_flags(libc::O_DSYNC).open(&there).unwrap();
+    synchronous.write_all_at(&version(3), 0).unwrap();
+    shows(&reader, 3);
+}
+
+#[test]
+fn a_write_that_is_never_synced_is_shown_in_the_end() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    save(&there, 1);
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+    shows(&reader, 1);
+    writer.write_all_at(&version(2), 0).unwrap();
+    within(PATIENT, || (sent(&reader, 0, 4096).unwrap() == version(2)).then_some(()));
+}
+
+/// Whichever node leads the files' shard, it is among those that are reloaded, and the readers too.
+#[test]
+fn open_files_are_refreshed_after_reloads_and_changes_of_leader() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("file");
+    save(&path(0), 1);
+    let readers = [1, 2, 3, 4].map(|node| File::open(path(node)).unwrap());
+    for (node, number) in (0..5).zip(2..) {
+        cluster.dev("reload", &[&node.to_string()]);
+        // The reloaded node has its session back once it has answered this.
+        fs::write(cluster.mount(node).join(format!("probe{node}")), "").unwrap();
+        save(&path(0), number);
+        readers.iter().for_each(|reader| shows(reader, number));
+    }
+}
+
+#[test]
+fn a_watcher_that_was_stopped_holds_no_writer_up_for_good_and_watches_again() {
+    let cluster = Cluster::up();
+    let [here, there] = [4, 0].map(|node| cluster.mount(node).join("file"));
+    save(&there, 1);
+    let reader = File::open(&here).unwrap();
+    save(&there, 2);
+    shows(&reader, 2);
+    signal(cluster.pid(4), libc::SIGSTOP);
+    save(&there, 3);
+    signal(cluster.pid(4), libc::SIGCONT);
+    within(PATIENT, || (sent(&reader, 0, 4096).unwrap() == version(3)).then_some(()));
+    save(&there, 4);
+    shows(&reader, 4);
+}

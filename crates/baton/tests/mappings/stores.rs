@@ -1,0 +1,217 @@
+//! Stores into shared mappings: all of them are saved, and nothing else is.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
+
+use rustix::fs::FallocateFlags;
+
+use crate::{Mapping, common::Cluster, updater, word_at, writer};
+
+const PAGE: usize = 4096;
+
+/// An open-file-description lock, or its end, for one word.
+fn lock_word(file: &File, offset: usize, kind: i32) {
+    // SAFETY: the structure is valid when zeroed, and outlives the call.
+    let outcome = unsafe {
+        let (l_type, l_start) = (kind as _, offset as _);
+        let lock = libc::flock { l_type, l_start, l_len: 8, ..std::mem::zeroed() };
+        libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLKW, &lock)
+    };
+    assert_eq!(outcome, 0, "{}", io::Error::last_os_error());
+}
+
+/// Two nodes each add one to a word, over and over, under a lock on that word.
+fn count(offsets: [usize; 2], syncs: bool) {
+    const ROUNDS: u64 = 100;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("counters");
+    fs::write(path(2), [0; PAGE]).unwrap();
+    thread::scope(|scope| {
+        for (node, offset) in offsets.into_iter().enumerate() {
+            let file = updater(&path(node));
+            scope.spawn(move || {
+                let mapping = Mapping::to_write(&file, PAGE);
+                for _ in 0..ROUNDS {
+                    lock_word(&file, offset, libc::F_WRLCK);
+                    mapping.store(offset, mapping.load(offset) + 1);
+                    syncs.then(|| mapping.sync());
+                    lock_word(&file, offset, libc::F_UNLCK);
+                }
+                mapping.sync();
+            });
+        }
+    });
+    let counters = if offsets[0] == offsets[1] { 2 } else { 1 };
+    assert_eq!(offsets.map(|offset| word_at(&path(2), offset)), [ROUNDS * counters; 2]);
+}
+
+#[test]
+fn two_nodes_that_store_into_one_page_keep_each_others_bytes() {
+    count([0, 104], true);
+}
+
+#[test]
+fn an_unlock_saves_what_was_stored() {
+    count([0, 0], false);
+}
+
+#[test]
+fn a_write_back_leaves_the_writes_and_holes_around_its_stores() {
+    const LEN: usize = 4 * PAGE;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0xff; LEN]).unwrap();
+    let (file, other) = (updater(&path(0)), writer(&path(1)));
+    let mapping = Mapping::to_write(&file, LEN);
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        // So many runs of bytes that they are laid over the file's own.
+        scope.spawn(|| {
+            for value in (0..).take_while(|_| !is_done.load(SeqCst)) {
+                (0..LEN).step_by(32).for_each(|offset| mapping.store(offset, value));
+                mapping.sync();
+            }
+        });
+        let undone = (1..300_u64).find(|round| {
+            let (file, offset) = ([&file, &other][*round as usize % 2], *round * 32 + 8);
+            let value = if round % 3 == 0 { 0 } else { *round };
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            match value {
+                0 => rustix::fs::fallocate(file, punch, offset, 8).unwrap(),
+                _ => file.write_all_at(&value.to_le_bytes(), offset).unwrap(),
+            }
+            file.sync_data().unwrap();
+            mapping.sync();
+            word_at(&path(2), offset as usize) != value
+        });
+        is_done.store(true, SeqCst);
+        assert_eq!(undone, None);
+    });
+}
+
+#[test]
+fn a_dirty_page_does_not_undo_another_nodes_truncation() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [1; 2 * PAGE]).unwrap();
+    let file = updater(&path(0));
+    let mapping = Mapping::to_write(&file, 2 * PAGE);
+    [0, PAGE].into_iter().for_each(|offset| mapping.store(offset, 7));
+    writer(&path(1)).set_len(8).unwrap();
+    mapping.sync();
+    assert_eq!(fs::read(path(2)).unwrap(), 7_u64.to_le_bytes());
+}
+
+#[test]
+fn stores_are_saved_through_a_reload() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; PAGE]).unwrap();
+    let file = updater(&path(0));
+    let mapping = Mapping::to_write(&file, PAGE);
+    thread::scope(|scope| {
+        let reloads = scope.spawn(|| (0..2).for_each(|_| _ = cluster.dev("reload", &["0"])));
+        while !reloads.is_finished() {
+            mapping.store(0, mapping.load(0) + 1);
+            mapping.store(8, mapping.load(8) + 1);
+            thread::sleep(Duration::from_micros(100));
+        }
+    });
+    let count = mapping.load(0);
+    mapping.sync();
+    assert_eq!([0, 8].map(|offset| word_at(&path(1), offset)), [count; 2]);
+}
+
+#[test]
+fn two_nodes_with_dirty_pages_do_not_wait_for_each_other_to_be_revoked() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    let mut took: Vec<_> = (1..=5)
+        .map(|round| {
+            let path = |node| path(node).with_extension(round.to_string());
+            fs::write(path(2), [0; 2 * PAGE]).unwrap();
+            let mappings = [0, 1].map(|node| Mapping::to_write(&updater(&path(node)), 2 * PAGE));
+            (0..2).for_each(|node| mappings[node].store(node * PAGE, round));
+            let began = std::time::Instant::now();
+            mappings.iter().for_each(Mapping::sync);
+            assert_eq!([0, PAGE].map(|offset| word_at(&path(2), offset)), [round; 2]);
+            began.elapsed()
+        })
+        .collect();
+    // A recall is given three seconds. A busy machine may be slow, but not most of the time.
+    took.sort();
+    assert!(took[2] < Duration::from_secs(3), "{took:?}");
+}
+
+/// Copies a file into a mapping of another with `pread`, while `meddle` is called over and over.
+/// A call that fails is a lawful outcome.
+fn read_into_a_mapping(meddle: impl Fn(&File, &File) + Sync) {
+    const PIECE: usize = 1 << 20;
+    const LEN: usize = 16 * PIECE;
+    let cluster = Cluster::up();
+    let bytes: Vec<_> = (0..LEN).map(|offset| (offset % 251) as u8 + 1).collect();
+    fs::write(cluster.mount(0).join("source"), &bytes).unwrap();
+    let source = updater(&cluster.mount(0).join("source"));
+    for round in 0..12 {
+        let path = |node| cluster.mount(node).join(round.to_string());
+        File::create(path(0)).unwrap().set_len((LEN + PAGE) as u64).unwrap();
+        let (target, elsewhere) = (updater(&path(0)), updater(&path(1)));
+        let mapping = Mapping::to_write(&target, LEN);
+        let copy = |offset: usize| {
+            // SAFETY: the piece is within the mapping, and nothing else refers to it.
+            let read = unsafe {
+                libc::pread(source.as_raw_fd(), mapping.word(offset).cast(), PIECE, offset as _)
+            };
+            offset.is_multiple_of(4 * PIECE).then(|| mapping.sync());
+            read == PIECE as isize
+        };
+        let is_copied = thread::scope(|scope| {
+            let copier = scope.spawn(|| (0..LEN).step_by(PIECE).all(copy));
+            while !copier.is_finished() {
+                meddle(&target, &elsewhere);
+                thread::sleep(Duration::from_millis(3));
+            }
+            copier.join().unwrap()
+        });
+        mapping.sync();
+        assert!(!is_copied || fs::read(path(2)).unwrap()[..LEN] == bytes, "round {round}");
+    }
+}
+
+#[test]
+fn a_read_into_a_mapping_outlasts_looks_at_the_file() {
+    read_into_a_mapping(|here, elsewhere| {
+        here.metadata().unwrap();
+        elsewhere.read_at(&mut [0], 0).unwrap();
+    });
+}
+
+#[test]
+fn a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes() {
+    read_into_a_mapping(|_, elsewhere| {
+        elsewhere.write_all_at(b"footer", 16 << 20).unwrap();
+        elsewhere.sync_data().unwrap();
+    });
+}
+
+#[test]
+fn the_time_of_a_mapped_file_moves_with_its_stores() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; PAGE]).unwrap();
+    let file = updater(&path(0));
+    let mapping = Mapping::to_write(&file, PAGE);
+    for value in 1..4 {
+        mapping.store(0, value);
+        mapping.sync();
+        let [here, there] =
+            [0, 1].map(|node| fs::metadata(path(node)).unwrap().modified().unwrap());
+        assert_eq!(here, there);
+    }
+}

@@ -1,0 +1,167 @@
+//! Saving the bytes in which a copy of part of a file differs from what it was, and no others.
+//!
+//! It is one write, so nobody sees half of it. A few runs of bytes are committed as they are. Many
+//! would leave the file in as many pieces, so they are laid over the file's current bytes, while a
+//! [`Hold`] keeps those from changing.
+
+use std::ops::Range;
+
+use baton_wire::{
+    Errno,
+    fs::{CHUNK_MAX, Data, Extent, Strip},
+    shard::Change,
+};
+use bytes::Bytes;
+
+use crate::{Client, Handle, Hold, Result, files::Open, runs::Runs};
+
+/// The most runs that are committed as they are.
+const RUNS_MAX: usize = 16;
+/// How often to start again because the token was lost, or a chunk replaced.
+const TRIES: usize = 8;
+
+impl Client {
+    /// Writes those bytes of `after` that differ from `before`. It never lengthens the file: bytes
+    /// beyond its end have been truncated away since the copy was made.
+    pub async fn patch(
+        &self,
+        handle: Handle,
+        offset: u64,
+        before: &[u8],
+        after: Bytes,
+    ) -> Result<()> {
+        let open = self.handle(handle)?;
+        if !open.access.write {
+            return Err(Errno::BADF);
+        }
+        if after.len() != before.len() || after.len() > CHUNK_MAX {
+            return Err(Errno::INVAL);
+        }
+        let differs = |(old, new): (&u8, &u8)| old != new;
+        let Some(first) = before.iter().zip(&after[..]).position(differs) else { return Ok(()) };
+        let last = before.iter().zip(&after[..]).rposition(differs).unwrap_or(first);
+        let (before, after) = (&before[first..=last], after.slice(first..=last));
+        let span = offset + first as u64..offset + last as u64 + 1;
+        let runs: Vec<_> = differences(before, &after).take(RUNS_MAX + 1).collect();
+
+        let file = &open.file;
+        let _turn = file.turn.enter(1).await;
+        let is_through = open.must_write_through(Some(span.clone()));
+        // As with other writes, the first may be the only one, and then needs no token.
+        let may_acquire = open.has_written.replace(true);
+        if runs.len() <= RUNS_MAX
+            && (is_through || self.admit(&open, after.len(), may_acquire).await?.is_none())
+        {
+            return self.commit_runs(&open, span.start, &after, runs).await;
+        }
+        for _ in 0..TRIES {
+            let hold = self.hold_in_turn(file).await?;
+            if self.buffer_merged(&open, &hold, span.start, before, &after).await? {
+                if is_through {
+                    drop(hold);
+                    self.give_back(file);
+                    self.drain(file).await?;
+                }
+                return open.check();
+            }
+        }
+        tracing::error!(ino = %file.ino, offset, "EIO: cannot read the bytes around a mapping's stores");
+        Err(Errno::IO)
+    }
+
+    async fn commit_runs(
+        &self,
+        open: &Open,
+        offset: u64,
+        bytes: &Bytes,
+        places: Vec<Range<usize>>,
+    ) -> Result<()> {
+        let (file, ino) = (&open.file, open.file.ino);
+        self.drain(file).await?;
+        let (size, mut runs) = (self.stat(ino).await?.size, Runs::default());
+        for place in places {
+            let (offset, data) = (offset + place.start as u64, Data::Inline(bytes.slice(place)));
+            Extent { offset, data }.clip(0, size).into_iter().for_each(|run| runs.lay(run));
+        }
+        if runs.iter().next().is_none() {
+            return Ok(());
+        }
+        let session = self.session().await?;
+        open.check()?;
+        let (extents, mtime) = (self.store(session, ino, &runs).await?, self.0.host.wall_clock());
+        let write = Change::Write {
+            ino,
+            extents,
+            mtime,
+            times: None,
+            token: None,
+            strip: Strip::Nothing,
+            release: false,
+        };
+        self.change_drained(session, file, write).await.map(drop)
+    }
+
+    /// False if it must be tried again.
+    async fn buffer_merged(
+        &self,
+        open: &Open,
+        hold: &Hold,
+        from: u64,
+        before: &[u8],
+        after: &[u8],
+    ) -> Result<bool> {
+        let file = &open.file;
+        let Some(memory) = self.admit(open, after.len(), false).await? else { return Ok(false) };
+        // The buffer is copied first. If it is committed meanwhile, the extents found next may lack
+        // it, but the copy does not.
+        let Some((to, buffered)) = file.buffer.borrow().as_ref().map(|buffer| {
+            let to = buffer.size.min(from + after.len() as u64);
+            (to, buffer.within(from, to))
+        }) else {
+            return Ok(false);
+        };
+        if to <= from {
+            return Ok(true);
+        }
+        let (_, mut runs) = self.committed_runs(file.ino, from, to).await?;
+        buffered.into_iter().for_each(|extent| runs.lay(extent));
+        let Ok(current) = self.fetch(&runs, from, to).await else {
+            self.forget_extents(file.ino);
+            return Ok(false);
+        };
+        let mut merged = current.concat();
+        for (byte, (old, new)) in merged.iter_mut().zip(before.iter().zip(after)) {
+            *byte = if old == new { *byte } else { *new };
+        }
+        open.check()?;
+        if !hold.lasts() {
+            return Ok(false);
+        }
+        // As on Linux, a store takes no set-id bits away. A write that is waiting for its turn may.
+        let strip = file.strip.replace(Strip::Nothing);
+        let buffered = self.buffer(file, Some(from), merged.into(), memory);
+        file.strip.set(strip);
+        buffered.map(|_| true)
+    }
+}
+
+/// The longest ranges in which every byte differs.
+fn differences<'a>(old: &'a [u8], new: &'a [u8]) -> impl Iterator<Item = Range<usize>> + 'a {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let start = (end..old.len()).find(|at| old[*at] != new[*at])?;
+        end = (start..old.len()).find(|at| old[*at] == new[*at]).unwrap_or(old.len());
+        Some(start..end)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_byte_that_is_unchanged_parts_two_runs() {
+        assert!(differences(b"abcdef", b"xycdeg").eq([0..2, 5..6]));
+        assert_eq!(differences(b"same", b"same").count(), 0);
+    }
+}

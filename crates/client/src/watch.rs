@@ -1,0 +1,177 @@
+//! Keeping the kernels of all mounts that have a file open up to date with it.
+//!
+//! A kernel serves mappings and `sendfile` from its own pages and size, and never asks. A recall is
+//! no help, since it comes before the change, and they can be read again at once. So the leader
+//! knows who *watches* each file, and has them refresh it after a change. The writer's `fsync` or
+//! `close` waits for that: it *settles* the file.
+//!
+//! A commit must never wait for a refresh. That saves dirty pages, which takes a commit.
+
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
+
+use baton_host::{Either, race};
+use baton_wire::{
+    Ino, ShardId,
+    shard::{Answer, Query},
+    timing::WINDOW,
+    token::{Refresh, Refreshed, Token},
+};
+use futures::{channel::oneshot, future::join_all};
+
+use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
+
+/// Why a leader does not know that a file is open here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unknown {
+    /// It is new, or the file is. No change has been settled without us.
+    NotYet,
+    /// It has revoked this mount, and takes the acknowledgement for a refresh.
+    NoLonger,
+}
+
+const WATCH_BATCH: usize = 4096;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Versions are those of the file's content.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Freshness {
+    /// A change of ours that other mounts may have yet to show.
+    pub(crate) unsettled: Option<u64>,
+    /// What the leader has asked our kernel to show, and what it does.
+    wanted: u64,
+    shown: u64,
+    is_refreshing: bool,
+}
+
+impl File {
+    fn with_freshness(&self, change: impl FnOnce(&mut Freshness)) {
+        let mut freshness = self.freshness.get();
+        change(&mut freshness);
+        self.freshness.set(freshness);
+    }
+
+    /// The node's last process may have left any change unsettled.
+    pub(crate) fn inherit_unsettled(&self) {
+        self.with_freshness(|it| it.unsettled = Some(u64::MAX));
+    }
+
+    fn is_refreshing(&self) -> bool {
+        self.freshness.get().is_refreshing
+    }
+}
+
+impl Client {
+    /// Call it with the answer to a change of a file's content.
+    pub(crate) fn note_watchers(&self, answer: &Answer) {
+        for view in answer.facts.views.iter().filter(|view| view.is_watched) {
+            if let Some(file) = self.file_if_open(view.attr.ino) {
+                file.with_freshness(|it| it.unsettled = Some(view.attr.content_version));
+            }
+        }
+    }
+
+    /// Waits until no other mount's kernel can serve anything older than our commits.
+    pub(crate) async fn settle(&self, file: &File) -> Result<()> {
+        let Some(version) = file.freshness.get().unsettled else { return Ok(()) };
+        self.ask(file.ino.shard(), Query::Settle { ino: file.ino, version }).await?;
+        file.with_freshness(|it| _ = it.unsettled.take_if(|newest| *newest == version));
+        Ok(())
+    }
+
+    /// A truncation by name has no `close` to settle it. Its caller waits only while that is safe:
+    /// until it is answered this kernel takes no new size, so another mount that is truncating the
+    /// file too could be waiting for us. And a [`Hold`](crate::Hold) keeps other mounts' reads waiting.
+    pub(crate) async fn settle_truncation(&self, file: &File) -> Result<()> {
+        if file.writers.get() > 0 || file.buffer.borrow().is_some() {
+            return Ok(());
+        }
+        match race(self.settle(file), file.changed.until(|| file.is_refreshing())).await {
+            Either::Left(settled) => settled,
+            Either::Right(()) => Ok(()),
+        }
+    }
+
+    /// Whether a recall of these must leave this mount a watcher.
+    pub(crate) fn has_any_open(&self, tokens: &[Token]) -> bool {
+        tokens.iter().any(|it| matches!(it, Token::Inode(ino) if self.file_if_open(*ino).is_some()))
+    }
+
+    pub(crate) async fn on_refresh(self, Refresh { session, files }: Refresh) -> Refreshed {
+        if !self.session_is(session) {
+            return Refreshed::NotMine;
+        }
+        let is_open = |(ino, version)| Some((self.file_if_open(ino)?, version));
+        let open: Vec<_> = files.into_iter().filter_map(is_open).collect();
+        for (file, version) in &open {
+            file.with_freshness(|it| it.wanted = it.wanted.max(*version));
+            if file.freshness.get().shown < *version && !file.is_refreshing() {
+                file.with_freshness(|it| it.is_refreshing = true);
+                file.changed.notify();
+                self.spawn(|client| client.refresh(file.clone()));
+            }
+        }
+        let all_shown = async {
+            for (file, version) in &open {
+                file.changed.until(|| file.freshness.get().shown >= *version).await;
+            }
+        };
+        match self.0.host.timeout(ANSWER_WITHIN, all_shown).await {
+            Ok(()) => Refreshed::Done { open: open.iter().map(|(file, _)| file.ino).collect() },
+            Err(_) => Refreshed::Working,
+        }
+    }
+
+    /// After a failure it stops, and the leader's next request starts it again.
+    async fn refresh(self, file: Rc<File>) {
+        while let Freshness { wanted, shown, .. } = file.freshness.get()
+            && shown < wanted
+            && self.0.kernel.refresh(file.ino).await.is_ok()
+        {
+            // That version was committed before the attributes were fetched.
+            file.with_freshness(|it| it.shown = wanted);
+            file.changed.notify();
+        }
+        file.with_freshness(|it| it.is_refreshing = false);
+    }
+
+    /// The leader of this shard, or of any, no longer knows which files are open here.
+    pub(crate) fn watch_again(&self, shard: Option<ShardId>, why: Unknown) {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for file in self.0.files.borrow().all() {
+            if shard.is_none_or(|shard| file.ino.shard() == shard) {
+                by_shard.entry(file.ino.shard()).or_default().push(file.ino);
+            }
+        }
+        for (shard, inos) in by_shard {
+            inos.chunks(WATCH_BATCH).for_each(|batch| self.watch(shard, batch.to_vec(), why));
+        }
+    }
+
+    /// Names open files to their leader, and then refreshes them, since it may have let changes go
+    /// by. No notice is acknowledged before they are named, so a new leader that is serving has heard
+    /// from every mount that is in touch. Once a window has passed, it has stopped waiting anyway.
+    pub(crate) fn watch(&self, shard: ShardId, mut inos: Vec<Ino>, why: Unknown) {
+        let (delay, is_over) = oneshot::channel::<()>();
+        let host = self.0.host.clone();
+        self.delay_acknowledgement(async move { _ = host.timeout(WINDOW, is_over).await });
+        self.spawn(|client| async move {
+            while client.ask(shard, Query::Watch { inos: inos.clone() }).await.is_err() {
+                client.0.host.sleep(RETRY_PAUSE).await;
+                inos.retain(|ino| client.file_if_open(*ino).is_some());
+                if inos.is_empty() {
+                    return;
+                }
+            }
+            // A new leader may show nothing until it has the acknowledgement.
+            let _delay = (why == Unknown::NoLonger).then_some(delay);
+            let refresh = async |ino| {
+                while client.file_if_open(ino).is_some()
+                    && client.0.kernel.refresh(ino).await.is_err()
+                {
+                    client.0.host.sleep(WINDOW).await;
+                }
+            };
+            join_all(inos.into_iter().map(refresh)).await;
+        });
+    }
+}

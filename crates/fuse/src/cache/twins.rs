@@ -1,0 +1,243 @@
+//! A *twin* of each cached page that a mapping may store into: the bytes that were last read into
+//! the page or written from it.
+//!
+//! The kernel writes a page back whole, with whatever old bytes it holds. Only those that differ
+//! from the twin were stored. It does not say which files are mapped, so every file that is open
+//! for reading and writing has twins of all its pages. Nor does it say when it evicts a page, so a
+//! twin goes only once we have purged its page.
+
+use std::{collections::BTreeMap, ops::Range, rc::Rc};
+
+use baton_host::Map;
+use baton_wire::Ino;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Caches, Tick};
+use crate::kernel::abi::{IoIn, flag};
+
+/// Beyond this many bytes, the pages that were read longest ago are purged.
+const BUDGET: usize = 256 << 20;
+/// They are purged until this share of the twins is left.
+const KEPT_QUARTERS: usize = 3;
+/// What a twin costs besides its bytes.
+const OVERHEAD: usize = 96;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Twins {
+    /// By the offsets of the pages.
+    files: Map<Ino, BTreeMap<u64, Twin>>,
+    weight: usize,
+    #[serde(skip)]
+    is_shedding: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Twin {
+    /// The rest of the page is zeros.
+    bytes: Bytes,
+    /// The kernel's size ended here at a write-back, so it may have cleared what follows.
+    cropped_at: Option<usize>,
+    #[serde(skip)]
+    filled: Tick,
+}
+
+impl Twin {
+    fn new(page: &[u8], filled: Tick) -> Self {
+        let len = page.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        Self { bytes: Bytes::copy_from_slice(&page[..len]), cropped_at: None, filled }
+    }
+
+    fn page(&self) -> Vec<u8> {
+        let mut page = self.bytes.to_vec();
+        page.resize(page_len(), 0);
+        page
+    }
+
+    fn weight(&self) -> usize {
+        self.bytes.len() + OVERHEAD
+    }
+}
+
+impl Twins {
+    /// These pages are being filled with `bytes`, and then with zeros.
+    fn fill(&mut self, ino: Ino, pages: Range<u64>, bytes: &[u8], now: Tick) {
+        let mut contents = bytes.chunks(page_len());
+        for offset in pages.step_by(page_len()) {
+            self.put(ino, offset, Twin::new(contents.next().unwrap_or_default(), now));
+        }
+    }
+
+    /// The pages now hold `bytes`. Gives what they held, unless one of them had no twin.
+    fn exchange(
+        &mut self,
+        ino: Ino,
+        (offset, bytes): (u64, &[u8]),
+        is_write_back: bool,
+        now: Tick,
+    ) -> Option<Vec<u8>> {
+        let (mut former, mut at) = (Some(Vec::with_capacity(bytes.len())), 0);
+        while at < bytes.len() {
+            let skip = ((offset + at as u64) % page_len() as u64) as usize;
+            let (start, len) = (offset + at as u64 - skip as u64, page_len() - skip);
+            let new = &bytes[at..bytes.len().min(at + len)];
+            match self.files.get(&ino).and_then(|twins| twins.get(&start)) {
+                Some(twin) => {
+                    let (mut page, place) = (twin.page(), skip..skip + new.len());
+                    for at in twin.cropped_at.unwrap_or(place.end).max(skip)..place.end {
+                        page[at] = if new[at - skip] == 0 { 0 } else { page[at] };
+                    }
+                    former.iter_mut().for_each(|it| it.extend(&page[place.clone()]));
+                    page[place.clone()].copy_from_slice(new);
+                    // A write through the page cache may have brought a whole page back.
+                    let filled = if new.len() == page_len() { now } else { twin.filled };
+                    let cropped_at = if is_write_back { Some(place.end) } else { twin.cropped_at };
+                    self.put(ino, start, Twin { cropped_at, ..Twin::new(&page, filled) });
+                }
+                None => {
+                    former = None;
+                    if new.len() == page_len() {
+                        self.put(ino, start, Twin::new(new, now));
+                    }
+                }
+            }
+            at += new.len();
+        }
+        former
+    }
+
+    fn put(&mut self, ino: Ino, offset: u64, twin: Twin) {
+        self.weight += twin.weight();
+        let replaced = self.files.entry(ino).or_default().insert(offset, twin);
+        self.weight -= replaced.map_or(0, |twin| twin.weight());
+    }
+
+    /// A purge of these pages has ended that began at this time.
+    fn purged(&mut self, ino: Ino, pages: Range<u64>, began: Tick) {
+        let Some(twins) = self.files.get_mut(&ino) else { return };
+        let gone = twins.extract_if(pages, |_, twin| twin.filled < began);
+        self.weight -= gone.map(|(_, twin)| twin.weight()).sum::<usize>();
+    }
+
+    pub fn remove(&mut self, ino: Ino) {
+        let twins = self.files.remove(&ino).unwrap_or_default();
+        self.weight -= twins.values().map(Twin::weight).sum::<usize>();
+    }
+
+    /// The runs of pages that were used longest ago.
+    fn oldest(&self) -> Vec<(Ino, Range<u64>)> {
+        let all = || self.files.iter().flat_map(|(ino, it)| it.iter().map(move |it| (*ino, it)));
+        let mut times: Vec<_> = all().map(|(_, (_, twin))| twin.filled).collect();
+        let place = times.len() - times.len() * KEPT_QUARTERS / 4 - 1;
+        let (_, &mut limit, _) = times.select_nth_unstable(place);
+        let mut runs = Vec::<(Ino, Range<u64>)>::new();
+        for (ino, (&offset, _)) in all().filter(|(_, (_, twin))| twin.filled <= limit) {
+            let end = offset + page_len() as u64;
+            match runs.last_mut() {
+                Some((last, run)) if *last == ino && run.end == offset => run.end = end,
+                _ => runs.push((ino, offset..end)),
+            }
+        }
+        runs
+    }
+}
+
+impl Caches {
+    fn needs_twins(&self, ino: Ino) -> bool {
+        self.with_inode(ino, |inode| inode.storers > 0) == Some(true)
+    }
+
+    /// Call it before a read of these pages is answered.
+    pub fn filling_pages(self: &Rc<Self>, ino: Ino, pages: Range<u64>, parts: &[Bytes]) {
+        if self.needs_twins(ino) {
+            self.twins.borrow_mut().fill(ino, pages, &parts.concat(), self.tick());
+            self.shed_twins_if_due();
+        }
+    }
+
+    /// The kernel is writing these bytes from its pages. Gives what the pages held before.
+    pub fn writing_pages(self: &Rc<Self>, ino: Ino, args: &IoIn, bytes: &[u8]) -> Option<Vec<u8>> {
+        if !self.needs_twins(ino) {
+            return None;
+        }
+        let (is_write_back, now) = (args.io_flags & flag::WRITE_CACHE != 0, self.tick());
+        let end = args.offset + bytes.len() as u64;
+        if is_write_back && !end.is_multiple_of(page_len() as u64) {
+            self.with_inode(ino, |inode| inode.padded(end));
+        }
+        let former =
+            self.twins.borrow_mut().exchange(ino, (args.offset, bytes), is_write_back, now);
+        self.shed_twins_if_due();
+        former
+    }
+
+    /// Call it when a purge has ended. Before Linux 6.16 the write-backs of its pages may still be in
+    /// the kernel's queue, so the twins stay until a request of our own has been through that.
+    pub(super) async fn forget_twins(&self, ino: Ino, pages: Range<u64>, began: Tick) {
+        if self.twins.borrow().files.contains_key(&ino) {
+            self.door.knock(Ino::default()).await;
+            self.twins.borrow_mut().purged(ino, pages, began);
+        }
+    }
+
+    fn shed_twins_if_due(self: &Rc<Self>) {
+        let mut twins = self.twins.borrow_mut();
+        if twins.weight > BUDGET && !std::mem::replace(&mut twins.is_shedding, true) {
+            self.host.spawn(self.clone().shed_twins(twins.oldest()));
+        }
+    }
+
+    async fn shed_twins(self: Rc<Self>, runs: Vec<(Ino, Range<u64>)>) {
+        let (began, doomed) = (self.tick(), runs.clone());
+        let purge = self.page_threads.run(move |device| {
+            doomed.iter().for_each(|(ino, it)| device.drop_pages(*ino, it.start, it.end - it.start))
+        });
+        purge.await;
+        self.door.knock(Ino::default()).await;
+        let mut twins = self.twins.borrow_mut();
+        runs.into_iter().for_each(|(ino, pages)| twins.purged(ino, pages, began));
+        twins.is_shedding = false;
+    }
+}
+
+fn page_len() -> usize {
+    rustix::param::page_size()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: Ino = Ino(7);
+
+    fn pages(count: u64) -> Range<u64> {
+        0..count * page_len() as u64
+    }
+
+    #[test]
+    fn a_write_back_gives_what_the_pages_last_held() {
+        let (mut twins, now) = (Twins::default(), Tick::default());
+        twins.fill(FILE, pages(1), b"read", now);
+        assert_eq!(twins.exchange(FILE, (0, b"stored"), true, now).unwrap(), b"read\0\0");
+        assert_eq!(twins.exchange(FILE, (0, b"again!!"), true, now).unwrap(), b"stored\0");
+        assert_eq!(twins.exchange(FILE, (pages(1).end, b"no twin"), true, now), None);
+    }
+
+    #[test]
+    fn zeros_beyond_the_kernels_former_size_were_not_stored() {
+        let (mut twins, now) = (Twins::default(), Tick::default());
+        twins.fill(FILE, pages(1), b"old and more", now);
+        twins.exchange(FILE, (0, b"new"), true, now);
+        assert_eq!(twins.exchange(FILE, (0, b"new\0!\0"), true, now).unwrap(), b"new\0a\0");
+    }
+
+    #[test]
+    fn a_page_that_was_read_again_during_a_purge_keeps_its_twin() {
+        let (mut twins, before) = (Twins::default(), Tick::default());
+        twins.fill(FILE, pages(2), b"old", before);
+        twins.fill(FILE, pages(1), b"new", before.next().next());
+        assert_eq!(twins.oldest(), [(FILE, pages(1).end..pages(2).end)]);
+        twins.purged(FILE, pages(2), before.next());
+        assert_eq!(twins.weight, b"new".len() + OVERHEAD);
+    }
+}

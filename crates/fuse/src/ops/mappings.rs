@@ -1,0 +1,66 @@
+//! Serving the calls that use the kernel's pages and size without asking: mappings and `sendfile`.
+
+use baton_client::{Handle, Stake};
+use baton_wire::{Errno, Ino};
+use bytes::Bytes;
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::Need,
+    kernel::{abi, request::Request},
+};
+
+impl Filesystem {
+    /// Saves what has been stored into some dirty pages. A purge may be waiting for this.
+    pub(super) async fn write_back(
+        &self,
+        request: &Request,
+        args: &abi::IoIn,
+        data: Bytes,
+    ) -> Result {
+        let ino = request.ino;
+        let Some(twins) = self.caches.writing_pages(ino, args, &data) else {
+            tracing::warn!(%ino, "EIO: a crash has lost track of what was stored into a mapped page");
+            return Err(Errno::IO);
+        };
+        self.client.patch(Handle(args.handle), args.offset, &twins, data).await?;
+        self.caches.raise_stake(ino, Stake::Writes);
+        self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
+    }
+
+    /// Gives the kernel an open file's current size, and takes its pages if they may be old. One pass
+    /// is enough, since whatever is read afterwards is at least as new.
+    pub async fn refresh(&self, ino: Ino) -> Result {
+        self.bring_up_to_date(ino, Need::Pages).await
+    }
+
+    /// An append that landed elsewhere than the kernel thinks has left it with the wrong size. No
+    /// leader tells us of our own changes.
+    pub(super) async fn refresh_after_appends(&self, ino: Ino) -> Result {
+        let is_due = self.caches.with_inode(ino, |it| it.readers > 0 && it.has_stray_appends);
+        if is_due != Some(true) {
+            return Ok(());
+        }
+        let mark = |is_stray| self.caches.with_inode(ino, |it| it.has_stray_appends = is_stray);
+        mark(false);
+        self.bring_up_to_date(ino, Need::End).await.inspect_err(|_| _ = mark(true))
+    }
+
+    async fn bring_up_to_date(&self, ino: Ino, need: Need) -> Result {
+        if self.caches.with_inode(ino, |_| ()).is_none() {
+            return Ok(());
+        }
+        // An open that is under way will do the rest, once it finds its own attributes superseded.
+        let need = || match self.caches.with_inode(ino, |inode| inode.handles) {
+            Some(1..) => need,
+            _ => Need::Reply,
+        };
+        let since = self.caches.now();
+        match self.client.stat(ino).await {
+            Ok(attr) => self.tellable(attr, since, need()).await.map(drop),
+            // The file has gone, and cannot change any more.
+            Err(Errno::STALE) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Who has a file open without its token, and telling them when it has changed.
+//!
+//! A mount that has a file open holds its token or is its *watcher*. It becomes one when it is shown
+//! the file without the token, when it gives the token back with the file still open, and when it
+//! names its open files to a new leader. Like tokens, watches may be listed that have ended, and
+//! they end with the term or a revocation.
+//!
+//! So a new leader knows the watchers only once every mount has heard of its term. But a promise to
+//! withhold a file from a mount (`withholding`) also says that the mount has no handle that can
+//! read it, and so lets a file be settled while that one mount is still silent.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Either, Set, Time, race};
+use baton_wire::{
+    Ino, NodeId, SessionId,
+    shard::{Answer, Detail, Query, Refusal},
+    token::{Recall, Refresh, Refreshed, Token},
+};
+
+use super::{Leader, Phase, recall::RETRY, waits::Waits};
+use crate::state::Command;
+
+/// How often watchers are asked which files they have closed.
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+const SWEEP_BATCH: usize = 4096;
+
+#[derive(Default)]
+pub struct Watchers {
+    watches: RefCell<BTreeMap<(Ino, SessionId), Watch>>,
+    /// Those that have missed another session's change, and that no refresh is under way for.
+    behind: RefCell<BTreeSet<(Ino, SessionId)>>,
+    /// The files that were made before this leader was serving. No earlier one has shown them.
+    newborn: RefCell<Set<Ino>>,
+    /// Those that the mount on the leader's own node is opening for reading.
+    opening: Waits<Ino>,
+    refreshed: Waits<Ino>,
+    swept_at: Cell<Time>,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// Of its latest renewal.
+    serial: u64,
+    /// The version of the content that the mount's kernel is known to have reached.
+    shown: u64,
+    is_refreshing: bool,
+    /// It may have a handle that can read. Only a watch of the leader's own mount is sure to say so.
+    may_read: bool,
+}
+
+impl Watchers {
+    pub fn add(&self, ino: Ino, session: SessionId, serial: u64, may_read: bool) {
+        let mut watches = self.watches.borrow_mut();
+        let watch = watches.entry((ino, session)).or_default();
+        watch.serial = watch.serial.max(serial);
+        watch.may_read |= may_read;
+    }
+
+    /// The session has answered this recall, and said whether it has any of those files open.
+    pub fn recalled(&self, recall: &Recall, is_open: bool) {
+        for token in recall.tokens.iter().filter(|token| matches!(token, Token::Inode(_))) {
+            match is_open {
+                true => self.add(token.ino(), recall.session, recall.stamp.serial, true),
+                false => self.remove((token.ino(), recall.session), recall.stamp.serial),
+            }
+        }
+    }
+
+    /// The watch ends, unless it was renewed after `serial`.
+    fn remove(&self, key: (Ino, SessionId), serial: u64) {
+        let mut watches = self.watches.borrow_mut();
+        if watches.get(&key).is_some_and(|watch| watch.serial <= serial && !watch.is_refreshing) {
+            watches.remove(&key);
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn watch(&self, session: SessionId, inos: &[Ino]) -> Detail {
+        let serial = self.tokens.borrow_mut().next_serial();
+        let exists = |ino: &&Ino| self.records().inode(**ino).is_some();
+        inos.iter().filter(exists).for_each(|ino| self.watchers.add(*ino, session, serial, true));
+        Detail::Done
+    }
+
+    /// Shows a file to a mount that is opening it for reading, once no promise says otherwise.
+    pub(super) async fn open(
+        self: &Rc<Self>,
+        session: SessionId,
+        may_grant: bool,
+        ino: Ino,
+        len: Option<u64>,
+    ) -> Result<Answer, Refusal> {
+        let is_withheld = || {
+            let inode = self.records().inode(ino);
+            inode.is_some_and(|inode| self.withholds(&inode, session.node))
+        };
+        let is_local = session.node == self.host().node();
+        let _opening = is_local.then(|| self.watchers.opening.join(ino));
+        if is_withheld() {
+            self.ready().await?;
+        }
+        while is_withheld() {
+            self.propose(Command::Lift { inos: vec![ino] }).await?;
+        }
+        let query = len.map_or(Query::Stat { ino }, |len| Query::Read { ino, offset: 0, len });
+        let answer = self.describe(session, may_grant, &query).await?;
+        if answer.facts.views.iter().any(|view| !view.granted) {
+            self.watchers.add(ino, session, answer.stamp.serial, true);
+        }
+        Ok(answer)
+    }
+
+    /// Whether the mount on the leader's own node may have pages of the file.
+    pub(super) fn is_open_here(&self, ino: Ino) -> bool {
+        let (watches, node) = (self.watchers.watches.borrow(), self.host().node());
+        let [first, last] = [0, u32::MAX].map(|incarnation| (ino, SessionId { node, incarnation }));
+        self.watchers.opening.has(&ino)
+            || watches.range(first..=last).any(|(_, watch)| watch.may_read)
+    }
+
+    pub(super) fn note_birth(&self, ino: Ino) {
+        if self.phase.get() != Phase::Serving {
+            self.watchers.newborn.borrow_mut().insert(ino);
+        }
+    }
+
+    /// Whether another session may be watching the file.
+    pub(super) fn is_watched(&self, ino: Ino, asker: SessionId) -> bool {
+        !self.knows_watchers(ino) || !self.watchers_before(ino, asker, u64::MAX).is_empty()
+    }
+
+    /// Until the notice of this term has settled, some mounts have yet to name their open files.
+    fn knows_watchers(&self, ino: Ino) -> bool {
+        match self.phase.get() {
+            Phase::Serving => true,
+            Phase::Straggling(node) if self.promise(ino, node).is_some() => true,
+            _ => self.watchers.newborn.borrow().contains(&ino),
+        }
+    }
+
+    /// The other sessions that watch the file, and may be showing less than this version.
+    fn watchers_before(&self, ino: Ino, asker: SessionId, version: u64) -> Vec<SessionId> {
+        let watches = self.watchers.watches.borrow();
+        let others = watches.range(keys_of(ino)).filter(|((_, session), watch)| {
+            *session != asker && watch.shown < version && !self.is_void(*session, watch.serial)
+        });
+        others.map(|((_, session), _)| *session).collect()
+    }
+
+    /// The author may never settle its change, so the others are refreshed soon in any case.
+    pub(super) fn note_new_content(&self, ino: Ino, author: SessionId) {
+        let others = self.watchers_before(ino, author, u64::MAX);
+        self.watchers.behind.borrow_mut().extend(others.into_iter().map(|other| (ino, other)));
+    }
+
+    /// Waits until every other watcher shows this version, or can show nothing.
+    pub(super) async fn settle(
+        self: &Rc<Self>,
+        asker: SessionId,
+        ino: Ino,
+        version: u64,
+    ) -> Detail {
+        self.phase_changed.until(|| self.knows_watchers(ino)).await;
+        let (version, waiting) =
+            (version.min(self.content_version(ino)), self.watchers.refreshed.join(ino));
+        // Whoever begins to watch after this has seen the version.
+        let mut awaited = self.watchers_before(ino, asker, version);
+        while !awaited.is_empty() {
+            awaited.iter().for_each(|session| self.start_refresh(ino, *session));
+            waiting.signal.wait().await;
+            let left = self.watchers_before(ino, asker, version);
+            awaited.retain(|session| left.binary_search(session).is_ok());
+        }
+        Detail::Done
+    }
+
+    fn content_version(&self, ino: Ino) -> u64 {
+        self.records().inode(ino).map_or(0, |inode| inode.attr.content_version)
+    }
+
+    fn start_refresh(self: &Rc<Self>, ino: Ino, session: SessionId) {
+        let mut watches = self.watchers.watches.borrow_mut();
+        let Some(watch) = watches.get_mut(&(ino, session)) else {
+            self.watchers.behind.borrow_mut().remove(&(ino, session));
+            return;
+        };
+        if !std::mem::replace(&mut watch.is_refreshing, true) {
+            self.watchers.behind.borrow_mut().remove(&(ino, session));
+            self.spawn(self.clone().refresh(ino, session));
+        }
+    }
+
+    /// It belongs to the leader, like a recall, and so outlasts the request that needed it.
+    async fn refresh(self: Rc<Self>, ino: Ino, session: SessionId) {
+        let (version, serial) = (self.content_version(ino), self.tokens.borrow_mut().next_serial());
+        let request = Refresh { session, files: vec![(ino, version)] };
+        let voided = self.recalls.voided.until(|| self.is_void(session, serial));
+        let is_open = match race(voided, self.ask_to_refresh(&request, serial)).await {
+            Either::Left(()) => false,
+            Either::Right(open) => !open.is_empty(),
+        };
+        if let Some(watch) = self.watchers.watches.borrow_mut().get_mut(&(ino, session)) {
+            (watch.shown, watch.is_refreshing) = (version, false);
+        }
+        if !is_open {
+            self.watchers.remove((ino, session), serial);
+        }
+        self.watchers.refreshed.notify(&ino);
+    }
+
+    /// A mount that is at work is waited for however long it takes, since it is in touch, and so its
+    /// kernel goes on serving. A silent one is revoked. Its supervisor drops the pages as its window ends.
+    async fn ask_to_refresh(self: &Rc<Self>, request: &Refresh, serial: u64) -> Vec<Ino> {
+        loop {
+            let pause = self.host().now() + RETRY;
+            match self.call_or_revoke(request.session, serial, request).await {
+                Some(Refreshed::Done { open }) => return open,
+                Some(Refreshed::Working) => {}
+                Some(Refreshed::NotMine) | None => self.revoke(request.session, serial),
+            }
+            self.host().sleep_until(pause).await;
+        }
+    }
+
+    /// Call it regularly, once this leader is serving.
+    pub(super) fn tend_watchers(self: &Rc<Self>) {
+        self.watchers.newborn.take();
+        let behind = self.watchers.behind.borrow().clone();
+        behind.into_iter().for_each(|(ino, session)| self.start_refresh(ino, session));
+        if self.host().now() - self.watchers.swept_at.get() < SWEEP_EVERY {
+            return;
+        }
+        self.watchers.swept_at.set(self.host().now());
+        let mut by_session = BTreeMap::<_, Vec<_>>::new();
+        self.watchers.watches.borrow_mut().retain(|(ino, session), watch| {
+            let is_live = !self.is_void(*session, watch.serial);
+            if is_live {
+                by_session.entry(*session).or_default().push(*ino);
+            }
+            is_live || watch.is_refreshing
+        });
+        for (session, inos) in by_session {
+            self.spawn(self.clone().forget_closed(session, inos));
+        }
+    }
+
+    async fn forget_closed(self: Rc<Self>, session: SessionId, inos: Vec<Ino>) -> Option<()> {
+        for batch in inos.chunks(SWEEP_BATCH) {
+            let serial = self.tokens.borrow_mut().next_serial();
+            let request = Refresh { session, files: batch.iter().map(|ino| (*ino, 0)).collect() };
+            let Refreshed::Done { open } = self.routes.call(session.node, &request).await? else {
+                return None;
+            };
+            let open = Set::from_iter(open);
+            for ino in batch.iter().filter(|ino| !open.contains(*ino)) {
+                self.watchers.remove((*ino, session), serial);
+            }
+        }
+        Some(())
+    }
+}
+
+fn keys_of(ino: Ino) -> RangeInclusive<(Ino, SessionId)> {
+    let last = SessionId { node: NodeId(!0), incarnation: u32::MAX };
+    (ino, SessionId::default())..=(ino, last)
+}

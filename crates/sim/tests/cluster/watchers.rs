@@ -1,0 +1,80 @@
+//! A writer's `close` waits for the mounts that have the file open, and for no others.
+
+use std::{cell::Cell, rc::Rc};
+
+use baton_sim::Mount;
+use baton_wire::{Errno, Ino, NodeId, timing::WINDOW, token::Refresh};
+use baton_world::Verdict;
+
+use crate::script::*;
+
+async fn append(mount: &Mount, ino: Ino) -> Result<(), Errno> {
+    let handle = mount.open(ino, true).await?;
+    mount.append(ino, handle, text("x")).await?;
+    mount.close(handle).await
+}
+
+/// Counts the requests for a refresh that this node gets from now on.
+fn count_refreshes(s: &Stage, node: NodeId) -> Rc<Cell<u32>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    s.world.set_filter(move |packet| {
+        let is_refresh = packet.request::<Refresh>().is_some_and(|it| it.files[0].1 > 0);
+        counter.update(|count| count + u32::from(is_refresh && packet.to.node == node));
+        Verdict::Pass
+    });
+    count
+}
+
+#[test]
+fn a_new_leader_refreshes_the_files_that_were_open_before_it() {
+    play(async |s| {
+        let ino = s.quiet_file("log", text("")).await;
+        let reader = s.a.open(ino, false).await.unwrap();
+        append(&s.b, ino).await.unwrap();
+        s.world.kill(s.leader_of(ino).await);
+        let refreshes = count_refreshes(s, A);
+        append(&s.b, ino).await.unwrap();
+        assert!(refreshes.get() > 0);
+
+        s.a.close(reader).await.unwrap();
+        append(&s.b, ino).await.unwrap();
+        refreshes.set(0);
+        append(&s.b, ino).await.unwrap();
+        assert_eq!(refreshes.get(), 0, "a closed file is watched no longer");
+    });
+}
+
+#[test]
+fn a_dead_watcher_holds_up_its_file_for_one_window_and_no_other() {
+    play(async |s| {
+        let (ino, other) = (s.quiet_file("log", text("")).await, s.quiet_file("f", text("")).await);
+        s.a.open(ino, false).await.unwrap();
+        // Files that are being written lose their tokens.
+        let writer = s.b.open(ino, true).await.unwrap();
+        s.b.write(ino, writer, 0, text("new")).await.unwrap();
+        s.b.sync(writer).await.unwrap();
+        s.world.pause(A);
+        s.b.write(ino, writer, 0, text("newer")).await.unwrap();
+        assert_eq!(s.world.timeout(SECOND, s.b.sync(writer)).await, None);
+        s.within(100 * MILLI, append(&s.c, other)).await.unwrap();
+        s.within(WINDOW, s.b.sync(writer)).await.unwrap();
+        s.b.write(ino, writer, 0, text("newest")).await.unwrap();
+        s.within(100 * MILLI, s.b.sync(writer)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_reader_that_is_lost_with_its_leader_is_waited_for() {
+    play(async |s| {
+        let ino = s.quiet_file("log", text("")).await;
+        let leader = s.leader_of(ino).await;
+        for mount in [&s.a, &s.b].repeat(3) {
+            append(mount, ino).await.unwrap();
+        }
+        s.mount(leader).open(ino, false).await.unwrap();
+        append(&s.a, ino).await.unwrap();
+        s.world.kill(leader);
+        assert_eq!(s.world.timeout(SECOND, append(&s.b, ino)).await, None);
+    });
+}

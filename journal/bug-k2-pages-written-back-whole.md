@@ -1,0 +1,19 @@
+# K2: a mapped page was written back whole, over others' saved bytes
+
+**How it showed.** Two nodes that counted in their own locked bytes of one page lost a third of their counts. On one node, stores undid synced
+`pwrite`s to the same page. A counter under a lock lost half its counts unless each store was followed by `msync`.
+
+**Cause.** The kernel sends the whole of a dirty page, and we saved all of it. An unlock did not wait for dirty pages.
+
+**Fix.** While a file is open for reading and writing, each cached page has a *twin*: the bytes last read into it or written from it (`fuse/src/cache/twins.rs`).
+Only bytes that differ from the twin are saved, as one write (`client/src/patch.rs`). Up to 16 runs are committed as they are. More are laid over the file's
+current bytes while the write token is held. A write-back never lengthens the file. An unlock first purges the file, which writes its dirty pages back.
+
+The kernel also changes pages in place. A hole's pages are therefore purged first, a cached write updates the twin, and zeros beyond the size at which a
+write-back was cropped do not count as stores. Twins go along in a handover.
+
+**Cost.** Up to 256 MiB of memory, beyond which the pages used longest ago are purged. The first read-write open of a file purges it, and so does each unlock
+of a mapped one. A crash of the daemon loses the twins, so stores that had not been written back then fail the file's writers, as buffered writes do.
+
+**Tests.** `mappings`: `stores::two_nodes_that_store_into_one_page_keep_each_others_bytes`, `an_unlock_saves_what_was_stored` and
+`a_write_back_leaves_the_writes_and_holes_around_its_stores`.

@@ -1,0 +1,23 @@
+# K3: an open file kept its old size and pages after another node's `close`
+
+**How it showed.** `sendfile`, `splice`, AIO and mappings used the old end of the file for good, and a store beyond it was dropped. A busy reader got the
+version before after most closes.
+
+**Cause.** Those calls use the kernel's pages and size without asking. A recall purged pages *before* the commit, when they can be read again at once, and set no size.
+
+**Fix.** Recalls no longer purge. The leader knows which mounts have a file open (`shard/src/leader/watchers.rs`), and after a change it has them *refresh* it: fetch the
+attributes, purge, and set the size. The writer's `fsync`, `close` or synchronous write waits for that (`client/src/watch.rs`), and so does a truncation by name. The commit
+does not, since a purge waits for write-backs, which are commits. A change that nobody settles is passed on within half a second. Taking a lock always refreshes.
+
+- A silent watcher is revoked, as in a recall. One that answers is waited for until the writer gives up with `EIO`.
+- Watchers live in the leader's memory. After a new term, a revocation or a reload, a mount names its open files before it acknowledges the notice.
+- At first every `close` waited for a new leader's notice to settle, which undid [an earlier gain](the-mount-that-died-with-the-leader.md). A promise to withhold a file
+  from a mount now also says that it has not opened the file for reading.
+
+**Cost.** A `close` or `fsync` of a file that another node has open, or has just looked at, takes a round trip more, and that node a `stat`. If that node has died, it
+waits for the window once. A lock costs a `stat` unless the file's token comes with it. The protocol has a new call, `Refresh`, and three new queries.
+
+**Tests.** `mappings`: `refreshes::*`. The simulator's `watchers::*`.
+
+**Still open.** A node that is out of touch keeps its old size, so `sendfile` there can report the old end of a file that has grown. Its supervisor can drop pages, but
+no notification sets a size. The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.

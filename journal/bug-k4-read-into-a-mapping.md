@@ -1,0 +1,17 @@
+# K4: bytes that `read` put into a mapping vanished
+
+**How it showed.** A program copied a file into a mapping of another, and synced it. Most copies lacked pages if a thread called `fstat`, or another node read a byte.
+
+**Cause.** A `read` past the page cache pins its buffer. A purge drops even pinned pages, and the bytes then land in orphans. The node's own write-backs set purges off: they
+moved the file's version and time, and made other nodes recall its token.
+
+**Fix.** Recalls [no longer purge](bug-k3-old-size-and-pages.md). Once a file that is open for reading and writing has pages, a newer version alone does not purge it either
+(`Inode::spares_pages`): other nodes' changes come as refreshes. The kernel would still purge for a new time, so it is made to discard each reply with the file's attributes.
+`stat` shows the reply and not the inode, so its times stay right.
+
+**Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache.
+
+**Test.** `mappings`: `stores::a_read_into_a_mapping_outlasts_looks_at_the_file`.
+
+**Still open.** A purge that is needed can still fall within such a `read`: for another node's write, a lock or a change of size. FUSE does not show pins. The test is
+`stores::a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes`.
