@@ -11,4 +11,4 @@
 **Left.** While the daemon is stopped, the supervisor drops only the lists of files that are open for reading. `fgetxattr` on any other descriptor gives the old list.
 Not yet attempted: the supervisor's table would have to name every inode that has a list. Letting the kernel keep none would cost two requests for each step of a path.
 
-**Tests.** The last three in `coherence/evictions.rs`. The last shows what is left, and is expected to fail.
+**Tests.** The three on such lists in `coherence/evictions.rs`. The one with a stopped daemon shows what is left, and is expected to fail.

@@ -13,7 +13,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{XattrFlags, fgetxattr, getxattr, setxattr},
+    fs::{AtFlags, StatxFlags, XattrFlags, fgetxattr, getxattr, setxattr, statx},
     io::Errno,
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
 };
@@ -76,7 +76,7 @@ fn a_lookup_that_wakes_late_does_not_bring_a_replaced_directory_back() {
     for [here, there] in &shots {
         let shot = File::open(here).unwrap();
         shot.metadata().unwrap();
-        let look = || _ = rustix::fs::statat(&shot, "latest", rustix::fs::AtFlags::empty());
+        let look = || _ = rustix::fs::statat(&shot, "latest", AtFlags::empty());
         while_starved(look, || {
             fs::rename(there.join("latest"), there.join("previous")).unwrap();
             fs::rename(there.join("next"), there.join("latest")).unwrap();
@@ -198,4 +198,15 @@ fn a_stopped_daemons_kernel_shows_no_old_access_control_list() {
         |it| signal(it.pid(4), libc::SIGSTOP),
         |it| signal(it.pid(4), libc::SIGCONT),
     );
+}
+
+#[test]
+fn statx_without_sync_shows_a_size_that_another_mount_has_saved() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("plate"));
+    fs::write(&there, "1").unwrap();
+    let file = crate::ids::handle(&here);
+    fs::write(&there, "22").unwrap();
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    assert_eq!(statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size, 2);
 }

@@ -28,6 +28,16 @@ fn a_new_owner_can_change_the_mode_on_a_mount_that_knew_the_old_one() {
 }
 
 #[test]
+fn a_new_owner_can_change_the_mode_through_a_descriptor_from_before() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("frame"));
+    fs::write(&there, "").unwrap();
+    let file = fs::OpenOptions::new().write(true).open(here).unwrap();
+    chown(&there, Some(NOBODY), None).unwrap();
+    as_nobody(|| file.set_permissions(Permissions::from_mode(0o600))).unwrap();
+}
+
+#[test]
 fn one_users_unfinished_listings_are_bounded_and_hinder_no_other_user() {
     const TRIES: usize = 900;
     let most = getrlimit(Resource::Nofile).maximum;

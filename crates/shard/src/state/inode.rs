@@ -43,7 +43,7 @@ pub struct Inode {
     pub changed_at: u64,
     /// The last promise to withhold it, and that entry's index. It may have been lifted.
     pub promise: Option<(Promise, u64)>,
-    /// The directory and cookie of the last name that it was given. Only operators' tools use it.
+    /// The directory and cookie of the last name that it was given. That name may be gone.
     pub place: Option<(Ino, u64)>,
 }
 

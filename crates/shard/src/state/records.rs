@@ -194,7 +194,11 @@ impl Records<'_> {
 
     /// Whatever has this name's cookie, which on a hash collision is another name.
     pub fn slot(self, dir: Ino, name: &Name) -> Option<(Name, Entry)> {
-        self.get(Space::Entry.of(dir).and(name.cookie()))
+        self.slot_at(dir, name.cookie())
+    }
+
+    pub fn slot_at(self, dir: Ino, cookie: u64) -> Option<(Name, Entry)> {
+        self.get(Space::Entry.of(dir).and(cookie))
     }
 
     pub fn entry(self, dir: Ino, name: &Name) -> Option<Entry> {
