@@ -12,9 +12,11 @@ intact disks they erased their replicas, and saved files were gone for good.
 - Until then the node writes nothing. `status` names it, and `write-off` lifts the refusal.
 - The shards' files on a distrusted disk move to `set-aside/`, with its identity. The council's log is still erased, and so are replicas whose
   rollback is found while they run, but only once the council has agreed that the groups can do without them.
+- Damaged metadata no longer overwrites what an earlier repair kept.
 - `reload` refuses another `data_dir`, and no message advises emptying a disk.
 
 **Tests.** `disk_changes` in the simulator's `cluster` suite, and `a_reload_refuses_another_data_directory` on real nodes.
+Without the refusal (`sabotage="needed-disk"`), 2 of the first 72 mishap seeds fail too.
 
 **Cost.** One more commit and a round of reports at each change of disk. After three real losses the nodes wait for an operator. `set-aside/` takes
 space until it is deleted. The map and the status have a new field each.

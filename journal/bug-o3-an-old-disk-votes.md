@@ -17,6 +17,7 @@ No weaker rule is safe: those present cannot tell an old disk from two deaths.
   that their replicas are set aside if they return.
 
 **Tests.** `late_boots` and the mishap seeds in the simulator, `an_old_disk_waits_for_the_other_holders…` in `consensus`, and two on real nodes in the `disks` suite.
+If a majority of any kind ends the wait (`sabotage="probation"`), 2 of the first 37 mishap seeds fail.
 Four tests demanded that a group go on unaided with voters silent. Each now demands the wait, and then the same as before once it is told to go on.
 
 **Cost.** Availability. With three of a group's five nodes down or restarting at once, the group waits for all five or for an operator. That includes an

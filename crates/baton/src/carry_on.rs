@@ -103,7 +103,7 @@ async fn carry_on(admin: &Admin, without: &[NodeId]) -> Result<()> {
     for _ in 0..ROUNDS {
         let Survey { answering, awaited } = survey(admin).await;
         if let Some(node) = without.iter().find(|node| answering.contains(node)) {
-            bail!("node {node} answers, so nobody is waiting for it; see `baton status`");
+            bail!("node {node} answers; if it is waited for all the same, stop it first");
         }
         ensure!(
             awaited.iter().all(|node| without.contains(node)),

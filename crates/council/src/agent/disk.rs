@@ -32,7 +32,7 @@ const RETRY_LONGEST: Duration = Duration::from_millis(500);
 
 pub const SHARD_DIR: &str = "shard";
 /// Distrusted replicas are kept in here until an operator deletes them.
-const SET_ASIDE_DIR: &str = "set-aside";
+pub const SET_ASIDE_DIR: &str = "set-aside";
 
 /// An identity that no council has on record.
 pub fn blank_identity(host: &Host, config: &Config, peers: Vec<Seed>) -> Identity {

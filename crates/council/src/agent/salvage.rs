@@ -11,7 +11,7 @@ use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::admin::{GetStatus, Safety};
 
 use super::{
-    disk::{SHARD_DIR, blank_identity, move_files},
+    disk::{SET_ASIDE_DIR, SHARD_DIR, blank_identity, move_files},
     identity::IdentityFile,
     seat, seeds,
     vouch::testify_to_nothing,
@@ -21,7 +21,7 @@ use crate::{
     messages::{CheckIn, Disclaim},
 };
 
-/// The damaged files are kept here, until the next ones take their place.
+/// The damaged files are kept here. When the next ones take their place, they are set aside.
 const KEPT_IN: &str = "damaged";
 /// By the time that this node has been silent for this long, so have any that the same cause
 /// stopped. A bug that every replica runs into must not make all of them give up their files.
@@ -46,13 +46,21 @@ pub async fn salvage(host: Host, config: Config) -> Result<(), Error> {
     }
     let (disk, blank) = (host.disk(), blank_identity(&host, &config, peers));
     // The identity goes first, so that no crash can leave an old replica with an empty log.
-    host.blocking(move || file.write(&blank).and_then(|()| set_aside(&*disk))).await?;
+    host.blocking(move || file.write(&blank).and_then(|()| set_aside(&*disk, blank.stamp.disk)))
+        .await?;
     tracing::warn!("the damaged metadata is now in {KEPT_IN}/, and will be rebuilt");
     Ok(())
 }
 
-fn set_aside(disk: &dyn Disk) -> io::Result<()> {
-    [SHARD_DIR, seat::DIR].into_iter().try_for_each(|dir| move_files(disk, dir, KEPT_IN))
+fn set_aside(disk: &dyn Disk, id: u64) -> io::Result<()> {
+    for dir in [SHARD_DIR, seat::DIR] {
+        let earlier = format!("{KEPT_IN}/{dir}");
+        if disk.list(&earlier).is_ok_and(|names| !names.is_empty()) {
+            move_files(disk, &earlier, &format!("{SET_ASIDE_DIR}/{id:016x}"))?;
+        }
+        move_files(disk, dir, KEPT_IN)?;
+    }
+    Ok(())
 }
 
 /// Speaks for a node that must not use its disk: it says so, and touches no file.

@@ -165,3 +165,19 @@ fn two_disks_may_be_lost_as_soon_as_status_says_so() {
         });
     }
 }
+
+#[test]
+fn damaged_files_are_kept_when_more_damage_follows() {
+    tell(0, 5, async |cluster| {
+        let (world, node, files) = (&cluster.world, NodeId(3), fill(cluster, 5).await);
+        for _ in 0..2 {
+            world.kill(node);
+            world.disk(node).remove("shard/log").unwrap();
+            cluster.start(node);
+            world.sleep(20 * SECOND).await;
+            expect_all_well(cluster, &files).await;
+        }
+        let kept = world.files(node).into_iter().filter(|it| it.0.ends_with("damaged/shard/state"));
+        assert_eq!(kept.count(), 2);
+    });
+}

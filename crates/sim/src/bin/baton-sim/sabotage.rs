@@ -8,9 +8,11 @@ use anyhow::{Context, ensure};
 
 /// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
+/// No other seeds have the faults that these guard against.
+const NEED_MISHAPS: [&str; 3] = ["needed-disk", "probation", "swap-report"];
 
 /// Each switch, and what it removes.
-const SWITCHES: [(&str, &str); 8] = [
+const SWITCHES: [(&str, &str); 11] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
     ("promise", "the keeping of promises to withhold things from a mount"),
@@ -18,6 +20,9 @@ const SWITCHES: [(&str, &str); 8] = [
     ("third-sync", "the wait for a chunk's third copy"),
     ("hand-over", "the members' proof of their copies before a former holder drops its own"),
     ("vouch", "the stores' doubts about their copies"),
+    (NEED_MISHAPS[0], "the refusal to void a disk that a group or a trio needs"),
+    (NEED_MISHAPS[1], "a restarted replica's wait for the silent voters"),
+    (NEED_MISHAPS[2], "the silence about a group's voters while they are being swapped"),
     (NEEDS_MOUNTS, "the invalidation of the kernel's caches (this one mounts, so it needs root)"),
 ];
 
@@ -53,6 +58,9 @@ fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
     let mut soak = cargo(switch)?;
     soak.args(["run", "--release", "--", "soak", "--failures=1"])
         .arg(format!("--seeds={}", args.seeds))
+        .args(
+            NEED_MISHAPS.contains(&switch).then(|| format!("--from={}", baton_sim::MISHAPS.start)),
+        )
         .args(args.jobs.map(|jobs| format!("--jobs={jobs}")));
     let output = output_of(soak, "seeds passed")?;
     Ok(output.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
