@@ -20,6 +20,7 @@ use crate::{
     hedge::{Hedger, Terms},
     loans::{Loans, loan_time},
     peers::{Health, Peers},
+    traffic::{EXCUSE_MAX, Traffic},
 };
 
 /// The most bytes being fetched at once.
@@ -38,6 +39,7 @@ pub struct Fetcher {
     rpc: Rpc,
     atlas: Atlas,
     peers: Peers,
+    traffic: Traffic,
     hedger: Hedger,
     in_flight: Gate,
     loans: Rc<Loans>,
@@ -58,7 +60,15 @@ struct Round {
 impl Fetcher {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
         let (hedger, in_flight) = (Hedger::new(HEDGING), Gate::new(IN_FLIGHT_MAX));
-        Self { loans: Loans::new(rpc.clone()), rpc, atlas, peers, hedger, in_flight }
+        Self {
+            loans: Loans::new(rpc.clone()),
+            traffic: Traffic(rpc.host().clone()),
+            rpc,
+            atlas,
+            peers,
+            hedger,
+            in_flight,
+        }
     }
 
     /// Gives the blocks' image, verified.
@@ -76,7 +86,9 @@ impl Fetcher {
                 return Err(ReadError::Missing);
             }
             let is_final = round.unheard.is_empty() && !round.is_behind;
-            let left = started + if is_final { MENDING_TIME } else { PATIENCE } - self.now();
+            let moved = self.traffic.moved_at(&round.unheard).unwrap_or(started);
+            let from = moved.clamp(started, started + EXCUSE_MAX);
+            let left = from + if is_final { MENDING_TIME } else { PATIENCE } - self.now();
             if left.is_zero() {
                 // Nobody may be waiting for it, and whoever is may find that it has been replaced.
                 tracing::debug!(chunk = ?blocks.chunk, ?round, "found no good copy of a chunk");
@@ -140,6 +152,9 @@ impl Fetcher {
                 Err(_) if self.proves_absence(&round) => return Err(round),
                 // The store is not the one that is late, and a second loan would only add load.
                 Err(_) if is_borrowing() => may_ask = false,
+                Err(_) if latest.is_some_and(|node| self.is_on_its_way(node, &round)) => {
+                    may_ask = false
+                }
                 Err(_) => {
                     let late = latest.filter(|node| round.unheard.contains(node));
                     late.inspect(|node| self.peers.suspect(*node));
@@ -150,6 +165,10 @@ impl Fetcher {
                 }
             }
         }
+    }
+
+    fn is_on_its_way(&self, store: NodeId, round: &Round) -> bool {
+        round.unheard.contains(&store) && self.traffic.excuses(store)
     }
 
     async fn ask(
@@ -199,8 +218,8 @@ impl Fetcher {
         timeout: Duration,
     ) -> Result<Bytes, ReadRefusal> {
         let blocks = request.blocks;
-        let Ok((reply, image)) = self.rpc.call_with(node, &request, Bytes::new(), timeout).await
-        else {
+        let call = self.rpc.call_with(node, &request, Bytes::new(), EXCUSE_MAX);
+        let Ok(Ok((reply, image))) = self.traffic.timeout(node, timeout, call).await else {
             self.peers.suspect(node);
             return Err(ReadRefusal::Busy);
         };

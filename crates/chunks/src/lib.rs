@@ -14,6 +14,7 @@ mod pauses;
 mod peers;
 mod place;
 mod spill;
+mod traffic;
 mod warming;
 mod write;
 
@@ -118,6 +119,11 @@ impl Chunks {
         parts: Vec<Bytes>,
     ) -> Result<ChunkRef, Errno> {
         self.0.writer.put(session, ino, &parts).await
+    }
+
+    /// Whether chunks are on their way to the stores over a link that is slow, but moving.
+    pub fn is_sending_slowly(&self) -> bool {
+        self.0.writer.is_sending_slowly()
     }
 
     /// For this long, reading is slowed to the pace at which the disk cache can keep all of it.

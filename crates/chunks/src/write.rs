@@ -24,6 +24,7 @@ use crate::{
     hedge::{Hedger, Terms},
     peers::{Health, Peers},
     place::{Fills, Target, choose},
+    traffic::{EXCUSE_MAX, Traffic},
 };
 
 /// The most bytes being written at once. More would only wait in the stores' queues.
@@ -32,7 +33,7 @@ const IN_FLIGHT_MAX: u64 = 24 << 20;
 const ATTEMPTS_MAX: usize = 3;
 /// A hedge writes three more copies, so few may be wasted.
 const HEDGING: Terms = Terms { floor: Duration::from_millis(25), price: 40, burst: 16 };
-/// An image is sent again after this long without a reply, and then after twice as long.
+/// An image is sent again after this long without a reply or any movement, and then after twice as long.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking a busy store again, and before looking for a trio again.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -47,11 +48,14 @@ pub struct Writer {
     rpc: Rpc,
     atlas: Atlas,
     peers: Peers,
+    traffic: Traffic,
     hedger: Hedger,
     fills: Fills,
     in_flight: Gate,
     pub next_seq: Cell<u64>,
     last_success: Cell<Time>,
+    /// When an attempt was last seen to be waiting only for its bytes to get through.
+    last_moving: Cell<Option<Time>>,
 }
 
 /// The bytes under one name, on their way to one trio. A name is never used for a second attempt,
@@ -77,12 +81,20 @@ enum Failure {
     Silence,
 }
 
+impl Attempt {
+    fn awaits_only(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.awaited.borrow().iter().all(|node| test(*node))
+    }
+}
+
 impl Writer {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
         let (hedger, in_flight) = (Hedger::new(HEDGING), Gate::new(IN_FLIGHT_MAX));
         let (next_seq, last_success) =
             (Cell::new(rpc.host().random_below(FIRST_SEQ_MAX)), Cell::default());
         Self {
+            traffic: Traffic(rpc.host().clone()),
+            last_moving: Cell::default(),
             rpc,
             atlas,
             peers,
@@ -127,6 +139,10 @@ impl Writer {
         })
     }
 
+    pub fn is_sending_slowly(&self) -> bool {
+        self.last_moving.get().is_some_and(|seen| self.now() - seen < RESEND_AFTER * 2)
+    }
+
     /// Starts an attempt whenever one fails or the latest is late. Those that have not finished
     /// are left in `running`.
     async fn race_attempts(
@@ -135,10 +151,11 @@ impl Writer {
         len: usize,
         begin: impl Fn(Target) -> Rc<Attempt>,
         running: &mut Vec<Rc<Attempt>>,
-        deadline: Time,
+        mut deadline: Time,
     ) -> Result<ChunkRef, Failure> {
         let mut outcomes = FuturesUnordered::new();
         let (mut failure, mut pause) = (Failure::NoTrio, Duration::ZERO);
+        let last_deadline = deadline + EXCUSE_MAX;
         while self.now() < deadline {
             if let Some(target) = self.next_target(running, len) {
                 let attempt = begin(target);
@@ -152,7 +169,13 @@ impl Writer {
                 continue;
             }
             let waited = self.rpc.host().timeout(self.hedger.delay(len), outcomes.next()).await;
-            let Ok(Some((outcome, attempt))) = waited else { continue };
+            let Ok(Some((outcome, attempt))) = waited else {
+                if running.iter().any(|it| it.awaits_only(|node| self.traffic.is_moving(node))) {
+                    self.last_moving.set(Some(self.now()));
+                    deadline = last_deadline.min(self.now() + PATIENCE);
+                }
+                continue;
+            };
             running.retain(|other| other.chunk != attempt.chunk);
             match outcome {
                 Ok(()) => {
@@ -177,13 +200,18 @@ impl Writer {
 
     /// A trio for a first attempt, or for a hedge if the running attempts deserve one.
     fn next_target(&self, running: &[Rc<Attempt>], len: usize) -> Option<Target> {
+        if running.iter().any(|it| it.awaits_only(|node| self.traffic.excuses(node))) {
+            return None;
+        }
         let (host, now) = (self.rpc.host(), self.now());
         let mut late: Vec<_> = running.iter().flat_map(|a| a.awaited.borrow().clone()).collect();
         // When no member at all has answered, the delay is more likely on this side than on theirs.
         let is_telling =
             |a: &&Rc<Attempt>| a.awaited.borrow().len() < COPIES || now - a.started > HOLD;
         for attempt in running.iter().filter(is_telling) {
-            attempt.awaited.borrow().iter().for_each(|node| self.peers.suspect(*node));
+            for node in attempt.awaited.borrow().iter().filter(|it| !self.traffic.excuses(**it)) {
+                self.peers.suspect(*node);
+            }
         }
         let is_down = |node: &NodeId| self.peers.health(*node, now) == Health::Down;
         // Once a late store is known to be down, it alone is to blame.
@@ -234,8 +262,12 @@ impl Writer {
     /// Sends the image to one store until that acknowledges or refuses it.
     async fn send(&self, node: NodeId, request: &PutChunk, image: &Bytes) -> Result<u64, Failure> {
         let (mut timeout, mut pause) = (RESEND_AFTER, PAUSE);
+        // The answer to an earlier copy will do, however late it is.
+        let mut calls = FuturesUnordered::new();
         loop {
-            match self.rpc.call_with(node, request, image.clone(), timeout).await {
+            calls.push(self.rpc.call_with(node, request, image.clone(), EXCUSE_MAX));
+            let reply = self.traffic.timeout(node, timeout, calls.next()).await;
+            match reply.ok().flatten().unwrap_or(Err(CallError::TimedOut)) {
                 Ok((Ok(Receipt { epoch, stored }), _)) => {
                     self.fills.note(node, stored);
                     return Ok(epoch);

@@ -122,7 +122,7 @@ impl Client {
         Ok(())
     }
 
-    /// A commit that replaces very many extents has gone further, so whoever waits for it goes on.
+    /// A long commit or a slow upload has gone further, so whoever waits for it goes on.
     pub(crate) fn note_advance(&self, ino: Ino) {
         self.0.commits.update(|commits| commits + 1);
         if let Some(file) = self.file_if_open(ino) {

@@ -27,7 +27,7 @@ struct Done {
 
 impl Client {
     /// Runs one such step. The file makes progress whenever an earlier step succeeds, and there are
-    /// only so many of those.
+    /// only so many of those. So it does while chunks are crossing a slow link.
     pub(crate) async fn in_line<T, E>(
         &self,
         file: &File,
@@ -43,6 +43,9 @@ impl Client {
                 self.0.host.sleep(LOOK_EVERY).await;
                 if earliest_done.get().iter().any(|it| it.period >= since && it.number < number) {
                     file.progress.update(|progress| progress + 1);
+                }
+                if self.0.chunks.is_sending_slowly() {
+                    self.note_advance(file.ino);
                 }
             }
         };

@@ -38,6 +38,11 @@ pub trait Platform {
     fn banish(&self, _node: NodeId) {}
     /// Queues a packet, which may be lost, delayed, reordered or repeated. Never calls back.
     fn send(&self, to: Address, packet: Packet);
+    /// The peers with which packets have lately queued for [`BACKLOG_AFTER`](crate::BACKLOG_AFTER)
+    /// or longer, in either direction, and when some of those bytes last moved.
+    fn backlogs(&self) -> Vec<(Address, Time)> {
+        Vec::new()
+    }
     /// Sets the role's one receiver. Packets that arrive before that are lost.
     fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>);
 

@@ -14,7 +14,7 @@ mod time;
 
 pub use disk::{Disk, File, Space};
 pub use host::{Elapsed, Host, Platform, Task};
-pub use net::{NetEvent, PACKET_MAX, Packet};
+pub use net::{BACKLOG_AFTER, NetEvent, PACKET_MAX, Packet};
 pub use panic::{contain_panic, is_panic_contained};
 pub use sync::{Either, Gate, Permit, Signal, race};
 pub use time::Time;

@@ -1,10 +1,15 @@
 //! What travels between roles.
 
+use std::time::Duration;
+
 use baton_wire::Address;
 use bytes::Bytes;
 
 /// The most bytes in one packet, head and bulk together.
 pub const PACKET_MAX: usize = 16 * 1024 * 1024;
+
+/// A connection that has been carrying packets for this long without a break is what holds them up.
+pub const BACKLOG_AFTER: Duration = Duration::from_millis(200);
 
 /// An encoded message, and bulk data that rides beside it so as not to be copied.
 #[derive(Clone, Debug, Default)]

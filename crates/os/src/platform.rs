@@ -89,6 +89,10 @@ impl Platform for OsPlatform {
         self.switch.banish(node);
     }
 
+    fn backlogs(&self) -> Vec<(Address, Time)> {
+        self.switch.backlogs()
+    }
+
     fn send(&self, to: Address, packet: Packet) {
         self.switch.send(to, packet);
     }

@@ -8,10 +8,13 @@
 //! A program's reads go to every store, so the chance that one meets a burst is the share of the
 //! stores that are copying, times the share of the time that each does. The multiple keeps that
 //! product level: the larger the cluster, the shorter the rest.
+//!
+//! But a rebuild that only ever gives way leaves data short of copies for as long as the cluster is
+//! busy. So it has a least rate, and while it is behind that it copies as if nobody else were about.
 
 use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
-use baton_host::{Gate, Host, Permit, Signal, Time};
+use baton_host::{Gate, Host, Permit, Signal, Time, race};
 use baton_rpc::MapWatch;
 
 /// The bytes being copied at once at full speed, and the least that one chunk counts for.
@@ -25,6 +28,10 @@ const IN_USE_FOR: Duration = Duration::from_secs(3);
 const CLUSTER_SHARE: f64 = 0.15;
 /// The most that one store takes of its own, for the sake of the programs on its node.
 const OWN_SHARE_MAX: f64 = 0.5;
+/// The bytes a second to which a store is entitled, however busy it is.
+const RATE_MIN: u64 = 32 << 20;
+/// No more than this much lost time is made up for.
+const LAG_MAX: Duration = Duration::from_secs(2);
 const REST_MAX: Duration = Duration::from_secs(1);
 /// Timers are coarser than a small chunk's share of the time, so up to this much is made up for.
 const SLACK: Duration = Duration::from_millis(10);
@@ -49,6 +56,9 @@ pub struct Pacer {
     /// When the copies in flight began, and the bytes let in since then.
     burst: Cell<(Time, u64)>,
     rested_at: Cell<Time>,
+    /// When the chunks let in so far would have been copied at the least rate.
+    due_at: Cell<Time>,
+    last_finished: Cell<Time>,
     within_cap_at: Cell<Time>,
     ended: Signal,
 }
@@ -73,6 +83,8 @@ impl Pacer {
             copiers: Cell::new(1.0),
             burst: Cell::default(),
             rested_at: Cell::default(),
+            due_at: Cell::default(),
+            last_finished: Cell::default(),
             within_cap_at: Cell::default(),
             ended: Signal::default(),
         }
@@ -111,6 +123,8 @@ impl Pacer {
         self.obey_cap(bytes).await;
         let cost = bytes.max(CHUNK_COST_MIN);
         turn.permit = Some(self.in_flight.enter(cost).await);
+        let due_at = self.due_at.get().clamp(self.host.now() - LAG_MAX, self.host.now() + REST_MAX);
+        self.due_at.set(due_at + Duration::from_nanos(cost * 1_000_000_000 / RATE_MIN));
         let (began, so_far) = self.burst.get();
         self.burst.set((if so_far == 0 { self.host.now() } else { began }, so_far + cost));
         turn
@@ -118,11 +132,18 @@ impl Pacer {
 
     async fn await_routine_turn(&self) -> Permit {
         let first_in_line = self.routine.enter(1).await;
+        // Time in which there was nothing to copy is not lost time.
+        if self.in_flight.taken() == 0 && self.host.now() - self.last_finished.get() > LAG_MAX {
+            self.due_at.set(self.host.now());
+        }
         loop {
-            if self.urgent.get() > 0 || (self.should_yield() && self.burst.get().1 >= BURST_GOAL) {
+            let gives_way = self.should_yield() && self.host.now() < self.due_at.get();
+            if self.urgent.get() > 0 {
                 self.ended.wait().await;
-            } else if self.should_yield() && self.host.now() < self.rested_at.get() {
-                self.host.sleep_until(self.rested_at.get()).await;
+            } else if gives_way && self.burst.get().1 >= BURST_GOAL {
+                race(self.ended.wait(), self.host.sleep_until(self.due_at.get())).await;
+            } else if gives_way && self.host.now() < self.rested_at.get() {
+                self.host.sleep_until(self.rested_at.get().min(self.due_at.get())).await;
             } else {
                 return first_in_line;
             }
@@ -156,6 +177,7 @@ impl Drop for Turn<'_> {
         let pacer = self.pacer;
         if self.permit.take().is_some() && pacer.in_flight.taken() == 0 {
             let (now, (began, _)) = (pacer.host.now(), pacer.burst.take());
+            pacer.last_finished.set(now);
             let share = OWN_SHARE_MAX.min(CLUSTER_SHARE / pacer.copiers.get());
             pacer.rested_at.set(now + REST_MAX.min((now - began).mul_f64(1.0 / share - 1.0)));
         }

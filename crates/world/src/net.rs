@@ -1,8 +1,13 @@
 //! The network: its weather, its cut links, and a filter for scripted tests.
 
-use std::{collections::BTreeSet, ops::Range, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    rc::Rc,
+    time::Duration,
+};
 
-use baton_host::{Map, NetEvent, Packet};
+use baton_host::{BACKLOG_AFTER, Map, NetEvent, Packet};
 use baton_wire::{Address, Call, Cast, NodeId, decode};
 
 use crate::{
@@ -105,6 +110,10 @@ pub(crate) struct Net {
     cuts: BTreeSet<(NodeId, NodeId)>,
     /// When the last orderly packet on each connection arrives.
     connections: Map<(Address, Address), u64>,
+    /// The nanoseconds that a byte takes on each connection of these nodes.
+    slow_nodes: Map<NodeId, u64>,
+    /// When each of their connections was last idle.
+    busy_since: BTreeMap<(Address, Address), u64>,
     filter: Option<Filter>,
     held: Vec<Envelope>,
     lingering: Vec<Envelope>,
@@ -112,8 +121,9 @@ pub(crate) struct Net {
 
 impl Net {
     pub fn new(rng: Rng) -> Self {
-        let (weather, cuts, connections, filter, held, lingering) = Default::default();
-        Self { rng, weather, cuts, connections, filter, held, lingering }
+        let (weather, cuts, connections, slow_nodes, busy_since, filter, held, lingering) =
+            Default::default();
+        Self { rng, weather, cuts, connections, slow_nodes, busy_since, filter, held, lingering }
     }
 
     fn is_cut(&self, from: Address, to: Address) -> bool {
@@ -135,8 +145,24 @@ impl Net {
     fn orderly_arrival(&mut self, now: u64, Envelope { from, to, packet }: &Envelope) -> u64 {
         let earliest = now + self.delay(*from, *to);
         let last = self.connections.entry((*from, *to)).or_default();
-        *last = earliest.max(*last) + (packet.head.len() + packet.bulk.len()) as u64;
+        let slowness = self.slow_nodes.get(&from.node).or(self.slow_nodes.get(&to.node));
+        let slowness = slowness.filter(|_| from.node != to.node).copied();
+        if slowness.is_some() && *last <= now {
+            self.busy_since.insert((*from, *to), now);
+        }
+        let len = (packet.head.len() + packet.bulk.len()) as u64;
+        *last = earliest.max(*last) + len * slowness.unwrap_or(1);
         *last
+    }
+
+    /// The peers with which this role has had a backlog, and when that last moved.
+    pub fn backlogs(&self, role: Address, now: u64) -> Vec<(Address, u64)> {
+        let backlog = |(&(from, to), since): (&(Address, Address), &u64)| {
+            let peer = [(from, to), (to, from)].into_iter().find(|it| it.0 == role)?.1;
+            let moved = now.min(self.connections[&(from, to)]);
+            (moved >= since + nanos(BACKLOG_AFTER)).then_some((peer, moved))
+        };
+        self.busy_since.iter().filter_map(backlog).collect()
     }
 
     fn linger(&mut self, envelope: Envelope) {
@@ -149,6 +175,11 @@ impl Net {
 impl World {
     pub fn set_weather(&self, weather: Weather) {
         self.0.net.borrow_mut().weather = weather;
+    }
+
+    /// Limits each of the node's connections to this many bytes a second, each way.
+    pub fn throttle(&self, node: NodeId, rate: u64) {
+        self.0.net.borrow_mut().slow_nodes.insert(node, 1_000_000_000 / rate);
     }
 
     /// Cuts every link between `side` and `other`, both ways. Cuts add up until [`Self::heal`].

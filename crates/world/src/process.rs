@@ -185,6 +185,13 @@ impl Platform for Simulated {
         }
     }
 
+    fn backlogs(&self) -> Vec<(Address, Time)> {
+        let now = self.0.world.0.executor.now();
+        let backlogs = self.0.world.0.net.borrow().backlogs(self.0.address, now).into_iter();
+        let ago = |moved: u64| Duration::from_nanos(now - moved);
+        backlogs.map(|(peer, moved)| (peer, self.now() - ago(moved))).collect()
+    }
+
     fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>) {
         if self.0.is_alive() {
             drop(self.0.receiver.replace(Some(receiver.into())));

@@ -89,6 +89,10 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
+    pub(super) fn is_midway(&self) -> bool {
+        !self.prefix.is_empty()
+    }
+
     /// Takes bytes from the input, up to the end of a packet.
     pub(super) fn next(&mut self, input: &mut &[u8]) -> io::Result<Option<Packet>> {
         if !fill(&mut self.prefix, PREFIX, input) {

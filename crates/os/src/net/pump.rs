@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use baton_host::Time;
 use tokio::{
     io::{AsyncRead, ReadBuf},
     net::{TcpStream, tcp::OwnedReadHalf},
@@ -25,6 +26,7 @@ use super::{
     frame::Decoder,
     link::Link,
 };
+use crate::clock;
 
 /// The most bytes that one connection moves each way before the role's other work has a turn.
 pub(super) const TURN_BYTES: usize = 256 * 1024;
@@ -42,6 +44,10 @@ pub(super) struct Pump<'a> {
     outlet: Arc<Outlet>,
     tls: rustls::Connection,
     decoder: Decoder,
+    /// Since when there has been more to send than the socket takes.
+    sending_since: Option<Time>,
+    /// Since when every read has ended in the middle of a packet.
+    receiving_since: Option<Time>,
     was_used: bool,
     sent_close: bool,
     got_close: bool,
@@ -61,10 +67,23 @@ impl<'a> Pump<'a> {
     ) -> Self {
         // It is given a turn's worth at a time, and only when it has sent the last.
         tls.set_buffer_limit(None);
-        let (decoder, was_used, sent_close, got_close) = Default::default();
+        let (decoder, sending_since, receiving_since, was_used, sent_close, got_close) =
+            Default::default();
         let (inlet, outlet) = socket.into_split();
         let outlet = Outlet::new(outlet);
-        Self { switch, link, inlet, outlet, tls, decoder, was_used, sent_close, got_close }
+        Self {
+            switch,
+            link,
+            inlet,
+            outlet,
+            tls,
+            decoder,
+            sending_since,
+            receiving_since,
+            was_used,
+            sent_close,
+            got_close,
+        }
     }
 
     pub(super) async fn run(mut self) -> io::Result<()> {
@@ -140,6 +159,10 @@ impl<'a> Pump<'a> {
                 self.tls.read_tls(&mut bytes)?;
                 self.deliver()?;
             }
+            self.switch.note_movement(self.link.peer, self.receiving_since);
+            let is_midway = self.decoder.is_midway();
+            self.receiving_since =
+                is_midway.then(|| self.receiving_since.unwrap_or_else(clock::now));
         }
         Poll::Ready(Ok(()))
     }
@@ -190,8 +213,13 @@ impl<'a> Pump<'a> {
             while self.tls.wants_write() {
                 ready!(self.outlet.socket().poll_write_ready(context))?;
                 match self.tls.write_tls(&mut NonBlocking(self.outlet.socket())) {
-                    Ok(count) => self.switch.traffic().count_sent(count),
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                    Ok(count) => {
+                        self.switch.traffic().count_sent(count);
+                        self.switch.note_movement(self.link.peer, self.sending_since);
+                    }
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                        self.sending_since.get_or_insert_with(clock::now);
+                    }
                     Err(error) => return Poll::Ready(Err(error)),
                 }
             }
@@ -200,6 +228,7 @@ impl<'a> Pump<'a> {
             }
             moved += self.encrypt()?;
             if !self.tls.wants_write() {
+                self.sending_since = None;
                 return Poll::Pending;
             }
         }

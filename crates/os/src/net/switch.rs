@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Map, NetEvent, PACKET_MAX, Packet, Set, Time, race};
+use baton_host::{BACKLOG_AFTER, Either, Map, NetEvent, PACKET_MAX, Packet, Set, Time, race};
 use baton_wire::{Address, NodeId, Role};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
@@ -40,6 +40,7 @@ const CROSSING: Duration = Duration::from_secs(1);
 /// The most connections accepted from one peer. One more ends the oldest, which is usually one
 /// whose other end went long ago.
 const ACCEPTED_MAX: usize = 8;
+const BACKLOG_KEPT: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 
 type Receiver = Rc<dyn Fn(NetEvent)>;
@@ -52,6 +53,8 @@ pub(crate) struct Switch {
     /// Oldest first.
     accepted: RefCell<Map<Address, Vec<Rc<Link>>>>,
     redial_at: RefCell<Map<Address, Time>>,
+    /// When bytes that had long been queuing last moved.
+    backlogs: RefCell<Map<Address, Time>>,
     complained: RefCell<Map<NodeId, Time>>,
     /// Their connections from before their removal are still open, but are not listened to.
     banished: RefCell<Set<NodeId>>,
@@ -74,6 +77,7 @@ impl Switch {
             links,
             accepted,
             redial_at,
+            backlogs: RefCell::default(),
             complained,
             banished,
             scratch,
@@ -110,6 +114,19 @@ impl Switch {
             self.send_within(to, packet);
         } else if let Some(link) = self.link_to(to) {
             link.push(packet);
+        }
+    }
+
+    pub(crate) fn backlogs(&self) -> Vec<(Address, Time)> {
+        let mut backlogs = self.backlogs.borrow_mut();
+        backlogs.retain(|_, moved| clock::now() - *moved < BACKLOG_KEPT);
+        backlogs.iter().map(|(peer, moved)| (*peer, *moved)).collect()
+    }
+
+    /// Some bytes have moved on a connection that has been busy since then.
+    pub(super) fn note_movement(&self, peer: Address, busy_since: Option<Time>) {
+        if busy_since.is_some_and(|since| clock::now() - since >= BACKLOG_AFTER) {
+            self.backlogs.borrow_mut().insert(peer, clock::now());
         }
     }
 

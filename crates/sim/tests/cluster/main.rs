@@ -18,6 +18,7 @@ mod restarts;
 mod rollbacks;
 mod script;
 mod seeds;
+mod slow_links;
 mod space;
 mod succession;
 mod tokens;

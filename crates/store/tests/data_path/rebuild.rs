@@ -7,7 +7,7 @@ use baton_wire::{
     block::make_image,
     store::{ListChunks, Ping, PutChunk, ReadBlocks},
 };
-use baton_world::Weather;
+use baton_world::{DiskFaults, Weather};
 use futures::future::{join, join_all};
 
 use crate::farm::*;
@@ -287,4 +287,21 @@ fn a_holder_that_is_only_late_is_waited_for() {
     farm.start(1);
     farm.await_whole();
     assert_eq!(farm.listed(3, TRIO).len(), written.len());
+}
+
+#[test]
+fn a_rebuild_keeps_its_least_rate_on_busy_disks_that_programs_are_using() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let mount = farm.mount(HEAD);
+    let written = mount.write(128, MIB);
+    let busy = DiskFaults { latency: ms(20)..ms(40), ..DiskFaults::default() };
+    (0..4).for_each(|node| farm.world.set_disk_faults(NodeId(node), busy.clone()));
+    farm.replace(TRIO, 2, 3);
+    let started = farm.world.now();
+    while !farm.is_whole() {
+        mount.assert_reads(&written[..3]);
+        farm.world.run_for(ms(200));
+    }
+    // That is 128 MiB at 32 MiB/s, and a moment to begin and to report.
+    assert!(farm.world.now() - started < secs(5), "{:?}", farm.world.now() - started);
 }
