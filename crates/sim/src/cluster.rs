@@ -19,7 +19,7 @@ use futures::{
     future::{join, join_all, ready},
 };
 
-use crate::{Mount, history::History};
+use crate::{Mount, custody::Custody, history::History};
 
 /// Where the operator's commands run.
 const OPERATOR: NodeId = NodeId(1000);
@@ -35,6 +35,7 @@ pub struct Cluster(Rc<Parts>);
 pub struct Parts {
     pub world: World,
     pub(crate) history: Rc<History>,
+    pub(crate) custody: Rc<Custody>,
     /// What its disks name it by.
     name: u64,
     seeds: Vec<Seed>,
@@ -95,6 +96,7 @@ impl Cluster {
         let cluster = Self(Rc::new(Parts {
             world,
             history,
+            custody: Rc::default(),
             name: seed,
             seeds,
             nodes,
@@ -296,7 +298,9 @@ impl Cluster {
             let (stops, mut stopped) = mpsc::unbounded();
             let council = |host| baton_council::run(host, config.clone());
             let shard = |host| baton_shard::run(host, self.tuning.shard());
-            let store = |host| baton_store::run(host, self.tuning.store());
+            let (world, custody) = (self.world.clone(), self.custody.clone());
+            let judge = move |removal| custody.judge(&world, node, removal);
+            let store = |host| baton_store::run_observed(host, self.tuning.store(), judge);
             self.play(node, Role::Council, council, baton_council::Error::is_damage, &stops);
             self.play(node, Role::Shard, shard, baton_shard::Error::is_damage, &stops);
             self.play(node, Role::Store, store, |_| false, &stops);

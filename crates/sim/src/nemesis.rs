@@ -3,6 +3,7 @@
 //! A fault at a random moment rarely meets an operation in flight. So before each, the nemesis
 //! makes the programs rush, waits for a packet of some kind, and strikes its sender or receiver.
 
+mod attrition;
 mod chaos;
 mod churn;
 mod disks;
@@ -164,6 +165,10 @@ impl Nemesis {
             }
             Trouble::Upheaval | Trouble::Turmoil => {
                 self.upheaval(if trouble == Trouble::Turmoil { 3 } else { 0 }).await;
+                None
+            }
+            Trouble::Attrition => {
+                self.attrition().await?;
                 None
             }
             Trouble::Mishap => {

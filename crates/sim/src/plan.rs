@@ -42,6 +42,8 @@ pub enum Trouble {
     Upgrade,
     /// Nodes boot late after a blackout, or on old, empty or foreign disks. Nothing may be lost.
     Mishap,
+    /// Stores lose or cannot read chunks while others are away or lost. Nothing may be lost.
+    Attrition,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -52,6 +54,8 @@ pub const TURMOILS: Range<u64> = 2_000_000_000..3_000_000_000;
 pub const UPGRADES: Range<u64> = 3_000_000_000..4_000_000_000;
 /// The seeds that stand for [`Trouble::Mishap`].
 pub const MISHAPS: Range<u64> = 7_000_000_000..8_000_000_000;
+/// The seeds that stand for [`Trouble::Attrition`].
+pub const ATTRITIONS: Range<u64> = 8_000_000_000..9_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -64,6 +68,7 @@ impl Plan {
             _ if TURMOILS.contains(&seed) => Trouble::Turmoil,
             _ if UPGRADES.contains(&seed) => Trouble::Upgrade,
             _ if MISHAPS.contains(&seed) => Trouble::Mishap,
+            _ if ATTRITIONS.contains(&seed) => Trouble::Attrition,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -71,13 +76,18 @@ impl Plan {
             _ => Trouble::Chaos,
         };
         let may_fail = matches!(trouble, Trouble::Chaos | Trouble::Upheaval | Trouble::Turmoil);
-        let slowness = if trouble == Trouble::Churn { 8 } else { 1 };
+        let slowness = match trouble {
+            Trouble::Churn => 8,
+            Trouble::Attrition => 3,
+            _ => 1,
+        };
         Self {
             seed,
             storage_nodes: rng.pick(match trouble {
                 // Seats move only where there are nodes to spare.
                 Trouble::Upheaval | Trouble::Turmoil => &[5, 6, 6, 7, 7, 8],
                 Trouble::Mishap => &[5, 5, 6, 8],
+                Trouble::Attrition => &[5, 6, 7, 8],
                 _ => &[5, 5, 5, 5, 6, 7],
             }),
             workstations: rng.pick(&[0, 0, 1, 2]),

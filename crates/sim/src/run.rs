@@ -40,6 +40,7 @@ pub fn run(plan: &Plan) -> Report {
     let nemesis = Nemesis::new(&cluster, &pace);
     let outcome = world.block_on(exercise(plan, &cluster, &pace, &nemesis));
     let mut violations = check(&cluster.history, outcome.as_deref().unwrap_or_default());
+    violations.extend(cluster.custody.breach());
     violations.extend(outcome.err());
     let (calls, faults) = (cluster.history.calls.borrow().len(), nemesis.faults());
     let (virtual_time, trace) = (world.now(), world.trace());

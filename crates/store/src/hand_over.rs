@@ -50,7 +50,7 @@ impl Store {
                     if answers.iter().any(|it| it[place] == Custody::Garbage) {
                         self.shelf.delete(trio, chunk.id);
                     } else if answers.iter().all(|it| it[place] == Custody::Verified) {
-                        self.shelf.evict(trio, chunk.id);
+                        self.shelf.evict(*chunk);
                     }
                 }
             }

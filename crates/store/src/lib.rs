@@ -35,6 +35,7 @@ use baton_wire::{
     timing::PULSE_EVERY,
 };
 
+pub use crate::shelf::{Removal, has_good_copy};
 use crate::{
     crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::Progress, seal::Seal, serve::Arrivals,
     shelf::Shelf, vouch::Arrears,
@@ -90,6 +91,15 @@ struct Store {
 /// After a failed sync it acknowledges nothing more and has the agent take the disk out of service,
 /// but goes on serving reads: they are verified, and may be of a last copy.
 pub async fn run(host: Host, config: Config) -> Result<(), Error> {
+    run_observed(host, config, |_| {}).await
+}
+
+/// The same, for a simulator that wants to judge each removal of a copy at the moment of it.
+pub async fn run_observed(
+    host: Host,
+    config: Config,
+    observer: impl Fn(Removal) + 'static,
+) -> Result<(), Error> {
     let rpc = Rpc::new(host.clone());
     let map = MapWatch::follow_agent(rpc.clone()).await;
     tell_agent(&rpc, &Pulse);
@@ -98,6 +108,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         .inspect_err(|error| tell_agent(&rpc, &DiskFailed { cause: error.to_string() }))?;
     map.changed().until(|| map.get().version >= seal.version()).await;
 
+    shelf.observe(Box::new(observer));
     let progress = Progress::new(&map.get());
     let store = Rc::new(Store {
         pacer: Pacer::new(host.clone(), map.clone()),

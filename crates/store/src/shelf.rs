@@ -43,7 +43,16 @@ const OPEN_FILES_MAX: usize = 256;
 #[derive(Clone)]
 pub struct Shelf(Rc<State>);
 
+/// Why a copy is being removed.
+#[derive(Clone, Copy, Debug)]
+pub enum Removal {
+    Garbage(ChunkId),
+    /// Three others have it.
+    Spare(ChunkRef),
+}
+
 struct State {
+    observer: OnceCell<Box<dyn Fn(Removal)>>,
     host: Host,
     index: RefCell<Index>,
     lanes: RefCell<Lanes>,
@@ -64,6 +73,7 @@ impl Shelf {
         let (index, lanes) = (RefCell::new(index), RefCell::new(Lanes::new(next_segment)));
         let (vacancies, is_reaping, files, failure, failed) = Default::default();
         let shelf = Self(Rc::new(State {
+            observer: OnceCell::new(),
             host,
             index,
             lanes,
@@ -200,11 +210,20 @@ impl Shelf {
     /// Removes garbage, and remembers for a while not to take it in again.
     pub fn delete(&self, trio: TrioId, id: ChunkId) {
         self.0.index.borrow_mut().bury(id);
-        self.evict(trio, id);
+        self.remove_copy(trio, id, Removal::Garbage(id));
     }
 
     /// Removes this copy of a chunk that lives on elsewhere. It may be back after a crash.
-    pub fn evict(&self, trio: TrioId, id: ChunkId) {
+    pub fn evict(&self, chunk: ChunkRef) {
+        self.remove_copy(chunk.trio, chunk.id, Removal::Spare(chunk));
+    }
+
+    pub fn observe(&self, observer: Box<dyn Fn(Removal)>) {
+        self.0.observer.get_or_init(|| observer);
+    }
+
+    fn remove_copy(&self, trio: TrioId, id: ChunkId, removal: Removal) {
+        self.0.observer.get().inspect(|observer| observer(removal));
         self.0.index.borrow_mut().remove(trio, id);
         self.reap_soon();
     }
@@ -256,6 +275,14 @@ impl Shelf {
             files.entry(segment).or_insert(file);
         }
     }
+}
+
+/// Whether a store that started on this disk would find the chunk whole. It blocks, and changes nothing.
+pub fn has_good_copy(disk: &dyn Disk, chunk: ChunkRef) -> bool {
+    let names = disk.list(segment::DIR).unwrap_or_default();
+    let segments = names.iter().filter_map(|name| SegmentId::parse(name));
+    let mut places = segments.flat_map(|it| segment::find(disk, it, chunk).unwrap_or_default());
+    places.any(|place| segment::verify(disk, place, chunk).is_ok())
 }
 
 /// Whether the machine was short of something, and never asked the disk.

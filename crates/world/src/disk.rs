@@ -37,6 +37,8 @@ pub struct DiskFaults {
     pub write_errors: f64,
     /// A failed sync also loses some of what it should have saved.
     pub sync_errors: f64,
+    /// Every read of a file in this directory fails with `EIO`, though nothing is harmed.
+    pub unreadable: Option<&'static str>,
     /// Opening a file fails with `EMFILE`.
     pub out_of_descriptors: bool,
 }
@@ -50,6 +52,7 @@ impl Default for DiskFaults {
             read_errors: 0.0,
             write_errors: 0.0,
             sync_errors: 0.0,
+            unreadable: None,
             out_of_descriptors: false,
         }
     }
@@ -75,11 +78,18 @@ struct State {
     life: u64,
     trip_after: Option<u64>,
     syncs: u64,
+    /// When it was last made to lose or spoil something, in the world's time.
+    disturbed_at: Option<Duration>,
 }
 
 impl State {
     fn used(&self) -> u64 {
         self.tree.files().values().map(|inode| lock(inode).allocated()).sum()
+    }
+
+    fn fail_read(&mut self, path: &str) -> io::Result<()> {
+        let is_unreadable = self.faults.unreadable.is_some_and(|dir| path.starts_with(dir));
+        self.fail(|faults| if is_unreadable { 1.0 } else { faults.read_errors })
     }
 
     fn fail(&mut self, chance: impl Fn(&DiskFaults) -> f64) -> io::Result<()> {
@@ -93,7 +103,15 @@ impl State {
 impl Drive {
     pub fn new(rng: Rng) -> Self {
         let (tree, faults) = Default::default();
-        let state = Mutex::new(State { tree, rng, faults, life: 0, trip_after: None, syncs: 0 });
+        let state = Mutex::new(State {
+            tree,
+            rng,
+            faults,
+            life: 0,
+            trip_after: None,
+            syncs: 0,
+            disturbed_at: None,
+        });
         Self(Arc::new(Shared { state, tripped: AtomicBool::new(false) }))
     }
 
@@ -112,6 +130,16 @@ impl Drive {
 
     pub fn set_faults(&self, faults: DiskFaults) {
         self.state().faults = faults;
+    }
+
+    pub fn disturb(&self, now: Duration) {
+        self.state().disturbed_at = Some(now);
+    }
+
+    pub fn is_disturbed_since(&self, time: Duration) -> bool {
+        let state = self.state();
+        let fails_reads = state.faults.read_errors > 0.0 || state.faults.unreadable.is_some();
+        fails_reads || self.has_tripped() || state.disturbed_at.is_some_and(|at| at >= time)
     }
 
     pub fn trip_after(&self, operations: u64) {
@@ -208,13 +236,13 @@ impl Disk for Access {
             found => found?,
         };
         let access = Access { drive: self.drive.clone(), life: Some(self.look()?.life) };
-        Ok(Arc::new(OpenFile { access, inode }))
+        Ok(Arc::new(OpenFile { access, inode, path: path.into() }))
     }
 
     fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.open(path, false)?;
         let mut state = self.look()?;
-        state.fail(|faults| faults.read_errors)?;
+        state.fail_read(path)?;
         let inode = state.tree.get(path)?;
         let is_whole = lock(&inode).read_device(buffer, offset);
         is_whole.then_some(()).ok_or(ErrorKind::UnexpectedEof.into())
@@ -253,11 +281,12 @@ impl Disk for Access {
 struct OpenFile {
     access: Access,
     inode: Inode,
+    path: String,
 }
 
 impl File for OpenFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.access.look()?.fail(|faults| faults.read_errors)?;
+        self.access.look()?.fail_read(&self.path)?;
         lock(&self.inode).read(buffer, offset).then_some(()).ok_or(ErrorKind::UnexpectedEof.into())
     }
 

@@ -1,6 +1,6 @@
 //! What can befall a machine: its processes, its clocks and its disk.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_wire::{Address, NodeId, Role};
 
@@ -87,6 +87,7 @@ impl World {
     pub fn roll_back(&self, node: NodeId, snapshot: &Snapshot) {
         self.kill(node);
         self.machine(node).drive.restore(snapshot);
+        self.machine(node).drive.disturb(self.now());
     }
 
     /// They last until the next call, through restarts and wipes.
@@ -101,12 +102,18 @@ impl World {
 
     /// Rot: inverts one stored byte. False if there is no such byte.
     pub fn flip_byte(&self, node: NodeId, path: &str, offset: u64) -> bool {
+        self.machine(node).drive.disturb(self.now());
         self.machine(node).drive.flip_byte(path, offset)
     }
 
     /// Rot that only a read from the device sees, until the next power cut empties the page cache.
     pub fn flip_byte_under_cache(&self, node: NodeId, path: &str, offset: u64) -> bool {
         self.machine(node).drive.flip_byte_under_cache(path, offset)
+    }
+
+    /// Whether the disk has been wiped, rolled back or rotted within this time, or fails reads now.
+    pub fn is_disk_disturbed(&self, node: NodeId, within: Duration) -> bool {
+        self.machine(node).drive.is_disturbed_since(self.now().saturating_sub(within))
     }
 
     fn processes_of(&self, node: NodeId) -> Vec<Rc<Process>> {

@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use baton_sim::{MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run};
+use baton_sim::{ATTRITIONS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run};
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -28,6 +28,11 @@ fn some_fixed_and_some_fresh_upheavals_pass() {
 #[test]
 fn some_turmoils_pass() {
     pass(TURMOILS.take(8));
+}
+
+#[test]
+fn some_attritions_pass() {
+    pass(ATTRITIONS.take(16));
 }
 
 #[test]

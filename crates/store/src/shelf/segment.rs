@@ -253,6 +253,16 @@ fn check(blocks: Blocks, image: &[u8]) -> io::Result<()> {
     blocks.verify(image).then_some(()).ok_or_else(bad)
 }
 
+/// The places that the segment's table gives for the chunk.
+pub fn find(disk: &dyn Disk, segment: SegmentId, chunk: ChunkRef) -> io::Result<Vec<Place>> {
+    let mut table = vec![0; TABLE as usize];
+    disk.open(&segment.path(), false)?.read_at(&mut table, 0)?;
+    let slots = table.chunks_exact(RECORD).zip(0..=u8::MAX);
+    let slots = slots.filter_map(|(bytes, slot)| segment.unpack(slot, bytes));
+    let names = [State::Confirmed(chunk), State::Unconfirmed(chunk)];
+    Ok(slots.filter(|(_, state)| names.contains(state)).map(|(place, _)| place).collect())
+}
+
 /// The chunks in a segment that an earlier life wrote, and the size that it had. Afterwards all of
 /// them are synced, and the rest of the file takes up no space. If it has been cut short or some
 /// slots cannot be read, `on_damage` is called first.

@@ -147,3 +147,13 @@ impl Tree {
         if dir.is_empty() || self.dirs.contains(dir) { Ok(dir) } else { Err(missing(dir)) }
     }
 }
+
+impl Snapshot {
+    /// This disk, with the files under one directory as they are on another.
+    pub fn with_files_of(mut self, other: &Self, dir: &str) -> Self {
+        self.files.retain(|path, _| !path.starts_with(dir));
+        let taken = other.files.iter().filter(|(path, _)| path.starts_with(dir));
+        self.files.extend(taken.map(|(path, content)| (path.clone(), content.clone())));
+        self
+    }
+}

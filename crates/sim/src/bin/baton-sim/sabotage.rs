@@ -5,6 +5,7 @@
 use std::{env, process::Command};
 
 use anyhow::{Context, ensure};
+use baton_sim::ATTRITIONS;
 
 /// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
@@ -56,7 +57,9 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
 
 fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
     let mut soak = cargo(switch)?;
+    let from = if ["hand-over", "vouch"].contains(&switch) { ATTRITIONS.start } else { 0 };
     soak.args(["run", "--release", "--", "soak", "--failures=1"])
+        .arg(format!("--from={from}"))
         .arg(format!("--seeds={}", args.seeds))
         .args(
             NEED_MISHAPS.contains(&switch).then(|| format!("--from={}", baton_sim::MISHAPS.start)),
