@@ -42,7 +42,7 @@ fn a_large_file_is_written_over_a_slow_link_while_another_node_waits_for_it() {
         // This recalls the write token, which must not be seized from a writer that is moving.
         let look = |ino| {
             let other = stage.b.clone();
-            stage.world.spawn(async move { drop(other.stat(ino).await) });
+            stage.world.spawn(async move { _ = other.stat(ino).await });
         };
         let ino = stage.within(10 * MINUTE, save(&stage.a, look)).await;
         let sent = stage.world.counters().bytes;
