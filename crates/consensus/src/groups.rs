@@ -77,6 +77,12 @@ impl<M: Machine> Groups<M> {
         self.0.flush_soon();
     }
 
+    /// While the disk is short of room, checkpoints are small and frequent, and the space of what has
+    /// been deleted is given back.
+    pub fn set_tight(&self, is_tight: bool) {
+        self.0.store.is_tight.set(is_tight);
+    }
+
     /// How long the log has been waiting for the disk.
     pub fn stalled_for(&self) -> Duration {
         self.0.store.stalled_for()

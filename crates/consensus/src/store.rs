@@ -13,6 +13,7 @@ mod ring;
 mod scribe;
 mod scrub;
 mod state;
+mod trim;
 
 use std::{
     cell::{Cell, RefCell},
@@ -30,6 +31,7 @@ use self::{
     recovery::{Directory, Record},
     scribe::{Batch, Scribe},
     state::{StateFile, TableId},
+    trim::Contents,
 };
 use crate::{
     Config, Error, Table,
@@ -49,6 +51,7 @@ pub(crate) struct Stored {
 pub(crate) struct Store {
     pub config: Config,
     pub health: Health,
+    pub is_tight: Cell<bool>,
     host: Host,
     groups: RefCell<BTreeMap<u32, Rc<Stored>>>,
     /// For each group, the highest serial that has been erased here.
@@ -75,6 +78,7 @@ pub(crate) struct Store {
     state_writer: Gate,
     arriving: RefCell<BTreeSet<TableId>>,
     has_garbage: Cell<bool>,
+    contents: Cell<Contents>,
     is_checkpointing: Cell<bool>,
     checkpointed_at: Cell<Time>,
     next_checkpoint_percent: Cell<u64>,
@@ -119,6 +123,8 @@ impl Store {
             state_writer: Gate::new(1),
             arriving: RefCell::default(),
             has_garbage: Cell::new(false),
+            contents: Cell::new(Contents::UNKNOWN),
+            is_tight: Cell::new(false),
             is_checkpointing: Cell::new(false),
             checkpointed_at: Cell::new(host.now()),
             next_checkpoint_percent: Cell::new(checkpoint::draw_percent(&host)),

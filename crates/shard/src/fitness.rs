@@ -6,9 +6,10 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Host, Map, Space, Time};
-use baton_rpc::MapWatch;
+use baton_host::{Map, Time};
 use baton_wire::NodeId;
+
+use crate::room::Room;
 
 /// A mount counts as out of reach once it has taken detours for this long, with no longer gap.
 const DETOUR_COUNTS: Duration = Duration::from_secs(2);
@@ -18,34 +19,28 @@ const UNFIT_FOR: Duration = Duration::from_secs(60);
 /// A node that has not stopped by then may have thought better of it.
 const RESIGNED_FOR: Duration = Duration::from_secs(20);
 
-/// The free space that is kept for deleting things: a share of the disk, up to a limit. It is half
-/// of what the store leaves free.
-const RESERVE_SHARE: u64 = 40;
-const RESERVE_MAX: u64 = 1 << 30;
-const MEASURE_EVERY: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
 pub struct Fitness {
     /// When each mount was first and last seen to take a detour, in its current run of them.
     detours: RefCell<Map<NodeId, (Time, Time)>>,
     unreachable_until: Cell<Time>,
     resigned_until: Cell<Time>,
-    is_cramped: Cell<bool>,
+    pub room: Rc<Room>,
 }
 
 impl Fitness {
+    pub fn new(room: Rc<Room>) -> Self {
+        let (detours, unreachable_until, resigned_until) = Default::default();
+        Self { detours, unreachable_until, resigned_until, room }
+    }
+
     pub fn is_fit(&self, now: Time) -> bool {
-        now >= self.unreachable_until.get().max(self.resigned_until.get()) && !self.is_cramped()
+        now >= self.unreachable_until.get().max(self.resigned_until.get())
+            && !self.room.is_cramped()
     }
 
     /// The node is about to stop.
     pub fn resign(&self, now: Time) {
         self.resigned_until.set(now + RESIGNED_FOR);
-    }
-
-    /// A log that cannot be written takes its node out of service, so nothing may grow any more.
-    pub fn is_cramped(&self) -> bool {
-        self.is_cramped.get()
     }
 
     /// One of so many `mounts` has sent a request through another node.
@@ -58,25 +53,6 @@ impl Fitness {
             && self.unreachable_until.replace(now + UNFIT_FOR) <= now
         {
             tracing::warn!(mounts = lasting, "many mounts cannot reach this node's shards");
-        }
-    }
-
-    /// Measures the free space for as long as the store has none left for chunks.
-    pub async fn watch_disk(self: Rc<Self>, host: Host, map: MapWatch) {
-        let is_full = || map.get().nodes.get(&host.node()).is_some_and(|node| node.full);
-        loop {
-            if !is_full() {
-                self.is_cramped.set(false);
-                map.changed().until(is_full).await;
-            }
-            let disk = host.disk();
-            if let Ok(Space { total, free }) = host.blocking(move || disk.space()).await {
-                let is_cramped = free < RESERVE_MAX.min(total / RESERVE_SHARE);
-                if !self.is_cramped.replace(is_cramped) && is_cramped {
-                    tracing::warn!(free, "the disk is full: shards led from here give ENOSPC");
-                }
-            }
-            host.sleep(MEASURE_EVERY).await;
         }
     }
 }

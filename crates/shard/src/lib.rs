@@ -19,6 +19,7 @@ mod peer;
 mod relay;
 mod replica;
 mod role;
+mod room;
 mod state;
 
 pub use role::run;

@@ -1,7 +1,7 @@
 //! What shard roles ask of each other, mostly to carry out transactions.
 
 use baton_wire::{
-    Ino, SessionId, ShardId, call,
+    Ino, SessionId, ShardId, call, cast,
     fs::Name,
     shard::{Answer, Detour, Refusal},
 };
@@ -77,6 +77,14 @@ pub enum Fate {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer;
 call!(604, Shard, Offer => bool);
+
+/// The sender's disk is down to its reserve. It repeats this for as long as that lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cramped {
+    /// One of its groups could not do without it, so none of its shards may grow.
+    pub is_needed: bool,
+}
+cast!(620, Cramped);
 
 /// A mount's request, passed on by a member that has checked whose it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]

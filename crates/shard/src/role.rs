@@ -18,10 +18,12 @@ use futures::future::join_all;
 
 use crate::{
     Config, Error,
+    fitness::Fitness,
     leader::{Leader, Surroundings},
     peer::{Finish, Offer, Propose, Relayed, Resolve, Sight},
     relay,
     replica::Replica,
+    room::Room,
     state::ShardMachine,
 };
 
@@ -49,15 +51,16 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
         Ok(groups) => groups,
         Err(error) => return error.into(),
     };
+    let room = Room::new(rpc.clone(), map.clone());
     let around = Surroundings {
         rpc,
         map: map.clone(),
         tokens_max: config.tokens,
         cut_max: config.cut_max,
-        fitness: Rc::default(),
+        fitness: Rc::new(Fitness::new(room.clone())),
     };
     let host = around.rpc.host().clone();
-    let _watcher = host.spawn_owned(around.fitness.clone().watch_disk(host.clone(), map.clone()));
+    let _watcher = host.spawn_owned(room.watch_disk(groups.clone()));
     let _pulse = host.spawn_owned(show_progress(around.rpc.clone(), groups.clone()));
     let (replicas, started) = Default::default();
     let role =

@@ -18,6 +18,9 @@ use crate::{
 const BACKLOG_MAX: u64 = 8;
 /// A state file that is smaller than this many checkpoints is left as it is, however empty.
 const SHRINK_ABOVE: u64 = 2;
+/// On a disk that is short of room, checkpoints come this many times sooner. So its free space is
+/// nearly the truth, and deletions soon add to it.
+const TIGHT_HASTE: u32 = 10;
 
 /// A snapshot's table, which checkpoints leave alone for as long as this exists.
 pub(crate) struct Arriving {
@@ -35,10 +38,12 @@ impl Store {
         // Replicas of a group fill up together. Drawing the threshold keeps them from all loading
         // their disks at once, so that a majority stays fast.
         let percent = self.next_checkpoint_percent.get();
-        let is_full = self.backlog() * 100 > self.config.checkpoint_bytes * percent;
+        let haste = if self.is_tight.get() { TIGHT_HASTE } else { 1 };
+        let is_full =
+            self.backlog() * 100 * u64::from(haste) > self.config.checkpoint_bytes * percent;
         let age = self.host.now() - self.checkpointed_at.get();
-        let is_old = age * 100 > self.config.checkpoint_every * percent as u32
-            && self.recorded.get() > self.saved.get();
+        let is_old = age * 100 * haste > self.config.checkpoint_every * percent as u32
+            && (self.recorded.get() > self.saved.get() || self.wants_trim());
         if (is_full || is_old || self.has_garbage.get()) && !self.is_checkpointing.replace(true) {
             self.host.spawn(self.clone().checkpoint());
         }
@@ -48,6 +53,10 @@ impl Store {
         let table = TableId(self.host.random());
         self.arriving.borrow_mut().insert(table);
         Arriving { store: self.clone(), table }
+    }
+
+    fn wants_trim(&self) -> bool {
+        self.is_tight.get() && self.contents.get().have_fallen(self.config.checkpoint_bytes / 8)
     }
 
     fn backlog(&self) -> u64 {
@@ -78,13 +87,20 @@ impl Store {
         self.sync_finished.until(|| self.synced.get() >= records).await;
         let (state, directory) = (self.state.borrow().clone(), self.directory.clone());
         let least_size = self.config.checkpoint_bytes * SHRINK_ABOVE;
+        // What the last checkpoint deleted is free only after this one, as its readers have moved on.
+        let marker = self.wants_trim().then(|| [self.host.random(), self.host.random()]);
         let saving = self.host.blocking(move || {
             state.checkpoint(&manifest, &writes, &arriving)?;
+            let content = state.content_bytes()?;
             let state = directory.shrink(state, &manifest, least_size)?;
+            if let Some(marker) = marker {
+                state.trim(marker, directory.cache_bytes)?;
+            }
             let bases: Result<Vec<_>, _> = writes.iter().map(|(id, _)| state.base(*id)).collect();
-            Ok::<_, Error>((bases?, state, writes))
+            Ok::<_, Error>((bases?, state, writes, content))
         });
-        let Some((bases, state, writes)) = self.health.check(saving.await) else { return };
+        let Some((bases, state, writes, content)) = self.health.check(saving.await) else { return };
+        self.contents.update(|contents| contents.after_checkpoint(content, marker.is_some()));
 
         // Idle tables move on too: a reader of an old commit keeps redb from reusing pages.
         for ((stored, base), (table, _)) in groups.values().zip(bases).zip(&writes) {

@@ -19,6 +19,8 @@ use std::{
 
 use baton_host::File;
 
+use super::trim::Fillers;
+
 const PAGE: u64 = 4096;
 const CRC: u64 = 4;
 const RUN: u64 = PAGE / CRC;
@@ -36,11 +38,13 @@ pub(super) struct CheckedPages {
     abandoned: Arc<AtomicBool>,
     /// Which pages have been written, or read and found good, since the file was opened.
     known: Arc<Mutex<Vec<bool>>>,
+    /// There during a trim.
+    fillers: Arc<Mutex<Option<Fillers>>>,
 }
 
 impl CheckedPages {
     pub fn new(file: Arc<dyn File>) -> Self {
-        Self { file, abandoned: Arc::default(), known: Arc::default() }
+        Self { file, abandoned: Arc::default(), known: Arc::default(), fillers: Arc::default() }
     }
 
     pub fn abandon(&self) {
@@ -57,6 +61,34 @@ impl CheckedPages {
         };
         pages.iter().try_for_each(|page| self.read_page(*page, &mut [0; PAGE as usize]))?;
         Ok(pages.last().filter(|_| pages.len() == limit).map(|last| last + 1))
+    }
+
+    /// From now on, these take the writes that are theirs.
+    pub fn divert(&self, fillers: Fillers) {
+        *self.fillers() = Some(fillers);
+    }
+
+    /// Gives back the space of the pages that the fillers had. They must be free again.
+    pub fn punch_diverted(&self) -> io::Result<()> {
+        let (fillers, len) = (self.fillers().take(), redb::StorageBackend::len(self)?);
+        let places = fillers.iter().flat_map(Fillers::places);
+        let mut holes = Vec::<Range<u64>>::new();
+        for page in places.flat_map(|place| place.start / PAGE..place.end.min(len) / PAGE) {
+            self.known().get_mut(page as usize).into_iter().for_each(|known| *known = false);
+            let (at, _) = locate(page);
+            match holes.last_mut() {
+                Some(hole) if hole.end == at => hole.end += PAGE,
+                _ => holes.push(at..at + PAGE),
+            }
+        }
+        let file = self.writable()?;
+        // Making a hole can itself take room. One that is not made costs only its space.
+        holes.into_iter().for_each(|hole| drop(file.punch(hole.start, hole.end - hole.start)));
+        Ok(())
+    }
+
+    fn fillers(&self) -> MutexGuard<'_, Option<Fillers>> {
+        self.fillers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn read_header(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -164,6 +196,9 @@ impl redb::StorageBackend for CheckedPages {
         if is_header(offset, out.len()) {
             return self.read_header(offset, out);
         }
+        if self.fillers().as_ref().is_some_and(|fillers| fillers.read(offset, out)) {
+            return Ok(());
+        }
         for (page, bytes) in (first_page(offset, out.len())?..).zip(out.chunks_mut(PAGE as usize)) {
             self.read_page(page, bytes)?;
         }
@@ -177,6 +212,9 @@ impl redb::StorageBackend for CheckedPages {
                 file.write_at(&crc, GEOMETRY_CRC_AT)?;
             }
             return file.write_at(data, PAGE + offset);
+        }
+        if self.fillers().as_mut().is_some_and(|fillers| fillers.absorb(offset, data)) {
+            return Ok(());
         }
         for (page, bytes) in (first_page(offset, data.len())?..).zip(data.chunks(PAGE as usize)) {
             let (at, crc_at) = locate(page);

@@ -42,7 +42,7 @@ pub(super) struct Manifest {
 }
 
 pub(super) struct StateFile {
-    database: Database,
+    pub database: Database,
     pub pages: CheckedPages,
 }
 

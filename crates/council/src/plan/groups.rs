@@ -138,6 +138,7 @@ impl Layout<'_> {
     fn shift_replica(&mut self, from: At, to: At) -> bool {
         if self.sites[from].shards.len() < self.sites[to].shards.len() + 2
             || self.learners_on(to) >= LEARNERS_MAX
+            || self.sites[to].info.full
         {
             return false;
         }
@@ -187,11 +188,10 @@ impl Layout<'_> {
         self.pick(others, PER_RACK, |_, site| {
             let lacks = |replicas: &[ReplicaId]| replicas.iter().all(|it| it.node != site.node);
             // A member that was to make way for a node that has since died needs no catching up.
-            lacks(&seats.wanted).then_some((
-                lacks(&seats.members),
-                site.info.full,
-                site.shards.len(),
-            ))
+            let is_new = lacks(&seats.members);
+            // A snapshot could use up a full disk, and so stop all the replicas that are on it.
+            (lacks(&seats.wanted) && !(is_new && site.info.full))
+                .then_some((is_new, site.shards.len()))
         })
     }
 

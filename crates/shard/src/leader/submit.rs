@@ -109,7 +109,7 @@ impl Leader {
             change,
             evidence: Evidence {
                 home,
-                is_cramped: self.fitness.is_cramped(),
+                is_cramped: !self.fitness.room.may_grow(self.shard),
                 cut_max: self.cut_max,
                 ..Evidence::default()
             },

@@ -86,5 +86,6 @@ fn fuzz_shard_records_and_messages() {
         values!(bytes => Command, Inode, records::Xattrs, (Name, baton_wire::fs::Entry), Data,
             change::Receipt, locks::Locks, intents::Intent, sessions::Expiries, sessions::Floors);
         calls!(bytes => peer::Sight, peer::Propose, peer::Finish, peer::Resolve, peer::Relayed, peer::Offer);
+        values!(bytes => peer::Cramped);
     });
 }

@@ -1,0 +1,172 @@
+//! Giving the state file's free pages back to the disk, in place and while it is being read.
+//!
+//! redb does not say which pages are free, and compacts only while nothing reads. But it hands out
+//! no other pages to a transaction. So one transaction stores *fillers* until the file has to grow,
+//! and is then aborted. The file beneath notes where the fillers would have gone instead of writing
+//! them, and punches holes there. Nothing is committed, so a crash at any point changes nothing.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use redb::{StorageBackend, TableDefinition};
+
+use super::state::StateFile;
+
+const FILLERS: TableDefinition<u64, &[u8]> = TableDefinition::new("fillers");
+const PAGE: u64 = 4096;
+/// A filler's page is a header, a key, the marker and then zeros. All but the zeros fit in this.
+const HEAD: usize = 64;
+/// In a large file the fillers are large too, so that time and memory have a bound.
+const FILLERS_MAX: u64 = 1 << 20;
+const FLUSHING_FILLER: u64 = 256 * 1024;
+/// A trim reads no pages but takes seconds, so it waits until this share of the contents has gone.
+const FALL_SHARE: u64 = 32;
+
+/// The bytes in the tables at the last checkpoint, and the most since the last trim.
+#[derive(Clone, Copy)]
+pub(super) struct Contents {
+    latest: u64,
+    peak: u64,
+}
+
+impl Contents {
+    /// Any amount may have been deleted before a restart.
+    pub const UNKNOWN: Self = Self { latest: 0, peak: u64::MAX };
+
+    pub fn have_fallen(self, least: u64) -> bool {
+        self.peak - self.latest > least.max(self.latest / FALL_SHARE)
+    }
+
+    /// A trim does not yet find what its own checkpoint has deleted.
+    pub fn after_checkpoint(self, latest: u64, was_trimmed: bool) -> Self {
+        Self { latest, peak: latest.max(if was_trimmed { self.latest } else { self.peak }) }
+    }
+}
+
+/// The fillers that redb believes it has written.
+pub(super) struct Fillers {
+    /// Random, and it never leaves the node, so no user's bytes can pass for a filler. redb may write
+    /// committed pages at any time, and those must get through.
+    marker: Vec<u8>,
+    by_offset: BTreeMap<u64, ([u8; HEAD], usize)>,
+}
+
+impl Fillers {
+    /// Says whether the write was a filler, which then needs no more doing.
+    pub fn absorb(&mut self, offset: u64, data: &[u8]) -> bool {
+        let is_marked =
+            |head: &&[u8; HEAD]| head.windows(self.marker.len()).any(|it| it == self.marker);
+        let head = data.first_chunk().filter(is_marked);
+        match head {
+            Some(head) => self.by_offset.insert(offset, (*head, data.len())),
+            None => self.by_offset.remove(&offset),
+        };
+        head.is_some()
+    }
+
+    /// Says whether there is a filler there.
+    pub fn read(&self, offset: u64, out: &mut [u8]) -> bool {
+        let Some((head, _)) = self.by_offset.get(&offset) else { return false };
+        out.fill(0);
+        out.iter_mut().zip(head).for_each(|(out, byte)| *out = *byte);
+        true
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Range<u64>> {
+        self.by_offset.iter().map(|(&offset, &(_, len))| offset..offset + len as u64)
+    }
+}
+
+impl StateFile {
+    /// Nothing else may write meanwhile.
+    pub fn trim(&self, marker: [u64; 2], cache_bytes: u64) -> Result<(), redb::Error> {
+        let marker = marker.map(u64::to_le_bytes).concat();
+        let filler = |page: u64| [marker.clone(), vec![0; page as usize - 2 * HEAD]].concat();
+        let len = self.pages.len()?;
+        self.pages.divert(Fillers { marker: marker.clone(), by_offset: BTreeMap::new() });
+        let transaction = self.database.begin_write()?;
+        {
+            let (mut table, mut keys) = (transaction.open_table(FILLERS)?, 0..);
+            let mut store =
+                |filler: &[u8]| table.insert(keys.next().unwrap_or(0), filler).map(drop);
+            let small = filler((len / FILLERS_MAX).next_power_of_two().max(PAGE));
+            while self.pages.len()? == len {
+                store(&small)?;
+            }
+            // These push the last ones out of redb's cache.
+            let large = filler(FLUSHING_FILLER);
+            (0..=cache_bytes / FLUSHING_FILLER).try_for_each(|_| store(&large))?;
+        }
+        transaction.abort()?;
+        Ok(self.pages.punch_diverted()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use baton_wire::NodeId;
+    use baton_world::World;
+
+    use super::*;
+    use crate::{
+        log::Log,
+        store::state::{Manifest, TableId},
+        view::Layer,
+    };
+
+    const CACHE: u64 = 1 << 20;
+    const TABLE: TableId = TableId(1);
+    const KEYS: u32 = 600;
+
+    fn value(key: u32) -> Vec<u8> {
+        key.to_le_bytes().repeat([3000, 100, 1200][key as usize % 3])
+    }
+
+    fn save(state: &StateFile, keys: impl Iterator<Item = u32>, is_kept: bool) {
+        let mut manifest = Manifest::default();
+        let replica = baton_wire::ReplicaId { node: NodeId(0), serial: 1 };
+        manifest.groups.insert(0, (TABLE, Log::new(replica, &[])));
+        let pair = |key: u32| (key.to_be_bytes()[..].into(), is_kept.then(|| value(key).into()));
+        let layer: Layer = keys.map(pair).collect();
+        state.checkpoint(&manifest, &[(TABLE, Arc::new(layer))], &Default::default()).unwrap();
+    }
+
+    fn assert_holds(base: &crate::view::Base, keys: impl Iterator<Item = u32>) {
+        for key in keys {
+            assert_eq!(
+                base.pairs.get(&key.to_be_bytes()[..]).unwrap().unwrap().value(),
+                value(key)
+            );
+        }
+    }
+
+    #[test]
+    fn a_trim_frees_what_was_deleted_and_spares_old_readers_through_any_power_cut() {
+        for operations in (0..40).chain([u64::MAX]) {
+            let (world, node) = (World::new(operations), NodeId(0));
+            let disk = world.disk(node);
+            let open =
+                || Arc::new(StateFile::open(disk.open("state", true).unwrap(), CACHE).unwrap());
+            let used = || disk.space().map(|space| space.total - space.free).unwrap();
+            let state = open();
+            disk.sync_dir("").unwrap();
+            save(&state, 0..KEYS, true);
+            save(&state, (0..KEYS).filter(|key| key % 8 > 1), false);
+            let old_reader = state.base(TABLE).unwrap();
+            save(&state, (0..KEYS).filter(|key| key % 8 == 1), false);
+            let before = used();
+            world.power_cut_after(node, operations);
+            if state.trim([7, operations], CACHE).is_ok() && operations == u64::MAX {
+                assert!(used() < before / 2, "{} of {before} are still used", used());
+                assert_holds(&old_reader, (0..KEYS).filter(|key| key % 8 <= 1));
+                save(&state, KEYS..2 * KEYS, true);
+                assert_holds(&state.base(TABLE).unwrap(), KEYS..2 * KEYS);
+                assert_eq!(state.pages.check_known(0, u64::MAX).unwrap(), None);
+            }
+            drop((old_reader, state));
+            world.power_cut(node);
+            assert_holds(&open().base(TABLE).unwrap(), (0..KEYS).step_by(8));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Keeps the shards from filling the disks that they live on.
+//!
+//! Small files are kept in the metadata, and every voter stores them. A voter with no room left
+//! waits, and a group with no majority left cannot even delete. So a node that is down to its reserve
+//! is *cramped*, and tells the other members of its groups. While those groups can do without it,
+//! they go on growing. Once one of them *needs* it, all the shards that it is in refuse to grow.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use baton_consensus::Groups;
+use baton_host::{Map, Set, Space, Time};
+use baton_rpc::{MapWatch, Rpc};
+use baton_wire::{
+    Address, NodeId, Role, ShardId,
+    map::{ClusterMap, Seats, VOTERS},
+};
+
+use crate::{peer::Cramped, state::ShardMachine};
+
+/// The free space that is kept for deleting things: a share of the disk, up to a limit. It is half
+/// of what the store leaves free.
+const RESERVE_SHARE: u64 = 40;
+const RESERVE_MAX: u64 = 1 << 30;
+/// With fewer than this many reserves free, the disk is watched closely and space is given back.
+const TIGHT_BELOW: u64 = 4;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+const MEASURE_TIGHT_EVERY: Duration = Duration::from_millis(100);
+const TELL_EVERY: Duration = Duration::from_millis(500);
+/// A node that has not said for this long that it is cramped has room again, or is silent.
+const BELIEVE_FOR: Duration = Duration::from_secs(3);
+const MAJORITY: usize = VOTERS / 2 + 1;
+
+pub struct Room {
+    rpc: Rpc,
+    map: MapWatch,
+    /// What each cramped node last said, this one included, and until when that is believed.
+    cramped: RefCell<Map<NodeId, (Cramped, Time)>>,
+}
+
+impl Room {
+    pub fn new(rpc: Rpc, map: MapWatch) -> Rc<Self> {
+        let room = Rc::new(Self { rpc, map, cramped: RefCell::default() });
+        let listener = room.clone();
+        room.rpc.listen(move |from, cramped: Cramped| {
+            if from.role == Role::Shard {
+                listener.note(from.node, cramped);
+            }
+        });
+        room
+    }
+
+    pub fn is_cramped(&self) -> bool {
+        self.word_of(self.rpc.host().node()).is_some()
+    }
+
+    pub fn may_grow(&self, shard: ShardId) -> bool {
+        let map = self.map.get();
+        let is_needed = |node| self.word_of(node).is_some_and(|it| it.is_needed);
+        map.shards.get(&shard).is_none_or(|info| !members(&info.seats).any(is_needed))
+    }
+
+    pub async fn watch_disk(self: Rc<Self>, groups: Groups<ShardMachine>) {
+        let (host, mut told_at) = (self.rpc.host(), Time::default());
+        loop {
+            let disk = host.disk();
+            let Ok(Space { total, free }) = host.blocking(move || disk.space()).await else {
+                host.sleep(MEASURE_EVERY).await;
+                continue;
+            };
+            let reserve = RESERVE_MAX.min(total / RESERVE_SHARE);
+            let is_tight = free < reserve * TIGHT_BELOW;
+            groups.set_tight(is_tight);
+            if free >= reserve {
+                self.cramped.borrow_mut().remove(&host.node());
+            } else {
+                let word = Cramped { is_needed: self.is_needed(free < reserve / 2) };
+                let is_news = self.word_of(host.node()) != Some(word);
+                self.note(host.node(), word);
+                if is_news {
+                    tracing::warn!(free, shards_give_enospc = word.is_needed, "the disk is full");
+                }
+                if is_news || host.now() - told_at >= TELL_EVERY {
+                    told_at = host.now();
+                    self.tell_fellows(word);
+                }
+            }
+            host.sleep(if is_tight { MEASURE_TIGHT_EVERY } else { MEASURE_EVERY }).await;
+        }
+    }
+
+    /// Whether one of this node's groups has no majority of other members with room. Silent nodes
+    /// mostly come back, so they are counted until half of the reserve has gone.
+    fn is_needed(&self, is_desperate: bool) -> bool {
+        let (map, me) = (self.map.get(), self.rpc.host().node());
+        let is_silent = |node| map.nodes.get(&node).is_none_or(|info| info.silent);
+        let has_room = |&node: &NodeId| {
+            node != me && self.word_of(node).is_none() && !(is_desperate && is_silent(node))
+        };
+        groups_of(me, &map).any(|seats| members(seats).filter(has_room).count() < MAJORITY)
+    }
+
+    fn tell_fellows(&self, word: Cramped) {
+        let (map, me) = (self.map.get(), self.rpc.host().node());
+        let mut told = Set::from_iter([me]);
+        for node in groups_of(me, &map).flat_map(members).filter(|node| told.insert(*node)) {
+            self.rpc.cast(Address { node, role: Role::Shard }, &word);
+        }
+    }
+
+    fn note(&self, node: NodeId, word: Cramped) {
+        self.cramped.borrow_mut().insert(node, (word, self.rpc.host().now() + BELIEVE_FOR));
+    }
+
+    fn word_of(&self, node: NodeId) -> Option<Cramped> {
+        let (word, until) = *self.cramped.borrow().get(&node)?;
+        (self.rpc.host().now() < until).then_some(word)
+    }
+}
+
+/// The council's log is on the same disk, so it counts too.
+fn groups_of(node: NodeId, map: &ClusterMap) -> impl Iterator<Item = &Seats> {
+    let all = map.shards.values().map(|info| &info.seats).chain([&map.council]);
+    all.filter(move |seats| members(seats).any(|member| member == node))
+}
+
+fn members(seats: &Seats) -> impl Iterator<Item = NodeId> {
+    seats.members.iter().map(|replica| replica.node)
+}
