@@ -87,6 +87,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     successor::name_process();
     baton_os::raise_priority();
     baton_os::raise_file_limit();
+    baton_os::withstand_memory_pressure();
 
     let (machine, listener, tenancy) = occupy(&config, &credentials, is_stand_in, placeholder)?;
     // A user may have made a missing part of the path in the meantime.
@@ -125,6 +126,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 pub fn supervise() -> Result<ExitCode> {
     logging::start_for_daemon();
     successor::name_process();
+    baton_os::withstand_memory_pressure();
     baton_fuse::supervise(successor::stand_in()?)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -19,4 +19,6 @@ pub use disk::{DataDir, NoDisk};
 pub use machine::{Machine, RoleThread};
 pub use net::{Listener, Traffic};
 pub use pool::Pool;
-pub use process::{raise_council_priority, raise_file_limit, raise_priority};
+pub use process::{
+    raise_council_priority, raise_file_limit, raise_priority, withstand_memory_pressure,
+};

@@ -1,5 +1,7 @@
 //! What a node asks of the kernel for itself. It runs without either, only less well.
 
+use std::{fs, io};
+
 use rustix::process::{Resource, Rlimit, getrlimit, setpriority_process, setrlimit};
 
 /// About nine times the share of a renderer's thread. A node needs little CPU, but needs it soon.
@@ -37,6 +39,38 @@ fn shorten_slice() {
 pub fn raise_council_priority() {
     // If this is refused, so was the node's own request, which has said so.
     let _ = setpriority_process(None, COUNCIL_NICENESS);
+}
+
+/// Keeps the process going when a program uses up the memory. Later threads inherit it.
+///
+/// The kernel evicts code long before it kills that program, and a node that must read its own code
+/// back for every step loses its lease. And a thread that reclaims memory may wait for pages to be
+/// written back to our own mount, unless it is marked as one that does such writing.
+pub fn withstand_memory_pressure() {
+    if let Err(error) = lock_code() {
+        tracing::info!(%error, "the code can be evicted from memory; CAP_IPC_LOCK would keep it");
+    }
+    if let Err(error) = rustix::process::configure_io_flusher_behavior(true) {
+        tracing::info!(%error, "reclaim may wait for this process; CAP_SYS_RESOURCE would stop that");
+    }
+}
+
+/// Locks the program's and its libraries' pages. `mlockall` would also fill the allocator's arenas.
+fn lock_code() -> io::Result<()> {
+    for line in String::from_utf8_lossy(&fs::read("/proc/self/maps")?).lines() {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let [range, access, _offset, _device, inode, ..] = fields[..] else { continue };
+        let address = |hex| usize::from_str_radix(hex, 16).ok();
+        let range = range.split_once('-').and_then(|(start, end)| address(start).zip(address(end)));
+        let Some((start, end)) = range.filter(|_| inode != "0" && access.starts_with('r')) else {
+            continue;
+        };
+        // SAFETY: locking changes no byte.
+        if unsafe { libc::mlock(start as *const _, end - start) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }
 
 /// A large cluster needs more connections than the usual soft limit of 1,024 files allows.

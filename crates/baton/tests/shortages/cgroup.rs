@@ -1,8 +1,10 @@
 //! A control group below the test's own, with one limit.
 
 use std::{
+    ffi::OsStr,
     fs,
     path::{Path, PathBuf},
+    process::Command,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
@@ -10,8 +12,9 @@ use std::{
 pub struct Cgroup(PathBuf);
 
 impl Cgroup {
-    /// `None` where the machine does not lend that controller out, as many containers do not.
-    pub fn new(controller: &str, limit: &str, value: u64) -> Option<Self> {
+    /// `limits` are the limit's names in either version of the interface. Gives `None` where the
+    /// machine does not lend that controller out, as many containers do not.
+    pub fn new(controller: &str, limits: &[&str], value: u64) -> Option<Self> {
         static MADE: AtomicUsize = AtomicUsize::new(0);
         let own = fs::read_to_string("/proc/self/cgroup").unwrap();
         let path_in = |kind: &str| {
@@ -20,10 +23,20 @@ impl Cgroup {
         };
         let name = format!("baton-test-{}-{}", std::process::id(), MADE.fetch_add(1, Relaxed));
         let group = Self(Path::new(&path_in(controller).or_else(|| path_in(""))?).join(name));
-        let made = fs::create_dir(&group.0)
-            .and_then(|()| fs::write(group.0.join(limit), value.to_string()));
-        made.inspect_err(|error| eprintln!("NOT TESTED: cannot set {limit}: {error}")).ok()?;
+        let set = |limit| fs::write(group.0.join(limit), value.to_string()).is_ok();
+        if fs::create_dir(&group.0).is_err() || !limits.iter().any(set) {
+            eprintln!("NOT TESTED: cannot set {limits:?}");
+            return None;
+        }
         Some(group)
+    }
+
+    /// Runs the program inside from its start, so that all its memory is counted there.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"echo $$ >"$0" && exec "$@""#]).arg(self.0.join("cgroup.procs"));
+        shell.arg(program);
+        shell
     }
 
     pub fn admit(&self, pids: impl IntoIterator<Item = u32>) {

@@ -3,9 +3,12 @@
 mod cgroup;
 #[path = "../common/mod.rs"]
 mod common;
+mod daemon;
 mod descriptors;
 mod disks;
+mod filled;
 mod logs;
+mod memory;
 mod threads;
 
 use std::{fs, time::Duration};

@@ -12,7 +12,7 @@ use crate::{assert_works, cgroup::Cgroup, common::Cluster, family};
 fn a_mapping_follows_another_nodes_write_while_no_thread_can_start() {
     const SIZE: usize = 1 << 16;
     let cluster = Cluster::up();
-    let Some(cramped) = Cgroup::new("pids", "pids.max", 1) else { return };
+    let Some(cramped) = Cgroup::new("pids", &["pids.max"], 1) else { return };
     cramped.admit(family(&cluster, 1));
     fs::write(cluster.mount(0).join("frame"), [b'A'; SIZE]).unwrap();
     let file = File::open(cluster.mount(1).join("frame")).unwrap();
