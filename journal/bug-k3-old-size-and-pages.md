@@ -19,5 +19,9 @@ waits for the window once. A lock costs a `stat` unless the file's token comes w
 
 **Tests.** `mappings`: `refreshes::*`. The simulator's `watchers::*`.
 
-**Still open.** A node that is out of touch keeps its old size, so `sendfile` there can report the old end of a file that has grown. Its supervisor can drop pages, but
-no notification sets a size. The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.
+**A node that is out of touch** cannot be refreshed, and its supervisor only drops pages. So as the window ends, the daemon stores one byte at a huge offset of each file that is open
+only for reading (`fuse/src/cache/lapse.rs`). That raises the kernel's size, so `sendfile` must send a read, which waits. The test is `lapses::sendfile_does_not_end_early_on_a_node_that_is_cut_off`.
+
+**Still open.** `sendfile` can report the old end of a file that has grown if the daemon is stopped or restarting, or if the node that is cut off also has the file open for writing. The huge size would
+misplace appends. And if the supervisor set it, a reply that the daemon was about to send could leave a padded page within it, which would turn an early end into zeros. Neither has been attempted.
+The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.

@@ -9,9 +9,12 @@ moved the file's version and time, and made other nodes recall its token.
 (`Inode::spares_pages`): other nodes' changes come as refreshes. The kernel would still purge for a new time, so it is made to discard each reply with the file's attributes.
 `stat` shows the reply and not the inode, so its times stay right.
 
-**Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache.
+A purge that is needed can still fall within such a `read`: for another node's write, a lock or a change of size. It unmaps the pages too. So before we answer, `/proc` is asked where the caller's
+buffer is and whether all of it is still mapped (`fuse/src/ops/orphans.rs`). If not, the call gives `EINTR` and has read nothing.
 
-**Test.** `mappings`: `stores::a_read_into_a_mapping_outlasts_looks_at_the_file`.
+**Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache. While a node has one, each of its reads past the page cache takes a look at `/proc`, on another thread.
 
-**Still open.** A purge that is needed can still fall within such a `read`: for another node's write, a lock or a change of size. FUSE does not show pins. The test is
-`stores::a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes`.
+**Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_looks_at_the_file` and `a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes`.
+
+**Still open.** FUSE does not show pins, so the bytes can still be lost to a needed purge when the look cannot see them: with `readv`, asynchronous I/O, a source on another file system that
+pins its buffer, or a caller hidden from `/proc`. They can also be lost if another thread maps the dropped pages again, or has them written back, during the call. The test is `stores::so_does_a_vectored_read`.

@@ -5,7 +5,10 @@
 **Cause.** A writer raises the kernel's size when it wakes. We waited for that by queueing for the file's lock, but after a second took it for done.
 
 **Fix.** `Caches::outwait` goes on until the lock has been passed, or another call shows that it has the lock. The lock may have gone to a call that is waiting
-for us, so after a second `/proc` is asked as well, and believed only if the thread is asleep again or has been running outside the kernel. Without either, the read fails after 15 s.
+for us, so `/proc` is asked as well. It is believed only if the thread has been running outside the kernel, or has been asleep for a whole second in which
+no page was waiting for the cluster. Without either, the read fails after 15 s.
+
+**What failed.** At first one sight of the thread asleep was enough. But on waking it sleeps again, on a page that it must drop before it raises the size, and the zeros came back.
 
 **Cost.** Reads at the end of such a file wait for as long as the appender does.
 

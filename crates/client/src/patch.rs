@@ -17,6 +17,9 @@ use crate::{Client, Handle, Hold, Result, files::Open, runs::Runs};
 
 /// The most runs that are committed as they are.
 const RUNS_MAX: usize = 16;
+/// More changed bytes than this are likely to be followed by more pages, which a purge sends one by
+/// one. A commit for each would cost more than taking the token from its rivals.
+const SMALL: usize = 512;
 /// How often to start again because the token was lost, or a chunk replaced.
 const TRIES: usize = 8;
 
@@ -49,7 +52,9 @@ impl Client {
         let is_through = open.must_write_through(Some(span.clone()));
         // As with other writes, the first may be the only one, and then needs no token.
         let may_acquire = open.has_written.replace(true);
+        let is_small = runs.iter().map(Range::len).sum::<usize>() <= SMALL;
         if runs.len() <= RUNS_MAX
+            && (is_through || is_small)
             && (is_through || self.admit(&open, after.len(), may_acquire).await?.is_none())
         {
             return self.commit_runs(&open, span.start, &after, runs).await;
@@ -123,8 +128,11 @@ impl Client {
         if to <= from {
             return Ok(true);
         }
-        let (_, mut runs) = self.committed_runs(file.ino, from, to).await?;
-        buffered.into_iter().for_each(|extent| runs.lay(extent));
+        let mut runs = Runs::default();
+        if before.iter().zip(after).any(|(old, new)| old == new) {
+            runs = self.committed_runs(file.ino, from, to).await?.1;
+            buffered.into_iter().for_each(|extent| runs.lay(extent));
+        }
         let Ok(current) = self.fetch(&runs, from, to).await else {
             self.forget_extents(file.ino);
             return Ok(false);

@@ -13,6 +13,7 @@ mod handover;
 mod identity;
 mod inode;
 mod landing;
+mod lapse;
 mod ledger;
 mod lifetime;
 mod links;
@@ -85,6 +86,8 @@ pub struct Caches {
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
+    /// The files whose sizes are being, or have been, [made too large](lapse) for the kernel.
+    inflated: RefCell<Set<Ino>>,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
@@ -123,6 +126,7 @@ impl Caches {
             moves: RefCell::default(),
             renames: RefCell::default(),
             twins: RefCell::default(),
+            inflated: RefCell::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),

@@ -2,6 +2,7 @@
 
 pub mod abi;
 pub mod aside;
+pub mod buffer;
 pub mod call;
 pub mod caller;
 pub mod connection;

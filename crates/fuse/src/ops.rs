@@ -12,6 +12,7 @@ mod locks;
 mod mappings;
 mod meter;
 mod names;
+mod orphans;
 mod owner;
 mod parents;
 mod rollback;
@@ -54,6 +55,7 @@ pub struct Filesystem {
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
     page_reads: locks::PageReads,
+    orphans: orphans::Orphans,
     pub births: births::Births,
     pub holders: Holders,
 }
@@ -70,6 +72,7 @@ impl Filesystem {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
+        let orphans = orphans::Orphans::new(Pool::new("fuse-pins", caches.device.clone()));
         Rc::new(Self {
             client,
             caches,
@@ -80,6 +83,7 @@ impl Filesystem {
             sequels,
             lock_waiters,
             page_reads,
+            orphans,
             births,
             holders,
         })

@@ -96,3 +96,23 @@ fn sendfile_does_not_end_early_while_the_daemon_is_stopped() {
     };
     assert_eq!(look_after(&[cluster.pid(NODE)], change, || sent(&reader, 3, 3).unwrap()), b"new");
 }
+
+#[test]
+fn sendfile_does_not_end_early_on_a_node_that_is_cut_off() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+    assert_eq!(sent(&reader, 0, 100).unwrap(), b"old");
+    cluster.dev("isolate", &[&NODE.to_string()]);
+    writer.write_all_at(b"new", 3).unwrap();
+    writer.sync_data().unwrap();
+    thread::scope(|scope| {
+        let look = scope.spawn(|| sent(&reader, 3, 100));
+        thread::sleep(LINGER);
+        cluster.dev("heal", &[&NODE.to_string()]);
+        // An error is lawful too.
+        assert!(look.join().unwrap().ok().is_none_or(|bytes| bytes == b"new"));
+    });
+    assert_eq!(within(PATIENT, || sent(&reader, 0, 100).ok()), b"oldnew");
+}

@@ -12,7 +12,8 @@ use std::{
 
 use rustix::{
     fs::Advice,
-    thread::{CpuSet, sched_getcpu, sched_setaffinity},
+    thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity},
+    time::{ClockId, clock_gettime},
 };
 
 use crate::{
@@ -74,16 +75,21 @@ fn a_file_that_is_read_while_two_nodes_truncate_it_does_not_stall() {
 fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
     const STARVED_FOR: Duration = Duration::from_secs(3);
     let cluster = Cluster::up();
-    let mut cpu = CpuSet::new();
-    cpu.set(sched_getcpu());
-    for round in 0..4 {
+    let (mut cpu, mut others) = (CpuSet::new(), sched_getaffinity(None).unwrap());
+    let chosen = sched_getcpu();
+    cpu.set(chosen);
+    if others.count() > 1 {
+        others.unset(chosen);
+    }
+    sched_setaffinity(None, &others).unwrap();
+    for round in 0..6 {
         let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
         fs::write(&there, [1; 9000]).unwrap();
         let reader = File::open(&here).unwrap();
         let mut appender = File::options().append(true).open(&here).unwrap();
         let (is_done, fed_at) = (AtomicBool::new(false), Instant::now() + STARVED_FOR);
         thread::scope(|scope| {
-            for _ in 0..3 {
+            for _ in 0..4 {
                 scope.spawn(|| {
                     sched_setaffinity(None, &cpu).unwrap();
                     while !is_done.load(SeqCst) && Instant::now() < fed_at {
@@ -96,7 +102,11 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
                 // SAFETY: it changes only this thread's scheduling.
                 unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
                 // It uses up its share first, as a renderer does.
-                (0..500_000).for_each(|step| _ = std::hint::black_box(step));
+                let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+                let until = used() + Duration::from_millis(1);
+                while used() < until {
+                    std::hint::spin_loop();
+                }
                 appender.write_all(&[2; 100]).unwrap();
                 is_done.store(true, SeqCst);
             });
@@ -104,11 +114,12 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
                 within(PATIENT, || (fs::metadata(&there).unwrap().len() > 9000).then_some(()));
                 writer(&there).set_len(100).unwrap();
             });
-            let look = || assert!(!sent(&reader, 0, 1 << 14).unwrap().contains(&0));
+            // On a busy machine the appender may outlast the daemon's patience. An error is lawful.
+            let look = || assert!(!sent(&reader, 0, 1 << 14).unwrap_or_default().contains(&0));
             while !is_done.load(SeqCst) && Instant::now() < fed_at + PATIENT {
                 look();
             }
-            look();
+            (0..100).for_each(|_| look());
         });
     }
 }

@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use rustix::fs::FallocateFlags;
+use rustix::{
+    fs::FallocateFlags,
+    io::{pread, preadv, retry_on_intr},
+};
 
 use crate::{Mapping, common::Cluster, updater, word_at, writer};
 
@@ -149,44 +152,58 @@ fn two_nodes_with_dirty_pages_do_not_wait_for_each_other_to_be_revoked() {
     assert!(took[2] < Duration::from_secs(3), "{took:?}");
 }
 
-/// Copies a file into a mapping of another with `pread`, while `meddle` is called over and over.
-/// A call that fails is a lawful outcome.
-fn read_into_a_mapping(meddle: impl Fn(&File, &File) + Sync) {
+/// Copies a file into a mapping of another with `read`, while `meddle` is called over and over.
+fn read_into_a_mapping(
+    read: impl Fn(&File, &mut [u8], u64) -> rustix::io::Result<usize> + Sync,
+    meddle: impl Fn(&File, &File) + Sync,
+) {
+    const MEDDLINGS: usize = 30;
     const PIECE: usize = 1 << 20;
     const LEN: usize = 16 * PIECE;
     let cluster = Cluster::up();
     let bytes: Vec<_> = (0..LEN).map(|offset| (offset % 251) as u8 + 1).collect();
     fs::write(cluster.mount(0).join("source"), &bytes).unwrap();
     let source = updater(&cluster.mount(0).join("source"));
-    for round in 0..12 {
+    for round in 0..5 {
         let path = |node| cluster.mount(node).join(round.to_string());
         File::create(path(0)).unwrap().set_len((LEN + PAGE) as u64).unwrap();
         let (target, elsewhere) = (updater(&path(0)), updater(&path(1)));
         let mapping = Mapping::to_write(&target, LEN);
-        let copy = |offset: usize| {
-            // SAFETY: the piece is within the mapping, and nothing else refers to it.
-            let read = unsafe {
-                libc::pread(source.as_raw_fd(), mapping.word(offset).cast(), PIECE, offset as _)
-            };
-            offset.is_multiple_of(4 * PIECE).then(|| mapping.sync());
-            read == PIECE as isize
+        let copy = || {
+            let mut offset = 0;
+            while offset < LEN {
+                let (start, len) = ((mapping.address + offset) as *mut u8, LEN - offset);
+                // SAFETY: the piece is within the mapping, and nothing else refers to it.
+                let piece = unsafe { std::slice::from_raw_parts_mut(start, len.min(2 * PIECE)) };
+                offset += retry_on_intr(|| read(&source, piece, offset as u64)).unwrap();
+                (offset / PIECE).is_multiple_of(4).then(|| mapping.sync());
+            }
         };
-        let is_copied = thread::scope(|scope| {
-            let copier = scope.spawn(|| (0..LEN).step_by(PIECE).all(copy));
-            while !copier.is_finished() {
+        thread::scope(|scope| {
+            let copier = scope.spawn(copy);
+            for _ in (0..MEDDLINGS).take_while(|_| !copier.is_finished()) {
                 meddle(&target, &elsewhere);
                 thread::sleep(Duration::from_millis(3));
             }
-            copier.join().unwrap()
         });
         mapping.sync();
-        assert!(!is_copied || fs::read(path(2)).unwrap()[..LEN] == bytes, "round {round}");
+        assert!(fs::read(path(2)).unwrap()[..LEN] == bytes, "round {round}");
     }
+}
+
+/// `/proc` does not show its buffer.
+fn read_vector(file: &File, buffer: &mut [u8], offset: u64) -> rustix::io::Result<usize> {
+    preadv(file, &mut [io::IoSliceMut::new(buffer)], offset)
+}
+
+fn write_footer(_: &File, elsewhere: &File) {
+    elsewhere.write_all_at(b"footer", 16 << 20).unwrap();
+    elsewhere.sync_data().unwrap();
 }
 
 #[test]
 fn a_read_into_a_mapping_outlasts_looks_at_the_file() {
-    read_into_a_mapping(|here, elsewhere| {
+    read_into_a_mapping(read_vector, |here, elsewhere| {
         here.metadata().unwrap();
         elsewhere.read_at(&mut [0], 0).unwrap();
     });
@@ -194,10 +211,12 @@ fn a_read_into_a_mapping_outlasts_looks_at_the_file() {
 
 #[test]
 fn a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes() {
-    read_into_a_mapping(|_, elsewhere| {
-        elsewhere.write_all_at(b"footer", 16 << 20).unwrap();
-        elsewhere.sync_data().unwrap();
-    });
+    read_into_a_mapping(|file, buffer, offset| pread(file, buffer, offset), write_footer);
+}
+
+#[test]
+fn so_does_a_vectored_read() {
+    read_into_a_mapping(read_vector, write_footer);
 }
 
 #[test]

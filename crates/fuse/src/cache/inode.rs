@@ -116,6 +116,9 @@ pub struct Inode {
     /// Purges of the whole file that have not finished.
     #[serde(skip)]
     pub purging: u32,
+    /// Reads into its pages, and write-backs, that are waiting for the cluster.
+    #[serde(skip)]
+    pub transfers: u32,
     /// One task at a time brings the kernel up to date.
     #[serde(skip)]
     pub settling: bool,
@@ -181,6 +184,7 @@ impl Inode {
             has_stray_appends: false,
             watch_slot: None,
             purging: 0,
+            transfers: 0,
             settling: false,
             told: attr,
             floor: attr.size,
@@ -396,6 +400,11 @@ impl Inode {
         self.late
     }
 
+    /// Whether a write has been answered that takes the size no further than `end`.
+    pub fn is_late_within(&self, end: u64) -> bool {
+        self.late.is_some_and(|late| !late.is_truncation && late.sizes.1 <= end)
+    }
+
     /// The thread of a truncation that has been answered with a size beyond `end`.
     pub fn truncator_beyond(&self, end: u64) -> Option<u32> {
         self.late.filter(|late| late.is_truncation && late.sizes.1 > end).map(Late::thread)
@@ -463,6 +472,29 @@ impl Inode {
     /// Whether the kernel might take the padding after a read that ends here for data.
     pub fn may_reach_past(&self, end: u64) -> bool {
         self.ceiling.max(self.incoming) > end
+    }
+
+    pub fn is_only_read(&self) -> bool {
+        self.readers > 0 && self.readers == self.handles && self.storers == 0
+    }
+
+    /// The kernel's size may be about to become anything. Gives a mark for [`Self::may_inflate`],
+    /// and where pages may be padded.
+    pub fn doubt_size(&mut self) -> (u64, Option<u64>) {
+        (self.ceiling, self.resizes) = (u64::MAX, self.resizes + 1);
+        (self.resizes, self.padded_from)
+    }
+
+    /// Whether nothing has set or confirmed the size since then. If so, it is taken to become `size`.
+    pub fn may_inflate(&mut self, mark: u64, size: u64) -> bool {
+        let is_still = self.knocks == 0 && !self.settling && self.resizes == mark;
+        let may =
+            is_still && self.ceiling == u64::MAX && self.is_only_read() && self.told.size < size;
+        if may {
+            self.resizes += 1;
+            self.ends.told(size);
+        }
+        may
     }
 
     pub fn largest_size(&self) -> u64 {

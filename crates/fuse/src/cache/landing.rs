@@ -124,10 +124,14 @@ impl Caches {
     /// Has what could outlast the window taken back just before it ends, unless it moves again.
     pub(super) fn watch_window(self: &Rc<Self>, end: Time) {
         let (caches, closing) = (Rc::downgrade(self), end.max(self.host.now()) - WAKE_MARGIN / 2);
-        let due = self.host.sleep_until(closing);
+        let (due, is_open) = (self.host.sleep_until(closing), end > self.host.now());
         let task = self.host.spawn_owned(async move {
             due.await;
-            caches.upgrade().inspect(|caches| caches.take_back_beyond(end));
+            let Some(caches) = caches.upgrade() else { return };
+            caches.take_back_beyond(end);
+            if is_open {
+                caches.inflate_sizes();
+            }
         });
         self.closing.replace((closing, Some(task)));
     }

@@ -97,7 +97,7 @@ impl Caches {
 
     /// The kernel clears the rest of the last page in place as the size falls, perhaps under the
     /// eyes of a reader. So that page goes first, unless the caller's read from `below` on has it.
-    pub async fn purge_last_page(&self, attr: &Attr, below: u64) {
+    pub async fn purge_last_page(self: &Rc<Self>, attr: &Attr, below: u64) {
         if attr.size < below {
             self.purge_written(attr.ino, attr.size, 1).await;
         }
@@ -132,6 +132,13 @@ impl Caches {
             if truncator.is_some_and(is_held_up) {
                 tracing::warn!(%ino, "a read fails: two nodes are truncating the file at once");
                 return Err(Errno::IO);
+            }
+            // A caller whose size is small enough need not be waited for, and its next call may be
+            // waiting for us.
+            if is(&|inode| inode.is_late_within(end))
+                && self.push_size(ino, 0, Writer::HeldUp).await
+            {
+                return Ok(!is(&|inode| inode.may_reach_past(end)));
             }
             // A writer that is waiting for this read will drop its pages before it raises the size.
             let writer = || self.with_inode(ino, |inode| inode.writer_of(&pages)).flatten();
@@ -211,21 +218,37 @@ impl Caches {
             self.host.spawn(self.clone().follow(ino, late));
         }
         let (began, mut first_seen) = (self.host.now(), None);
+        let mut busy_at = began;
         while is_late() {
             if !is(&|inode| inode.followed == Some(late)) || self.host.now() - began > PATIENCE {
                 return false;
             }
             let _ = self.host.timeout(KNOCK_PATIENCE, self.progress.wait()).await;
-            // The lock may have passed to a call that is waiting for us. But a caller that is
-            // still waiting for a CPU has done nothing yet, however long ago it was answered.
-            if self.host.now() - began > STEP_LIMIT
-                && let Some((is_runnable, ticks)) = caller::progress(late.thread())
-                && (!is_runnable || ticks >= *first_seen.get_or_insert(ticks) + TICKS_OUTSIDE)
+            if self.host.now() - began < STEP_LIMIT / 2 {
+                continue;
+            }
+            // The lock may have passed to a call that is waiting for us. But a caller that is waiting
+            // for a CPU has done nothing yet, however long ago it was answered. Nor has one that is
+            // waiting for a page: `shrink` lets that go at once, unless we are still fetching it.
+            let Some((is_runnable, ticks)) = caller::progress(late.thread()) else { continue };
+            if is_runnable || is(&|inode| inode.transfers > 0) {
+                busy_at = self.host.now();
+            }
+            if self.host.now() - busy_at > STEP_LIMIT
+                || ticks >= *first_seen.get_or_insert(ticks) + TICKS_OUTSIDE
             {
                 self.with_inode(ino, |inode| inode.landed(late));
             }
         }
         true
+    }
+
+    /// Runs a read or a write for which the kernel keeps pages of the file locked.
+    pub async fn transfer<T>(&self, ino: Ino, work: impl Future<Output = T>) -> T {
+        self.with_inode(ino, |inode| inode.transfers += 1);
+        let outcome = work.await;
+        self.with_inode(ino, |inode| inode.transfers = inode.transfers.saturating_sub(1));
+        outcome
     }
 
     /// Whoever gets the file's lock after a caller knows that it has finished.
@@ -242,9 +265,10 @@ impl Caches {
     pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
-        let knock = self.door.knock(ino);
+        let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
         self.host.spawn(async move {
             let _ = sender.send(knock.await);
+            drop(disturbance);
             caches.with_inode(ino, Inode::end_knock);
             caches.progress.notify();
         });
@@ -270,10 +294,11 @@ impl Caches {
         if begun != Some(true) {
             return;
         }
-        let (caches, began) = (self.clone(), self.tick());
+        let (caches, began, disturbance) = (self.clone(), self.tick(), self.disturb(ino));
         let purge = self.page_threads.run(move |device| device.drop_pages(ino, 0, 0));
         self.host.spawn(async move {
             purge.await;
+            drop(disturbance);
             caches.with_inode(ino, |inode| inode.purging = inode.purging.saturating_sub(1));
             caches.progress.notify();
             caches.forget_twins(ino, 0..u64::MAX, began).await;
@@ -294,9 +319,10 @@ impl Caches {
     }
 
     /// Drops the pages that a write past the page cache has made wrong. `len` 0 means all the rest.
-    pub async fn purge_written(&self, ino: Ino, offset: u64, len: u64) {
+    pub async fn purge_written(self: &Rc<Self>, ino: Ino, offset: u64, len: u64) {
         self.purge_if_closed(ino, |_| true);
         if self.with_inode(ino, |inode| inode.has_pages()) == Some(true) {
+            let _disturbance = self.disturb(ino);
             self.page_threads.run(move |device| device.drop_pages(ino, offset, len)).await;
         }
     }
@@ -306,7 +332,7 @@ impl Caches {
     /// That need not be the file's size. It may have been truncated since, and the kernel's offset
     /// for an append may be too high. So no padded page may be left below `end`. Record the new
     /// size with no await after this, which holds back further reads that end early.
-    pub async fn purge_for_growth(&self, ino: Ino, (offset, len): (u64, u64), end: u64) {
+    pub async fn purge_for_growth(self: &Rc<Self>, ino: Ino, (offset, len): (u64, u64), end: u64) {
         let padding = || self.with_inode(ino, |inode| inode.take_padding_below(end)).flatten();
         let (offset, len) = padding().map_or((offset, len), |from| (from.min(offset), 0));
         self.purge_written(ino, offset, len).await;

@@ -120,7 +120,13 @@ impl Kernel for Link {
 
     fn window_moved(&self, until: Time) {
         self.window_end.set(until);
-        self.caches().inspect(|caches| caches.window_moved(until));
+        let Some(caches) = self.caches() else { return };
+        caches.window_moved(until);
+        if until > caches.host.now() {
+            // If this fails, the next read that ends early sets the size.
+            let refresh = |ino| caches.host.spawn(self.refresh(ino).map(drop));
+            caches.take_inflated().into_iter().for_each(refresh);
+        }
     }
 }
 

@@ -30,6 +30,9 @@ pub struct Twins {
     weight: usize,
     #[serde(skip)]
     is_shedding: bool,
+    /// How many purges of files with twins have begun, and how many have ended.
+    #[serde(skip)]
+    purges: (u64, u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -142,8 +145,38 @@ impl Twins {
     }
 }
 
+pub(super) struct Disturbance(Rc<Caches>);
+
+impl Disturbance {
+    fn begin(caches: &Rc<Caches>) -> Self {
+        caches.twins.borrow_mut().purges.0 += 1;
+        Self(caches.clone())
+    }
+}
+
+impl Drop for Disturbance {
+    fn drop(&mut self) {
+        self.0.twins.borrow_mut().purges.1 += 1;
+    }
+}
+
 impl Caches {
-    fn needs_twins(&self, ino: Ino) -> bool {
+    pub fn has_twins(&self) -> bool {
+        !self.twins.borrow().files.is_empty()
+    }
+
+    /// Stays the same until we next purge a file that has twins. `None` while we are at it.
+    pub fn calm_since(&self) -> Option<u64> {
+        let (begun, ended) = self.twins.borrow().purges;
+        (begun == ended).then_some(ended)
+    }
+
+    /// Keep it for as long as a thread of ours may be dropping pages of the file.
+    pub(super) fn disturb(self: &Rc<Self>, ino: Ino) -> Option<Disturbance> {
+        self.needs_twins(ino).then(|| Disturbance::begin(self))
+    }
+
+    pub fn needs_twins(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.storers > 0) == Some(true)
     }
 
@@ -188,11 +221,12 @@ impl Caches {
     }
 
     async fn shed_twins(self: Rc<Self>, runs: Vec<(Ino, Range<u64>)>) {
-        let (began, doomed) = (self.tick(), runs.clone());
+        let (began, doomed, disturbance) = (self.tick(), runs.clone(), Disturbance::begin(&self));
         let purge = self.page_threads.run(move |device| {
             doomed.iter().for_each(|(ino, it)| device.drop_pages(*ino, it.start, it.end - it.start))
         });
         purge.await;
+        drop(disturbance);
         self.door.knock(Ino::default()).await;
         let mut twins = self.twins.borrow_mut();
         runs.into_iter().for_each(|(ino, pages)| twins.purged(ino, pages, began));

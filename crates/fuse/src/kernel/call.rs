@@ -84,6 +84,12 @@ impl Call {
         Some(Write { flags, length })
     }
 
+    /// The address and length of the buffer, if the call reads into just one.
+    pub fn as_read(self) -> Option<(u64, u64)> {
+        let Self(number, [_, address, count, ..]) = self;
+        matches!(number, libc::SYS_read | libc::SYS_pread64).then_some((address, count))
+    }
+
     pub fn is_truncation_to(self, size: u64) -> bool {
         self.0 == libc::SYS_ftruncate && self.1[1] == size
     }

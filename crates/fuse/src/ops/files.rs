@@ -175,9 +175,13 @@ impl Filesystem {
             false => self.client.read(Handle(args.handle), args.offset, args.size).await?,
         };
         let len = parts.iter().map(Bytes::len).sum::<usize>();
+        let may_fill_mapping = !is_paged && len > 0 && self.caches.has_twins();
+        if may_fill_mapping {
+            Box::pin(self.check_buffer(request, args, len as u64)).await?;
+        }
         self.activity.borrow_mut().bytes_read += len as u64;
-        // Only a short read into the page cache must land before anything else happens here.
-        let may_lag = len == args.size as usize || !is_paged;
+        // That, and a short read into the page cache, must land before anything else happens here.
+        let may_lag = if is_paged { len == args.size as usize } else { !may_fill_mapping };
         if may_lag && len >= COPIED_APART {
             let unique = request.unique;
             self.copiers.run(move |device| device.reply_in_parts(unique, &parts)).await;
@@ -190,7 +194,8 @@ impl Filesystem {
     async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
         self.caches.with_inode(ino, Inode::read_pages);
         for _ in 0..READ_TRIES {
-            let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
+            let read = self.client.read(Handle(args.handle), args.offset, args.size);
+            let parts = self.caches.transfer(ino, read).await?;
             self.check_pages(ino)?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
             if len == u64::from(args.size)

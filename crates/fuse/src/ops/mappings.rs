@@ -23,7 +23,8 @@ impl Filesystem {
             tracing::warn!(%ino, "EIO: a crash has lost track of what was stored into a mapped page");
             return Err(Errno::IO);
         };
-        self.client.patch(Handle(args.handle), args.offset, &twins, data).await?;
+        let patch = self.client.patch(Handle(args.handle), args.offset, &twins, data);
+        self.caches.transfer(ino, patch).await?;
         self.caches.raise_stake(ino, Stake::Writes);
         self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
     }
