@@ -8,7 +8,7 @@ lock passed on. When the node was back, the first job renamed its old copy over 
 
 **Fix.** The fence now applies to processes (`fuse/src/ops/holders.rs`).
 
-- The client remembers the handles that were open on a file when its locks were lost, through handovers and crashes, until their release.
+- The client remembers the handles through which the lost locks were taken, through handovers and crashes, until their release.
 - While there is one, each change waits for a helper thread to look at the descriptors of the caller and its ancestors. A descriptor of
   such a file is copied with `pidfd_getfd`, and a lock query on the copy tells the daemon its handle. So the next holder, on the same node, goes on.
 - The change is bound to the session in which it was checked, so a lock that is lost meanwhile fails it.
@@ -24,8 +24,21 @@ A file's first lock makes an empty file under `/run`, and every lock reads one l
 **What failed.** Refusing whenever any ancestor is unreadable refused everybody, since even root may be denied one. A hidden ancestor now
 counts only if it took one of the locks.
 
+**Found in review.** Each has a test in `holders` that failed before.
+
+- A program that merely had the locked file open was refused too, with all its descendants. Now only the handle that took a lock counts.
+  After a crash that is any handle of the file that has ever asked for one, which costs a bit in the ledger.
+- If the mount point was bound to itself, a reload took the live mount for a dead one, and refused the rightful holders.
+- After `umount -l` of the dead mount, the holder went on. The record under `/run` now names the node and the mount's unique id.
+  The device number would not do, since it passes to other file systems.
+
 **What it does not reach.**
 
-- A descendant that has neither the descriptor nor, any longer, an ancestor with it; and a hidden ancestor whose lock a visible child took for it.
-- A node that is not root, once its mount has ended: it [cannot keep the dead one](bug-f7-files-land-beneath-the-mount.md).
-  The same goes for a mount that an operator has removed, or `SIGQUIT`.
+- A descendant that has neither the descriptor nor, any longer, an ancestor with it. `an_orphan_of_a_program_that_has_lost_a_lock_is_refused`
+  shows it, and is expected to fail. Linux overwrites an orphan's parent, and after `setsid` no group or session leads back either. Refusing every
+  orphan would refuse all daemons. Following every `fork` on the machine has not been attempted.
+- A hidden ancestor whose lock a visible child took for it.
+- A dead mount that has been unmounted, as that of a [node that is not root](bug-f7-files-land-beneath-the-mount.md) always is, if Linux is older
+  than 6.8, there is no record under `/run`, or the holder reached it through a bind mount or another mount namespace.
+
+On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts.

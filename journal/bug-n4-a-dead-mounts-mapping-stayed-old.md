@@ -13,4 +13,8 @@ since a program can catch `SIGBUS` and read on. A process whose `/proc/PID/maps`
 
 **Cost.** Those programs die even if they would never have touched the mapping again, as do programs that were run from the mount.
 
-**What it does not reach.** While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see.
+**Found in review.** `sendfile` still gave the old pages of a file that was open but not mapped. They are now dropped with `posix_fadvise`
+on a copy of the descriptor, which costs such a start a second search of `/proc`. And after `umount -l` nobody was killed. Such a mount is now found
+under `/run`, and a mapping counts only if it has the mount's unique id (Linux 6.8), since the device number may have been reused. The tests are the two after the first.
+
+**What it does not reach.** A mapping made through a bind mount or another namespace's copy, once the dead mount has been unmounted. While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see.

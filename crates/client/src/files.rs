@@ -48,7 +48,7 @@ pub(crate) struct Files {
     tidy_at: usize,
     /// The files that have lost buffered writes without any `fsync` or `close` having said so.
     untold: Map<Ino, Errno>,
-    /// The handles that were open on a file when its locks were lost.
+    /// The handles through which a lock had been taken that was then lost.
     pub(crate) lost_locks: Map<Handle, Ino>,
 }
 
@@ -199,7 +199,9 @@ impl Files {
             if (open.access.write && !is_harmless) || was_locked {
                 open.fence(*handle);
             }
-            self.lost_locks.extend(was_locked.then_some((*handle, open.file.ino)));
+            // Closing any descriptor ends a process's locks, so each holder still has this one.
+            let has_lost_lock = open.file.locks.borrow().has_any_through(*handle);
+            self.lost_locks.extend(has_lost_lock.then_some((*handle, open.file.ino)));
         }
         let mut robbed = Vec::new();
         for file in self.all() {
@@ -306,7 +308,7 @@ impl Client {
         self.file_if_open(ino).map(|file| file.fenced.borrow().clone()).unwrap_or_default()
     }
 
-    /// The handles that were open on a file when its locks were lost, and that file.
+    /// The handles through which a lock had been taken that was then lost, and their files.
     pub fn lost_locks(&self) -> Ref<'_, Map<Handle, Ino>> {
         Ref::map(self.0.files.borrow(), |files| &files.lost_locks)
     }

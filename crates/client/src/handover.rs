@@ -31,7 +31,7 @@ pub struct OpenHandle {
     pub access: Access,
     /// It has lost writes or locks, and gives `EIO` until it is closed.
     pub has_failed: bool,
-    /// It was open when the file's locks were lost.
+    /// A lock that was taken through it has been lost.
     pub has_lost_lock: bool,
 }
 

@@ -47,6 +47,10 @@ impl HeldLocks {
         self.by_owner.is_empty()
     }
 
+    pub(crate) fn has_any_through(&self, handle: Handle) -> bool {
+        self.by_owner.values().any(|held| held.handle == handle)
+    }
+
     /// Whether a byte-range lock overlaps `from..to`.
     pub(crate) fn covers_any(&self, from: u64, to: u64) -> bool {
         let held = self.by_owner.iter().filter(|((family, _), _)| *family == LockFamily::Range);
@@ -195,7 +199,7 @@ impl Client {
     /// Whether the handle's release will drop a lock.
     pub fn has_locked_through(&self, handle: Handle) -> bool {
         let file = self.0.files.borrow().file_of(handle);
-        file.is_some_and(|it| it.locks.borrow().by_owner.values().any(|held| held.handle == handle))
+        file.is_some_and(|it| it.locks.borrow().has_any_through(handle))
     }
 
     /// A lock that would stand in the way of this one.

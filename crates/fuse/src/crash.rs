@@ -52,9 +52,10 @@ pub fn salvage(
     for entry in &entries {
         if let Entry::Handle { handle, ino, file } = *entry {
             let access = file.flags().access();
-            let has_lost_lock = stakes.get(&ino) == Some(&Stake::Locks);
+            let was_locked = stakes.get(&ino) == Some(&Stake::Locks);
+            let has_lost_lock = was_locked && file.has_locked;
             let has_failed =
-                has_lost_lock || access.write && (has_lost_locks || stakes.contains_key(&ino));
+                was_locked || access.write && (has_lost_locks || stakes.contains_key(&ino));
             handles.push(OpenHandle {
                 handle: Handle(handle),
                 ino,

@@ -1,9 +1,9 @@
 //! The programs that still use a mount which has ended, once the node has mounted afresh.
 //!
-//! Their descriptors fail by themselves. But their mappings would show old pages for ever, and one
-//! that had a lock would go on through the new mount as if it still did. The first are ended. For the
-//! second the dead mount stays beneath the new one, which tells every later daemon about it, and
-//! keeps its device number from passing to another.
+//! Their calls fail by themselves. But mappings would show old pages for ever, and a program
+//! that had a lock would go on through the new mount as if it still did. The pages are ended. For the
+//! locks the dead mount stays beneath the new one, which tells every later daemon about it, and
+//! keeps its device number from passing to another. One that has been unmounted is known by its id.
 
 mod estate;
 
@@ -18,55 +18,124 @@ use std::{
 use baton_host::Set;
 pub use estate::{Claim, Estate};
 use rustix::{
-    fs::{Mode, OFlags},
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::{Advice, Mode, OFlags, fadvise},
     process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
 };
 
 use crate::kernel::{
     device::Device,
     mount,
-    processes::{self, FileId},
+    processes::{self, Descriptor},
 };
 
 /// How long a new mount waits for `/proc`, where a process can be stuck on any file system.
 const SEARCH_LIMIT: Duration = Duration::from_secs(2);
+/// How long to wait for a process that has been killed.
+const EXIT_LIMIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 const SEARCHERS_MAX: usize = 16;
 /// How often a search starts again for the sake of processes that were born during it.
 const SEARCHES_MAX: usize = 8;
 
+/// Names a node, of any cluster, at one mount point. It has only one live mount there.
+pub fn owner(node: u64, path: &Path) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(path.as_os_str().as_encoded_bytes(), node)
+}
+
 /// Mounts in place of the dead mounts at this path, or on top of those that must stay.
-pub fn replace(path: &Path) -> io::Result<Device> {
-    if let Some(dead) = mount::connection_at(path)? {
+pub fn replace(path: &Path, owner: u64) -> io::Result<Device> {
+    // A search that is held up outlasts the mount. Until it ends, the number must stay that mount's.
+    let pin = Arc::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+    let stack = mount::connections_at(path)?;
+    if let Some(&dead) = stack.first() {
         mount::abort(path)?;
-        if !Estate::of(dead).is_purged() {
-            end_mappers(path, dead)?;
+        end_pages(DeadMount::attached(dead), pin)?;
+    } else {
+        drop(pin);
+    }
+    for dead in DeadMount::detached(&stack, owner) {
+        end_pages(dead, ())?;
+        if !DeadLocks::of(dead).may_be_believed_in() {
+            dead.forget();
         }
     }
+    let signed = Estate::signed_by(owner);
     let device = mount::mount(path, |dead| {
-        let (locks, (sender, answer)) = (DeadLocks::of(dead), mpsc::channel());
-        let search = thread::Builder::new().spawn(move || sender.send(locks.are_believed_in()));
-        search.is_err() || answer.recv_timeout(SEARCH_LIMIT) != Ok(false)
+        let must_stay = DeadLocks::of(DeadMount::attached(dead)).may_be_believed_in();
+        for (_, id) in signed.iter().filter(|it| it.0 == dead && !must_stay) {
+            Estate::of(dead).unsign(owner, *id);
+        }
+        must_stay
     })?;
-    mount::connection_at(path)?.inspect(|connection| Estate::of(*connection).begin());
+    if let Some(estate) = mount::connection_at(path)?.map(Estate::of) {
+        estate.begin();
+        processes::mount_id(path).inspect(|id| estate.sign(owner, *id));
+    }
     Ok(device)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct DeadMount {
+    connection: u32,
+    /// Its node and its id, if it has been unmounted. Its number may then have passed to any other
+    /// file system, so only the id shows that a file is on it.
+    detached: Option<(u64, u64)>,
+}
+
+impl DeadMount {
+    fn attached(connection: u32) -> Self {
+        Self { connection, detached: None }
+    }
+
+    /// The node's mounts that are on record, and not among those at its mount point.
+    fn detached(stack: &[u32], owner: u64) -> impl Iterator<Item = Self> {
+        let signed = Estate::signed_by(owner).into_iter().filter(|it| !stack.contains(&it.0));
+        signed.map(move |(connection, id)| Self { connection, detached: Some((owner, id)) })
+    }
+
+    /// Call it once nobody believes in its locks.
+    pub fn forget(self) {
+        self.detached.inspect(|(owner, id)| Estate::of(self.connection).unsign(*owner, *id));
+    }
+
+    fn id(self) -> Option<u64> {
+        self.detached.map(|(_, id)| id)
+    }
+
+    fn has(self, descriptor: &Descriptor) -> bool {
+        descriptor.file.connection == self.connection
+            && (self.id().is_none() || descriptor.mount_id() == self.id())
+    }
 }
 
 /// The locks that were held when a mount ended.
 #[derive(Clone)]
 pub struct DeadLocks {
-    pub connection: u32,
+    pub mount: DeadMount,
     /// `None` if there is no record, so that any file may have been locked.
     claims: Option<Set<Claim>>,
 }
 
 impl DeadLocks {
-    pub fn of(connection: u32) -> Self {
-        Self { connection, claims: Estate::of(connection).claims() }
+    /// `stack` has the connections at the node's mount point, from the live one down. That one can
+    /// be there twice, if it has been bound to itself.
+    pub fn all(stack: &[u32], owner: u64) -> Vec<Self> {
+        let beneath = stack.iter().filter(|it| **it != stack[0]).map(|it| DeadMount::attached(*it));
+        beneath.chain(DeadMount::detached(stack, owner)).map(Self::of).collect()
     }
 
-    pub fn include(&self, file: FileId) -> bool {
-        file.connection == self.connection
-            && self.claims.as_ref().is_none_or(|claims| claims.iter().any(|it| it.ino == file.ino))
+    fn of(mount: DeadMount) -> Self {
+        Self { mount, claims: Estate::of(mount.connection).claims() }
+    }
+
+    pub fn include(&self, descriptor: &Descriptor) -> bool {
+        let ino = descriptor.file.ino;
+        self.claims.as_ref().is_none_or(|claims| claims.iter().any(|it| it.ino == ino))
+            && self.mount.has(descriptor)
+    }
+
+    fn may_be_believed_in(self) -> bool {
+        within_limit(move || self.are_believed_in()) != Some(false)
     }
 
     pub fn hidden_takers(&self) -> impl Iterator<Item = u32> {
@@ -79,7 +148,7 @@ impl DeadLocks {
             return false;
         }
         let holds = |process| match processes::descriptors(process) {
-            Ok(descriptors) => descriptors.iter().any(|descriptor| self.include(descriptor.file)),
+            Ok(descriptors) => descriptors.iter().any(|descriptor| self.include(descriptor)),
             Err(error) if processes::is_refusal(&error) => {
                 self.hidden_takers().any(|it| it == process)
             }
@@ -101,14 +170,24 @@ impl DeadLocks {
     }
 }
 
-/// Linux keeps a dead mount's pages, and only its lost connection could drop them. Those who map
-/// them are killed, since they could catch a `SIGBUS` and read on.
-fn end_mappers(path: &Path, dead: u32) -> io::Result<()> {
-    // A search that is held up outlasts the mount. Until it ends, the number must stay that mount's.
-    let pin = Arc::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+/// `None` if the search could not be started, or is still going on.
+fn within_limit(search: impl FnOnce() -> bool + Send + 'static) -> Option<bool> {
+    let (sender, answer) = mpsc::channel();
+    thread::Builder::new().spawn(move || sender.send(search())).ok()?;
+    answer.recv_timeout(SEARCH_LIMIT).ok()
+}
+
+/// Linux keeps a dead mount's pages. Those of a file that is only open can be dropped, but only the
+/// lost connection could take them from a mapping. So those who map them are killed, since they
+/// could catch a `SIGBUS` and read on. `pin` is kept for as long as anyone may be killed.
+fn end_pages(dead: DeadMount, pin: impl Clone + Send + 'static) -> io::Result<()> {
+    if Estate::of(dead.connection).is_purged() {
+        return Ok(());
+    }
     let searchers = baton_os::Pool::new("fuse-mappers".into(), SEARCHERS_MAX);
     let give_up = Instant::now() + SEARCH_LIMIT;
-    for _ in 0..SEARCHES_MAX {
+    let time_left = || give_up.saturating_duration_since(Instant::now());
+    for search in 0..SEARCHES_MAX {
         let (sender, ended) = mpsc::channel();
         for process in processes::all()? {
             let (sender, pin) = (sender.clone(), pin.clone());
@@ -118,19 +197,44 @@ fn end_mappers(path: &Path, dead: u32) -> io::Result<()> {
             }));
         }
         drop(sender);
-        let next = || ended.recv_timeout(give_up.saturating_duration_since(Instant::now())).ok();
-        // One that has been ended may have forked just before.
-        if std::iter::from_fn(next).filter(|was_ended| *was_ended).count() == 0 {
+        let next = || ended.recv_timeout(time_left()).ok();
+        let has_ended_any = std::iter::from_fn(next).filter(|was_ended| *was_ended).count() > 0;
+        if search > 0 && !has_ended_any {
+            break;
+        }
+        // One that has been ended may have forked just before, and one with a descriptor may have
+        // mapped its file since the search.
+        if within_limit(move || drop_unmapped_pages(dead)) == Some(false) && !has_ended_any {
             break;
         }
     }
     Ok(())
 }
 
-fn end_if_mapper(process: u32, dead: u32) -> Option<()> {
+fn end_if_mapper(process: u32, dead: DeadMount) -> Option<()> {
     // Opened first, so that the signal cannot reach another that has taken the number.
     let target = pidfd_open(Pid::from_raw(process as i32)?, PidfdFlags::empty()).ok()?;
-    processes::maps_from(process, dead).then_some(())?;
+    processes::maps_from(process, dead.connection, dead.id()).then_some(())?;
     tracing::warn!(pid = process, "killing a program that would read old pages of the dead mount");
-    pidfd_send_signal(target, Signal::KILL).ok()
+    pidfd_send_signal(&target, Signal::KILL).ok()?;
+    // Its pages cannot be dropped while it maps them.
+    let _ = poll(&mut [PollFd::new(&target, PollFlags::IN)], Some(&EXIT_LIMIT));
+    Some(())
+}
+
+/// A descriptor can still be mapped, or given to `sendfile`. False if there is none. This needs a
+/// thread of its own, which it leaves with no descriptors.
+fn drop_unmapped_pages(dead: DeadMount) -> bool {
+    // A supervisor may still keep an unmounted connection, and closing a copy then waits for it. So
+    // no child of ours may inherit one.
+    // SAFETY: the thread has used no descriptor.
+    unsafe { processes::forget_descriptors() };
+    let all = processes::all().into_iter().flatten().flat_map(processes::descriptors).flatten();
+    let mut are_any = false;
+    for copy in all.filter(|it| dead.has(it)).filter_map(|it| it.duplicate().ok()?) {
+        // A dirty page goes only at the second attempt, once its write-back has failed.
+        let _ = [(); 2].map(|()| fadvise(&copy, 0, None, Advice::DontNeed));
+        are_any = true;
+    }
+    are_any
 }

@@ -124,7 +124,8 @@ impl Makings {
     }
 
     async fn mount_afresh(self) -> io::Result<Mount> {
-        let mut connection = Connection::new(dead_mounts::replace(&self.mountpoint)?)?;
+        let owner = dead_mounts::owner(self.options.supervisor.owner, &self.mountpoint);
+        let mut connection = Connection::new(dead_mounts::replace(&self.mountpoint, owner)?)?;
         let features = connection.negotiate().await?;
         let caches = Rc::new(self.new_caches(&connection, features)?);
         self.link.attach(&caches);
@@ -173,8 +174,10 @@ impl Makings {
     }
 
     fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> io::Result<Mount> {
-        let Self { client, link, mountpoint, .. } = self;
-        let holders = Holders::new(&mount::connections_at(&mountpoint)?, connection.device());
+        let Self { client, link, mountpoint, options, .. } = self;
+        let stack = mount::connections_at(&mountpoint)?;
+        let owner = dead_mounts::owner(options.supervisor.owner, &mountpoint);
+        let holders = Holders::new(&stack, owner, connection.device());
         let filesystem = Filesystem::new(client.clone(), caches.clone(), holders);
         link.attach_filesystem(&filesystem);
         let session = Session::new(connection, filesystem.clone());

@@ -142,6 +142,52 @@ fn a_lock_is_remembered_though_the_daemon_and_its_supervisor_are_killed() {
 }
 
 #[test]
+fn a_lock_is_remembered_though_its_dead_mount_is_unmounted() {
+    let farm = farm_with_list();
+    let mut old = Job::with_lock(&farm);
+    farm.run("baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
+    assert!(!old.can("rm $tree/list"));
+    farm.run("baton dev reload . 0");
+    only_the_old_holder_is_refused(&farm, old);
+}
+
+#[test]
+fn a_program_that_only_has_the_locked_file_open_goes_on() {
+    let farm = farm_with_list();
+    farm.run(SURVIVE_CRASHES);
+    let (mut old, mut reader) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    assert!(reader.can("exec 8<$tree/lock"));
+    end_lease(&farm);
+    assert!(reader.can("touch $tree/first"));
+    assert!(!old.can("rm $tree/list"));
+    farm.end(0, "KILL");
+    farm.run(SURVIVE_CRASHES);
+    assert!(reader.can("touch $tree/second"));
+    assert!(!old.can("rm $tree/list"));
+}
+
+/// Container runtimes bind a mount point to itself, to change how it propagates.
+#[test]
+fn a_mount_that_is_bound_to_itself_is_not_taken_for_a_dead_one() {
+    let farm = farm_with_list();
+    let mut holder = Job::with_lock(&farm);
+    farm.run("mount --bind mnt/0 mnt/0; baton dev reload . 0");
+    assert!(holder.can("mv $tree/draft $tree/list"));
+}
+
+/// Open: once its parent has ended, nothing says whose child a process was.
+#[test]
+fn an_orphan_of_a_program_that_has_lost_a_lock_is_refused() {
+    let farm = farm_with_list();
+    farm.run("mkfifo go gone");
+    let (mut old, dir) = (Job::with_lock(&farm), farm.dir().display());
+    let orphan = format!("read <{dir}/go; mv $tree/draft $tree/list; echo >{dir}/gone");
+    assert!(old.can(&format!("(setsid bash -c '{orphan}' 9<&- >/dev/null &)")));
+    end_lease(&farm);
+    assert_eq!(farm.run("echo >go; read <gone; cat mnt/1/list"), "saved\n");
+}
+
+#[test]
 fn no_call_of_a_process_that_has_lost_a_lock_changes_anything() {
     let farm = farm_with_list();
     farm.run("mkdir mnt/1/dir");

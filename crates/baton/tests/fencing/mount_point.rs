@@ -84,6 +84,31 @@ fn no_page_of_a_dead_mount_is_read_once_the_node_is_back() {
 }
 
 #[test]
+fn nor_if_the_dead_mount_has_been_unmounted_and_no_other_mounts_program_is_harmed() {
+    let farm = Farm::up();
+    let (mut cat, has_page) = run_from_the_mount(&farm, 0);
+    let (mut bystander, _) = run_from_the_mount(&farm, 1);
+    farm.run("baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
+    within(SOON / 4, || (!has_page()).then_some(()));
+    cat.wait().unwrap();
+    assert_ne!(bystander.wait().unwrap().signal(), Some(libc::SIGKILL));
+}
+
+#[test]
+fn nor_through_a_descriptor_that_has_no_mapping() {
+    let farm = Farm::up();
+    farm.run("echo old > mnt/1/frame");
+    let frame = File::open(farm.mount(0).join("frame")).unwrap();
+    let send = || {
+        let (_reader, pipe) = std::io::pipe().unwrap();
+        rustix::fs::sendfile(&pipe, &frame, Some(&mut 0), 3)
+    };
+    assert_eq!(send(), Ok(3));
+    farm.run("baton dev restart . 0; echo new > mnt/1/frame");
+    within(SOON / 4, || send().err());
+}
+
+#[test]
 fn a_program_whose_pages_the_supervisor_has_dropped_is_left_alone() {
     let farm = Farm::up();
     let survives = |node| {

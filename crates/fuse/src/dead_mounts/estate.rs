@@ -35,10 +35,34 @@ pub struct Estate(PathBuf);
 
 impl Estate {
     pub fn of(connection: u32) -> Self {
-        Self(match geteuid().as_raw() {
-            0 => format!("/run/baton/mounts/{connection}").into(),
-            user => format!("/run/user/{user}/baton/mounts/{connection}").into(),
-        })
+        Self(estates().join(connection.to_string()))
+    }
+
+    /// The connections and ids of the node's mounts that are on record.
+    pub fn signed_by(owner: u64) -> Vec<(u32, u64)> {
+        let names = |dir| {
+            let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+            entries.filter_map(|entry| entry.file_name().into_string().ok())
+        };
+        let signed = |connection: u32| {
+            let id = |name: String| name.strip_prefix(&signature(owner))?.parse().ok();
+            Some((connection, names(Self::of(connection).0).find_map(id)?))
+        };
+        names(estates()).filter_map(|name| signed(name.parse().ok()?)).collect()
+    }
+
+    /// Lets the node find the record even after the mount has been unmounted.
+    pub fn sign(&self, owner: u64, id: u64) {
+        let _at_worst_it_is_not_found = fs::write(self.signature_file(owner, id), "");
+    }
+
+    /// This does no harm if the record is by now another mount's.
+    pub fn unsign(&self, owner: u64, id: u64) {
+        let _at_worst_it_is_found_again = fs::remove_file(self.signature_file(owner, id));
+    }
+
+    fn signature_file(&self, owner: u64, id: u64) -> PathBuf {
+        self.0.join(format!("{}{id}", signature(owner)))
     }
 
     /// Replaces the record of an earlier mount that had this number.
@@ -72,4 +96,15 @@ impl Estate {
     pub fn is_purged(&self) -> bool {
         self.0.join(PURGED).exists()
     }
+}
+
+fn estates() -> PathBuf {
+    match geteuid().as_raw() {
+        0 => "/run/baton/mounts".into(),
+        user => format!("/run/user/{user}/baton/mounts").into(),
+    }
+}
+
+fn signature(owner: u64) -> String {
+    format!("of-{owner:016x}-")
 }

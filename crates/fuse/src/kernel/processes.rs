@@ -5,6 +5,7 @@
 use std::{
     fs, io,
     os::fd::{AsFd, OwnedFd, RawFd},
+    path::Path,
 };
 
 use baton_wire::Ino;
@@ -23,6 +24,8 @@ const ANCESTORS_MAX: usize = 4096;
 const MINOR_BITS: u32 = 20;
 /// `KCMP_FILES`.
 const SAME_TABLE: libc::c_int = 2;
+/// `STATX_MNT_ID_UNIQUE`, since Linux 6.8.
+const UNIQUE_MOUNT_ID: u32 = 0x4000;
 
 /// A regular file, and the mount that it is on. A connection has the number of its mount's device.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +41,10 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    pub fn mount_id(&self) -> Option<u64> {
+        mount_id(format!("/proc/{0}/task/{0}/fd/{1}", self.thread, self.fd))
+    }
+
     /// Gives the calling thread the same open file. `None` if it has been closed meanwhile.
     pub fn duplicate(&self) -> io::Result<Option<OwnedFd>> {
         let thread = Pid::from_raw(self.thread as i32).ok_or(OsError::INVAL)?;
@@ -50,6 +57,23 @@ impl Descriptor {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Gives the calling thread an empty table of descriptors, which no other thread or child shares.
+///
+/// # Safety
+///
+/// The thread must not use or drop any descriptor that is open already.
+pub unsafe fn forget_descriptors() -> bool {
+    // SAFETY: it closes only this thread's own copies.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
+}
+
+/// Unlike a device's number, this is never given to another mount. No file system is asked for it.
+pub fn mount_id(path: impl AsRef<Path>) -> Option<u64> {
+    let wanted = StatxFlags::from_bits_retain(UNIQUE_MOUNT_ID);
+    let status = rustix::fs::statx(CWD, path.as_ref(), AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+    (status.stx_mask & UNIQUE_MOUNT_ID != 0).then_some(status.stx_mnt_id)
 }
 
 pub fn all() -> io::Result<Vec<u32>> {
@@ -101,16 +125,23 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
     Ok(found)
 }
 
-/// Whether the process has mapped any file of this connection's mount.
-pub fn maps_from(process: u32, connection: u32) -> bool {
+/// Whether the process has mapped any file of this connection, through the mount with this id if
+/// one is given.
+pub fn maps_from(process: u32, connection: u32, id: Option<u64>) -> bool {
     let device = format!("{:02x}:{:02x}", connection >> MINOR_BITS, connection % (1 << MINOR_BITS));
     let threads = numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
     // A first thread that has ended shows nothing.
-    let mut lists =
-        threads.iter().flat_map(|it| fs::read(format!("/proc/{process}/task/{it}/maps")));
-    lists.find(|list| !list.is_empty()).is_some_and(|list| {
-        String::from_utf8_lossy(&list).lines().any(|line| line.split(' ').nth(3) == Some(&device))
-    })
+    let list = |it| Some((it, fs::read(format!("/proc/{process}/task/{it}/maps")).ok()?));
+    let found = threads.into_iter().filter_map(list).find(|(_, list)| !list.is_empty());
+    let Some((thread, list)) = found else { return false };
+    let id_of = |line: &str| {
+        let (from, to) = line.split(' ').next()?.split_once('-')?;
+        // These names have no leading zeros.
+        let [from, to] = [from, to].map(|address| u64::from_str_radix(address, 16).ok());
+        mount_id(format!("/proc/{thread}/map_files/{:x}-{:x}", from?, to?))
+    };
+    (String::from_utf8_lossy(&list).lines())
+        .any(|line| line.split(' ').nth(3) == Some(&device) && (id.is_none() || id_of(line) == id))
 }
 
 /// It asks for nothing, so no file system is asked either, and another user's is no error.

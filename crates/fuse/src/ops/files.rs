@@ -70,6 +70,8 @@ pub struct OpenFile {
     flags: OpenFlags,
     direct: bool,
     has_written: bool,
+    /// A lock has been asked for through it.
+    pub has_locked: bool,
 }
 
 impl OpenFile {
@@ -83,12 +85,14 @@ impl OpenFile {
 
     /// For the ledger. What it leaves out mattered only at the open, or only spares some work.
     pub fn to_word(self) -> u64 {
-        u64::from(self.flags.flags as u32) << 1 | u64::from(self.direct)
+        u64::from(self.flags.flags as u32) << 2
+            | u64::from(self.has_locked) << 1
+            | u64::from(self.direct)
     }
 
     pub fn from_word(word: u64) -> Self {
-        let flags = OpenFlags::new((word >> 1) as u32, 0);
-        Self { flags, direct: word & 1 != 0, has_written: false }
+        let flags = OpenFlags::new((word >> 2) as u32, 0);
+        Self { flags, direct: word & 1 != 0, has_written: false, has_locked: word & 2 != 0 }
     }
 }
 
@@ -143,7 +147,7 @@ impl Filesystem {
     pub(super) fn adopt(&self, attr: &Attr, handle: Handle, flags: OpenFlags) -> abi::OpenOut {
         let direct = self.goes_direct(attr, flags);
         self.caches.door.hold();
-        let file = OpenFile { flags, direct, has_written: false };
+        let file = OpenFile { flags, direct, has_written: false, has_locked: false };
         self.files.borrow_mut().insert(handle.0, file);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
@@ -306,7 +310,7 @@ impl Filesystem {
                     Err(error) => return Err(error),
                 }
             }
-            self.files.borrow_mut().insert(handle, OpenFile { has_written: true, ..file });
+            self.files.borrow_mut().entry(handle).and_modify(|file| file.has_written = true);
         }
         let strip = if unprivileged { Strip::Privileges } else { Strip::Capabilities };
         self.client.strip_with_writes(Handle(handle), strip)?;

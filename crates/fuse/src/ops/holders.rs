@@ -2,8 +2,8 @@
 //!
 //! A lock on one file may guard any other, and most changes name no handle. All that a request says
 //! is which thread makes it. The lock's own pid is no use, since `flock 9` has long exited. So a
-//! caller has lost a lock if it, or an ancestor, has a descriptor that was open when the file's locks
-//! were lost. `/proc` is asked only while some such descriptor exists.
+//! caller has lost a lock if it, or an ancestor, has a descriptor through which a lost lock was
+//! taken. `/proc` is asked only while some such descriptor exists.
 //!
 //! It may hide a process from us, as it hides `init` from a daemon that is not root. A hidden caller
 //! is refused. So are the descendants of a hidden process that took one of the locks.
@@ -23,7 +23,7 @@ use futures::{FutureExt, channel::oneshot, future::LocalBoxFuture};
 
 use super::{Filesystem, Result};
 use crate::{
-    dead_mounts::{Claim, DeadLocks, Estate},
+    dead_mounts::{Claim, DeadLocks, DeadMount, Estate},
     kernel::{
         convert,
         device::Device,
@@ -40,10 +40,10 @@ pub struct Holders {
     pub estate: Estate,
     /// What the estate has on record.
     noted: RefCell<Set<Claim>>,
-    /// The locks of the dead mounts beneath this one, for as long as anyone may believe in them.
+    /// The locks of this node's dead mounts, for as long as anyone may believe in them.
     dead: RefCell<Vec<DeadLocks>>,
-    /// It gives the connections of those that nobody does.
-    search: RefCell<Option<LocalBoxFuture<'static, Option<Vec<u32>>>>>,
+    /// It gives the mounts of those that nobody does.
+    search: RefCell<Option<LocalBoxFuture<'static, Option<Vec<DeadMount>>>>>,
     /// Threads that have been found blameless with a handle. The next loss fences that handle.
     cleared: RefCell<Set<(Handle, u32)>>,
     inspectors: Pool,
@@ -52,7 +52,7 @@ pub struct Holders {
 
 impl Holders {
     /// `stack` has the connections at the mount point, from this mount's down.
-    pub fn new(stack: &[u32], device: Arc<Device>) -> Self {
+    pub fn new(stack: &[u32], owner: u64, device: Arc<Device>) -> Self {
         let (connection, (search, cleared)) =
             (stack.first().map_or(0, |it| *it), Default::default());
         let estate = Estate::of(connection);
@@ -60,7 +60,7 @@ impl Holders {
             connection,
             noted: estate.claims().unwrap_or_default().into(),
             estate,
-            dead: RefCell::new(stack.iter().skip(1).copied().map(DeadLocks::of).collect()),
+            dead: DeadLocks::all(stack, owner).into(),
             search,
             cleared,
             inspectors: Pool::new("fuse-inspect", device.clone()),
@@ -86,13 +86,14 @@ impl Holders {
         self.forget_ended_locks(client);
         let (mut search, mut dead) = (self.search.borrow_mut(), self.dead.borrow_mut());
         if let Some(forsaken) = search.as_mut().and_then(FutureExt::now_or_never) {
-            dead.retain(|locks| !forsaken.iter().flatten().any(|it| *it == locks.connection));
+            dead.retain(|locks| !forsaken.iter().flatten().any(|it| *it == locks.mount));
             *search = None;
         }
         if search.is_none() && !dead.is_empty() {
             let dead = dead.clone();
             *search = Some(Box::pin(self.searchers.run(move |_| {
-                dead.iter().filter(|it| !it.are_believed_in()).map(|it| it.connection).collect()
+                let forsaken = dead.iter().filter(|it| !it.are_believed_in()).map(|it| it.mount);
+                forsaken.inspect(|mount| mount.forget()).collect()
             })));
         }
     }
@@ -203,16 +204,14 @@ impl Inspection {
     fn run(&self, caller: u32, verdict: mpsc::Sender<io::Result<Option<u32>>>) {
         // Closing a copy waits for the mount. So no child of ours may inherit one, and a dying
         // daemon's thread must not keep the connection open as it does.
-        // SAFETY: it closes only this thread's own copies, and the thread has used none of them.
-        let is_apart = unsafe {
-            libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0
-        };
+        // SAFETY: the thread has used no descriptor.
+        let is_apart = unsafe { processes::forget_descriptors() };
         // They are closed last, for that can need a lock that the caller has in the kernel.
         let mut copies = Vec::new();
         let mut has_lost_lock = |descriptor: &Descriptor| {
             let file = descriptor.file;
             if file.connection != self.connection || !self.files.contains(&file.ino) {
-                return self.dead.iter().any(|locks| locks.include(file));
+                return self.dead.iter().any(|locks| locks.include(descriptor));
             }
             // The file may have been opened since. Only a request on the descriptor names its handle.
             match is_apart.then(|| descriptor.duplicate()) {

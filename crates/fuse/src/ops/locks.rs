@@ -46,6 +46,12 @@ impl PageReads {
 impl Filesystem {
     pub(super) async fn lock(&self, request: &Request, args: &abi::LockIn, wait: bool) -> Result {
         let lock = convert::lock(args)?;
+        if lock.mode != LockMode::Unlock
+            && let Some(file) = self.files.borrow_mut().get_mut(&args.handle)
+            && !std::mem::replace(&mut file.has_locked, true)
+        {
+            self.caches.enter_handle(args.handle, request.ino, *file, true);
+        }
         // The kernel sends an interrupt only for a request that we have read, and this line runs
         // before the next read. So an interrupt is kept even if the lock is not queued yet.
         let (interrupt, interrupted) = oneshot::channel();
