@@ -16,3 +16,6 @@ import gives them the copy, with root's files in it. So a directory's copy chang
 
 **Cost.** Two descriptors for each level, and `/proc` must be mounted. A directory that has both a new owner and deleted files is
 reported as a failure until the administrator has dealt with its copy.
+
+**Found in review.** The user could also put a public directory of root's under the private one's name, and the copy was then made public with the
+private files in it. So the same rule and the same cost apply when a directory's permissions widen (`import::nor_is_it_opened_up_with_them`).

@@ -14,3 +14,7 @@ checked against current attributes.
 
 **Cost.** The wire and the shard's log have a new field, so the disk format is 3. A capable user who is not root pays a second round trip.
 A daemon that cannot see the caller in `/proc` refuses such a user.
+
+**Found in review.** An owner could give a file back to its former group without being a member, since the kernel took that for no change.
+And a caller whose name was not UTF-8 hid its groups from the daemon, and so kept set-group-id for a group that it was not in.
+`owners::an_owner_gets_nothing_from_the_files_former_group` tries both.

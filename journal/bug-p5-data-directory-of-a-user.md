@@ -13,3 +13,6 @@ A reload makes the same checks beforehand.
 **Test.** `guards`: `enrolment::a_data_directory_that_a_user_controls_is_refused` and `reloads::a_user_cannot_take_the_data_directory_s_lock`.
 
 **Cost.** One more file in the data directory.
+
+**Found in review.** A step that belonged to root passed although its access control list let a user rename things in it. One that has a list
+with a writable mask is now refused (`enrolment::so_is_one_that_an_access_control_list_lets_a_user_replace`).

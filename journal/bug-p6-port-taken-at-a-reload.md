@@ -11,3 +11,6 @@ daemon runs, only a port below 1024 is safe from users; SECURITY.md says so.
 **Test.** `guards`: `reloads::a_user_cannot_take_the_port`, and the one after it for the stand-in.
 
 **Cost.** None.
+
+**Still open while no daemon runs.** `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail.
+A port is held only by a live process's socket, and Linux reserves none above 1023. A socket unit, or a lower default port, has not been attempted.

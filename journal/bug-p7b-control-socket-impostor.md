@@ -9,3 +9,6 @@
 **Test.** `guards`: `reloads::a_user_who_has_the_control_socket_is_not_believed`.
 
 **Cost.** None. A user can still take the name; `SIGHUP` then reloads the node.
+
+**Found in review.** A user who took the supervisor's name, and kept its queue full, stopped the node from ever mounting again: `connect` waited before
+anyone's user could be checked. Connecting to either name now gives up after 5 s (`reloads::a_user_who_has_the_nodes_sockets_and_never_answers_holds_nothing_up`).

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use rustix::process::geteuid;
+use rustix::{fs::lgetxattr, process::geteuid};
 
 /// As in Linux.
 const SYMLINKS_MAX: usize = 40;
@@ -38,7 +38,10 @@ pub fn check(data_dir: &Path, credentials: &Path, mount: Option<&Path>) -> Resul
     let steps = data.steps.iter().filter(|step| **step != data.end && !keys.steps.contains(step));
     for step in steps {
         let Ok(it) = fs::symlink_metadata(step) else { continue };
-        let may_write = it.mode() & 0o002 != 0 || it.mode() & 0o020 != 0 && it.gid() != 0;
+        // With an access control list, the group's bits are the most that any user in it may do.
+        let has_list = lgetxattr(step, "system.posix_acl_access", &mut [0_u8; 0]).is_ok();
+        let may_write =
+            it.mode() & 0o002 != 0 || it.mode() & 0o020 != 0 && (it.gid() != 0 || has_list);
         let (step, data_dir) = (step.display(), data_dir.display());
         ensure!(
             it.uid() == 0 || it.uid() == geteuid().as_raw(),

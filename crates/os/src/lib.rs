@@ -7,6 +7,7 @@
 mod certificates;
 mod clock;
 mod disk;
+mod local;
 mod machine;
 mod net;
 mod platform;
@@ -16,6 +17,7 @@ mod vigil;
 
 pub use certificates::{Authority, CertificateError, Credentials, Identity, Rights};
 pub use disk::{DataDir, NoDisk};
+pub use local::connect_within;
 pub use machine::{Machine, RoleThread};
 pub use net::{Listener, Traffic};
 pub use pool::Pool;

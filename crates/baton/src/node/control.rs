@@ -28,6 +28,7 @@ use crate::config::{self, Config};
 
 /// Longer than a handover, or a wait for the node to rejoin, may take.
 const ANSWER_LIMIT: Duration = Duration::from_secs(90);
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
 const REQUEST_LIMIT: Duration = Duration::from_secs(1);
 const RETURN_LIMIT: Duration = Duration::from_secs(15);
 const RETURN_POLL: Duration = Duration::from_millis(10);
@@ -122,7 +123,11 @@ pub fn owner(credentials: &Credentials) -> u64 {
 
 /// Anyone can take an abstract name while it is free, so the listener must be root, or us, or `user`.
 fn connect(owner: u64, user: u32) -> io::Result<UnixStream> {
-    let node = UnixStream::connect_addr(&address(owner)?)?;
+    let node = baton_os::connect_within(&name(owner), CONNECT_LIMIT).map_err(|error| {
+        let why =
+            "whoever has the node's control socket accepts no connection; `ss -xlp` shows who";
+        if error.kind() == io::ErrorKind::WouldBlock { io::Error::other(why) } else { error }
+    })?;
     let peer = socket_peercred(&node)?;
     let (uid, pid) = (peer.uid.as_raw(), peer.pid.as_raw_nonzero());
     if [0, geteuid().as_raw(), user].contains(&uid) {
@@ -153,7 +158,8 @@ impl Answerer {
 /// The requests of root and of the node's own user. The node runs on if it cannot listen.
 pub fn listen(owner: u64) -> impl Stream<Item = (Request, Answerer)> {
     let (requests, received) = mpsc::channel(0);
-    let listener = address(owner).and_then(|address| UnixListener::bind_addr(&address));
+    let listener = SocketAddr::from_abstract_name(name(owner))
+        .and_then(|address| UnixListener::bind_addr(&address));
     let listener = listener.and_then(|listener| {
         listener.set_nonblocking(true)?;
         tokio::net::UnixListener::from_std(listener)
@@ -195,6 +201,6 @@ fn receive<T: for<'a> Deserialize<'a>>(
     Ok(line.map(|line| serde_json::from_str(&line)).transpose()?)
 }
 
-fn address(owner: u64) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("baton/{owner:016x}/node"))
+fn name(owner: u64) -> String {
+    format!("baton/{owner:016x}/node")
 }

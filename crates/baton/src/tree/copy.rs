@@ -124,6 +124,17 @@ pub fn changes_hands(original: &Held, copy: &Held) -> bool {
     keeps_owners() && original.metadata.uid() != copy.metadata.uid()
 }
 
+/// Whether that may let anyone into a directory's copy who is shut out of it now.
+pub fn opens_up(original: &Held, copy: &Held) -> bool {
+    let (wanted, found) = (&original.metadata, &copy.metadata);
+    let same_groups = wanted.gid() == found.gid()
+        && original.xattrs.get(ACCESS_ACL) == copy.xattrs.get(ACCESS_ACL);
+    // What everyone else may do already is no gain for a group.
+    let by_group = if same_groups { found.mode() & 0o070 } else { (found.mode() & 0o007) << 3 };
+    let allowed = by_group | found.mode() & 0o007;
+    changes_hands(original, copy) || keeps_owners() && wanted.mode() & 0o077 & !allowed != 0
+}
+
 /// Shuts out of a directory's copy whoever the original shuts out, before anything is put there.
 pub fn narrow(original: &Held, copy: &Held) -> io::Result<()> {
     let (wanted, found) = (&original.metadata, &copy.metadata);

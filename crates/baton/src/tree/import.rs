@@ -127,10 +127,10 @@ impl Import<'_> {
     fn directory(&self, path: &Path, original: &Held, copy: Held) -> io::Result<()> {
         self.ensure_in_cluster(&copy)?;
         let names = copy.names()?;
-        // A user who may rename a directory of another's can put one of their own under its name.
-        // Its copy must not become theirs while the other's files are still in it.
+        // A user who may rename a directory of another's can put their own, or a public one, under
+        // its name. Its copy must not be opened to them while the other's files are still in it.
         let is_handed_over =
-            path != self.from && !names.is_empty() && copy::changes_hands(original, &copy);
+            path != self.from && !names.is_empty() && copy::opens_up(original, &copy);
         if is_handed_over {
             ensure_no_strays(original, &copy, |_, _| true)?;
         }
@@ -299,8 +299,9 @@ fn ensure_no_strays(
             Some(_) => {}
             None => {
                 return Err(io::Error::other(format!(
-                    "its copy has another owner, and holds {name:?}, which did not come from it; \
-                     move that away, or `chown` the copy if the new owner may have it"
+                    "its copy has another owner or is more private, and holds {name:?}, which did \
+                     not come from it; move that away, or give the copy the new owner and \
+                     permissions if they may apply to it"
                 )));
             }
         }

@@ -58,6 +58,14 @@ fn a_data_directory_that_a_user_controls_is_refused() {
 }
 
 #[test]
+fn so_is_one_that_an_access_control_list_lets_a_user_replace() {
+    let script = r#"
+        mkdir listed; setfacl -m u:$user:rwx listed
+        fails 'can rename' init --config new/node.toml --data-dir listed/data --no-mount"#;
+    run(&Cluster::up(), &format!("{INIT}{script}"));
+}
+
+#[test]
 fn a_mount_may_not_hide_its_own_node_s_directories() {
     let script = r#"
         mkdir scratch; ln -s scratch alias

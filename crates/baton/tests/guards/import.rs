@@ -75,6 +75,20 @@ fn a_directory_is_not_handed_over_with_the_files_of_another() {
 }
 
 #[test]
+fn nor_is_it_opened_up_with_them() {
+    run(
+        &Cluster::up(),
+        "mkdir -p src/vault src/public src/shot; chmod 700 src/vault src/shot; chown $user src
+        echo secret >src/vault/key; echo pixels >src/shot/frame
+        baton import src mnt/0/to
+        as_user mv src/vault src/aside; as_user mv src/public src/vault; chmod 755 src/shot
+        fails 'did not come from it' baton import src mnt/0/to
+        fails denied as_user cat mnt/1/to/vault/key
+        as_user cat mnt/1/to/shot/frame",
+    );
+}
+
+#[test]
 fn a_copy_stays_until_there_is_a_better_one() {
     run(
         &Cluster::up(),

@@ -7,10 +7,10 @@ use crate::{common::Cluster, run};
 const TRIAL: &str = r#"
 import ctypes, errno, itertools, os, struct
 USER, numbers = 4321, itertools.count()
-def trial(take, call, prepare=lambda fd: None, keeps_capabilities=False):
+def trial(take, call, prepare=lambda fd: None, keeps_capabilities=False, group=USER):
     name = next(numbers)
     there = f"mnt/1/{name}"
-    open(there, "w").close(); os.chown(there, USER, USER)
+    open(there, "w").close(); os.chown(there, USER, group)
     (ready, say_ready), (go, say_go) = os.pipe(), os.pipe()
     if os.fork() == 0:
         status = 255
@@ -67,6 +67,25 @@ assert [touch(USER, 0o660), touch(0, 0o606), touch(0, 0o600, f"u:{USER}:rw"), to
 
 error, path = trial(lambda it: os.chown(it, -1, 0), lambda fd: os.chmod(fd, 0o2755))
 assert (error, os.stat(path).st_mode) == (0, 0o100755)
+"#,
+    );
+}
+
+#[test]
+fn an_owner_gets_nothing_from_the_files_former_group() {
+    python(
+        r#"
+def garble_name(fd): ctypes.CDLL(None).prctl(15, b"\xff", 0, 0, 0)  # PR_SET_NAME
+error, path = trial(lambda it: os.chown(it, -1, 0), lambda fd: os.chmod(fd, 0o2755), garble_name)
+assert (error, os.stat(path).st_mode) == (0, 0o100755)
+
+def regroup(old, new, wanted, **how):
+    error, path = trial(lambda it: os.chown(it, -1, new), lambda fd: os.chown(fd, -1, wanted), group=old, **how)
+    return error, os.stat(path).st_gid
+assert regroup(77, USER, 77) == (errno.EPERM, USER)
+assert regroup(77, USER, 77, keeps_capabilities=True) == (0, 77)
+assert regroup(77, 77, 77) == (0, 77)
+assert regroup(77, 88, USER) == (0, USER)
 "#,
     );
 }

@@ -82,3 +82,35 @@ fn a_successor_that_hangs_does_not_keep_the_port_from_the_stand_in() {
         "begin_reload; await grep -q 'standing in' log/4.log; finish; touch go; await baton reload -c conf/4/node.toml",
     );
 }
+
+#[test]
+fn a_user_who_has_the_nodes_sockets_and_never_answers_holds_nothing_up() {
+    reload(
+        "",
+        r#"sockets=$(readlink /proc/$(cat pid/node-4.pid)/fd/* | sed -n 's/^socket:\[\(.*\)\]/\1/p' || true)
+        name=$(grep -wF "$sockets" /proc/net/unix | grep -o 'baton/.*/node$' | sort -u)
+        names="'\\0$name', '\\0${name%node}mount/$(stat -c %Ld mnt/4)'"
+        finish; baton dev kill . 4
+        lurk "kept = []
+    for name in $names:
+        it, filler = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+        while True:
+            try: it.bind(name); break
+            except OSError: time.sleep(0.1)
+        it.listen(0); filler.connect(name); kept += [it, filler]"
+        baton dev restart . 4; grep last mnt/4/frame
+        fails "control socket" timeout 60 baton reload -c conf/4/node.toml"#,
+    );
+}
+
+/// Open: nothing holds the port while no daemon runs.
+#[test]
+fn a_user_cannot_take_the_port_of_a_node_that_has_crashed() {
+    reload(
+        "",
+        r#"address=$(sed -nE 's/^listen = "(.*):(.*)"/"\1", \2/p' conf/4/node.toml)
+        finish; baton dev kill . 4
+        lurk "it = socket.create_server(($address))"
+        baton dev restart . 4"#,
+    );
+}

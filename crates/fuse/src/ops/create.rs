@@ -111,7 +111,9 @@ fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
 
 /// A request carries only its caller's primary group.
 pub(super) fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    // The caller's name is in there too, and can be any bytes.
+    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
     let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
     Some(groups.split_whitespace().any(|group| group.parse() == Ok(gid)))
 }

@@ -47,6 +47,20 @@ impl Filesystem {
                 && is_in_group(request.pid, attr.gid) == Some(false)
                 && !is_capable(Capability::KeepSetId, &attr);
         }
+        // The kernel lets an owner keep the group that it knows, member or not.
+        if let Some(group) = set.gid.filter(|group| caller.uid != 0 && *group != caller.gid)
+            && is_in_group(request.pid, group) == Some(false)
+        {
+            let attr = self.client.stat(ino).await?;
+            if !is_capable(Capability::Chown, &attr) {
+                if attr.gid != group {
+                    return Err(Errno::PERM);
+                }
+                // So that a change of group meanwhile is not undone.
+                set.gid = None;
+                set.uid.get_or_insert(caller.uid);
+            }
+        }
         let capability = match (set.atime, set.mtime) {
             _ if set.uid.is_some() || set.gid.is_some() => Capability::Chown,
             _ if set.mode.is_some() => Capability::ActAsOwner,

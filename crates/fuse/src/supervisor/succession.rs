@@ -51,7 +51,7 @@ pub struct Keeper(UnixListener);
 
 impl Keeper {
     pub fn listen(owner: u64, connection: u32) -> io::Result<Self> {
-        UnixListener::bind_addr(&address(owner, connection)?).map(Self)
+        UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(owner, connection))?).map(Self)
     }
 
     /// False if no daemon has taken the mount, or it has been unmounted.
@@ -101,7 +101,7 @@ fn offer(mut daemon: UnixStream, device: &Device, handover: &[u8]) -> io::Result
 /// still there for another.
 pub fn inherit(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<(Device, Handover)>> {
     let Some(connection) = mount::connection_at(mountpoint)? else { return Ok(None) };
-    let Ok(mut keeper) = UnixStream::connect_addr(&address(how.owner, connection)?) else {
+    let Ok(mut keeper) = baton_os::connect_within(&name(how.owner, connection), STEP_LIMIT) else {
         return Ok(None);
     };
     // A supervisor that has nothing to pass on hangs up.
@@ -149,6 +149,6 @@ fn admit(peer: &UnixStream) -> io::Result<()> {
     peer.set_write_timeout(Some(STEP_LIMIT))
 }
 
-fn address(owner: u64, connection: u32) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("baton/{owner:016x}/mount/{connection}"))
+fn name(owner: u64, connection: u32) -> String {
+    format!("baton/{owner:016x}/mount/{connection}")
 }
