@@ -138,6 +138,21 @@ fn a_stalling_disk_costs_no_error() {
 }
 
 #[test]
+fn a_disk_hangs_and_another_node_is_killed() {
+    trial("hung-disk", &["--leader"]);
+}
+
+#[test]
+fn a_disk_that_another_program_fills_costs_no_error() {
+    trial("full-disk", &["--leader"]);
+}
+
+#[test]
+fn a_daemon_that_keeps_crashing_costs_the_others_no_error() {
+    trial("crash-loop", &["--leader", "--seconds=20"]);
+}
+
+#[test]
 fn a_failed_sync_and_a_corrupt_log_are_reported_and_cost_no_answer() {
     trial("bad-disks", &[]);
 }

@@ -44,6 +44,10 @@ pub enum Fault {
     RollBack,
     /// Its disk stalls for seconds at a time, and once for longer than a lease.
     SlowDisk,
+    /// Its disk gets nothing done until the fault is lifted.
+    HangDisk,
+    /// Another program takes all the room on its disk.
+    FillDisk,
     /// Its disk fails every sync from now on.
     BreakDisk,
     /// Killed, and restarted with a damaged log.
@@ -80,7 +84,8 @@ impl Fault {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
             Tangle | Crash | Cancel | Stop | Evict | DrainDead => true,
             Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
-            SlowDisk | BreakDisk | ClockJump | Saturate | Restart | Reload => false,
+            SlowDisk | HangDisk | FillDisk | BreakDisk => false,
+            ClockJump | Saturate | Restart | Reload => false,
         }
     }
 }

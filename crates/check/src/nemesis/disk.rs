@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
+use rustix::fs::{FallocateFlags, fallocate};
 
 /// The image is sparse, so this is only a limit.
 const SIZE: u64 = 32 << 30;
 /// `EXT4_IOC_SHUTDOWN`, and its flag for writing nothing more, not even the journal.
 const SHUT_DOWN: libc::Ioctl = 0x8004_587d;
 const WITHOUT_FLUSHING: u32 = 2;
+const SPILL: &str = "spill";
 
 pub struct Disk {
     image: PathBuf,
@@ -63,6 +65,21 @@ impl Disk {
     pub fn set_frozen(&self, frozen: bool) -> anyhow::Result<()> {
         let verb = if frozen { "--freeze" } else { "--unfreeze" };
         run(Command::new("fsfreeze").arg(verb).arg(&self.dir)).map(drop)
+    }
+
+    /// Takes all the room that is left. The blocks are only set aside, so the image stays small.
+    pub fn fill(&self) -> anyhow::Result<()> {
+        let spill = File::create(self.dir.join(SPILL))?;
+        for step in [1 << 30, 1 << 24, 1 << 18, 1 << 12] {
+            while fallocate(&spill, FallocateFlags::empty(), spill.metadata()?.len(), step).is_ok()
+            {
+            }
+        }
+        Ok(())
+    }
+
+    pub fn free(&self) -> anyhow::Result<()> {
+        Ok(fs::remove_file(self.dir.join(SPILL))?)
     }
 
     /// Takes the device away under the file system. Writes still reach the page cache; syncs fail.

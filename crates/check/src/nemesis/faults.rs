@@ -45,6 +45,8 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::SeverOneWay => cluster.cut(left, right, true),
         Fault::Pause | Fault::Blink => cluster.act("pause", victims),
         Fault::BreakDisk => cluster.on_disks(victims, Disk::fail),
+        Fault::HangDisk => cluster.on_disks(victims, |disk| disk.set_frozen(true)),
+        Fault::FillDisk => cluster.on_disks(victims, Disk::fill),
         Fault::Crash => victims.iter().try_for_each(|&node| cluster.end(node, Signal::KILL)),
         Fault::Tangle | Fault::Cancel => Ok(()),
         Fault::Stop => victims.iter().try_for_each(|&node| cluster.end(node, Signal::TERM)),
@@ -104,6 +106,8 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Corrupt => {
             cluster.act("restart", victims).and_then(|()| cluster.expect_in_logs(victims, DAMAGED))
         }
+        Fault::HangDisk => cluster.on_disks(victims, |disk| disk.set_frozen(false)),
+        Fault::FillDisk => cluster.on_disks(victims, Disk::free),
         // The disk stays broken until a later blow replaces it.
         Fault::BreakDisk => cluster.expect_in_logs(victims, OUT_OF_SERVICE),
         Fault::Isolate | Fault::Deafen | Fault::Mute => cluster.act("heal", victims),

@@ -58,6 +58,12 @@ pub enum Scenario {
     PowerCut,
     /// A disk stalls again and again. No call may fail.
     SlowDisk,
+    /// A disk hangs, and once that has been noticed another node is killed.
+    HungDisk,
+    /// Another program fills a disk, and later frees it. No call may fail.
+    FullDisk,
+    /// A daemon crashes again and again, soon after each start.
+    CrashLoop,
     /// One disk fails its syncs, and another's log is corrupt. The first is replaced; the second must heal.
     BadDisks,
     /// Each daemon in turn is reloaded or restarted, which may cost no error. Some meet another's death.
@@ -118,7 +124,15 @@ impl Scenario {
     }
 
     pub fn needs_disks(self) -> bool {
-        matches!(self, Self::PowerCut | Self::SlowDisk | Self::BadDisks | Self::Soak)
+        matches!(
+            self,
+            Self::PowerCut
+                | Self::SlowDisk
+                | Self::HungDisk
+                | Self::FullDisk
+                | Self::BadDisks
+                | Self::Soak
+        )
     }
 
     /// `targets` is every node, the most wanted victim first. Only a blackout strikes the last.
@@ -176,6 +190,17 @@ impl Scenario {
                 Blow { wiped: two.into(), ..Blow::new(Fault::PowerCut, targets, BRIEFLY) },
             ],
             Self::SlowDisk => vec![Blow::new(Fault::SlowDisk, one, STALL + LONG_STALL.as_secs())],
+            Self::HungDisk => vec![
+                Blow::new(Fault::HangDisk, one, DEATH),
+                Blow {
+                    timing: Timing::Into(LONG_STALL),
+                    ..Blow::new(Fault::Kill, &two[1..], STALL)
+                },
+            ],
+            Self::FullDisk => vec![Blow::new(Fault::FillDisk, one, PAST_PATIENCE)],
+            Self::CrashLoop => {
+                vec![Blow::new(Fault::Crash, one, 0); seconds.div_ceil(CALM.as_secs()) as usize]
+            }
             Self::BadDisks => vec![
                 Blow::new(Fault::BreakDisk, one, STALL),
                 Blow::new(Fault::Corrupt, &two[1..], 0),
