@@ -10,11 +10,7 @@ pub trait Disk: Send + Sync {
     /// Opens a file for reading and writing. With `create`, makes it if it is missing.
     fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>>;
     /// Fills the buffer with what the device holds, whatever the kernel has in memory.
-    fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let file = self.open(path, false)?;
-        file.drop_cached(offset, buffer.len() as u64);
-        file.read_at(buffer, offset)
-    }
+    fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn remove(&self, path: &str) -> io::Result<()>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Makes a directory and its missing parents, durably.

@@ -216,6 +216,10 @@ impl Disk for NoDisk {
         no_disk()
     }
 
+    fn read_device(&self, _: &str, _: &mut [u8], _: u64) -> io::Result<()> {
+        no_disk()
+    }
+
     fn remove(&self, _: &str) -> io::Result<()> {
         no_disk()
     }

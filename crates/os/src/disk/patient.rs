@@ -89,6 +89,10 @@ impl Disk for Patient<dyn Disk> {
         Ok(Arc::new(Patient { inner, patience: self.patience.clone() }))
     }
 
+    fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.patience.persist(|| self.inner.read_device(path, buffer, offset))
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         self.patience.persist(|| self.inner.remove(path))
     }
@@ -155,7 +159,22 @@ impl File for Patient<dyn File> {
 
 #[cfg(test)]
 mod tests {
+    use baton_wire::NodeId;
+    use baton_world::World;
+
     use super::{super::failed_sync, *};
+
+    #[test]
+    fn a_role_can_read_the_device_beneath_the_cache() {
+        let (world, node) = (World::new(0), NodeId(0));
+        let disk = Patience::new(Role::Store, Shortages::default()).wrap(world.disk(node));
+        let file = disk.open("a", true).unwrap();
+        file.write_at(&[1; 64], 0).and_then(|()| file.sync()).unwrap();
+        assert!(world.flip_byte_under_cache(node, "a", 7));
+        let mut bytes = [0; 64];
+        disk.read_device("a", &mut bytes, 0).unwrap();
+        assert_ne!(bytes, [1; 64]);
+    }
 
     #[test]
     fn a_shortage_is_waited_out_but_not_by_a_sync_or_a_role_that_has_ended() {
