@@ -28,3 +28,6 @@ that the status is safe in the instant after a write-off. They now demand the wa
 **Cost.** Each start lists one other holder of each trio. For up to a second after a start or a change of council leader the web page
 says degraded or at risk; the command waits that out, for up to 3 s. It also calls every store once. A trio with a ruined chunk
 takes no new member as complete until the file is deleted. Reports and lists have new fields.
+
+**Found in review.** One ruined file makes the status "lost", and a node with damaged metadata waited for that to end before it mended itself, even if it
+held the good copy. It now goes on once its own disk is not needed. Test: `a_ruined_file_does_not_keep_a_node_from_mending_its_metadata`.

@@ -20,3 +20,7 @@ Without the refusal (`sabotage="needed-disk"`), 2 of the first 72 mishap seeds f
 
 **Cost.** One more commit and a round of reports at each change of disk. After three real losses the nodes wait for an operator. `set-aside/` takes
 space until it is deleted. The map and the status have a new field each.
+
+**Found in review.** The three other voters were counted in the group's last report, which [may be a swap behind](bug-o4-safe-during-a-swap.md). Three unmounted
+disks, one of them the new voter's, were all voided, and the shard never returned. A disk is now also needed while more than two of the nodes that the map names
+for a group are out. Test: `unmounted_disks_lose_nothing_when_a_swap_of_voters_is_yet_to_be_reported`.

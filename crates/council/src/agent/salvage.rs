@@ -8,7 +8,10 @@ use std::{convert::Infallible, future::pending, io, time::Duration};
 
 use baton_host::{Disk, Host};
 use baton_rpc::{CouncilLink, Rpc, Seed};
-use baton_wire::admin::{GetStatus, Safety};
+use baton_wire::{
+    admin::{GetStatus, Safety},
+    map::DiskState,
+};
 
 use super::{
     disk::{SET_ASIDE_DIR, SHARD_DIR, blank_identity, move_files},
@@ -39,7 +42,11 @@ pub async fn salvage(host: Host, config: Config) -> Result<(), Error> {
         let status = link.call(&GetStatus).await;
         let us = status.nodes.iter().find(|row| row.node == host.node());
         let is_counted_out = us.is_some_and(|us| us.info.silent && us.silent_for >= SILENCE_MIN);
-        if is_counted_out && !matches!(status.safety, Safety::Unavailable | Safety::Lost) {
+        // Trouble elsewhere is no reason to wait, and this store may have the copy that ends it.
+        let is_spared = us.is_some_and(|us| us.info.disk != DiskState::Present)
+            && !status.needed_disks.contains(&host.node());
+        let is_all_in_reach = !matches!(status.safety, Safety::Unavailable | Safety::Lost);
+        if is_counted_out && (is_spared || is_all_in_reach) {
             break;
         }
         host.sleep(ASK_EVERY).await;

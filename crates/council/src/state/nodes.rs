@@ -1,5 +1,7 @@
 //! Storage nodes and their disks in the log.
 
+use std::collections::BTreeSet;
+
 use baton_wire::{
     NodeId, ReplicaId,
     admin::Denied,
@@ -71,12 +73,18 @@ impl State {
             && (self.needs_votes(node, &counts) || self.map().trios.values().any(is_last_copy))
     }
 
-    /// Whether a group in which the node has a place lacks a majority of other working voters.
+    /// Whether a group in which the node has a place may lack a majority of other working voters.
+    /// Its last report may be a swap behind, so any replica that the map names may be a voter.
     fn needs_votes(&self, node: NodeId, counts: impl Fn(NodeId) -> bool) -> bool {
+        let works = |replica: ReplicaId| {
+            let info = self.map().nodes.get(&replica.node).filter(|_| replica.node != node);
+            info.is_some_and(|info| !info.silent && info.has(replica)) && counts(replica.node)
+        };
         self.groups().any(|(group, seats)| {
-            let others = self.working_voters(group).filter(|&it| it != node && counts(it));
-            seats.members.iter().chain(&seats.wanted).any(|replica| replica.node == node)
-                && others.count() < QUORUM
+            let named = seats.members.iter().chain(&seats.wanted);
+            let out: BTreeSet<_> = named.filter(|it| !works(**it)).map(|it| it.node).collect();
+            let others = self.voters(group).iter().filter(|it| works(**it));
+            out.contains(&node) && (others.count() < QUORUM || out.len() > VOTERS - QUORUM)
         })
     }
 
@@ -183,13 +191,13 @@ impl Writer<'_> {
     }
 
     /// The groups go on without these nodes, which may hold entries that the groups then lack. So
-    /// the nodes must not come back as they were, unless some group has no majority without them.
+    /// the nodes must not come back as they were, unless a group or a trio cannot do without them.
     pub(super) fn abandon(&mut self, nodes: &[NodeId]) {
         let records = nodes.iter().filter_map(|node| Some((*node, *self.disks.get(node)?)));
         let records: Vec<_> = records.collect();
         records.iter().for_each(|&(node, recorded)| self.disclaim(node, recorded));
         for (node, recorded) in records {
-            if !self.needs_votes(node, |_| true) {
+            if !self.needs_disk(node, |_| true) {
                 self.set_disk(node, Stamp { disk: Stamp::ABANDONED, ..recorded });
             }
         }

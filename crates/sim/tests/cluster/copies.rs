@@ -226,3 +226,33 @@ fn an_open_unlinked_file_outlasts_a_long_outage_of_the_council() {
         assert!(scene.mount.read(handle, 0, 100_000).await.unwrap() == big(1));
     });
 }
+
+#[test]
+fn holders_that_an_operator_went_on_without_bring_their_last_copies_back() {
+    play(async |scene, cluster| {
+        scene.holders.iter().for_each(|node| cluster.world.power_cut(*node));
+        cluster.world.sleep(5 * SECOND).await;
+        cluster.carry_on(&scene.holders).await;
+        cluster.world.sleep(2 * MINUTE).await;
+        scene.holders.iter().for_each(|node| cluster.start(*node));
+        scene.await_safe().await;
+    });
+}
+
+#[test]
+fn a_ruined_file_does_not_keep_a_node_from_mending_its_metadata() {
+    play(async |scene, cluster| {
+        scene.holders.into_iter().for_each(|node| scene.flip(node));
+        scene.problems(false).await;
+        assert_eq!(scene.safety_after(5).await, Safety::Lost);
+        let node = cluster.nodes().into_iter().find(|it| !scene.holders.contains(it)).unwrap();
+        let world = &cluster.world;
+        world.kill(node);
+        let size = world.disk(node).open("shard/state", false).unwrap().size().unwrap();
+        (20..size).step_by(512).for_each(|at| _ = world.flip_byte(node, "shard/state", at));
+        cluster.start(node);
+        world.sleep(30 * SECOND).await;
+        let info = cluster.map().await.nodes[&node].clone();
+        assert!(info.is_serving() && info.first_serial > 0, "{info:?}");
+    });
+}

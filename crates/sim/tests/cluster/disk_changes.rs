@@ -4,9 +4,11 @@ use std::cell::Cell;
 
 use baton_sim::{Cluster, name};
 use baton_wire::{
-    Ino, NodeId,
-    admin::{Safety, WriteOff, WriteOffDisks},
+    Call, Ino, NodeId,
+    admin::{Safety, SetStanding, WriteOff, WriteOffDisks},
+    council::ReportSeats,
     fs::Kind,
+    map::{ClusterMap, Standing},
 };
 use baton_world::Verdict;
 
@@ -180,4 +182,50 @@ fn damaged_files_are_kept_when_more_damage_follows() {
         let kept = world.files(node).into_iter().filter(|it| it.0.ends_with("damaged/shard/state"));
         assert_eq!(kept.count(), 2);
     });
+}
+
+/// The council still believes in the former voters, of which three have their disks.
+#[test]
+fn unmounted_disks_lose_nothing_when_a_swap_of_voters_is_yet_to_be_reported() {
+    tell(0, 16, async |cluster| {
+        let (world, files) = (&cluster.world, fill(cluster, 40).await);
+        world.set_filter(|packet| match packet.method() {
+            ReportSeats::METHOD => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let node = NodeId(15);
+        cluster.ask(SetStanding { node, standing: Standing::Draining }).await.unwrap();
+        world.sleep(20 * SECOND).await;
+        let nodes = majority_of_new_voters_only(&cluster.map().await).expect("such a group");
+        nodes.into_iter().for_each(|node| world.kill(node));
+        let disks = nodes.map(|node| (node, world.snapshot(node)));
+        for node in nodes {
+            world.wipe(node);
+            cluster.start(node);
+            world.sleep(5 * SECOND).await;
+        }
+        for (node, disk) in &disks {
+            world.roll_back(*node, disk);
+            cluster.start(*node);
+        }
+        world.clear_filter();
+        cluster.ask(SetStanding { node, standing: Standing::Active }).await.unwrap();
+        expect_all_well(cluster, &files).await;
+    });
+}
+
+/// Two old voters of a group and then its new one, which three share no trio and no other majority.
+fn majority_of_new_voters_only(map: &ClusterMap) -> Option<[NodeId; 3]> {
+    let groups = || map.shards.values().map(|it| &it.seats).chain([&map.council]);
+    let is_harmless = |nodes: &[NodeId; 3]| {
+        let is_one = |node| nodes.contains(&node);
+        groups().all(|it| it.members.iter().filter(|it| is_one(it.node)).count() < 3)
+            && map.trios.values().all(|it| !it.members.iter().all(|it| is_one(it.node)))
+    };
+    groups().find_map(|seats| {
+        let (old, new): (Vec<_>, Vec<_>) =
+            seats.wanted.iter().copied().partition(|it| seats.members.contains(it));
+        let new = new.first()?.node;
+        old.windows(2).map(|pair| [pair[0].node, pair[1].node, new]).find(is_harmless)
+    })
 }
