@@ -23,3 +23,11 @@ Four tests demanded that a group go on unaided with voters silent. Each now dema
 **Cost.** Availability. With three of a group's five nodes down or restarting at once, the group waits for all five or for an operator. That includes an
 upgrade of all machines at once while one is dead: nothing recognises a restart within one boot. A node whose disk gives I/O errors is silent, and so is waited for.
 For up to 1.5 s after an election, `status` waits for the nodes' reports.
+
+**Found in review.**
+
+- `carry-on` forgot disks that held a trio's last copies, so their nodes were refused when they returned intact. Those disks are now remembered. If a
+  forgotten disk becomes the last copy only later, it still takes a `write-off`, which keeps its chunks.
+  Test: `holders_that_an_operator_went_on_without_bring_their_last_copies_back`.
+- `reload` called a node done before its replicas voted. With one node dead, reloading the next machine in that time would make three of five, and
+  the group would wait for the dead one. It now waits for the probation. Test: `a_reload_is_not_done_while_the_nodes_replicas_do_not_vote`.

@@ -52,6 +52,7 @@ async fn agent(host: Host) {
         update: MapUpdate::whole(&map),
         heard_ago: Duration::ZERO,
         is_sick: false,
+        is_voting: true,
         leader: None,
     };
     Rpc::new(host).serve(move |_, ask: WatchMap| {

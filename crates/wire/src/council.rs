@@ -161,6 +161,8 @@ pub struct Watched {
     pub heard_ago: Duration,
     /// The node's disk has stalled, or its roles are waiting for the end of a shortage.
     pub is_sick: bool,
+    /// All the node's replicas have started, and are past their probation.
+    pub is_voting: bool,
     /// Who answered it. A role that seldom calls the council would otherwise try a dead one first.
     pub leader: Option<NodeId>,
 }

@@ -178,17 +178,25 @@ impl Node {
     }
 
     /// Waits until the node is in service. An agent has a map once the council has checked its disk.
+    /// Its replicas must vote too: if the next machine restarts before they do, and one more is dead,
+    /// their groups wait for the dead one.
     async fn report(&self) -> Result<String> {
         self.order(Order::Ping).await?;
         ensure!(!self.is_stand_in, successor::STANDING_IN);
         let (host, watch) = (self.rpc.host(), WatchMap { have: 0 });
+        let mut complaint = "does not store; see its log";
         let rejoined = async {
-            while !matches!(self.rpc.call(host.node(), &watch, HOLD * 2).await, Ok(Some(_))) {
+            loop {
+                match self.rpc.call(host.node(), &watch, HOLD * 2).await {
+                    Ok(Some(watched)) if watched.is_voting => break,
+                    Ok(Some(_)) => complaint = "does not vote yet; see `baton status`",
+                    _ => {}
+                }
                 host.sleep(REJOIN_POLL).await;
             }
         };
         if self.stores && host.timeout(REJOIN_LIMIT, rejoined).await.is_err() {
-            return Err(anyhow!("the node has restarted, but does not store; see its log"));
+            return Err(anyhow!("the node has restarted, but {complaint}"));
         }
         Ok(format!("Node {} now runs version {}.", host.node(), env!("CARGO_PKG_VERSION")))
     }

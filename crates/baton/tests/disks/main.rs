@@ -64,3 +64,15 @@ fn an_operator_can_go_on_without_two_nodes_after_a_blackout() {
         baton fsck --wait 120
         test -s data/0/set-aside/*/shard/log");
 }
+
+/// Whoever reloads one machine after another goes on to the next when this one is called done.
+#[test]
+fn a_reload_is_not_done_while_the_nodes_replicas_do_not_vote() {
+    let cluster = Cluster::up_with(&["--nodes", "8"]);
+    cluster.sh("baton dev kill . 6 7
+        baton reload -c conf/5/node.toml >said 2>&1 &
+        timeout 60 sh -c 'until baton status | grep -q carry-on; do sleep 0.2; done'
+        if grep 'now runs' said; then exit 1; fi
+        baton dev restart . 6 7
+        wait");
+}

@@ -76,6 +76,7 @@ impl Agent {
             update: self.history.borrow().since(watch.have),
             heard_ago: self.host().now() - sent,
             is_sick: self.vitals.is_sick(),
+            is_voting: self.replicas_on_probation().is_some_and(|replicas| replicas.is_empty()),
             leader: self.link.last_leader(),
         })
     }

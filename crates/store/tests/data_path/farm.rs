@@ -126,6 +126,7 @@ impl Farm {
                     update: MapUpdate::whole(&map),
                     heard_ago: Duration::ZERO,
                     is_sick: false,
+                    is_voting: true,
                     leader: None,
                 })
             }
