@@ -21,9 +21,11 @@ lost disks then cost files. It also exited with 0 while the stores logged that e
 **What it cannot know.** Rot that nothing has read yet: finding it means reading every disk, which is what `fsck` and the scrub do.
 And if a disk goes back by a moment *while* both other holders are away, the new members are filled from it and vouch for what they
 got. That cannot be told from a restart and two deaths, which must heal. The absent holders' copies are handed back when they return.
+Both have a test in `expected-failures.txt`.
 
 **Tests.** `sim/tests/cluster/copies.rs`. Two older tests demanded the old behaviour: that a trio with a ruined chunk completes, and
-that the status is safe in the instant after a write-off. They now demand the wait, and its end.
+that the status is safe in the instant after a write-off. They now demand the wait, and its end. The simulator's attritions wipe two
+disks as soon as the status allows it; with the stores' doubts switched off (`vouch`), 2 of the first 36 lost data.
 
 **Cost.** Each start lists one other holder of each trio. For up to a second after a start or a change of council leader the web page
 says degraded or at risk; the command waits that out, for up to 3 s. It also calls every store once. A trio with a ruined chunk

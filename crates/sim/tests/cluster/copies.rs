@@ -256,3 +256,26 @@ fn a_ruined_file_does_not_keep_a_node_from_mending_its_metadata() {
         assert!(info.is_serving() && info.first_serial > 0, "{info:?}");
     });
 }
+
+/// An open bug: only reading every disk could show it.
+#[test]
+fn rot_that_nothing_has_read_yet_shows_in_the_status() {
+    play(async |scene, cluster| {
+        scene.flip(scene.holders[0]);
+        assert_ne!(cluster.confirmed_status().await.safety, Safety::Safe);
+    });
+}
+
+/// An open bug: to those who are left, this looks like a restart and two deaths.
+#[test]
+fn the_status_is_not_safe_while_a_chunk_is_only_on_two_nodes_that_are_away() {
+    play(async |scene, cluster| {
+        let [old, away @ ..] = scene.holders;
+        scene.drop_packets(ListChunks::METHOD);
+        scene.restart_without(old, FILES_AND_ROLL);
+        cluster.world.sleep(5 * SECOND).await;
+        away.into_iter().for_each(|node| cluster.world.kill(node));
+        cluster.world.clear_filter();
+        assert_ne!(scene.safety_after(180).await, Safety::Safe);
+    });
+}

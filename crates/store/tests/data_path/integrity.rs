@@ -49,8 +49,9 @@ fn a_block_that_is_bad_everywhere_is_an_error_and_spares_the_rest() {
     assert!(first.unwrap().concat() == data[..BLOCK]);
     // The new member gets the rest, but is not complete while it lacks a chunk that a file names.
     farm.replace(ruined.trio, 2, 3);
-    farm.world.run_for(secs(900));
+    farm.world.run_for(secs(300));
     farm.assert_three_copies(&written);
+    farm.world.run_for(secs(600));
     assert!(!farm.is_whole());
     farm.script.garbage.borrow_mut().insert(ruined.id);
     assert!(farm.await_whole() < secs(10));
