@@ -99,6 +99,8 @@ pub struct Episode {
     pub lifted: Time,
     /// When the victims were serving again.
     pub until: Time,
+    /// When their programs had also closed the descriptors that the fault cost them.
+    pub let_go: Time,
 }
 
 impl Episode {
@@ -140,6 +142,13 @@ impl FromStr for Episode {
         anyhow::ensure!([from, lifted, until].is_sorted(), "it ends before it starts");
         let victims = victims.split_terminator(',').map(str::parse).collect::<Result<_, _>>();
         let fault = Fault::from_str(fault, true).map_err(anyhow::Error::msg)?;
-        Ok(Self { fault, victims: victims.context("reading the nodes")?, from, lifted, until })
+        Ok(Self {
+            fault,
+            victims: victims.context("reading the nodes")?,
+            from,
+            lifted,
+            until,
+            let_go: until,
+        })
     }
 }

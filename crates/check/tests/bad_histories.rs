@@ -30,6 +30,7 @@ fn episode(fault: Fault, victims: &[u32], from: u64, until: u64) -> Episode {
         from: from * SECOND,
         lifted: until * SECOND,
         until: until * SECOND,
+        let_go: until * SECOND,
     }
 }
 
@@ -344,4 +345,18 @@ fn a_fault_excuses_no_call_that_was_already_late() {
     let under = |from| keeps_under(&[episode(Fault::Pause, &[0], from, 59)], "healthy", &[&slow]);
     assert!(under(20));
     assert!(!under(40));
+}
+
+#[test]
+fn a_victim_that_is_letting_go_may_refuse_a_call_and_no_more() {
+    let pause = [Episode { let_go: 30 * SECOND, ..episode(Fault::Pause, &[0], 5, 20) }];
+    let allows = |node, start, end, outcome| {
+        let calls = [call(node, start, end, Op::Stat(File::Shared(0)), outcome)];
+        keeps_under(&pause, "healthy", &[&calls])
+    };
+    assert!(allows(0, 25, 26, Err(EIO)));
+    assert!(!allows(0, 25, 26, Err(ENOENT)));
+    assert!(!allows(0, 25, 60, Ok(Answer::Size(0))));
+    assert!(!allows(1, 25, 26, Err(EIO)));
+    assert!(!allows(0, 31, 32, Err(EIO)));
 }

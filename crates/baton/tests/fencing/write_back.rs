@@ -35,13 +35,14 @@ fn a_page_that_an_outage_kept_from_being_saved_is_reported_and_not_served() {
     let (file, mapping) = dirty_page(&here);
     farm.run("baton dev pause . 2 3 4");
     // It fails, unless a busy machine has had the page saved already.
-    let _ = mapping.sync();
+    let is_synced = mapping.sync().is_ok();
     farm.run("baton dev resume . 2 3 4");
     await_service(&farm);
 
     // The kernel gives a failure to one `close`, whoever's it is.
     let seen = within(SOON, || fs::read(&here).ok());
-    let (is_confirmed, saved) = (file.sync_all().is_ok(), within(SOON, || fs::read(&there).ok()));
+    let (is_confirmed, saved) =
+        (file.sync_all().is_ok() || is_synced, within(SOON, || fs::read(&there).ok()));
     assert!(saved == b"new" || (!is_confirmed && close(file).is_err() && seen == saved));
 }
 

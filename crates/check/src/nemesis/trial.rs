@@ -237,11 +237,14 @@ impl Trial<'_> {
             from,
             lifted: from,
             until: from,
+            let_go: from,
         };
-        let raiders = self
-            .inflict_and_lift(blow, &mut episode)
-            .and_then(|raiders| self.await_rejoin(blow).map(|()| raiders));
+        let raiders = self.inflict_and_lift(blow, &mut episode);
+        let deadline = Instant::now() + REJOIN;
+        let raiders = raiders.and_then(|it| self.await_rejoin(blow, deadline).map(|()| it));
         episode.until = Clock::Shared.now();
+        let raiders = raiders.and_then(|it| self.await_letting_go(blow, deadline).map(|()| it));
+        episode.let_go = Clock::Shared.now();
         self.episodes.write(&Line::Episode(episode))?;
         finish_all(raiders?)?;
         stop_all(hoarders)
@@ -269,10 +272,8 @@ impl Trial<'_> {
     }
 
     /// Nobody helps: a node must save a file again by itself, and after an outage so must all the others.
-    fn await_rejoin(&self, blow: &Blow) -> anyhow::Result<()> {
-        let deadline = Instant::now() + REJOIN;
-        let struck = |node: &u32| blow.victims.contains(node) || blow.victims.len() > TOLERATED;
-        for node in (0..self.cluster.nodes).filter(struck) {
+    fn await_rejoin(&self, blow: &Blow, deadline: Instant) -> anyhow::Result<()> {
+        for node in self.struck_by(blow) {
             while let Err(error) = self.record("probe", node, |baton| baton)?.finish(REJOIN) {
                 ensure!(
                     Instant::now() < deadline,
@@ -281,12 +282,20 @@ impl Trial<'_> {
                 thread::sleep(REJOIN_POLL);
             }
         }
+        Ok(())
+    }
+
+    fn struck_by(&self, blow: &Blow) -> impl Iterator<Item = u32> {
+        let struck = |node: &u32| blow.victims.contains(node) || blow.victims.len() > TOLERATED;
+        (0..self.cluster.nodes).filter(struck)
+    }
+
+    fn await_letting_go(&self, blow: &Blow, deadline: Instant) -> anyhow::Result<()> {
         let ask = |node: u32| {
             let question = letting_go::question(&self.recorders()[node as usize].marker);
             fs::write(&question, "").map(|()| (node, question))
         };
-        let questions: Result<Vec<_>, _> =
-            (0..self.cluster.nodes).filter(struck).map(ask).collect();
+        let questions: Result<Vec<_>, _> = self.struck_by(blow).map(ask).collect();
         for (node, question) in questions? {
             while question.exists() {
                 ensure!(

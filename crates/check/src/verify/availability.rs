@@ -41,7 +41,12 @@ pub fn check(history: &History) -> Finding {
         let excused = |since| episodes(since).any(|episode| excuse(episode, call.node));
         // A descriptor from before a fault may stay broken after it, but may not hang.
         let since = if call.errno().is_some() { call.since } else { call.start };
-        if excused(since) {
+        // Until its programs have closed their dead descriptors, a victim refuses some calls.
+        let was_letting_go = |episode: &Episode| {
+            episode.may_expire(call.node) && episode.until <= call.end && since <= episode.let_go
+        };
+        let is_refusal = matches!(call.errno(), Some(libc::EIO | libc::EFAULT));
+        if excused(since) || is_refusal && history.episodes.iter().any(was_letting_go) {
             continue;
         }
         finding.checked += 1;
