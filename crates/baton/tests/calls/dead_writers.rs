@@ -28,7 +28,16 @@ fn held(cluster: &Cluster, count: usize) -> (Vec<PathBuf>, Vec<File>) {
 }
 
 /// Kills the victim as it writes. Then makes the calls, a moment apart, and saves a new file.
-fn save_beside(cluster: &Cluster, mut held: Vec<File>, calls: &[Vec<&(dyn Fn() + Sync)>]) {
+fn save_beside(cluster: &Cluster, held: Vec<File>, calls: &[Vec<&(dyn Fn() + Sync)>]) {
+    change_beside(cluster, held, calls, || save(&cluster.mount(1).join("new"), b"x"));
+}
+
+fn change_beside(
+    cluster: &Cluster,
+    mut held: Vec<File>,
+    calls: &[Vec<&(dyn Fn() + Sync)>],
+    change: impl FnOnce(),
+) {
     held.push(appender(&cluster.mount(VICTIM).join("witness")));
     // Starting a program closes copies of our descriptors. For a file's only writer, that would
     // give the token back.
@@ -47,10 +56,10 @@ fn save_beside(cluster: &Cluster, mut held: Vec<File>, calls: &[Vec<&(dyn Fn() +
             together.iter().for_each(|call| _ = scope.spawn(call));
             thread::sleep(Duration::from_millis(300));
         }
-        save(&cluster.mount(1).join("new"), b"x");
-        // If the save did wait for the lease, the witness has been read by now.
+        change();
+        // If the change did wait for the lease, the witness has been read by now.
         thread::sleep(Duration::from_millis(500));
-        assert!(!witness.is_finished(), "the save waited for the dead node's lease");
+        assert!(!witness.is_finished(), "the change waited for the dead node's lease");
     });
 }
 
@@ -76,6 +85,20 @@ fn so_does_a_write_through_a_descriptor_that_was_open_already() {
     let write = || file.write_all_at(b"again", 0).unwrap();
     let remove = || fs::remove_file(&paths[0]).unwrap();
     save_beside(&cluster, held, &[vec![&write], vec![&remove]]);
+}
+
+/// An open bug: the kernel makes one move between directories at a time on each mount.
+#[test]
+fn a_move_of_its_file_holds_up_no_other_move() {
+    let cluster = cluster();
+    cluster.sh("cd mnt/1; mkdir a b c; touch a/other");
+    let ((paths, held), here) = (held(&cluster, 1), cluster.mount(1));
+    let file = open_to_write(&paths[0]);
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let put_away = || fs::rename(&paths[0], here.join("c/held")).unwrap();
+    let [a, b] = ["a", "b"].map(|name| File::open(here.join(name)).unwrap());
+    let other = || rustix::fs::renameat(&a, "other", &b, "other").unwrap();
+    change_beside(&cluster, held, &[vec![&write], vec![&put_away]], other);
 }
 
 #[test]
