@@ -17,3 +17,10 @@ of a mapped one. A crash of the daemon loses the twins, so stores that had not b
 
 **Tests.** `mappings`: `stores::two_nodes_that_store_into_one_page_keep_each_others_bytes`, `an_unlock_saves_what_was_stored` and
 `a_write_back_leaves_the_writes_and_holes_around_its_stores`.
+
+**What the fix broke.** A store of the byte that the twin has already cannot be seen. That is harmless while the page is current, but another node's unsynced write left it old, and the
+two were mixed: `AAAAZZZZ`, stored after `bbbbbbbb` was written over `AAAAAAAA`, gave `bbbbZZZZ`. Now a mount tells the leader before it first reads pages with twins, and other nodes then commit
+and [settle](bug-k3-old-size-and-pages.md) each write to that file before it returns. That costs a commit and a refresh for each. The test is `a_store_after_another_nodes_unsynced_write_is_saved_whole`.
+
+**Still open.** The same mixing happens if the two really race for the same bytes: the other node's write has yet to return, or is itself a store that has not been synced. The kernel sends only the
+page, so nothing tells such a byte from one that was left alone. Saving it too is the bug above. The test is `two_nodes_unsynced_stores_to_one_word_are_not_mixed`.

@@ -6,7 +6,8 @@ version before after most closes.
 **Cause.** Those calls use the kernel's pages and size without asking. A recall purged pages *before* the commit, when they can be read again at once, and set no size.
 
 **Fix.** Recalls no longer purge. The leader knows which mounts have a file open (`shard/src/leader/watchers.rs`), and after a change it has them *refresh* it: fetch the
-attributes, purge, and set the size. The writer's `fsync`, `close` or synchronous write waits for that (`client/src/watch.rs`), and so does a truncation by name. The commit
+attributes, purge, and set the size. The writer's `fsync`, `close` or synchronous write waits for that (`client/src/watch.rs`), and so does a truncation by name or through a
+synchronous descriptor, unless its own node has pages of the file or is being refreshed. The commit
 does not, since a purge waits for write-backs, which are commits. A change that nobody settles is passed on within half a second. Taking a lock always refreshes.
 
 - A silent watcher is revoked, as in a recall. One that answers is waited for until the writer gives up with `EIO`.

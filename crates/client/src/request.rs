@@ -222,6 +222,7 @@ impl Client {
                 self.note_write_floors(&answer);
                 flight.learn_own(&answer, &pending.touched, self.0.host.now());
                 if answer.outcome.is_ok() {
+                    self.note_mappers(&answer);
                     if submit.change.rewrites().is_some() {
                         self.note_watchers(&answer);
                     }

@@ -41,6 +41,10 @@ pub(crate) struct Freshness {
     wanted: u64,
     shown: u64,
     is_refreshing: bool,
+    /// The leader has been told that programs here may store into the file's pages.
+    is_mapped_here: bool,
+    /// What the answer to our last change said.
+    is_mapped_elsewhere: bool,
 }
 
 impl File {
@@ -70,6 +74,32 @@ impl Client {
         }
     }
 
+    /// Call it with the answer to any change.
+    pub(crate) fn note_mappers(&self, answer: &Answer) {
+        for view in &answer.facts.views {
+            if let Some(file) = self.file_if_open(view.attr.ino) {
+                file.with_freshness(|it| it.is_mapped_elsewhere = view.is_mapped);
+            }
+        }
+    }
+
+    /// Call it before reading pages that programs may store into. Whoever gets the write token or
+    /// commits after this hears of them, and one who has the token already loses it to the read.
+    pub async fn announce_mapping(&self, ino: Ino) -> Result<()> {
+        let file = self.file(ino);
+        if !file.freshness.get().is_mapped_here {
+            self.ask(ino.shard(), Query::Watch { inos: vec![ino], mapped: vec![ino] }).await?;
+            file.with_freshness(|it| it.is_mapped_here = true);
+        }
+        Ok(())
+    }
+
+    /// If so, a write must be settled before it returns. Otherwise a later store there, of a byte
+    /// that the old page has already, would pass for no store at all.
+    pub fn is_mapped_elsewhere(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.freshness.get().is_mapped_elsewhere)
+    }
+
     /// Waits until no other mount's kernel can serve anything older than our commits.
     pub(crate) async fn settle(&self, file: &File) -> Result<()> {
         let Some(version) = file.freshness.get().unsettled else { return Ok(()) };
@@ -78,11 +108,13 @@ impl Client {
         Ok(())
     }
 
-    /// A truncation by name has no `close` to settle it. Its caller waits only while that is safe:
-    /// until it is answered this kernel takes no new size, so another mount that is truncating the
-    /// file too could be waiting for us. And a [`Hold`](crate::Hold) keeps other mounts' reads waiting.
+    /// A truncation by name has no `close` to settle it, and a synchronous writer needs none. The
+    /// caller waits only while that is safe. Until it is answered this kernel takes no new size, so
+    /// another mount that is truncating the file too could be waiting for us. And a
+    /// [`Hold`](crate::Hold) keeps other mounts' reads waiting.
     pub(crate) async fn settle_truncation(&self, file: &File) -> Result<()> {
-        if file.writers.get() > 0 || file.buffer.borrow().is_some() {
+        let will_be_closed = file.writers.get() > 0 && !file.has_had_sync_writer.get();
+        if will_be_closed || file.buffer.borrow().is_some() {
             return Ok(());
         }
         match race(self.settle(file), file.changed.until(|| file.is_refreshing())).await {
@@ -155,7 +187,14 @@ impl Client {
         let host = self.0.host.clone();
         self.delay_acknowledgement(async move { _ = host.timeout(WINDOW, is_over).await });
         self.spawn(|client| async move {
-            while client.ask(shard, Query::Watch { inos: inos.clone() }).await.is_err() {
+            let is_mapped = |ino: &Ino| {
+                client.file_if_open(*ino).is_some_and(|file| file.freshness.get().is_mapped_here)
+            };
+            let query = |inos: &[Ino]| Query::Watch {
+                inos: inos.to_vec(),
+                mapped: inos.iter().copied().filter(is_mapped).collect(),
+            };
+            while client.ask(shard, query(&inos)).await.is_err() {
                 client.0.host.sleep(RETRY_PAUSE).await;
                 inos.retain(|ino| client.file_if_open(*ino).is_some());
                 if inos.is_empty() {

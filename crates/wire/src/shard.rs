@@ -85,7 +85,8 @@ pub enum Query {
     /// Restarts the grace period of those that are orphans, and gives them.
     KeepAlive { inos: Vec<Ino> },
     /// Names the sender's open files to a leader that has not heard of them, or has revoked it.
-    Watch { inos: Vec<Ino> },
+    /// Those that are `mapped` have pages that programs may store into, or are about to.
+    Watch { inos: Vec<Ino>, mapped: Vec<Ino> },
     /// Succeeds once no other mount's kernel can show less than this version of the file's content.
     Settle { ino: Ino, version: u64 },
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
@@ -263,6 +264,8 @@ pub struct View {
     pub write_floor: u64,
     /// In the answer to a change: another mount may have the file open. See [`Query::Settle`].
     pub is_watched: bool,
+    /// Likewise: another mount has said that it has the file mapped.
+    pub is_mapped: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

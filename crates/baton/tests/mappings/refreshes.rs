@@ -89,6 +89,8 @@ fn a_synchronous_write_and_a_truncation_by_name_need_no_close() {
     let synchronous = synchronous.write(true).custom_flags(libc::O_DSYNC).open(&there).unwrap();
     synchronous.write_all_at(&version(3), 0).unwrap();
     shows(&reader, 3);
+    synchronous.set_len(40).unwrap();
+    assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 40);
 }
 
 #[test]

@@ -234,3 +234,29 @@ fn the_time_of_a_mapped_file_moves_with_its_stores() {
         assert_eq!(here, there);
     }
 }
+
+/// One node changes a word. Then another, whose page has `old`, stores a word with the same lower half.
+fn store_half_the_same(change: impl Fn(&File, &Mapping, u64)) {
+    let [old, between, new] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("word");
+    fs::write(path(0), old.to_le_bytes()).unwrap();
+    let files = [0, 1].map(|node| updater(&path(node)));
+    let [here, there] = [0, 1].map(|node| Mapping::to_write(&files[node], 8));
+    assert_eq!(here.load(0), old);
+    change(&files[1], &there, between);
+    here.store(0, new);
+    there.sync();
+    here.sync();
+    assert!([between, new].contains(&word_at(&path(2), 0)));
+}
+
+#[test]
+fn a_store_after_another_nodes_unsynced_write_is_saved_whole() {
+    store_half_the_same(|file, _, word| file.write_all_at(&word.to_le_bytes(), 0).unwrap());
+}
+
+#[test]
+fn two_nodes_unsynced_stores_to_one_word_are_not_mixed() {
+    store_half_the_same(|_, mapping, word| mapping.store(0, word));
+}

@@ -36,6 +36,7 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         grants_access: false,
         write_floor: 0,
         is_watched: false,
+        is_mapped: false,
     };
     let facts = Facts { views: vec![view], names, page };
     Answer { stamp: Stamp::default(), expiry: 0, outcome: Ok(Detail::Done), facts }

@@ -197,6 +197,9 @@ impl Filesystem {
 
     async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
         self.caches.with_inode(ino, Inode::read_pages);
+        if self.caches.needs_twins(ino) {
+            self.caches.transfer(ino, Box::pin(self.client.announce_mapping(ino))).await?;
+        }
         for _ in 0..READ_TRIES {
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
@@ -260,7 +263,8 @@ impl Filesystem {
         }
         // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let mut synced = Ok(());
-        if args.flags as i32 & libc::O_DSYNC != 0 && file.direct {
+        let is_synchronous = args.flags as i32 & libc::O_DSYNC != 0;
+        if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
             synced = self.client.sync_piece(handle).await;
         }
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes

@@ -149,7 +149,9 @@ impl<'a> Report<'a> {
         }
         let is_watched =
             is_file && self.answers_change && self.leader.is_watched(attr.ino, self.session);
-        let view = View { attr, layout, granted, grants_access, write_floor, is_watched };
+        let is_mapped = is_watched && self.leader.is_mapped(attr.ino, self.session);
+        let view =
+            View { attr, layout, granted, grants_access, write_floor, is_watched, is_mapped };
         self.facts.views.push(view);
     }
 

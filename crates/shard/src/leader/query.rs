@@ -47,7 +47,7 @@ impl Leader {
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
-            Query::Watch { inos } => Ok(self.watch(session, &inos)),
+            Query::Watch { inos, mapped } => Ok(self.watch(session, &inos, &mapped)),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             query => return self.describe(session, !ask.confirm, &query).await,
         };

@@ -53,6 +53,7 @@ struct Watch {
     is_refreshing: bool,
     /// It may have a handle that can read. Only a watch of the leader's own mount is sure to say so.
     may_read: bool,
+    is_mapped: bool,
 }
 
 impl Watchers {
@@ -83,11 +84,21 @@ impl Watchers {
 }
 
 impl Leader {
-    pub(super) fn watch(&self, session: SessionId, inos: &[Ino]) -> Detail {
+    pub(super) fn watch(&self, session: SessionId, inos: &[Ino], mapped: &[Ino]) -> Detail {
         let serial = self.tokens.borrow_mut().next_serial();
         let exists = |ino: &&Ino| self.records().inode(**ino).is_some();
         inos.iter().filter(exists).for_each(|ino| self.watchers.add(*ino, session, serial, true));
+        let mut watches = self.watchers.watches.borrow_mut();
+        for ino in mapped {
+            watches.entry((*ino, session)).and_modify(|watch| watch.is_mapped = true);
+        }
         Detail::Done
+    }
+
+    pub(super) fn is_mapped(&self, ino: Ino, asker: SessionId) -> bool {
+        self.watchers.watches.borrow().range(keys_of(ino)).any(|((_, session), watch)| {
+            *session != asker && watch.is_mapped && !self.is_void(*session, watch.serial)
+        })
     }
 
     /// Shows a file to a mount that is opening it for reading, once no promise says otherwise.
