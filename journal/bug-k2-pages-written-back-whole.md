@@ -24,3 +24,7 @@ and [settle](bug-k3-old-size-and-pages.md) each write to that file before it ret
 
 **Still open.** The same mixing happens if the two really race for the same bytes: the other node's write has yet to return, or is itself a store that has not been synced. The kernel sends only the
 page, so nothing tells such a byte from one that was left alone. Saving it too is the bug above. The test is `two_nodes_unsynced_stores_to_one_word_are_not_mixed`.
+
+**Found in review.** A page can be read with bytes that another node has just appended, before the kernel has the new size. An `ftruncate` or `fallocate` that lengthened the file
+then cleared those in place, and a write-back saved the zeros. Both calls now read the kernel's size back and mark the twin as cropped there. The test is
+`sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`. A page that is first read and stored into between the reply and the caller's waking is not covered.

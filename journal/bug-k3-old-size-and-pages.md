@@ -26,3 +26,8 @@ only for reading (`fuse/src/cache/lapse.rs`). That raises the kernel's size, so 
 **Still open.** `sendfile` can report the old end of a file that has grown if the daemon is stopped or restarting, or if the node that is cut off also has the file open for writing. The huge size would
 misplace appends. And if the supervisor set it, a reply that the daemon was about to send could leave a padded page within it, which would turn an early end into zeros. Neither has been attempted.
 The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.
+
+**Found in review.** A mount forgot an unsettled change with the file's last handle. After a store into a mapping whose descriptor had been closed, or a truncation by name that could not
+wait, a later `open` and `fsync` returned while other nodes had the old bytes. Such changes are now settled in the background, and remembered until then. The test is
+`refreshes::an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened`. A truncation by name itself does not wait if its node has the file open for writing or reads it
+through the page cache.

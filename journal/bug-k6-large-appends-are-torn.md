@@ -21,3 +21,6 @@ get, and fails if the file has moved on. The caller then sees a short count.
 
 **Cost.** Contended records of that kind cost two commits and a recall, and a node that dies during one blocks the file for a
 lease. Recalling the token from a node that is writing at the end of a file takes a visit to the door and a pass of the lock.
+
+**Found in review.** Another thread's `fsync` could take the file's lock after a large append, and wait for other nodes that were waiting for the append's token: 5 s. An `fsync`
+holds that lock, so it now shows that the call has ended. This was seen and checked with random calls only, and has no test.

@@ -30,3 +30,7 @@ So it was not kept. It also did nothing about watchers that a new leader has not
 This does not show that no fix exists. One would have to order directory renames across the cluster *before* their kernels take the mutex, and hold lookups of both names until the move is made.
 
 **Tests.** `coherence/places.rs`. The one for `getcwd` is expected to fail.
+
+**Found in review.** The kernel only *tries* the old parent's lock and the lock for renames. With three programs making directories in the old parent it never got them, and every
+relative path in the moved directory gave `ESTALE` after 10 s. So did a new path beyond `PATH_MAX`. After one failure, the old parent and the sources of renames are now barred until
+the move is made, for 4 s at most, and the path is walked a step at a time. The tests are the two `places::*_can_be_walked_*`. A daemon that is not root bars nothing.

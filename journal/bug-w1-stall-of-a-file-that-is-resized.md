@@ -22,3 +22,10 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
 **Cost.** Such a truncation takes up to three commits in place of one. If its node dies in between, the file waits for the lease. The shard has a new change, `Demand`.
 
 **Tests.** `mappings`: the two `sizes::*_does_not_stall`.
+
+**Found in review.** Random calls on one file from three nodes showed two more cycles, each with a test in `sizes`.
+
+- A truncation held the token and waited for a dirty page, whose write-back waited for the token to go to another node first. It took 12 s and a seizure. A write-back now joins
+  a hold that exists. The test is `a_truncation_saves_dirty_pages_while_another_node_wants_the_file`.
+- The kernel takes no size during an `fallocate` either, and both our handler and the answered caller waited for a held read's page: 15 to 30 s, and `EIO`. That read now fails within 100 ms, and the kernel reads once
+  more, so a program can still get `EIO` in this race. The test is `a_file_that_is_read_and_lengthened_while_another_node_truncates_it_does_not_stall`.

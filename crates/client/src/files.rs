@@ -427,6 +427,8 @@ impl Client {
             file.writers.update(|writers| writers - 1);
             if file.writers.get() == 0 {
                 self.give_back_soon(file);
+                // A mapping can outlast its descriptor's `close`.
+                self.settle_in_background(file);
             }
         }
         self.unlock_at_release(file, handle).await;

@@ -56,6 +56,17 @@ impl Client {
                 || file.buffer.borrow().as_ref().is_none_or(|it| !it.is_wanted_back)
         };
         self.wait_for_buffer(file, is_staying).await?;
+        self.take_hold(file).await
+    }
+
+    /// The same for a write-back. It joins any hold that there is, whose owner may be waiting for
+    /// its pages, as a truncation does.
+    pub(crate) async fn hold_for_pages(&self, file: &Rc<File>) -> Result<Hold> {
+        let is_held = file.buffer.borrow().as_ref().is_some_and(|it| it.holds > 0 && !it.returning);
+        if is_held { self.take_hold(file).await } else { self.hold_in_turn(file).await }
+    }
+
+    async fn take_hold(&self, file: &Rc<File>) -> Result<Hold> {
         if file.buffer.borrow().is_none() {
             let session = self.session().await?;
             let answer = self.change(session, file.ino, Change::Demand { ino: file.ino }).await?;

@@ -60,7 +60,7 @@ impl Client {
             return self.commit_runs(&open, span.start, &after, runs).await;
         }
         for _ in 0..TRIES {
-            let hold = self.hold_in_turn(file).await?;
+            let hold = self.hold_for_pages(file).await?;
             if self.buffer_merged(&open, &hold, span.start, before, &after).await? {
                 if is_through {
                     drop(hold);

@@ -112,14 +112,33 @@ impl Client {
     /// caller waits only while that is safe. Until it is answered this kernel takes no new size, so
     /// another mount that is truncating the file too could be waiting for us. And a
     /// [`Hold`](crate::Hold) keeps other mounts' reads waiting.
-    pub(crate) async fn settle_truncation(&self, file: &File) -> Result<()> {
-        let will_be_closed = file.writers.get() > 0 && !file.has_had_sync_writer.get();
-        if will_be_closed || file.buffer.borrow().is_some() {
+    pub(crate) async fn settle_truncation(&self, file: &Rc<File>) -> Result<()> {
+        if file.writers.get() > 0 && !file.has_had_sync_writer.get() {
+            return Ok(());
+        }
+        if file.buffer.borrow().is_some() {
+            self.settle_in_background(file);
             return Ok(());
         }
         match race(self.settle(file), file.changed.until(|| file.is_refreshing())).await {
             Either::Left(settled) => settled,
-            Either::Right(()) => Ok(()),
+            Either::Right(()) => {
+                self.settle_in_background(file);
+                Ok(())
+            }
+        }
+    }
+
+    /// For changes that no caller will wait for. It keeps the record of them until they are settled,
+    /// so that an `fsync` through a handle that is opened meanwhile does wait.
+    pub(crate) fn settle_in_background(&self, file: &Rc<File>) {
+        if file.freshness.get().unsettled.is_some() || self.unsaved(file.ino).is_some() {
+            let file = file.clone();
+            self.spawn(|client| async move {
+                if client.drain(&file).await.is_ok() {
+                    let _ = client.settle(&file).await;
+                }
+            });
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::fs::{AtFlags, statat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, statat};
 
 use crate::{common::Cluster, names::directory, rounds, while_checking};
 
@@ -41,6 +41,47 @@ fn dot_dot_leads_to_the_new_parent_after_each_move_by_another_mount() {
             });
         }
     });
+}
+
+/// The kernel moves a directory only if it finds its parent's lock free, and that for renames.
+#[test]
+fn a_directory_that_another_mount_moves_can_be_walked_while_its_own_mount_is_busy() {
+    let cluster = Cluster::up();
+    for round in 0..2 {
+        let [here, there] = directory(&cluster, round);
+        for dir in ["wip/shot", "final", "in", "out"] {
+            fs::create_dir_all(there.join(dir)).unwrap();
+        }
+        let shot = File::open(here.join("wip/shot")).unwrap();
+        let busy = || {
+            let name = format!("{:?}", thread::current().id());
+            let [made, moved] = [["wip", "wip"], ["in", "out"]][round as usize]
+                .map(|dir| here.join(dir).join(&name));
+            fs::create_dir(&made).unwrap();
+            fs::rename(&made, &moved).unwrap();
+            fs::remove_dir(moved).unwrap();
+        };
+        while_checking(&[&busy, &busy, &busy], || {
+            fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
+            let parent = statat(&shot, "..", AtFlags::empty()).unwrap();
+            assert_eq!(parent.st_ino, fs::metadata(there.join("final")).unwrap().ino());
+        });
+    }
+}
+
+#[test]
+fn a_directory_can_be_walked_after_a_move_to_a_path_too_long_for_one_call() {
+    let cluster = Cluster::up();
+    fs::create_dir(cluster.mount(1).join("shot")).unwrap();
+    let shot = File::open(cluster.mount(0).join("shot")).unwrap();
+    let (mut parent, name) = (File::open(cluster.mount(1)).unwrap(), "x".repeat(250));
+    for _ in 0..20 {
+        mkdirat(&parent, &name, Mode::RWXU).unwrap();
+        parent = openat(&parent, &name, OFlags::CLOEXEC, Mode::empty()).unwrap().into();
+    }
+    renameat(CWD, cluster.mount(1).join("shot"), &parent, "shot").unwrap();
+    let found = statat(&shot, "..", AtFlags::empty()).unwrap();
+    assert_eq!(found.st_ino, parent.metadata().unwrap().ino());
 }
 
 #[test]

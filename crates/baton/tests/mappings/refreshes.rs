@@ -94,6 +94,37 @@ fn a_synchronous_write_and_a_truncation_by_name_need_no_close() {
 }
 
 #[test]
+fn an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    let name = std::ffi::CString::new(there.to_str().unwrap()).unwrap();
+    let sync_anew = || {
+        // By then nothing has the file open on that node.
+        thread::sleep(std::time::Duration::from_millis(50));
+        writer(&there).sync_all().unwrap();
+    };
+    save(&there, 1);
+    let reader = File::open(&here).unwrap();
+    for number in 2..8 {
+        save(&there, number);
+        shows(&reader, number);
+        let mapping = Mapping::to_write(&updater(&there), 8);
+        mapping.store(0, 77);
+        drop(mapping);
+        sync_anew();
+        assert_eq!(sent(&reader, 0, 1).unwrap(), [77]);
+
+        let neighbour = File::open(&there).unwrap();
+        sent(&neighbour, 0, 1).unwrap();
+        // SAFETY: the name outlives the call.
+        assert_eq!(unsafe { libc::truncate(name.as_ptr(), 4) }, 0);
+        drop(neighbour);
+        sync_anew();
+        assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 4);
+    }
+}
+
+#[test]
 fn a_write_that_is_never_synced_is_shown_in_the_end() {
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));

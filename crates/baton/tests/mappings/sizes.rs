@@ -11,15 +11,15 @@ use std::{
 };
 
 use rustix::{
-    fs::Advice,
+    fs::{Advice, FallocateFlags},
     thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity},
     time::{ClockId, clock_gettime},
 };
 
 use crate::{
-    PATIENT,
+    Mapping, PATIENT,
     common::{Cluster, within},
-    finishes, sent, writer,
+    finishes, sent, updater, writer,
 };
 
 #[test]
@@ -72,6 +72,46 @@ fn a_file_that_is_read_while_two_nodes_truncate_it_does_not_stall() {
 }
 
 #[test]
+fn a_file_that_is_read_and_lengthened_while_another_node_truncates_it_does_not_stall() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, [1; 60_000]).unwrap();
+    let (reader, near, far) = (File::open(&here).unwrap(), writer(&here), writer(&there));
+    // A read may fail in this race, but at once.
+    let read = |size| _ = sent(&reader, size, 1 << 16);
+    let allocate = |size| rustix::fs::fallocate(&near, FallocateFlags::empty(), 0, size).unwrap();
+    let cut = |size| far.set_len(60_000 - size * 3).unwrap();
+    repeat(&[&read, &read, &allocate, &cut]);
+    assert!(!cluster.log(0).contains("cannot set the kernel's size"));
+}
+
+#[test]
+fn a_truncation_saves_dirty_pages_while_another_node_wants_the_file() {
+    let cluster = Cluster::up();
+    fs::write(cluster.mount(0).join("file"), [0; 8192]).unwrap();
+    let files = [0, 1].map(|node| updater(&cluster.mount(node).join("file")));
+    let change = |node: usize, size| {
+        let mapping = Mapping::to_write(&files[node], 4096);
+        mapping.store(node * 8, size);
+        files[node].set_len(8192 + size).unwrap();
+        assert_eq!(mapping.load(node * 8), size);
+    };
+    repeat(&[&|size| change(0, size), &|size| change(1, size)]);
+    assert!((0..5).all(|node| !cluster.log(node).contains("seizing a write token")));
+}
+
+/// Makes each call again and again for some seconds, in a thread of its own, with varying sizes.
+fn repeat(calls: &[&(dyn Fn(u64) + Sync)]) {
+    let end = Instant::now() + Duration::from_secs(4);
+    thread::scope(|scope| {
+        for call in calls {
+            let rounds = (0..).take_while(move |_| Instant::now() < end);
+            scope.spawn(move || rounds.for_each(|round: u64| call(1 + round * 7919 % 16_000)));
+        }
+    });
+}
+
+#[test]
 fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
     const STARVED_FOR: Duration = Duration::from_secs(3);
     let cluster = Cluster::up();
@@ -121,5 +161,27 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
             }
             (0..100).for_each(|_| look());
         });
+    }
+}
+
+/// The kernel clears its last page from its own size on, which another node's bytes have outgrown.
+#[test]
+fn lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes() {
+    let cluster = Cluster::up();
+    for round in 0..6 {
+        let path = |node| cluster.mount(node).join(round.to_string());
+        fs::write(path(0), [1; 8]).unwrap();
+        let (near, far) = (updater(&path(1)), writer(&path(0)));
+        let mapping = Mapping::to_write(&near, 4096);
+        far.write_all_at(&[2; 4088], 8).unwrap();
+        mapping.store(0, 3);
+        match round % 2 {
+            0 => near.set_len(9000).unwrap(),
+            _ => rustix::fs::fallocate(&near, FallocateFlags::empty(), 0, 9000).unwrap(),
+        }
+        mapping.sync();
+        drop(far);
+        let bytes = fs::read(path(2)).unwrap();
+        assert!(bytes[0] == 3 && bytes[8..4096] == [2; 4088], "round {round}");
     }
 }

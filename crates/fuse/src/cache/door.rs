@@ -169,8 +169,11 @@ impl Door {
         let (way, name) = (self.way.clone(), format!("{}.{}", self.name, dir.0));
         let found = self.threads.run(move |_| {
             as_visitor(&way, || {
-                let resolve = ResolveFlags::NO_SYMLINKS;
-                let parent = rustix::fs::openat2(CWD, parent, HANDLE, Mode::empty(), resolve)?;
+                // The whole path may be longer than one call takes.
+                let root = rustix::fs::open("/", HANDLE, Mode::empty())?;
+                let parent = parent.iter().try_fold(root, |dir, step| {
+                    rustix::fs::openat2(dir, step, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS)
+                })?;
                 let look_up = || rustix::fs::openat(&parent, &name, HANDLE, Mode::empty());
                 look_up().map(|_| drop(look_up()))
             })

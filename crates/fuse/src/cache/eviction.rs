@@ -120,8 +120,7 @@ impl Caches {
     /// A change checks the directory's permissions once more when it has the lock, for which the eviction
     /// is waiting. It may pass: its walk came before the bar, and the reply has no lifetime.
     pub async fn unbarred(&self, request: &Request) {
-        let may_pass =
-            || !self.names.borrow().is_barred(request.node) || self.door.is_thread(request.pid);
+        let may_pass = || !self.is_barred(request.node) || self.door.is_thread(request.pid);
         if may_pass() {
             return;
         }

@@ -119,6 +119,9 @@ pub struct Inode {
     /// Reads into its pages, and write-backs, that are waiting for the cluster.
     #[serde(skip)]
     pub transfers: u32,
+    /// An `fallocate` is waiting for a purge. Until it is answered the kernel takes no new size.
+    #[serde(skip)]
+    pub is_allocating: bool,
     /// One task at a time brings the kernel up to date.
     #[serde(skip)]
     pub settling: bool,
@@ -133,6 +136,9 @@ pub struct Inode {
     /// The thread whose write was answered last, and the size that it gives the file on waking.
     landing: Option<(u32, u64)>,
     late: Option<Late>,
+    /// The last caller of `fallocate`. On waking it waits for the page at the kernel's old size.
+    #[serde(skip)]
+    pub allocator: Option<u32>,
     /// The caller behind whom a thread of ours has queued for the file's lock.
     #[serde(skip)]
     pub followed: Option<Late>,
@@ -185,6 +191,7 @@ impl Inode {
             watch_slot: None,
             purging: 0,
             transfers: 0,
+            is_allocating: false,
             settling: false,
             told: attr,
             floor: attr.size,
@@ -193,6 +200,7 @@ impl Inode {
             resizes: 0,
             landing: None,
             late: None,
+            allocator: None,
             followed: None,
             knocks: 0,
             knocked_down_to: None,

@@ -66,7 +66,7 @@ impl Lifetimes<'_> {
             return Duration::ZERO;
         }
         let Some(end) = self.if_followed(trusted) else { return Duration::ZERO };
-        let is_barred = attr.kind == Kind::Dir && self.caches.names.borrow().is_barred(node);
+        let is_barred = attr.kind == Kind::Dir && self.caches.is_barred(node);
         if is_barred || self.caches.is_spare(node) || self.caches.is_astray(node, attr) {
             return Duration::ZERO;
         }

@@ -17,7 +17,10 @@ use bytes::Bytes;
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
 use super::{Caches, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late};
-use crate::{kernel::caller, ops::OpenFlags};
+use crate::{
+    kernel::{caller, stack},
+    ops::OpenFlags,
+};
 
 /// A closed file up to this size is purged on the spot, in under a millisecond.
 const INLINE_PURGE_MAX: u64 = 4 << 20;
@@ -133,6 +136,11 @@ impl Caches {
                 tracing::warn!(%ino, "a read fails: two nodes are truncating the file at once");
                 return Err(Errno::IO);
             }
+            // The same goes for an `fallocate`.
+            if is(&|inode| inode.is_allocating) && has_had_time() || self.allocator_waits(ino) {
+                tracing::warn!(%ino, "a read fails: the file is being truncated and lengthened at once");
+                return Err(Errno::IO);
+            }
             // A caller whose size is small enough need not be waited for, and its next call may be
             // waiting for us.
             if is(&|inode| inode.is_late_within(end))
@@ -158,6 +166,12 @@ impl Caches {
         Err(size_refused(ino))
     }
 
+    fn allocator_waits(&self, ino: Ino) -> bool {
+        self.with_inode(ino, |it| it.allocator)
+            .flatten()
+            .is_some_and(stack::allocation_waits_for_page)
+    }
+
     /// Knocks until the kernel shows the size that it should have.
     ///
     /// A knock that has set the size then waits for the file's reads, one of which may be waiting
@@ -171,6 +185,11 @@ impl Caches {
             self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
             let Some(check) = unsure.flatten() else { return true };
+            // No size can land for now, and only `shrink` can let go of the page that is in the way.
+            let is_allocating = || self.with_inode(ino, |it| it.is_allocating) == Some(true);
+            if writer == Writer::HeldUp && (is_allocating() || self.allocator_waits(ino)) {
+                break;
+            }
             let awaited = self.with_inode(ino, |inode| inode.awaited(size)).flatten();
             if let Some(late) = awaited.filter(|_| writer == Writer::Awaited) {
                 if self.outwait(ino, late).await {
@@ -340,8 +359,10 @@ impl Caches {
         for _ in 0..PADDING_TRIES {
             self.may_grow(ino, end).await;
             let Some(from) = padding() else { return };
-            // New reads now stop at their attributes.
-            if turn.is_none() {
+            // New reads now stop at their attributes. They do so too if another task has the turn, and
+            // that may be waiting for an `fallocate` to let a size land.
+            let is_awaited = self.with_inode(ino, |it| it.is_allocating && it.settling);
+            if turn.is_none() && is_awaited != Some(true) {
                 turn = Some(self.turn(ino).await);
             }
             self.purge_written(ino, from, 0).await;

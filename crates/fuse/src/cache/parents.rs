@@ -7,9 +7,13 @@
 //! The kernel moves a directory when a lookup finds its id elsewhere, and fails that lookup if it cannot get
 //! the locks at once. So a thread of ours makes the lookup, under a hidden name, which it then has refused.
 //! The real name is left alone, since it may have been given another id by now.
+//!
+//! Those locks are the old parent's and the one for all renames between directories. On a busy mount
+//! they are never free, so once a lookup has failed, walks wait outside the directories concerned.
 
-use std::{path::PathBuf, rc::Rc};
+use std::{path::PathBuf, rc::Rc, time::Duration};
 
+use baton_host::Set;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name},
@@ -19,7 +23,14 @@ use super::{
     Caches,
     nodes::{self, Place},
 };
-use crate::kernel::request::{Node, Request};
+use crate::kernel::{
+    request::{Node, Request},
+    stack,
+};
+
+/// How long other calls may be held up to get the locks for one move.
+const HUSH_LIMIT: Duration = Duration::from_secs(4);
+const RETRY_AFTER: Duration = Duration::from_millis(1);
 
 /// A directory that the kernel is being made to move.
 pub struct Move {
@@ -27,6 +38,8 @@ pub struct Move {
     to: Ino,
     /// The id of that parent under which the kernel has been shown it.
     shown_in: Option<Node>,
+    /// While it is waiting for locks: the directories that are barred for its sake.
+    hushed: Option<Set<Node>>,
 }
 
 /// While it lives, a rename of ours is under way. The kernel moves those names by itself.
@@ -50,6 +63,13 @@ impl Caches {
     }
 
     pub fn renaming(&self, places: [(Node, &Name); 2]) -> Renaming<'_> {
+        if places[0].0 != places[1].0 {
+            for hushed in self.moves.borrow_mut().values_mut().filter_map(|it| it.hushed.as_mut()) {
+                if hushed.insert(places[0].0) {
+                    self.device.drop_attr(places[0].0);
+                }
+            }
+        }
         let places = places.map(nodes::hash);
         self.renames.borrow_mut().push(places);
         Renaming(self, places)
@@ -72,20 +92,62 @@ impl Caches {
         self.enter_homes();
         self.moves
             .borrow_mut()
-            .insert(dir, Move { ino: attr.ino, to: attr.parent, shown_in: None });
+            .insert(dir, Move { ino: attr.ino, to: attr.parent, shown_in: None, hushed: None });
         let caches = self.clone();
         self.host.spawn(async move {
             // A lookup that has found it in the old place would move it back on waking.
             if let Some(from) = from {
                 caches.pass_lock(from).await;
             }
-            let is_moved = caches.door.bring(dir, caches.mountpoint.join(path)).await;
+            let path = caches.mountpoint.join(path);
+            let is_moved =
+                caches.door.bring(dir, path.clone()).await || caches.insist(dir, from, path).await;
             let shown_in = caches.moves.borrow_mut().remove(&dir).and_then(|it| it.shown_in);
             if let Some(parent) = shown_in.filter(|_| is_moved) {
                 caches.nodes.borrow_mut().lodge(dir, parent);
             }
             caches.progress.notify();
         });
+    }
+
+    /// Whether walks through this directory must wait, for an eviction or a move.
+    pub(super) fn is_barred(&self, dir: Node) -> bool {
+        let bars = |it: &Move| it.hushed.as_ref().is_some_and(|hushed| hushed.contains(&dir));
+        self.names.borrow().is_barred(dir) || self.moves.borrow().values().any(bars)
+    }
+
+    /// Tries again for as long as the kernel is shown the directory and does not move it.
+    async fn insist(self: &Rc<Self>, dir: Node, from: Option<Node>, parent: PathBuf) -> bool {
+        let must_retry = || {
+            let mut moves = self.moves.borrow_mut();
+            moves
+                .get_mut(&dir)
+                .is_some_and(|it| it.shown_in.take().is_some() && it.hushed.is_some())
+        };
+        // Without stacks a bar would also stop the changes that have the locks.
+        if !stack::is_visible() {
+            return false;
+        }
+        self.hush(dir, Some(from.into_iter().collect()));
+        from.inspect(|from| _ = self.device.drop_attr(*from));
+        // An overlay walks with a lock held, so the bars must end even if our lookup is stuck.
+        let caches = self.clone();
+        let _limit = self.host.spawn_owned(async move {
+            caches.host.sleep(HUSH_LIMIT).await;
+            caches.hush(dir, None);
+        });
+        while must_retry() {
+            self.host.sleep(RETRY_AFTER).await;
+            if self.door.bring(dir, parent.clone()).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn hush(&self, dir: Node, hushed: Option<Set<Node>>) {
+        self.moves.borrow_mut().entry(dir).and_modify(|it| it.hushed = hushed);
+        self.progress.notify();
     }
 
     /// What to answer our own thread's lookup of this directory's hidden name with. It is found once.

@@ -39,7 +39,8 @@ pub struct Twins {
 struct Twin {
     /// The rest of the page is zeros.
     bytes: Bytes,
-    /// The kernel's size ended here at a write-back, so it may have cleared what follows.
+    /// The kernel's size ended here at a write-back, or when a call raised it. So it may have cleared
+    /// what follows.
     cropped_at: Option<usize>,
     #[serde(skip)]
     filled: Tick,
@@ -178,6 +179,24 @@ impl Caches {
 
     pub fn needs_twins(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.storers > 0) == Some(true)
+    }
+
+    /// The kernel's size, if a call that has frozen it is to raise it to `end`, and twins are at stake.
+    pub async fn size_below(&self, ino: Ino, end: u64) -> Option<u64> {
+        if end == 0 || !self.twins.borrow().files.contains_key(&ino) {
+            return None;
+        }
+        Some(self.door.peek(ino).await?.size).filter(|size| *size < end)
+    }
+
+    /// Call it as that call is answered. The kernel then clears its last page from `size` on, where
+    /// the page may hold what another node has appended. Those zeros are not stores.
+    pub fn crop_twin(&self, ino: Ino, size: u64) {
+        let (mut twins, at) = (self.twins.borrow_mut(), size as usize % page_len());
+        let twin = twins.files.get_mut(&ino).and_then(|it| it.get_mut(&(size - at as u64)));
+        if let Some(twin) = twin.filter(|twin| 0 < at && at < twin.bytes.len()) {
+            twin.cropped_at = Some(twin.cropped_at.map_or(at, |known| known.min(at)));
+        }
     }
 
     /// Call it before a read of these pages is answered.

@@ -77,6 +77,14 @@ pub fn progress(thread: u32) -> Progress {
     }
 }
 
+/// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.
+pub fn allocation_waits_for_page(thread: u32) -> bool {
+    let is_there = |stack: String| {
+        stack.contains(" fuse_file_fallocate+") && stack.contains(" folio_wait_bit")
+    };
+    caller::read(thread, "stack").is_some_and(is_there)
+}
+
 /// Whether this process can see threads' stacks.
 pub fn is_visible() -> bool {
     caller::read(std::process::id(), "stack").is_some()

@@ -147,10 +147,10 @@ impl Filesystem {
         let Some(sequel) = self.sequels.borrow().get(&request.ino).copied() else { return };
         let has_ended = match op {
             // These hold the file's lock, as the call does throughout.
-            Op::SetAttr(_) | Op::SetXattr { .. } | Op::Fallocate(_) => {
+            Op::SetAttr(_) | Op::SetXattr { .. } | Op::Fallocate(_) | Op::Fsync { .. } => {
                 request.node == Node::from(request.ino)
             }
-            Op::Fsync { .. } | Op::Flush(_) | Op::Lock { .. } | Op::GetAttr(_) | Op::Open(_) => {
+            Op::Flush(_) | Op::Lock { .. } | Op::GetAttr(_) | Op::Open(_) => {
                 request.pid == sequel.thread && request.pid != UNKNOWN_THREAD
             }
             Op::Release { handle } => *handle == sequel.handle,

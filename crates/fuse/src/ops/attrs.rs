@@ -111,6 +111,7 @@ impl Filesystem {
             true => Some(self.client.hold(request.ino).await?),
             false => None,
         };
+        let old_size = self.caches.size_below(request.ino, set.size.unwrap_or(0)).await;
         let attr = match set.size {
             Some(_) => {
                 let ino = self.own_file(request)?;
@@ -122,6 +123,7 @@ impl Filesystem {
             }
         };
         self.answering_with(request, &attr);
+        old_size.inspect(|size| self.caches.crop_twin(attr.ino, *size));
         if set.size.is_some() {
             self.caches.with_inode(attr.ino, Inode::answered_truncation);
         }

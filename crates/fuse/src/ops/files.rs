@@ -332,16 +332,30 @@ impl Filesystem {
         };
         // The kernel leaves this to us, but does not say whether the caller is privileged.
         self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
+        let grows = args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0;
+        let mark = |is_purging| {
+            self.caches.with_inode(request.ino, |inode| inode.is_allocating = is_purging && grows)
+        };
         if erases {
             self.client.punch(handle, args.offset, end).await?;
             // The kernel clears the pages at the hole's ends in place, which would pass for stores.
+            mark(true);
             self.caches.purge_written(request.ino, args.offset, args.len).await;
+            mark(false);
         }
-        if args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0 {
+        if grows {
             self.client.grow(handle, end).await?;
-            self.caches.purge_for_growth(request.ino, (end, 0), end).await;
+            // The kernel clears the page at its own size, which may be below the file's.
+            let old_size = self.caches.size_below(request.ino, end).await;
+            mark(true);
+            self.caches.purge_for_growth(request.ino, (old_size.unwrap_or(end), 0), end).await;
+            mark(false);
+            old_size.inspect(|size| self.caches.crop_twin(request.ino, *size));
             let now = self.caches.tick();
-            self.caches.with_inode(request.ino, |inode| inode.wrote(end..end, request.pid, now));
+            self.caches.with_inode(request.ino, |inode| {
+                inode.wrote(end..end, request.pid, now);
+                inode.allocator = Some(request.pid);
+            });
         }
         self.done(request)
     }
