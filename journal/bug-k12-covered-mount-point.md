@@ -10,4 +10,7 @@
 
 **Left.** A node that is started with `--mount` must allow a plain `umount`, so it behaves as before.
 
-**Test.** The last in `coherence/places.rs`.
+**Test.** `places::a_file_that_is_opened_below_a_covered_mount_point_follows_another_mounts_size`.
+
+**Still open.** [Moving a directory in the kernel](bug-k8-dot-dot-is-the-old-parent.md) walks from the mount point. While that is covered, a relative path in a directory that another node
+has moved gives `ESTALE` after 10 s. Not yet attempted: the daemon would have to hold the root too. The test is `places::a_moved_directory_can_be_walked_below_a_covered_mount_point`.

@@ -126,3 +126,16 @@ fn a_file_that_is_opened_below_a_covered_mount_point_follows_another_mounts_size
     cluster.sh("umount mnt/0");
     assert_eq!(len.unwrap(), 200);
 }
+
+#[test]
+fn a_moved_directory_can_be_walked_below_a_covered_mount_point() {
+    let cluster = Cluster::up();
+    let there = cluster.mount(1);
+    fs::create_dir_all(there.join("wip/shot/sub")).unwrap();
+    let shot = File::open(cluster.mount(0).join("wip/shot")).unwrap();
+    fs::rename(there.join("wip/shot"), there.join("shot")).unwrap();
+    cluster.sh("mount -t tmpfs cover mnt/0");
+    let found = statat(&shot, "sub", AtFlags::empty());
+    cluster.sh("umount -l mnt/0");
+    found.unwrap();
+}
