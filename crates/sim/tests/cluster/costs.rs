@@ -1,7 +1,12 @@
 //! What each operation costs in round trips and syncs. A count that rises is a regression that no
 //! benchmark on a noisy machine would show; one that falls should be lowered here.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_sim::name;
 use baton_wire::{
@@ -16,6 +21,9 @@ use crate::script::*;
 
 const HOP: Duration = Duration::from_millis(1);
 const DISK: Duration = Duration::from_micros(10);
+/// The method of Raft's messages, and how often each node's replicas tick, in nanoseconds.
+const RAFT: u16 = 500;
+const TICK: u64 = 100_000_000;
 
 /// For each operation: the network round trips that its caller waits through, the requests that
 /// mounts and shard leaders send for it, and the syncs on all disks together.
@@ -44,6 +52,8 @@ const BUDGET: &[(&str, [u64; 3])] = &[
 struct Meter<'a> {
     stage: &'a Stage,
     requests: Rc<RefCell<u64>>,
+    /// When, within the time between ticks, the shards' replicas have sent something.
+    beats: Rc<RefCell<BTreeSet<u64>>>,
     costs: RefCell<BTreeMap<&'static str, [u64; 3]>>,
 }
 
@@ -56,19 +66,37 @@ impl<'a> Meter<'a> {
             world
                 .set_disk_faults(node, DiskFaults { latency: DISK..DISK, ..DiskFaults::default() });
         }
+        let beats = Rc::<RefCell<BTreeSet<_>>>::default();
+        let (clock, heard) = (world.clone(), beats.clone());
         world.set_filter(move |packet| {
+            if packet.to.role == Role::Shard && packet.method() == RAFT {
+                heard.borrow_mut().insert(clock.now().as_nanos() as u64 % TICK);
+            }
             let is_routine =
-                packet.to.role == Role::Council || [102, 500].contains(&packet.method());
+                packet.to.role == Role::Council || [102, RAFT].contains(&packet.method());
             *counter.borrow_mut() += u64::from(!packet.is_reply() && !is_routine);
             Verdict::Pass
         });
-        Self { stage, requests, costs: RefCell::default() }
+        Self { stage, requests, beats, costs: RefCell::default() }
+    }
+
+    /// Rests, and then waits for the longest lull between ticks. At a tick the spare replicas sync
+    /// what they have been spared, which no caller waits for.
+    async fn await_lull(&self) {
+        let world = &self.stage.world;
+        self.beats.take();
+        world.sleep(1300 * MILLI).await;
+        let beats = self.beats.take();
+        let following = beats.iter().copied().skip(1).chain(beats.first().map(|at| at + TICK));
+        let (lull, _) = beats.iter().zip(following).max_by_key(|(at, next)| next - *at).unwrap();
+        let now = world.now().as_nanos() as u64 % TICK;
+        world.sleep(Duration::from_nanos((lull + TICK - now) % TICK) + 2 * HOP).await;
     }
 
     /// Keeps the least cost of all tries, since some meet the cluster's own housekeeping.
     async fn measure<T>(&self, operation: &'static str, work: impl Future<Output = T>) -> T {
         let world = &self.stage.world;
-        world.sleep(1300 * MILLI).await;
+        self.await_lull().await;
         world.reset_counters();
         self.requests.take();
         let start = world.now();
