@@ -114,6 +114,7 @@ fn repeat(calls: &[&(dyn Fn(u64) + Sync)]) {
 #[test]
 fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
     const STARVED_FOR: Duration = Duration::from_secs(3);
+    const DAEMON_WAITS: Duration = Duration::from_secs(15);
     let cluster = Cluster::up();
     let (mut cpu, mut others) = (CpuSet::new(), sched_getaffinity(None).unwrap());
     let chosen = sched_getcpu();
@@ -127,7 +128,8 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
         fs::write(&there, [1; 9000]).unwrap();
         let reader = File::open(&here).unwrap();
         let mut appender = File::options().append(true).open(&here).unwrap();
-        let (is_done, fed_at) = (AtomicBool::new(false), Instant::now() + STARVED_FOR);
+        let began = Instant::now();
+        let (is_done, fed_at) = (AtomicBool::new(false), began + STARVED_FOR);
         thread::scope(|scope| {
             for _ in 0..4 {
                 scope.spawn(|| {
@@ -154,13 +156,23 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
                 within(PATIENT, || (fs::metadata(&there).unwrap().len() > 9000).then_some(()));
                 writer(&there).set_len(100).unwrap();
             });
-            // On a busy machine the appender may outlast the daemon's patience. An error is lawful.
-            let look = || assert!(!sent(&reader, 0, 1 << 14).unwrap_or_default().contains(&0));
+            let look = || {
+                let was_appending = !is_done.load(SeqCst);
+                match sent(&reader, 0, 1 << 14) {
+                    Ok(bytes) => assert!(!bytes.contains(&0)),
+                    // On a busy machine the appender may outlast the daemon's patience.
+                    Err(error) if was_appending && began.elapsed() >= DAEMON_WAITS => {
+                        assert_eq!(error.raw_os_error(), Some(libc::EIO));
+                    }
+                    Err(error) => panic!("{error}, after {:?}", began.elapsed()),
+                }
+            };
             while !is_done.load(SeqCst) && Instant::now() < fed_at + PATIENT {
                 look();
             }
             (0..100).for_each(|_| look());
         });
+        assert_eq!(sent(&reader, 0, 1 << 14).unwrap(), [1; 100]);
     }
 }
 
