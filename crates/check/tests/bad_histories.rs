@@ -359,4 +359,5 @@ fn a_victim_that_is_letting_go_may_refuse_a_call_and_no_more() {
     assert!(!allows(0, 25, 60, Ok(Answer::Size(0))));
     assert!(!allows(1, 25, 26, Err(EIO)));
     assert!(!allows(0, 31, 32, Err(EIO)));
+    assert!(!allows(0, 25, 60, Err(EIO)));
 }

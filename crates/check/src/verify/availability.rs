@@ -45,7 +45,8 @@ pub fn check(history: &History) -> Finding {
         let was_letting_go = |episode: &Episode| {
             episode.may_expire(call.node) && episode.until <= call.end && since <= episode.let_go
         };
-        let is_refusal = matches!(call.errno(), Some(libc::EIO | libc::EFAULT));
+        let is_refusal = matches!(call.errno(), Some(libc::EIO | libc::EFAULT))
+            && call.end - call.start <= LIMIT;
         if excused(since) || is_refusal && history.episodes.iter().any(was_letting_go) {
             continue;
         }
