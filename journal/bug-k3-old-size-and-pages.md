@@ -31,3 +31,7 @@ The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.
 wait, a later `open` and `fsync` returned while other nodes had the old bytes. Such changes are now settled in the background, and remembered until then. The test is
 `refreshes::an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened`. A truncation by name itself does not wait if its node has the file open for writing or reads it
 through the page cache.
+
+**Also open.** For that last reason, `ftruncate` through an `O_DSYNC` descriptor returns some milliseconds before other nodes' `sendfile` has the new end, if the truncating node has pages of the file.
+The call then holds the write token, which the other nodes' reads wait for, so it cannot wait for their refresh. No fix has been attempted for this form. The test is
+`refreshes::a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages`.

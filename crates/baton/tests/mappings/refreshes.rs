@@ -93,6 +93,22 @@ fn a_synchronous_write_and_a_truncation_by_name_need_no_close() {
     assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 40);
 }
 
+/// An open bug: such a truncation holds the write token, so it cannot wait for other nodes.
+#[test]
+fn a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages() {
+    let cluster = Cluster::up();
+    for round in 0..20 {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        save(&there, 5);
+        let readers = [&here, &there].map(|path| File::open(path).unwrap());
+        let mut synchronous = File::options();
+        let synchronous = synchronous.write(true).custom_flags(libc::O_DSYNC).open(&there).unwrap();
+        readers.iter().for_each(|reader| shows(reader, 5));
+        synchronous.set_len(16).unwrap();
+        assert_eq!(sent(&readers[0], 0, 4096).unwrap().len(), 16);
+    }
+}
+
 #[test]
 fn an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened() {
     let cluster = Cluster::up();
