@@ -15,6 +15,9 @@ does not, since a purge waits for write-backs, which are commits. A change that 
 - At first every `close` waited for a new leader's notice to settle, which undid [an earlier gain](the-mount-that-died-with-the-leader.md). A promise to withhold a file
   from a mount now also says that it has not opened the file for reading.
 
+At first a mount that had been revoked refreshed all its open files at once. With 20,000 of them, after a pause of 5 s on a busy machine, none finished in time, all were
+tried again, and the mount never recovered. The `blinking-holder` trial found that. They now go eight at a time (`watchers::a_mount_refreshes_its_many_open_files…`).
+
 **Cost.** A `close` or `fsync` of a file that another node has open, or has just looked at, takes a round trip more, and that node a `stat`. If that node has died, it
 waits for the window once. A lock costs a `stat` unless the file's token comes with it. The protocol has a new call, `Refresh`, and three new queries.
 

@@ -61,6 +61,7 @@ pub use kernel::{Kernel, NoKernel};
 pub use listing::Listing;
 pub use names::Expected;
 pub use pieces::Piece;
+pub use watch::REFRESHES_MAX;
 
 type Result<T> = std::result::Result<T, Errno>;
 

@@ -16,7 +16,7 @@ use baton_wire::{
     timing::WINDOW,
     token::{Refresh, Refreshed, Token},
 };
-use futures::{channel::oneshot, future::join_all};
+use futures::{StreamExt, channel::oneshot, stream};
 
 use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
 
@@ -30,6 +30,9 @@ pub(crate) enum Unknown {
 }
 
 const WATCH_BATCH: usize = 4096;
+/// How many files of a batch are refreshed at once. Thousands would keep the mount too busy to finish
+/// any in time, and each would then be tried again.
+pub const REFRESHES_MAX: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Versions are those of the file's content.
@@ -222,14 +225,24 @@ impl Client {
             }
             // A new leader may show nothing until it has the acknowledgement.
             let _delay = (why == Unknown::NoLonger).then_some(delay);
-            let refresh = async |ino| {
-                while client.file_if_open(ino).is_some()
-                    && client.0.kernel.refresh(ino).await.is_err()
-                {
-                    client.0.host.sleep(WINDOW).await;
+            loop {
+                inos = client.refresh_in_turns(inos).await;
+                if inos.is_empty() {
+                    return;
                 }
-            };
-            join_all(inos.into_iter().map(refresh)).await;
+                client.0.host.sleep(WINDOW).await;
+            }
         });
+    }
+
+    /// Refreshes those of these files that are open, and gives those for which that failed.
+    async fn refresh_in_turns(&self, inos: Vec<Ino>) -> Vec<Ino> {
+        let refresh = async |ino| {
+            let has_failed =
+                self.file_if_open(ino).is_some() && self.0.kernel.refresh(ino).await.is_err();
+            has_failed.then_some(ino)
+        };
+        let outcomes = stream::iter(inos).map(refresh).buffer_unordered(REFRESHES_MAX);
+        outcomes.filter_map(std::future::ready).collect().await
     }
 }

@@ -4,7 +4,12 @@
 //! is alive; it cannot drop a name while a change holds the directory's lock; and it moves a
 //! renamed name together with its lifetime.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_host::{Gate, Host, Permit, Time, race};
 use baton_wire::{
@@ -36,6 +41,8 @@ struct State {
     incoming: BTreeMap<Key, Time>,
     attrs: BTreeMap<Ino, (Attr, Time)>,
     locks: BTreeMap<Ino, Gate>,
+    /// If this is there, refreshes never end, and it counts them.
+    stuck_refreshes: Option<Rc<Cell<usize>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +54,10 @@ struct Dentry {
 impl KernelCache {
     pub fn new(host: Host) -> Self {
         Self { host, state: Rc::default() }
+    }
+
+    pub fn stall_refreshes(&self) -> Rc<Cell<usize>> {
+        self.state.borrow_mut().stuck_refreshes.get_or_insert_default().clone()
     }
 
     /// The same kernel, for the daemon that has taken its mount over.
@@ -152,6 +163,15 @@ impl KernelCache {
 }
 
 impl baton_client::Kernel for KernelCache {
+    /// There are no pages in this model.
+    fn refresh(&self, _: Ino) -> LocalBoxFuture<'static, Result<(), baton_wire::Errno>> {
+        let Some(stuck) = self.state.borrow().stuck_refreshes.clone() else {
+            return Box::pin(std::future::ready(Ok(())));
+        };
+        stuck.update(|stuck| stuck + 1);
+        Box::pin(std::future::pending())
+    }
+
     fn forget(&self, tokens: Vec<Token>) -> LocalBoxFuture<'static, ()> {
         let inodes = tokens.clone();
         self.forget_where(

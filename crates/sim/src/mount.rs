@@ -109,6 +109,11 @@ impl Mount {
         self.actor
     }
 
+    /// From now on the kernel finishes no refresh. Gives the count of those that have begun.
+    pub fn stall_refreshes(&self) -> Rc<std::cell::Cell<usize>> {
+        self.kernel.stall_refreshes()
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Outcome<Option<Ino>> {
         let key = (dir, name.clone());
         if let Some(ino) = self.kernel.name(&key) {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use baton_client::Kernel;
+use baton_client::{Kernel, REFRESHES_MAX};
 use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino, ShardId,
@@ -17,7 +17,7 @@ use baton_wire::{
     token::Token,
 };
 use bytes::Bytes;
-use futures::{FutureExt, future::LocalBoxFuture};
+use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
 
 use super::{AFTERLIFE, Caches, WAKE_MARGIN, eviction::Batch};
 use crate::{kernel::request::Node, ops::Filesystem};
@@ -124,8 +124,12 @@ impl Kernel for Link {
         caches.window_moved(until);
         if until > caches.host.now() {
             // If this fails, the next read that ends early sets the size.
-            let refresh = |ino| caches.host.spawn(self.refresh(ino).map(drop));
-            caches.take_inflated().into_iter().for_each(refresh);
+            let inflated = caches.take_inflated();
+            if !inflated.is_empty() {
+                let refreshes: Vec<_> = inflated.into_iter().map(|ino| self.refresh(ino)).collect();
+                let in_turns = stream::iter(refreshes).buffer_unordered(REFRESHES_MAX);
+                caches.host.spawn(in_turns.for_each(async |_| {}));
+            }
         }
     }
 }

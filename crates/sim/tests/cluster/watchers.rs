@@ -78,3 +78,16 @@ fn a_reader_that_is_lost_with_its_leader_is_waited_for() {
         assert_eq!(s.world.timeout(SECOND, append(&s.b, ino)).await, None);
     });
 }
+
+#[test]
+fn a_mount_refreshes_its_many_open_files_a_few_at_a_time() {
+    play(async |s| {
+        for number in 0..200 {
+            s.a.create(ROOT, &baton_sim::name(&number.to_string()), 0).await.unwrap();
+        }
+        let begun = s.a.stall_refreshes();
+        s.world.kill(s.leader_of(ROOT).await);
+        s.world.sleep(5 * SECOND).await;
+        assert!((1..50).contains(&begun.get()), "{begun:?} at once");
+    });
+}
