@@ -28,3 +28,14 @@ page, so nothing tells such a byte from one that was left alone. Saving it too i
 **Found in review.** A page can be read with bytes that another node has just appended, before the kernel has the new size. An `ftruncate` or `fallocate` that lengthened the file
 then cleared those in place, and a write-back saved the zeros. Both calls now read the kernel's size back and mark the twin as cropped there. The test is
 `sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`. A page that is first read and stored into between the reply and the caller's waking is not covered.
+
+**Also open: synced bytes are lost in a growing file's last page.** Three nodes write their own 16-byte records at the end of one file, and each keeps storing into its own word of a header
+in the same page. After every `fsync` has succeeded, some records are zeros.
+
+- With an `fallocate` before each record, a third of them were. That is the gap named above, and it is not narrow: the call purges the page just before its reply, so a busy thread reads it
+  again at just that time. The test is `stores::records_outlast_fallocates_while_their_page_is_stored_into`.
+- With plain `pwrite`s, about one in a thousand was. The cause is not proved. Most likely a write-back clears the page beyond the kernel's size, and a writer raises that size before the request
+  is cropped to it, so the zeros pass for stores. No fix has been attempted. The test is `stores::records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into`.
+
+**Also open: holes and truncations are not settled as writes are.** After another node's `fallocate` or `ftruncate` has returned, unsynced, the page is still old, and a store there is mixed with
+the zeros: `AAAAZZZZ` is saved as four zeros and `ZZZZ`. No fix has been attempted. The tests are `stores::a_store_after_another_nodes_unsynced_hole_is_saved_whole` and `so_is_one_after_its_unsynced_truncation`.

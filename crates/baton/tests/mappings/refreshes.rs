@@ -9,6 +9,8 @@ use std::{
     thread,
 };
 
+use rustix::fs::FallocateFlags;
+
 use crate::{
     Mapping, PATIENT,
     common::{Cluster, within},
@@ -181,4 +183,38 @@ fn a_watcher_that_was_stopped_holds_no_writer_up_for_good_and_watches_again() {
     within(PATIENT, || (sent(&reader, 0, 4096).unwrap() == version(3)).then_some(()));
     save(&there, 4);
     shows(&reader, 4);
+}
+
+/// Two nodes have a file's page. When `change` has returned on one, the other must show `wanted`.
+/// A change that nobody waits for is passed on a moment later, so it gets several tries.
+fn shown_on_return(wanted: &[u8], change: impl Fn(&Path) -> Option<File>) {
+    let cluster = Cluster::up();
+    for round in 0..10 {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, "headtail").unwrap();
+        let readers = [&here, &there].map(|path| File::open(path).unwrap());
+        readers.iter().for_each(|it| assert_eq!(sent(it, 0, 4096).unwrap(), b"headtail"));
+        let _still_open = change(&there);
+        assert_eq!(sent(&readers[0], 0, 4096).unwrap(), wanted);
+    }
+}
+
+#[test]
+fn a_truncation_by_name_waits_although_its_node_has_the_file_cached() {
+    shown_on_return(b"head", |path| {
+        let name = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
+        // SAFETY: the name outlives the call.
+        assert_eq!(unsafe { libc::truncate(name.as_ptr(), 4) }, 0);
+        None
+    });
+}
+
+#[test]
+fn a_hole_through_a_synchronous_descriptor_needs_no_close() {
+    shown_on_return(b"head\0\0\0\0", |path| {
+        let file = File::options().write(true).custom_flags(libc::O_DSYNC).open(path).unwrap();
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&file, punch, 4, 4).unwrap();
+        Some(file)
+    });
 }

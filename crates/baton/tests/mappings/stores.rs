@@ -260,3 +260,63 @@ fn a_store_after_another_nodes_unsynced_write_is_saved_whole() {
 fn two_nodes_unsynced_stores_to_one_word_are_not_mixed() {
     store_half_the_same(|_, mapping, word| mapping.store(0, word));
 }
+
+#[test]
+fn a_store_after_another_nodes_unsynced_hole_is_saved_whole() {
+    store_half_the_same(|file, _, _| {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(file, punch, 0, 8).unwrap();
+    });
+}
+
+#[test]
+fn so_is_one_after_its_unsynced_truncation() {
+    store_half_the_same(|file, _, _| [0, 8].iter().for_each(|len| file.set_len(*len).unwrap()));
+}
+
+/// Each node writes its own records, and keeps storing into its own word of the header.
+fn write_records_below_a_header(rounds: usize, prepare: impl Fn(&File, u64, u64) + Sync) {
+    const NODES: usize = 3;
+    const HEADER: usize = 64;
+    const RECORD: [u8; 16] = [b'x'; 16];
+    const RECORDS: usize = 240;
+    let cluster = Cluster::up();
+    for round in 0..rounds {
+        let path = |node| cluster.mount(node).join(round.to_string());
+        fs::write(path(0), [1; HEADER]).unwrap();
+        let work = |node: usize| {
+            let file = updater(&path(node));
+            let mapping = Mapping::to_write(&file, PAGE);
+            thread::scope(|scope| {
+                let writing = scope.spawn(|| {
+                    for record in (node..RECORDS).step_by(NODES) {
+                        let offset = (HEADER + record * RECORD.len()) as u64;
+                        prepare(&file, offset, RECORD.len() as u64);
+                        file.write_all_at(&RECORD, offset).unwrap();
+                    }
+                });
+                for count in (0..).take_while(|_| !writing.is_finished()) {
+                    mapping.store(node * 8, count);
+                    thread::sleep(Duration::from_micros(200));
+                }
+            });
+            file.sync_all().unwrap();
+        };
+        thread::scope(|scope| (0..NODES).for_each(|node| _ = scope.spawn(move || work(node))));
+        let saved = fs::read(path(NODES)).unwrap();
+        let whole = saved[HEADER..].chunks(RECORD.len()).filter(|it| *it == RECORD).count();
+        assert_eq!(whole, RECORDS, "round {round}");
+    }
+}
+
+#[test]
+fn records_outlast_fallocates_while_their_page_is_stored_into() {
+    write_records_below_a_header(3, |file, offset, len| {
+        rustix::fs::fallocate(file, FallocateFlags::empty(), offset, len).unwrap()
+    });
+}
+
+#[test]
+fn records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into() {
+    write_records_below_a_header(30, |_, _, _| {});
+}
