@@ -4,6 +4,8 @@ One file for each key decision: the problem and how we knew, the options with th
 guesses. Each says what its figures ran on. Many come from a busy machine or a single run, and say so. Commits are named by
 their subject lines.
 
+[The bugs](bugs.md) have a file each, and [what their fixes cost](what-the-fixes-cost.md) has one too.
+
 **The design's five trade-offs**
 
 1. [No token moves for a directory](no-directory-write-token.md), and [when not to grant at all](when-not-to-grant.md)

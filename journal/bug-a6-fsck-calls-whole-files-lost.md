@@ -1,4 +1,4 @@
-# `fsck --lost` listed files that were whole
+# A6: `fsck --lost` listed files that were whole
 
 **How it showed.** Three nodes of ten were off, with their disks intact. `fsck --lost` listed their files with no warning, and the
 runbook said to restore or delete them.

@@ -1,4 +1,4 @@
-# Repair deleted the only good copies of a file
+# C1: repair deleted the only good copies of a file
 
 **How it showed.** One node restarted on a disk that was a moment old, and so lacked a chunk. The chunk's two other holders were then
 paused for 10 s. They came back, deleted their copies, and the file gave `EIO` for good. One bad bit, or a disk that gave `EIO` for

@@ -1,4 +1,4 @@
-# `status` said that any two nodes may fail when they might not
+# C2: `status` said that any two nodes may fail when they might not
 
 **How it showed.** A node started without its segment files, or on a disk that was a moment old. `status` said safe at once, and two
 lost disks then cost files. It also exited with 0 while the stores logged that every copy of a chunk was damaged.

@@ -1,4 +1,4 @@
-# `fsck` and the scrub verified the page cache
+# C3: `fsck` and the scrub verified the page cache
 
 **How it showed.** One bit was flipped on a device, beneath its cached copy. A full `fsck` said that all was well. A reboot and two
 lost disks then cost the file.

@@ -1,4 +1,4 @@
-# A store whose directory was deleted stayed in service
+# C4: a store whose directory was deleted stayed in service
 
 **How it showed.** `store/segments` was removed under a running node. Two minutes later `status` said safe, and two lost disks
 then cost a file.

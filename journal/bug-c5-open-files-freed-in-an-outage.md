@@ -1,4 +1,4 @@
-# A long outage of the council freed open, unlinked files
+# C5: a long outage of the council freed open, unlinked files
 
 **How it showed.** Three seats were off for eleven minutes. Afterwards a descriptor on a node that had stayed up gave `ESTALE`.
 

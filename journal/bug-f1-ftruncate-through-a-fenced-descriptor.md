@@ -1,4 +1,4 @@
-# `ftruncate` through a fenced descriptor emptied the next holder's file
+# F1: `ftruncate` through a fenced descriptor emptied the next holder's file
 
 **How it showed.** A node was paused past its lease, and another took its lock and saved the file. The old holder woke, called
 `ftruncate` on its old descriptor, and the successor's data was gone.

@@ -1,4 +1,4 @@
-# `flock` on a directory does not exclude other nodes (open)
+# F10: `flock` on a directory does not exclude other nodes (open)
 
 **How it shows.** Five nodes each hold `LOCK_EX` on one directory, with no fault.
 

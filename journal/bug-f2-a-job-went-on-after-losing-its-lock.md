@@ -1,4 +1,4 @@
-# `flock LOCKFILE command` went on after losing its lock
+# F2: `flock LOCKFILE command` went on after losing its lock
 
 **How it showed.** Two jobs each added a line to a list under one lock. The first one's node was paused, crashed or was stopped, and the
 lock passed on. When the node was back, the first job renamed its old copy over the second's, and both exited with 0. `fchmod`, `fchown`,

@@ -1,4 +1,4 @@
-# Two nodes held one exclusive lock, with no fault
+# F3: two nodes held one exclusive lock, with no fault
 
 **How it showed.** Lock, read, close, open, lock: in most rounds another node then got the lock too. And a lock was refused
 after the `close` that ended it had returned.

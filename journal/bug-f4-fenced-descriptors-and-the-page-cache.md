@@ -1,4 +1,4 @@
-# A fenced descriptor still read and wrote through the page cache
+# F4: a fenced descriptor still read and wrote through the page cache
 
 **How it showed.** After a node had lost its lease, a second program there used the file. The old holder's store into its mapping
 then replaced the successor's synced data, or was served as the file's content. A reader that had lost its shared lock got half of

@@ -1,4 +1,4 @@
-# A mapped page whose write-back failed was dropped, and `close` succeeded
+# F6: a mapped page whose write-back failed was dropped, and `close` succeeded
 
 **How it showed.** A program stored into a mapping, and the cluster was out of reach for 20 s, or the daemon crashed during the
 write-back. Afterwards `fsync` and `close` succeeded, and the file had its old bytes.

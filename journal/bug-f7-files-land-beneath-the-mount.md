@@ -1,4 +1,4 @@
-# In a restart, files landed on the local disk beneath the mount
+# F7: in a restart, files landed on the local disk beneath the mount
 
 **How it showed.** A node and its supervisor were killed, and the node was started again, under programs that kept writing. Some files
 whose `close` had succeeded were not in the tree, and `stat` of a saved file gave `ENOENT`.

@@ -1,4 +1,4 @@
-# A dead process kept its `fcntl` lock
+# F8: a dead process kept its `fcntl` lock
 
 **How it showed.** A process exited during an outage that cost no lease, while its parent shared the descriptor. Its lock stayed
 until the parent closed the file.

@@ -1,4 +1,4 @@
-# K1. An asynchronous write that failed truncated the file
+# K1: an asynchronous write that failed truncated the file
 
 **How it showed.** Another node appended a record and closed. An AIO append here then failed, with `EFAULT` or after
 a lost lease, and the record was gone.

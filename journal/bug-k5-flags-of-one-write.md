@@ -1,4 +1,4 @@
-# K5. `RWF_APPEND` overwrote other nodes' records
+# K5: `RWF_APPEND` overwrote other nodes' records
 
 **How it showed.** `pwritev2` with `RWF_APPEND` overwrote a record that another node had saved 3 s before. In a race, half
 of all records were lost. On one node, `RWF_NOAPPEND` appended all the same.

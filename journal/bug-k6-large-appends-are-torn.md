@@ -1,4 +1,4 @@
-# K6. Large appends were torn
+# K6: large appends were torn
 
 **How it showed.** Two nodes appended records with one call each: a `write` of 2 MiB, or a `writev` of 3,000 bytes in 300
 buffers. At most 5 of 40 records were whole.

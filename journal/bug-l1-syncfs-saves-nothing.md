@@ -1,4 +1,4 @@
-# L1. `syncfs` succeeds and saves nothing (open)
+# L1: `syncfs` succeeds and saves nothing (open)
 
 **How it shows.** A program writes 100,000 bytes, keeps the file open and calls `syncfs`, which returns 0. Its node dies within
 750 ms. Other nodes read an empty file. `sync` and `sync -f` go the same way in the kernel. What `fsync` or `close` has confirmed is safe.

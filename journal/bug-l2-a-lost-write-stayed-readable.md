@@ -1,4 +1,4 @@
-# A write that was lost stayed readable on its node
+# L2: a write that was lost stayed readable on its node
 
 **How it showed.** A node was cut off just before a store into a mapping was saved, and lost its lease. Long after it was back, a new
 `open` there read the dropped bytes, while other nodes read the old ones.

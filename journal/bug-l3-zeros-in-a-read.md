@@ -1,4 +1,4 @@
-# L3. A read gave zeros that nobody wrote
+# L3: a read gave zeros that nobody wrote
 
 **How it showed.** One node kept changing a file of 5,000 patches, and then truncated it. A `pread` on another
 node returned about 1 MiB, much of it zeros. The file had never held a zero.

@@ -1,4 +1,4 @@
-# Any traffic slowed a rebuild without limit
+# M7: any traffic slowed a rebuild without limit
 
 **How it showed.** The half hour of faults failed twice on a busy machine, because a rebuild had not ended after 120 s.
 

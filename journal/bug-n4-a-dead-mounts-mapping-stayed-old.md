@@ -1,4 +1,4 @@
-# A mapping of a dead mount stayed old after the node was back
+# N4: a mapping of a dead mount stayed old after the node was back
 
 **How it showed.** A daemon and its supervisor were killed together, and the node was started again. A program from before still loaded
 the old bytes long after another node had changed the file, with no error.

@@ -1,4 +1,4 @@
-# A slow link could not carry a large file
+# W2: a slow link could not carry a large file
 
 **How it showed.** With no fault, copying 64 MiB from a workstation gave `EIO` at 100 to 300 Mbit/s. At 300 it sent 2 GiB and saved
 7 MiB. Reading it at 25 Mbit/s had not ended after two minutes.

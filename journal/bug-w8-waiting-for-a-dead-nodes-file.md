@@ -1,4 +1,4 @@
-# W8. Calls that waited for a dead node's file held up other files (partly open)
+# W8: calls that waited for a dead node's file held up other files (partly open)
 
 **How it showed.** After one death, saving a new file on a healthy node waited 7 s, until the dead node's lease ended.
 

@@ -1,4 +1,4 @@
-# X12. The position after racing appends is wrong (open)
+# X12: the position after racing appends is wrong (open)
 
 **How it shows.** Two nodes append to one file. Each record is whole and in its place, but `lseek(fd, 0, SEEK_CUR)` afterwards gives
 the end of the record as if the other node had written nothing. A program that notes offsets that way notes wrong ones.

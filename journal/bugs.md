@@ -1,0 +1,120 @@
+# Bugs
+
+One file for each: how it showed, its cause, the fix, its test and its cost. What is still open is among the README's
+[known issues](../README.md#known-issues). M1, M3, M4 and M5 were other names for N1, N2, W1 and N3.
+
+**Chunks and repair**
+
+- [C1](bug-c1-repair-deletes-good-copies.md): repair deleted the only good copies of a file
+- [C2](bug-c2-status-vouches-for-missing-copies.md): `status` said that any two nodes may fail when they might not
+- [C3](bug-c3-verifying-the-page-cache.md): `fsck` and the scrub verified the page cache
+- [C4](bug-c4-deleted-directory-of-chunks.md): a store whose directory was deleted stayed in service
+- [C5](bug-c5-open-files-freed-in-an-outage.md): a long outage of the council freed open, unlinked files
+
+**Old, empty and foreign disks**
+
+- [O1](bug-o1-unmounted-disks-are-erased.md): nodes that started once without their disks erased them
+- [O2](bug-o2-another-clusters-disk.md): one disk from another cluster replaced the tree
+- [O3](bug-o3-an-old-disk-votes.md): an old disk voted while two nodes were late, and saved files vanished
+- [O4](bug-o4-safe-during-a-swap.md): `status` said safe in the middle of a swap of voters
+
+**Fencing and locks**
+
+- [F1](bug-f1-ftruncate-through-a-fenced-descriptor.md): `ftruncate` through a fenced descriptor emptied the next holder's file
+- [F2](bug-f2-a-job-went-on-after-losing-its-lock.md): `flock LOCKFILE command` went on after losing its lock
+- [F3](bug-f3-two-holders-after-a-late-release.md): two nodes held one exclusive lock, with no fault
+- [F4](bug-f4-fenced-descriptors-and-the-page-cache.md): a fenced descriptor still read and wrote through the page cache
+- [F5](bug-f5-read-ahead-hangs-the-mount.md): any user could hang the mount with `posix_fadvise`
+- [F6](bug-f6-a-failed-write-back-was-not-reported.md): a mapped page whose write-back failed was dropped, and `close` succeeded
+- [F7](bug-f7-files-land-beneath-the-mount.md): in a restart, files landed on the local disk beneath the mount
+- [F8](bug-f8-a-dead-process-kept-its-lock.md): a dead process kept its `fcntl` lock
+- [F9 and K13](bug-f9-k13-path-descriptors.md): an `O_PATH` descriptor did not keep an unlinked file
+- [F10](bug-f10-flock-on-a-directory.md): `flock` on a directory does not exclude other nodes (open)
+- [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
+
+**The kernel's caches**
+
+- [K1](bug-k1-failed-asynchronous-write-truncates.md): an asynchronous write that failed truncated the file
+- [K2](bug-k2-pages-written-back-whole.md): a mapped page was written back whole, over others' saved bytes
+- [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
+- [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished
+- [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
+- [K6](bug-k6-large-appends-are-torn.md): large appends were torn
+- [K7](bug-k7-old-pages-out-of-touch.md): a node that was out of touch served old mapped bytes
+- [K8](bug-k8-dot-dot-is-the-old-parent.md): in a directory that another node had moved, `..` was the old parent
+- [K9](bug-k9-zeros-behind-a-starved-appender.md): `sendfile` gave zeros when an appender woke late
+- [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
+- [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
+- [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO`
+
+**Names and dead mounts**
+
+- [N1](bug-n1-late-lookup-revives-a-name.md): a directory that another node had replaced was found under its name for 2 s more
+- [N2 and N3](bug-n2-n3-open-gives-estale.md): `open` gave `ESTALE` because of the id that the kernel had for the file
+- [N4](bug-n4-a-dead-mounts-mapping-stayed-old.md): a mapping of a dead mount stayed old after the node was back
+
+**The write buffer and reads**
+
+- [L1](bug-l1-syncfs-saves-nothing.md): `syncfs` succeeds and saves nothing (open)
+- [L2](bug-l2-a-lost-write-stayed-readable.md): a write that was lost stayed readable on its node
+- [L3](bug-l3-zeros-in-a-read.md): a read gave zeros that nobody wrote
+
+**The mount**
+
+- [M2](bug-m2-memory-pressure-hangs-a-mount.md): memory pressure hung a mount and cost its lease
+- [M6](bug-m6-running-program-shows-as-deleted.md): a running program showed as deleted
+- [M7](bug-m7-any-traffic-slows-a-rebuild.md): any traffic slowed a rebuild without limit
+- [M8](bug-m8-changes-wait-out-a-lifetime.md): unlinks and renames waited 2 s in a directory that others list
+
+**Security**
+
+- [P1](bug-p1-former-owner.md): a former owner took a file back from root
+- [P2](bug-p2-false-chunk-length.md): one append with a false chunk length killed every node that read the file
+- [P3](bug-p3-unknown-sessions-and-certificates.md): sessions and certificates that the council did not know were served, and could not be ended
+- [P4](bug-p4-token-on-the-command-line.md): a user read the join token, and became a storage node
+- [P5](bug-p5-data-directory-of-a-user.md): a user read the data directory, or took its lock
+- [P6](bug-p6-port-taken-at-a-reload.md): a user took the node's port during a reload
+- [P7a](bug-p7a-privileges-survive-a-write.md): set-user-id and capabilities survived a write from another node
+- [P7b](bug-p7b-control-socket-impostor.md): `baton reload` believed a user who had taken the control socket
+- [P7c](bug-p7c-new-owner-is-refused.md): a file's new owner got `EPERM` from `chmod` (partly fixed)
+- [P7d](bug-p7d-unbounded-listings.md): open directories cost the daemon memory without limit
+
+**Admin commands**
+
+- [A1](bug-a1-import-follows-symlinks.md): `import` let a user read and write any directory as root
+- [A2](bug-a2-import-deletes-the-good-copy.md): `import` deleted the good copy before it had a new one
+- [A3](bug-a3-import-passes-wider-access.md): `import` and `--check` passed copies that gave more access than the source
+- [A4](bug-a4-import-into-the-bare-mount-point.md): `import` reported success into the bare mount point
+- [A5](bug-a5-init-overwrites-the-authority.md): a second `init` overwrote the live authority's key
+- [A6](bug-a6-fsck-calls-whole-files-lost.md): `fsck --lost` listed files that were whole
+- [A7](bug-a7-data-directory-below-the-mount.md): a data directory below the mount point was accepted
+- [A8](bug-a8-clock-before-1975.md): a clock before 1975 cut a node off
+
+**Shortages**
+
+- [R1](bug-r1-filling-the-cluster-stops-it.md): filling the cluster through the mount stopped it for good
+- [R2](bug-r2-a-hung-disk-counts-as-sound.md): a disk that took no writes counted as sound for ever
+- [R3](bug-r3-no-new-threads.md): a few seconds with no new threads left a mapping stale and commits stalled
+- [R4](bug-r4-a-shortage-stops-storage-for-good.md): a passing shortage stopped a node's storage for good
+- [R5](bug-r5-unwritable-log-kills-the-daemon.md): a log line that could not be written killed the daemon
+- [R6](bug-r6-space-of-small-files.md): the space of deleted small files did not come back
+- [R7](bug-r7-one-full-disk-gives-enospc.md): one full disk gave `ENOSPC` on healthy nodes
+- [R8](bug-r8-reload-on-a-hung-disk.md): a reload while the disk hung ended a working mount
+
+**Stalls**
+
+- [W1](bug-w1-stall-of-a-file-that-is-resized.md): a file that was read and resized at once stalled for 15 s and more
+- [W2](bug-w2-a-slow-link-gives-eio.md): a slow link could not carry a large file
+- [W3](bug-w3-restless-council.md): while the council changed leader, a dead node was never fenced or replaced
+- [W4](bug-w4-a-restarting-node-keeps-its-locks.md): a node that keeps restarting never gave up its first life's locks
+- [W5](bug-w5-a-write-over-many-pieces-stops-the-shards.md): one write over a file of very many pieces stopped every shard on five nodes
+- [W6](bug-w6-a-long-lock-queue-stalls-its-shard.md): a long queue for one lock failed its waiters, and stalled the shard
+- [W7](bug-w7-a-deep-move-holds-up-all-moves.md): one move in a very deep tree held up every move of a directory
+- [W8](bug-w8-waiting-for-a-dead-nodes-file.md): calls that waited for a dead node's file held up other files (partly open)
+
+**Limits in the kernel**
+
+- [X3](bug-x3-mapping-with-nobody-to-purge-it.md): a mapping stays old while daemon and supervisor are both stopped (open)
+- [X6, X7 and X9](bug-x6-x7-x9-attributes-inside-the-kernel.md): old attributes that the kernel serves without asking (open)
+- [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
+- [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files wait for the dead node's lease (open)
