@@ -33,7 +33,7 @@ then cleared those in place, and a write-back saved the zeros. Both calls now re
 in the same page. After every `fsync` has succeeded, some records are zeros.
 
 - With an `fallocate` before each record, a third of them were. That is the gap named above, and it is not narrow: the call purges the page just before its reply, so a busy thread reads it
-  again at just that time. The test is `stores::records_outlast_fallocates_while_their_page_is_stored_into`.
+  again at just that time. The crop now lasts until the caller has woken, and covers twins that are made meanwhile. That left one record lost in about 2,400, so the test, `stores::records_outlast_fallocates_while_their_page_is_stored_into`, still fails at times.
 - With plain `pwrite`s, about one in a thousand was. The cause is not proved. Most likely a write-back clears the page beyond the kernel's size, and a writer raises that size before the request
   is cropped to it, so the zeros pass for stores. No fix has been attempted. The test is `stores::records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into`.
 

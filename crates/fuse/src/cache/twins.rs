@@ -33,6 +33,9 @@ pub struct Twins {
     /// How many purges of files with twins have begun, and how many have ended.
     #[serde(skip)]
     purges: (u64, u64),
+    /// The kernel's sizes that calls are about to raise. See [`Crop`].
+    #[serde(skip)]
+    crops: Vec<(Ino, u64)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,6 +59,14 @@ impl Twin {
         let mut page = self.bytes.to_vec();
         page.resize(page_len(), 0);
         page
+    }
+
+    /// The kernel may clear this page, which is at `offset`, from `size` on.
+    fn crop(&mut self, offset: u64, size: u64) {
+        if offset < size && size - offset < self.bytes.len() as u64 {
+            let at = (size - offset) as usize;
+            self.cropped_at = Some(self.cropped_at.map_or(at, |known| known.min(at)));
+        }
     }
 
     fn weight(&self) -> usize {
@@ -110,7 +121,10 @@ impl Twins {
         former
     }
 
-    fn put(&mut self, ino: Ino, offset: u64, twin: Twin) {
+    fn put(&mut self, ino: Ino, offset: u64, mut twin: Twin) {
+        for (_, size) in self.crops.iter().filter(|(file, _)| *file == ino) {
+            twin.crop(offset, *size);
+        }
         self.weight += twin.weight();
         let replaced = self.files.entry(ino).or_default().insert(offset, twin);
         self.weight -= replaced.map_or(0, |twin| twin.weight());
@@ -143,6 +157,20 @@ impl Twins {
             }
         }
         runs
+    }
+}
+
+/// A call is raising the kernel's size from here, and on waking clears the rest of that page. The page
+/// may hold what other nodes have appended, and those zeros are not stores. Keep this until the caller
+/// has woken: the page can be read again, or written back, at any time before.
+pub struct Crop(Rc<Caches>, (Ino, u64));
+
+impl Drop for Crop {
+    fn drop(&mut self) {
+        let crops = &mut self.0.twins.borrow_mut().crops;
+        if let Some(place) = crops.iter().position(|crop| *crop == self.1) {
+            crops.swap_remove(place);
+        }
     }
 }
 
@@ -183,20 +211,20 @@ impl Caches {
 
     /// The kernel's size, if a call that has frozen it is to raise it to `end`, and twins are at stake.
     pub async fn size_below(&self, ino: Ino, end: u64) -> Option<u64> {
-        if end == 0 || !self.twins.borrow().files.contains_key(&ino) {
+        if end == 0 || !self.needs_twins(ino) {
             return None;
         }
         Some(self.door.peek(ino).await?.size).filter(|size| *size < end)
     }
 
-    /// Call it as that call is answered. The kernel then clears its last page from `size` on, where
-    /// the page may hold what another node has appended. Those zeros are not stores.
-    pub fn crop_twin(&self, ino: Ino, size: u64) {
-        let (mut twins, at) = (self.twins.borrow_mut(), size as usize % page_len());
-        let twin = twins.files.get_mut(&ino).and_then(|it| it.get_mut(&(size - at as u64)));
-        if let Some(twin) = twin.filter(|twin| 0 < at && at < twin.bytes.len()) {
-            twin.cropped_at = Some(twin.cropped_at.map_or(at, |known| known.min(at)));
+    /// Call it before that call is answered.
+    pub fn crop_twin(self: &Rc<Self>, ino: Ino, size: u64) -> Crop {
+        let (mut twins, offset) = (self.twins.borrow_mut(), size - size % page_len() as u64);
+        if let Some(twin) = twins.files.get_mut(&ino).and_then(|it| it.get_mut(&offset)) {
+            twin.crop(offset, size);
         }
+        twins.crops.push((ino, size));
+        Crop(self.clone(), (ino, size))
     }
 
     /// Call it before a read of these pages is answered.

@@ -123,12 +123,12 @@ impl Filesystem {
             }
         };
         self.answering_with(request, &attr);
-        old_size.inspect(|size| self.caches.crop_twin(attr.ino, *size));
+        let crop = old_size.map(|size| self.caches.crop_twin(attr.ino, size));
         if set.size.is_some() {
             self.caches.with_inode(attr.ino, Inode::answered_truncation);
         }
-        if let Some(hold) = hold {
-            self.host().spawn(self.caches.await_caller(attr.ino).map(|()| drop(hold)));
+        if hold.is_some() || crop.is_some() {
+            self.host().spawn(self.caches.await_caller(attr.ino).map(|()| drop((hold, crop))));
         }
         // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))

@@ -11,6 +11,7 @@ use baton_wire::{
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::{Filesystem, Result, create::is_in_group};
@@ -350,12 +351,15 @@ impl Filesystem {
             mark(true);
             self.caches.purge_for_growth(request.ino, (old_size.unwrap_or(end), 0), end).await;
             mark(false);
-            old_size.inspect(|size| self.caches.crop_twin(request.ino, *size));
+            let crop = old_size.map(|size| self.caches.crop_twin(request.ino, size));
             let now = self.caches.tick();
             self.caches.with_inode(request.ino, |inode| {
                 inode.wrote(end..end, request.pid, now);
                 inode.allocator = Some(request.pid);
             });
+            if let Some(crop) = crop {
+                self.host().spawn(self.caches.await_caller(request.ino).map(|()| drop(crop)));
+            }
         }
         self.done(request)
     }
