@@ -38,5 +38,5 @@ through the page cache.
 **Also open.** For that last reason, `ftruncate` through an `O_DSYNC` descriptor returns some milliseconds before other nodes' `sendfile` has the new end, if the truncating node has pages of the file.
 The call then holds the write token, which the other nodes' reads wait for, so it cannot wait for their refresh. No fix has been attempted for this form. The test is
 `refreshes::a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages`.
-A truncation by name does the same (`refreshes::a_truncation_by_name_waits_although_its_node_has_the_file_cached`). And an `fallocate` through an `O_DSYNC` descriptor is never settled, so other
+So does `open(O_RDONLY | O_TRUNC)`, which has no test. A truncation by name does the same (`refreshes::a_truncation_by_name_waits_although_its_node_has_the_file_cached`). And an `fallocate` through an `O_DSYNC` descriptor is never settled, so other
 nodes' `sendfile` and mappings give the old bytes of a hole for up to half a second (`refreshes::a_hole_through_a_synchronous_descriptor_needs_no_close`).
