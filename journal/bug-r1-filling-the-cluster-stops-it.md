@@ -18,3 +18,6 @@ Refusing when three voters are `full` in the map is simpler. But names would los
 
 **What remains.** A disk that its groups can do without is still filled to the end, as the price of [R7](bug-r7-one-full-disk-gives-enospc.md). Its node then counts as silent
 until it has room, and `status` says so. If there are no chunks on it to delete, that takes an operator.
+
+**Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
+four times. A timed copy of it took 35 s, with no unlink over 54 ms.
