@@ -27,7 +27,7 @@ page, so nothing tells such a byte from one that was left alone. Saving it too i
 
 **Found in review.** A page can be read with bytes that another node has just appended, before the kernel has the new size. An `ftruncate` or `fallocate` that lengthened the file
 then cleared those in place, and a write-back saved the zeros. Both calls now read the kernel's size back and mark the twin as cropped there. The test is
-`sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`. A page that is first read and stored into between the reply and the caller's waking is not covered.
+`sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`. A page that is first read and stored into between the reply and the caller's waking was not covered at first.
 
 **Also open: synced bytes are lost in a growing file's last page.** Three nodes write their own 16-byte records at the end of one file, and each keeps storing into its own word of a header
 in the same page. After every `fsync` has succeeded, some records are zeros.
