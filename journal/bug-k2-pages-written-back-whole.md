@@ -34,6 +34,9 @@ in the same page. After every `fsync` has succeeded, some records are zeros.
 
 - With an `fallocate` before each record, a third of them were. That is the gap named above, and it is not narrow: the call purges the page just before its reply, so a busy thread reads it
   again at just that time. The crop now lasts until the caller has woken, and covers twins that are made meanwhile. That left one record lost in about 2,400, so the test, `stores::records_outlast_fallocates_while_their_page_is_stored_into`, still fails at times.
+  That change at first lost a store on a single node: zeros stored over bytes that the program had saved just after lengthening the file. A crop now also ends at the next call that has the
+  file's lock, or at a write-back beyond the old size (`stores::zeros_that_are_stored_just_after_lengthening_a_file_are_saved`). Zeros that are stored over *another* node's bytes in a cropped
+  part of a page are still taken for the kernel's, and dropped; that has no test.
 - With plain `pwrite`s, about one in a thousand was. The cause is not proved. Most likely a write-back clears the page beyond the kernel's size, and a writer raises that size before the request
   is cropped to it, so the zeros pass for stores. No fix has been attempted. The test is `stores::records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into`.
 

@@ -40,3 +40,6 @@ The call then holds the write token, which the other nodes' reads wait for, so i
 `refreshes::a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages`.
 So does `open(O_RDONLY | O_TRUNC)`, which has no test. A truncation by name does the same (`refreshes::a_truncation_by_name_waits_although_its_node_has_the_file_cached`). And an `fallocate` through an `O_DSYNC` descriptor is never settled, so other
 nodes' `sendfile` and mappings give the old bytes of a hole for up to half a second (`refreshes::a_hole_through_a_synchronous_descriptor_needs_no_close`).
+
+**Also open, by reading.** A revoked mount delays its acknowledgement for one window at most, and the leader takes that for a refresh. With thousands of open files some are still in the queue
+then. Their pages have gone, but one that is open for writing there can show `sendfile` its old end after the writer's `close`. This has no test.

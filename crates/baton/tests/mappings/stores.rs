@@ -320,3 +320,27 @@ fn records_outlast_fallocates_while_their_page_is_stored_into() {
 fn records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into() {
     write_records_below_a_header(30, |_, _, _| {});
 }
+
+#[test]
+fn zeros_that_are_stored_just_after_lengthening_a_file_are_saved() {
+    let cluster = Cluster::up();
+    for round in 0..200 {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&here, [1; 96]).unwrap();
+        let file = updater(&here);
+        let mapping = Mapping::to_write(&file, PAGE);
+        match round % 2 {
+            0 => file.set_len(200).unwrap(),
+            _ => rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 200).unwrap(),
+        }
+        if round % 4 < 2 {
+            mapping.store(152, u64::MAX);
+            mapping.sync();
+        } else {
+            file.write_all_at(&[0xff; 8], 152).unwrap();
+        }
+        mapping.store(152, 0);
+        file.sync_all().unwrap();
+        assert_eq!(fs::read(&there).unwrap()[152..160], [0; 8], "round {round}");
+    }
+}

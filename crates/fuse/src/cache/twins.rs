@@ -227,6 +227,12 @@ impl Caches {
         Crop(self.clone(), (ino, size))
     }
 
+    /// The kernel has shown that its size is no longer below `end`, so bytes before that may be this
+    /// node's own. A crop that went on would take a store of zeros over them for the kernel's.
+    pub fn end_crops(&self, ino: Ino, end: u64) {
+        self.twins.borrow_mut().crops.retain(|&(file, size)| file != ino || end <= size);
+    }
+
     /// Call it before a read of these pages is answered.
     pub fn filling_pages(self: &Rc<Self>, ino: Ino, pages: Range<u64>, parts: &[Bytes]) {
         if self.needs_twins(ino) {
@@ -242,6 +248,7 @@ impl Caches {
         }
         let (is_write_back, now) = (args.io_flags & flag::WRITE_CACHE != 0, self.tick());
         let end = args.offset + bytes.len() as u64;
+        self.end_crops(ino, end);
         if is_write_back && !end.is_multiple_of(page_len() as u64) {
             self.with_inode(ino, |inode| inode.padded(end));
         }

@@ -24,6 +24,8 @@ impl Filesystem {
     /// Notes that a request has come from the call that has the file's lock. Gives where that call
     /// may have found the file's end.
     pub(super) fn lock_ends(&self, ino: Ino) -> Ends {
+        // The call that had the lock before has finished.
+        self.caches.end_crops(ino, u64::MAX);
         let lock = |inode: &mut Inode| {
             let ends = inode.ends;
             inode.locked_again();
