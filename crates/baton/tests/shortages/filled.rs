@@ -41,9 +41,19 @@ fn leave_free(cluster: &Cluster, node: usize, mib: usize) {
     ));
 }
 
-/// Two nodes have room to spare, so there is always a leader that could go on.
 #[test]
 fn a_cluster_full_of_small_files_gives_enospc_restarts_and_gives_the_space_back() {
+    fill_restart_and_empty();
+}
+
+/// An open bug, which shows in about one run of four: a disk that ran down to zero stays there.
+#[test]
+fn and_every_node_serves_again() {
+    await_safe(&fill_restart_and_empty());
+}
+
+/// Two nodes have room to spare, so there is always a leader that could go on.
+fn fill_restart_and_empty() -> Small {
     const WRITERS: usize = 4;
     let cluster = Small::up(&[512; 5]);
     make_directories(&cluster);
@@ -73,7 +83,7 @@ fn a_cluster_full_of_small_files_gives_enospc_restarts_and_gives_the_space_back(
     for number in kept {
         assert!(fs::read(cluster.mount(3).join(name(number))).unwrap() == content(number));
     }
-    await_safe(&cluster);
+    cluster
 }
 
 #[test]
