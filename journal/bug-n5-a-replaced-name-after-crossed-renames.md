@@ -14,5 +14,6 @@ No other answer in that trial was wrong. It is the only such breach in about 80 
 **Cause.** Not known. Node 1's rename held the directory's lock in its kernel while node 2's recalled `0/b`, so the name's eviction was held up and the directory barred.
 Both steps changed with [N1](bug-n1-late-lookup-revives-a-name.md) and [M8](bug-m8-changes-wait-out-a-lifetime.md): a file's name is now expired and not dropped, and some calls pass a bar.
 So those fixes may have caused it. Reading the history beside that code did not show how, and no fix has been attempted.
+A rename that succeeds takes the kernel's `0/b` away, so that alone cannot explain it. A second id for the directory is an untested suspect.
 
-**Test.** None shows it on demand. Any fault trial can, as a breach of "names are atomic and linearizable". Such a failure is this bug, and no reason to run the trial again.
+**Test.** None shows it on demand. Any fault trial can, as a breach of "names are atomic and linearizable". Keep the history of one that does: a later run that passes proves nothing.

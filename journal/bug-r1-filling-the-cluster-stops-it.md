@@ -19,7 +19,7 @@ Refusing when three voters are `full` in the map is simpler. But names would los
 **What remains.** A disk that its groups can do without is still filled to the end, as the price of [R7](bug-r7-one-full-disk-gives-enospc.md). Its node then counts as silent
 until it has room, and `status` says so. If there are no chunks on it to delete, that takes an operator.
 The test above met this in about one run of four: with three small disks, up to two ran down to zero around the restart, and deleting files did not bring them back. Every kept file read back,
-and writes worked again, but the data did not count as safe. That last check is now `filled::and_every_node_serves_again`, which is expected to fail. Counting the unsaved backlog against the free
+and writes worked again, but the data did not count as safe. That last check is now `filled::and_every_node_serves_again`, which is expected to fail, so nothing that must pass checks that the nodes return. Counting the unsaved backlog against the free
 space was tried, and it still failed once in six runs.
 
 **Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
