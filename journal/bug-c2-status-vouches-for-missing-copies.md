@@ -33,3 +33,6 @@ takes no new member as complete until the file is deleted. Reports and lists hav
 
 **Found in review.** One ruined file makes the status "lost", and a node with damaged metadata waited for that to end before it mended itself, even if it
 held the good copy. It now goes on once its own disk is not needed. Test: `a_ruined_file_does_not_keep_a_node_from_mending_its_metadata`.
+
+**Found later.** `drain` could return just before a new holder vouched for its copies, so `status` then said that only one more node may fail. It now waits for that, up to 15 s.
+`a_lost_rack_stops_nothing_and_is_drained_while_dead` showed it in one run of four.

@@ -250,7 +250,7 @@ fn advice(status: &Status) -> Vec<String> {
     lines.into_iter().flatten().collect()
 }
 
-fn is_in_doubt(node: &NodeStatus) -> bool {
+pub fn is_in_doubt(node: &NodeStatus) -> bool {
     !node.info.silent && node.trios_in_doubt > 0
 }
 
