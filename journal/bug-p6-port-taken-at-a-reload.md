@@ -10,7 +10,10 @@ daemon runs, only a port below 1024 is safe from users; SECURITY.md says so.
 
 **Test.** `guards`: `reloads::a_user_cannot_take_the_port`, and the one after it for the stand-in.
 
-**Cost.** None.
+**While no daemon runs,** a port is held by nobody, and Linux reserves none above 1023. So root's default is now 447, and 448 for `join`. The test is
+`enrolment::no_user_can_take_the_port_that_a_node_gets_by_default`.
 
-**Still open while no daemon runs.** `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail.
-A port is held only by a live process's socket, and Linux reserves none above 1023. A socket unit, or a lower default port, has not been attempted.
+**Cost.** Firewalls need the new ports. Nodes that exist keep theirs.
+
+**Still open for a port above 1023.** `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail. A socket unit would
+hold such a port under systemd, and has not been attempted.

@@ -56,7 +56,7 @@ impl TryFrom<String> for Endpoint {
     fn try_from(text: String) -> Result<Self, String> {
         match text.rsplit_once(':') {
             Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(Self(text)),
-            _ => Err(format!("expected host:port, such as \"render07:7447\", not {text:?}")),
+            _ => Err(format!("expected host:port, such as \"render07:447\", not {text:?}")),
         }
     }
 }

@@ -31,7 +31,10 @@ use crate::{
     config::{self, Endpoint},
 };
 
-const NODE_PORT: u16 = 7447;
+/// Only root can bind this, or the desk's port after it, so no user can take either while the node is
+/// not running. NFS clients and `bindresvport` take theirs from 512 up.
+const ROOT_PORT: u16 = 447;
+const USER_PORT: u16 = 7447;
 const POLL: Duration = Duration::from_millis(200);
 /// While many have yet to come, those who wait leave the desk to them.
 const POLL_PER_MISSING: Duration = Duration::from_millis(3);
@@ -44,7 +47,8 @@ const QUEUE_PATIENCE: Duration = Duration::from_secs(120);
     after_help = "Example:\n  baton init render01 --mount /mnt/farm --data-dir /scratch/baton"
 )]
 pub struct InitArgs {
-    /// This machine's name or address as the others reach it, with a port if not 7447
+    /// This machine's name or address as the others reach it, with a port if not 447 (for
+    /// another user than root, 7447)
     #[arg(value_parser = node_endpoint)]
     address: Endpoint,
     /// How many machines found the cluster, this one included
@@ -88,11 +92,11 @@ pub struct InviteArgs {
 It asks for the token that `init` or `invite` printed, or reads it from standard input or a file.
 
 Examples:
-  baton join render01:7448 --mount /mnt/farm --rack row-b
-  baton join render01:7448 --token-file /root/token --mount /mnt/farm")]
+  baton join render01:448 --mount /mnt/farm --rack row-b
+  baton join render01:448 --token-file /root/token --mount /mnt/farm")]
 pub struct JoinArgs {
     /// Where `init` or `invite` is waiting
-    #[arg(value_parser = |text: &str| Endpoint::with_default_port(text, NODE_PORT + 1))]
+    #[arg(value_parser = |text: &str| Endpoint::with_default_port(text, default_port() + 1))]
     inviter: Endpoint,
     /// It is taken only so that it can be refused with a reason.
     #[arg(hide = true)]
@@ -107,8 +111,12 @@ pub struct JoinArgs {
     place: Place,
 }
 
+fn default_port() -> u16 {
+    if rustix::process::geteuid().is_root() { ROOT_PORT } else { USER_PORT }
+}
+
 fn node_endpoint(text: &str) -> Result<Endpoint, String> {
-    Endpoint::with_default_port(text, NODE_PORT)
+    Endpoint::with_default_port(text, default_port())
 }
 
 fn lifetime(minutes: u32) -> Duration {
@@ -154,7 +162,7 @@ pub fn join(args: &JoinArgs) -> Result<ExitCode> {
     let disk = args.place.claim()?;
     let address = match &args.address {
         Some(address) => address.clone(),
-        None => install::address_facing(&args.inviter, NODE_PORT)?,
+        None => install::address_facing(&args.inviter, default_port())?,
     };
     let me = args.place.application(&address);
     token.machine()?.run(Role::Admin, async |host| {

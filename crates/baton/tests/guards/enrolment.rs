@@ -27,6 +27,19 @@ fn no_command_overwrites_a_key() {
 }
 
 #[test]
+fn no_user_can_take_the_port_that_a_node_gets_by_default() {
+    let script = r#"
+        init --config new/node.toml --data-dir data --no-mount >invitation || true
+        desk=$(sed -n 's/ *baton join .*://p' invitation)
+        # A new network namespace has the kernel's own limit, whatever this machine's is.
+        for port in $((desk - 1)) $desk; do
+            fails 'Permission denied' unshare --net python3 -c "import os, socket
+os.setuid($user); socket.socket().bind(('', $port))"
+        done"#;
+    run(&Cluster::empty(), &format!("{INIT}{script}"));
+}
+
+#[test]
 fn a_token_on_the_command_line_is_refused() {
     let script = r#"
         token=$(printf %064d 7)

@@ -103,7 +103,7 @@ fn a_user_who_has_the_nodes_sockets_and_never_answers_holds_nothing_up() {
     );
 }
 
-/// Open: nothing holds the port while no daemon runs.
+/// Open: nothing holds a port above 1023, such as `baton dev` uses, while no daemon runs.
 #[test]
 fn a_user_cannot_take_the_port_of_a_node_that_has_crashed() {
     reload(
