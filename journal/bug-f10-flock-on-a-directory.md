@@ -4,7 +4,8 @@
 
 **Cause.** `flock(2)` in `fs/locks.c` calls the file's `flock` operation if it has one, and otherwise keeps the lock in the kernel. In
 `fs/fuse/dir.c`, `fuse_init_dir` gives every directory `fuse_dir_operations`, whatever was agreed at `INIT`, and that table has neither
-`flock` nor `lock` (read at Linux commit 006ff7498fe8). So no request is sent.
+`flock` nor `lock` (read at Linux commit 006ff7498fe8). So no request is sent. The patch that later gave that table
+`setlease` adds neither, and the test still fails on Linux 7.3.
 
 **Why a daemon cannot fix it, or even give an error.** The last that it hears is `OPENDIR`, which is the same for `flock` as for `ls`.
 Refusing that, or making it exclusive, would stop listings. Taking the lock on each other node's kernel, after finding it in `/proc/locks`,

@@ -13,32 +13,34 @@ lock passed on. When the node was back, the first job renamed its old copy over 
   such a file is copied with `pidfd_getfd`, and a lock query on the copy tells the daemon its handle. So the next holder, on the same node, goes on.
 - The change is bound to the session in which it was checked, so a lock that is lost meanwhile fails it.
 - A mount that ends with locks stays beneath the next one, and `/run/baton/mounts` says which files they were on (`fuse/src/dead_mounts.rs`).
+- Linux overwrites an orphan's parent, so the processes from the lock's taker up to the file's opener get a mark that children inherit: a few cleared
+  bits in the unused `RLIMIT_LOCKS` (`fuse/src/kernel/marks.rs`). A marked caller whose ancestors no longer lead to the job is refused while the job's
+  descriptor is open. A hidden ancestor counts if it is the opener or has the mark. If a mark cannot be set, the user's younger processes count
+  instead, if they are hidden or may have been adopted (`dead_mounts/claim.rs`).
 
-**Tests.** `fencing`: all of `holders`, but for the one on directories. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
+**Tests.** `fencing`: all of `holders`, but for the two that are expected to fail. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
 of both processes.
 
 **Cost.** A program must close a lost lock before it can go on, so the checker's programs now do. Meanwhile each change on that node costs
 a walk through `/proc`: making a file took 14 ms rather than 1.5, in one run on an overloaded machine.
-A file's first lock makes an empty file under `/run`, and every lock reads one link in `/proc`. The handover's format changed.
+A handle's first lock makes an empty file under `/run`, and every lock reads a status in `/proc` for each process up to the opener. A program that locks
+sees an odd `ulimit -x`. The formats of the handover and of the record under `/run` changed.
 
-**What failed.** Refusing whenever any ancestor is unreadable refused everybody, since even root may be denied one. A hidden ancestor now
-counts only if it took one of the locks.
+**What failed.** Refusing whenever any ancestor is unreadable refused everybody, since even root may be denied one. Refusing every
+process that may have been adopted would refuse each new login and service, so that is only the fallback.
 
 **Found in review.** Each has a test in `holders` that failed before.
 
 - A program that merely had the locked file open was refused too, with all its descendants. Now only the handle that took a lock counts.
   After a crash that is any handle of the file that has ever asked for one, which costs a bit in the ledger.
 - If the mount point was bound to itself, a reload took the live mount for a dead one, and refused the rightful holders.
-- After `umount -l` of the dead mount, the holder went on. The record under `/run` now names the node and the mount's unique id.
-  The device number would not do, since it passes to other file systems.
+- After `umount -l` of the dead mount, the holder went on. The device number alone would not identify it, since it passes to other file systems. The
+  mount's unique id was tried, but needs Linux 6.8 and differs for a bind mount. The record now has the inode number of the superblock's entry in
+  `/sys/class/bdi`. That has been run only on Linux 7.3. A holder outside the daemon's pid namespace counts until that entry has gone.
 
-**What it does not reach.**
-
-- A descendant that has neither the descriptor nor, any longer, an ancestor with it. `an_orphan_of_a_program_that_has_lost_a_lock_is_refused`
-  shows it, and is expected to fail. Linux overwrites an orphan's parent, and after `setsid` no group or session leads back either. Refusing every
-  orphan would refuse all daemons. Following every `fork` on the machine has not been attempted.
-- A hidden ancestor whose lock a visible child took for it.
-- A dead mount that has been unmounted, as that of a [node that is not root](bug-f7-files-land-beneath-the-mount.md) always is, if Linux is older
-  than 6.8, there is no record under `/run`, or the holder reached it through a bind mount or another mount namespace.
+**What it does not reach.** An orphan that has neither the descriptor nor the mark. `an_orphan_that_has_reset_its_limits_is_refused` shows it, and is
+expected to fail. The same goes for one that branched off before the lock was taken, and, where no mark can be set, for one that a subreaper in its own
+session has adopted. A cgroup cannot be left in that way, but would take jobs away from their service manager. The kernel's feed of `fork` events has a gap
+whenever the daemon is dead, which is when locks are lost. Neither has been attempted.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts.

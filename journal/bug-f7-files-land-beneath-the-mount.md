@@ -10,7 +10,12 @@ top, and one dead mount stays beneath it until the node stops. That fallback has
 
 **Test.** `fencing`: `no_call_finds_the_bare_mount_point_and_no_dead_mount_is_left`.
 
-**Cost.** None.
+**Without root.** Such a node mounts through `fusermount3`, which calls `lstat` and `statfs` on the mount point first, and so refuses a dead mount. Nor can the
+bare directory be closed for the gap: the helper demands that its user can enter and write to it. So the node no longer removes a dead mount. It
+logs an error, goes on storing, and mounts once its owner has unmounted. Its record of locks has moved from `/run/user`, which many users lack, to `/dev/shm`,
+so holders of lost locks are refused afterwards. The test is `a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_locks`.
 
-**Not fixed without root.** Such a node mounts through `fusermount3`, which calls `stat` on the mount point first, and so refuses a dead mount.
+**Cost.** None for root. Another user's mount stays dead after a crash until somebody acts, and its locks give `EIO` if it can keep no record.
+
+**Still open for `baton dev` without root,** which unmounts as the owner would, so that a trial cluster can be restarted with one command.
 `no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root` shows it, and is expected to fail.

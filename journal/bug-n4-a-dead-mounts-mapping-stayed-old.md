@@ -15,6 +15,9 @@ since a program can catch `SIGBUS` and read on. A process whose `/proc/PID/maps`
 
 **Found in review.** `sendfile` still gave the old pages of a file that was open but not mapped. They are now dropped with `posix_fadvise`
 on a copy of the descriptor, which costs such a start a second search of `/proc`. And after `umount -l` nobody was killed. Such a mount is now found
-under `/run`, and a mapping counts only if it has the mount's unique id (Linux 6.8), since the device number may have been reused. The tests are the two after the first.
+under `/run`. Its device number may have been reused, so a mapping counts only while the superblock's entry in `/sys/class/bdi` is the one on record.
+The mount's unique id, tried first, missed bind mounts and needed Linux 6.8. The tests are `nor_if_…` and `nor_through_…`.
 
-**What it does not reach.** A mapping made through a bind mount or another namespace's copy, once the dead mount has been unmounted. While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see.
+**What it does not reach.** While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see or name.
+Linux takes a mapped page away only for the connection, which has gone: `POSIX_FADV_DONTNEED` and `drop_caches` pass over mapped pages.
+`nor_by_a_process_that_is_hidden_from_the_daemon` shows it, and is expected to fail.

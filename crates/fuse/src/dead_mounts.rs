@@ -3,12 +3,13 @@
 //! Their calls fail by themselves. But mappings would show old pages for ever, and a program
 //! that had a lock would go on through the new mount as if it still did. The pages are ended. For the
 //! locks the dead mount stays beneath the new one, which tells every later daemon about it, and
-//! keeps its device number from passing to another. One that has been unmounted is known by its id.
+//! keeps its device number from passing to another. One that has been unmounted is found in the estates.
 
+mod claim;
 mod estate;
 
 use std::{
-    io,
+    fs, io,
     path::Path,
     sync::{Arc, mpsc},
     thread,
@@ -16,7 +17,8 @@ use std::{
 };
 
 use baton_host::Set;
-pub use estate::{Claim, Estate};
+pub use claim::Claim;
+pub use estate::Estate;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{Advice, Mode, OFlags, fadvise},
@@ -27,6 +29,7 @@ use crate::kernel::{
     device::Device,
     mount,
     processes::{self, Descriptor},
+    request::UNKNOWN_THREAD,
 };
 
 /// How long a new mount waits for `/proc`, where a process can be stuck on any file system.
@@ -37,23 +40,29 @@ const SEARCHERS_MAX: usize = 16;
 /// How often a search starts again for the sake of processes that were born during it.
 const SEARCHES_MAX: usize = 8;
 
-/// Names a node, of any cluster, at one mount point. It has only one live mount there.
+/// Names a node, of any cluster, at one mount point, since the machine last started. It has only
+/// one live mount there.
 pub fn owner(node: u64, path: &Path) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(path.as_os_str().as_encoded_bytes(), node)
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    xxhash_rust::xxh3::xxh3_64_with_seed(
+        &[&boot, path.as_os_str().as_encoded_bytes()].concat(),
+        node,
+    )
+}
+
+/// Fails every call on the mount at this path, if there is one, and ends its pages.
+pub fn end(path: &Path) -> io::Result<()> {
+    // A search that is held up outlasts the mount. Until it ends, the number must stay that mount's.
+    let pin = Arc::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+    let Some(dead) = mount::connection_at(path)? else { return Ok(()) };
+    mount::abort(path)?;
+    end_pages(DeadMount::attached(dead), pin)
 }
 
 /// Mounts in place of the dead mounts at this path, or on top of those that must stay.
 pub fn replace(path: &Path, owner: u64) -> io::Result<Device> {
-    // A search that is held up outlasts the mount. Until it ends, the number must stay that mount's.
-    let pin = Arc::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
-    let stack = mount::connections_at(path)?;
-    if let Some(&dead) = stack.first() {
-        mount::abort(path)?;
-        end_pages(DeadMount::attached(dead), pin)?;
-    } else {
-        drop(pin);
-    }
-    for dead in DeadMount::detached(&stack, owner) {
+    end(path)?;
+    for dead in DeadMount::detached(&mount::connections_at(path)?, owner) {
         end_pages(dead, ())?;
         if !DeadLocks::of(dead).may_be_believed_in() {
             dead.forget();
@@ -61,24 +70,26 @@ pub fn replace(path: &Path, owner: u64) -> io::Result<Device> {
     }
     let signed = Estate::signed_by(owner);
     let device = mount::mount(path, |dead| {
-        let must_stay = DeadLocks::of(DeadMount::attached(dead)).may_be_believed_in();
+        let locks = DeadLocks::of(DeadMount::attached(dead));
+        // Only the end of the file system shows that an unseen holder has gone, so it must not stay.
+        if locks.has_unseen_holder() && signed.iter().any(|it| it.0 == dead) {
+            return false;
+        }
+        let must_stay = locks.may_be_believed_in();
         for (_, id) in signed.iter().filter(|it| it.0 == dead && !must_stay) {
             Estate::of(dead).unsign(owner, *id);
         }
         must_stay
     })?;
-    if let Some(estate) = mount::connection_at(path)?.map(Estate::of) {
-        estate.begin();
-        processes::mount_id(path).inspect(|id| estate.sign(owner, *id));
-    }
+    mount::connection_at(path)?.inspect(|connection| Estate::of(*connection).begin());
     Ok(device)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct DeadMount {
     connection: u32,
-    /// Its node and its id, if it has been unmounted. Its number may then have passed to any other
-    /// file system, so only the id shows that a file is on it.
+    /// Its node and its incarnation, if it has been unmounted. Its number then passes to any other
+    /// file system as soon as nothing uses it.
     detached: Option<(u64, u64)>,
 }
 
@@ -98,13 +109,13 @@ impl DeadMount {
         self.detached.inspect(|(owner, id)| Estate::of(self.connection).unsign(*owner, *id));
     }
 
-    fn id(self) -> Option<u64> {
-        self.detached.map(|(_, id)| id)
+    /// If so, whatever has been seen with its number before this call belongs to it.
+    fn exists(self) -> bool {
+        self.detached.is_none_or(|(_, id)| mount::incarnation(self.connection) == Some(id))
     }
 
     fn has(self, descriptor: &Descriptor) -> bool {
-        descriptor.file.connection == self.connection
-            && (self.id().is_none() || descriptor.mount_id() == self.id())
+        descriptor.file.connection == self.connection && self.exists()
     }
 }
 
@@ -112,8 +123,9 @@ impl DeadMount {
 #[derive(Clone)]
 pub struct DeadLocks {
     pub mount: DeadMount,
-    /// `None` if there is no record, so that any file may have been locked.
-    claims: Option<Set<Claim>>,
+    pub claims: Set<Claim>,
+    /// If not, any file may have been locked.
+    is_complete: bool,
 }
 
 impl DeadLocks {
@@ -125,12 +137,13 @@ impl DeadLocks {
     }
 
     fn of(mount: DeadMount) -> Self {
-        Self { mount, claims: Estate::of(mount.connection).claims() }
+        let (claims, is_complete) = Estate::of(mount.connection).claims();
+        Self { mount, claims, is_complete }
     }
 
     pub fn include(&self, descriptor: &Descriptor) -> bool {
         let ino = descriptor.file.ino;
-        self.claims.as_ref().is_none_or(|claims| claims.iter().any(|it| it.ino == ino))
+        (!self.is_complete || self.claims.iter().any(|it| it.ino == ino))
             && self.mount.has(descriptor)
     }
 
@@ -138,19 +151,22 @@ impl DeadLocks {
         within_limit(move || self.are_believed_in()) != Some(false)
     }
 
-    pub fn hidden_takers(&self) -> impl Iterator<Item = u32> {
-        self.claims.iter().flatten().filter_map(|claim| claim.hidden)
+    fn has_unseen_holder(&self) -> bool {
+        self.claims.iter().any(|claim| claim.job == UNKNOWN_THREAD)
     }
 
     /// Whether any process still has one of the files open. Nothing can open them again.
     pub fn are_believed_in(&self) -> bool {
-        if self.claims.as_ref().is_some_and(Set::is_empty) {
+        if self.is_complete && self.claims.is_empty() || !self.mount.exists() {
             return false;
+        }
+        if self.has_unseen_holder() {
+            return true;
         }
         let holds = |process| match processes::descriptors(process) {
             Ok(descriptors) => descriptors.iter().any(|descriptor| self.include(descriptor)),
             Err(error) if processes::is_refusal(&error) => {
-                self.hidden_takers().any(|it| it == process)
+                self.claims.iter().any(|claim| claim.may_cover(process).unwrap_or(true))
             }
             Err(_) => true,
         };
@@ -181,7 +197,7 @@ fn within_limit(search: impl FnOnce() -> bool + Send + 'static) -> Option<bool> 
 /// lost connection could take them from a mapping. So those who map them are killed, since they
 /// could catch a `SIGBUS` and read on. `pin` is kept for as long as anyone may be killed.
 fn end_pages(dead: DeadMount, pin: impl Clone + Send + 'static) -> io::Result<()> {
-    if Estate::of(dead.connection).is_purged() {
+    if Estate::of(dead.connection).is_purged() || !dead.exists() {
         return Ok(());
     }
     let searchers = baton_os::Pool::new("fuse-mappers".into(), SEARCHERS_MAX);
@@ -214,7 +230,9 @@ fn end_pages(dead: DeadMount, pin: impl Clone + Send + 'static) -> io::Result<()
 fn end_if_mapper(process: u32, dead: DeadMount) -> Option<()> {
     // Opened first, so that the signal cannot reach another that has taken the number.
     let target = pidfd_open(Pid::from_raw(process as i32)?, PidfdFlags::empty()).ok()?;
-    processes::maps_from(process, dead.connection, dead.id()).then_some(())?;
+    // If `/proc` is another pid namespace's, the number means another process there.
+    processes::process_of(process).ok()?;
+    (processes::maps_from(process, dead.connection) && dead.exists()).then_some(())?;
     tracing::warn!(pid = process, "killing a program that would read old pages of the dead mount");
     pidfd_send_signal(&target, Signal::KILL).ok()?;
     // Its pages cannot be dropped while it maps them.

@@ -10,6 +10,7 @@ pub mod convert;
 pub mod device;
 pub mod guard;
 pub mod init;
+pub mod marks;
 pub mod mount;
 pub mod pool;
 pub mod processes;

@@ -26,6 +26,7 @@ const FIRST_VERSION: u64 = 1;
 /// How long a successor lets calls wait for the first renewal. Beyond that, each has its own limit.
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
+const UNMOUNT_POLL: Duration = Duration::from_millis(20);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(45);
@@ -74,8 +75,11 @@ pub async fn serve(
     let mount = match inherited {
         Some((device, handover)) => makings.take_over(device, handover).await?,
         None if only_inherit => return Err(io::Error::other("the mount has gone")),
-        None => match race(makings.await_cluster(), await_ending(&mut orders)).await {
-            Either::Left(()) => makings.mount_afresh().await?,
+        None => match race(makings.prepare(), await_ending(&mut orders)).await {
+            Either::Left(prepared) => {
+                prepared?;
+                makings.mount_afresh().await?
+            }
             Either::Right(done) => halt(done),
         },
     };
@@ -116,11 +120,25 @@ struct Makings {
 }
 
 impl Makings {
-    async fn await_cluster(&self) {
+    /// Waits for the cluster, and then for the mount point.
+    async fn prepare(&self) -> io::Result<()> {
         self.client.ready().await;
         if let Err(error) = adopt_new_tree(&self.client).await {
             tracing::warn!(%error, "cannot tell whether the tree is new; its root may belong to root");
         }
+        if mount::is_in_the_way(&self.mountpoint)? {
+            dead_mounts::end(&self.mountpoint)?;
+            tracing::error!(
+                "a dead mount is in the way, and only root can replace it without showing programs \
+                 the directory beneath. Stop those that use it and run `fusermount3 -uz {}`; this \
+                 node will then mount",
+                self.mountpoint.display()
+            );
+            while mount::is_in_the_way(&self.mountpoint)? {
+                self.host.sleep(UNMOUNT_POLL).await;
+            }
+        }
+        Ok(())
     }
 
     async fn mount_afresh(self) -> io::Result<Mount> {

@@ -140,7 +140,8 @@ impl Filesystem {
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
-                filesystem.holders.review(&filesystem.client);
+                let is_open = |handle| filesystem.files.borrow().contains_key(&handle);
+                filesystem.holders.review(&filesystem.client, is_open);
             }
         })
     }

@@ -136,6 +136,8 @@ async fn await_nodes(cluster: &Cluster, nodes: &[usize], admin: &Admin, stage: &
             if host.blocking(move || mounts::answers(&path)).await {
                 break;
             }
+            let path = cluster.mountpoint(*node);
+            host.blocking(move || mounts::clear_if_dead(&path)).await;
             host.sleep(POLL).await;
         }
     }

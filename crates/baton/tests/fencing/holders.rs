@@ -17,7 +17,7 @@ use crate::{
     SOON,
     common::within,
     farm::Farm,
-    rig::{SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
+    rig::{BLIND, Confined, SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
 };
 
 /// A shell on node 0. It finds the tree by its path, `$tree`.
@@ -152,6 +152,17 @@ fn a_lock_is_remembered_though_its_dead_mount_is_unmounted() {
 }
 
 #[test]
+fn and_though_it_was_taken_through_a_bind_mount() {
+    let farm = farm_with_list();
+    farm.run("mkdir alias; mount --bind mnt/0 alias");
+    let mut old = Job::start(&farm, &["bash"]);
+    let is_locked = old.can(&format!("exec 9<{}/alias/lock && flock 9", farm.dir().display()));
+    farm.run("umount -il alias; baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
+    assert!(is_locked);
+    only_the_old_holder_is_refused(&farm, old);
+}
+
+#[test]
 fn a_program_that_only_has_the_locked_file_open_goes_on() {
     let farm = farm_with_list();
     farm.run(SURVIVE_CRASHES);
@@ -175,16 +186,103 @@ fn a_mount_that_is_bound_to_itself_is_not_taken_for_a_dead_one() {
     assert!(holder.can("mv $tree/draft $tree/list"));
 }
 
-/// Open: once its parent has ended, nothing says whose child a process was.
+/// Starts a worker that has no descriptor, parent or session in common with the job. It runs
+/// `prelude` at once, and tries to change the list when it is [`released`].
+fn start_orphan(farm: &Farm, job: &mut Job, name: &str, prelude: &str) {
+    farm.run(&format!("mkfifo {name}.go {name}.gone"));
+    let at = farm.dir().join(name);
+    let at = at.display();
+    let orphan = format!("{prelude} read <{at}.go; mv $tree/draft $tree/list; echo >{at}.gone");
+    assert!(job.can(&format!("(setsid bash -c '{orphan}' 9<&- >/dev/null &)")));
+}
+
+/// What the list says after the orphan's attempt.
+fn released(farm: &Farm, name: &str) -> String {
+    farm.run(&format!("echo >{name}.go; read <{name}.gone; cat mnt/1/list"))
+}
+
 #[test]
 fn an_orphan_of_a_program_that_has_lost_a_lock_is_refused() {
     let farm = farm_with_list();
-    farm.run("mkfifo go gone");
-    let (mut old, dir) = (Job::with_lock(&farm), farm.dir().display());
-    let orphan = format!("read <{dir}/go; mv $tree/draft $tree/list; echo >{dir}/gone");
-    assert!(old.can(&format!("(setsid bash -c '{orphan}' 9<&- >/dev/null &)")));
+    let (mut old, mut other) = (Job::with_lock(&farm), Job::start(&farm, &["bash"]));
+    for name in ["first", "second", "last"] {
+        start_orphan(&farm, &mut old, name, "");
+    }
     end_lease(&farm);
-    assert_eq!(farm.run("echo >go; read <gone; cat mnt/1/list"), "saved\n");
+    assert_eq!(released(&farm, "first"), "saved\n");
+
+    // This job has the lock in the next session, and keeps it.
+    assert!(other.can("exec 9<$tree/lock && flock 9"));
+    start_orphan(&farm, &mut other, "other", "mv() { touch $tree/other; };");
+    released(&farm, "other");
+    assert!(farm.mount(1).join("other").exists());
+    drop(other);
+
+    farm.run("baton dev restart . 0");
+    assert_eq!(released(&farm, "second"), "saved\n");
+    assert!(old.can("exec 9<&-"));
+    // A dead mount's descriptors are looked for only now and then.
+    let is_forgotten = || farm.log(0).contains("nobody believes in a dead mount's locks any more");
+    within(SOON, || is_forgotten().then_some(()));
+    assert_eq!(released(&farm, "last"), "stale\n");
+}
+
+#[test]
+fn so_is_one_whose_job_opened_the_file_before_a_reload_or_cannot_be_marked() {
+    let farm = farm_with_list();
+    let [mut early, mut limited] = [(); 2].map(|()| Job::start(&farm, &["bash"]));
+    assert!(early.can("exec 9<$tree/lock"));
+    farm.run("baton dev reload . 0");
+    assert!(early.can("flock --shared 9"));
+    start_orphan(&farm, &mut early, "early", "");
+    end_lease(&farm);
+    assert_eq!(released(&farm, "early"), "saved\n");
+    drop(early);
+
+    assert!(limited.can("ulimit -x 100; exec 9<$tree/lock && flock 9"));
+    start_orphan(&farm, &mut limited, "limited", "");
+    end_lease(&farm);
+    assert_eq!(released(&farm, "limited"), "saved\n");
+}
+
+/// Open: nothing else that a process inherits can be set from outside and stay harmless.
+#[test]
+fn an_orphan_that_has_reset_its_limits_is_refused() {
+    let farm = farm_with_list();
+    let mut old = Job::with_lock(&farm);
+    start_orphan(&farm, &mut old, "worker", "ulimit -x unlimited;");
+    end_lease(&farm);
+    assert_eq!(released(&farm, "worker"), "saved\n");
+}
+
+/// The daemon sees only processes that have no capability which it lacks.
+#[test]
+fn a_job_is_refused_though_only_a_hidden_process_has_its_descriptor() {
+    let farm = farm_with_list();
+    farm.run(&format!("{BLIND} baton dev restart . 0"));
+    let (mut old, mut other) = (Job::start(&farm, &["bash"]), Job::start(&farm, &["bash"]));
+    assert!(old.can(&format!("exec 9<$tree/lock && {BLIND} flock 9")));
+    end_lease(&farm);
+    assert!(!old.can(&format!("{BLIND} mv $tree/draft $tree/list 9<&-")));
+    assert!(other.can(&format!("{BLIND} touch $tree/other")));
+    farm.run(&format!("{BLIND} baton dev restart . 0"));
+    assert!(!old.can(&format!("{BLIND} mv $tree/draft $tree/list 9<&-")));
+    assert!(other.can(&format!("{BLIND} rm $tree/other")));
+}
+
+#[test]
+fn a_holder_outside_the_nodes_pid_namespace_is_remembered_until_its_dead_mount_is_unused() {
+    let farm = farm_with_list();
+    farm.end(0, "TERM");
+    let node = Confined::start(&farm);
+    let mut old = Job::start(&farm, &["bash"]);
+    assert!(old.can(&format!("exec 9<{}/lock && flock 9", node.mount())));
+    drop(node);
+    let node = Confined::start(&farm);
+    assert!(old.can(&format!("tree={}; test -e $tree/list", node.mount())));
+    assert!(!old.can("rm $tree/list"));
+    assert!(old.can("exec 9<&-"));
+    within(SOON, || old.can("rm $tree/list").then_some(()));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{Read, Write},
     os::unix::{fs::FileExt, process::ExitStatusExt},
+    path::Path,
     process::{Child, Command, Stdio},
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     thread,
@@ -13,6 +14,7 @@ use crate::{
     SOON,
     common::{Cluster, within},
     farm::Farm,
+    rig::Confined,
 };
 
 #[test]
@@ -39,7 +41,31 @@ fn no_call_finds_the_bare_mount_point_and_no_dead_mount_is_left() {
     );
 }
 
-/// Open: `fusermount3` cannot mount on a dead mount.
+#[test]
+fn a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_locks() {
+    Cluster::empty().sh(r#"
+        install $(command -v baton) baton; mkdir private; install -d -o nobody home
+        cat >job <<'END'
+            await() { for _ in $(seq 600); do "$@" && return; sleep 0.1; done; false; }
+            trap 'kill $(jobs -p); ./baton dev down home; wait' EXIT
+            ./baton dev up home; echo saved >home/mnt/0/list; mkfifo home/go
+            bash -c 'exec 9<home/mnt/0/list; flock 9; : >home/locked; read <home/go; rm home/mnt/0/list' &
+            holder=$!; await test -e home/locked
+            ./baton dev kill home 0; ./baton node --config home/conf/0/node.toml 2>home/out &
+            await grep -E 'fusermount3 -uz|mounted' home/out; grep 'fusermount3 -uz' home/out
+            [[ $(LC_ALL=C touch home/mnt/0/frame 2>&1) = *'not connected'* ]]
+            fusermount3 -uz home/mnt/0; await grep saved home/mnt/0/list
+            echo >home/go; wait $holder || true
+            grep saved home/mnt/1/list; touch home/mnt/0/frame
+END
+        unshare --mount bash -euc '
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse
+            setpriv --reuid nobody --regid nogroup --clear-groups bash -eux job'
+    "#);
+}
+
+/// Open: `fusermount3` cannot mount on a dead mount, so `baton dev` removes that first.
 #[test]
 fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
     Cluster::empty().sh(r#"
@@ -58,8 +84,12 @@ fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
 
 /// Runs a copy of `cat` from a node's mount, and gives a test of whether its first page can still be read.
 fn run_from_the_mount(farm: &Farm, node: usize) -> (Child, impl Fn() -> bool + use<>) {
-    farm.run(&format!("cd mnt/{node}; mkdir {node}; cp /bin/cat {node}"));
-    let path = farm.mount(node).join(format!("{node}/cat"));
+    run_from(farm, &farm.mount(node).join(node.to_string()))
+}
+
+fn run_from(farm: &Farm, dir: &Path) -> (Child, impl Fn() -> bool + use<>) {
+    farm.run(&format!("mkdir {0}; cp /bin/cat {0}", dir.display()));
+    let path = dir.join("cat");
     let mut cat = Command::new(&path);
     let mut cat =
         cat.current_dir(farm.dir()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -92,6 +122,28 @@ fn nor_if_the_dead_mount_has_been_unmounted_and_no_other_mounts_program_is_harme
     within(SOON / 4, || (!has_page()).then_some(()));
     cat.wait().unwrap();
     assert_ne!(bystander.wait().unwrap().signal(), Some(libc::SIGKILL));
+}
+
+#[test]
+fn nor_if_it_was_mapped_through_a_bind_mount() {
+    let farm = Farm::up();
+    farm.run("mkdir alias; mount --bind mnt/0 alias");
+    let (mut cat, has_page) = run_from(&farm, &farm.dir().join("alias/bin"));
+    farm.run("umount -il alias; baton dev kill . 0; umount -il mnt/0; baton dev restart . 0");
+    within(SOON / 4, || (!has_page()).then_some(()));
+    cat.wait().unwrap();
+}
+
+/// Open: only the lost connection could drop the page, and the daemon cannot tell whom to kill.
+#[test]
+fn nor_by_a_process_that_is_hidden_from_the_daemon() {
+    let farm = Farm::up();
+    let (mut cat, has_page) = run_from_the_mount(&farm, 0);
+    farm.run("baton dev kill . 0");
+    let _node = Confined::start(&farm);
+    let is_old = has_page();
+    cat.wait().unwrap();
+    assert!(!is_old);
 }
 
 #[test]

@@ -17,6 +17,8 @@ use crate::{SOON, common::within, farm::Farm};
 
 pub const PAGE: usize = 4096;
 pub const SURVIVE_CRASHES: &str = "BATON_SURVIVE_CRASHES=true baton dev restart . 0";
+/// Runs a program that `/proc` shows only others like itself.
+pub const BLIND: &str = "setpriv --bounding-set -sys_ptrace";
 
 /// Ends node 0's session, and waits until its mount has heard of that and begun another.
 pub fn end_lease(farm: &Farm) {
@@ -25,6 +27,39 @@ pub fn end_lease(farm: &Farm) {
     farm.run("baton evict 0");
     within(SOON, || (losses() > before).then_some(()));
     await_service(farm);
+}
+
+/// Node 0 as in a container, where it sees none of the test's processes. It is stopped
+/// when this is dropped.
+pub struct Confined<'a>(&'a Farm);
+
+impl<'a> Confined<'a> {
+    pub fn start(farm: &'a Farm) -> Self {
+        farm.run(
+            "rm -f confined.*; (
+                unshare --pid --fork --mount sh -c 'read pid _ </proc/self/stat; echo $pid >confined.pid
+                    mount -t proc proc /proc; exec baton node --config conf/0/node.toml' || true
+                touch confined.ended
+            ) >confined.log 2>&1 </dev/null &",
+        );
+        let confined = Self(farm);
+        let log = || fs::read_to_string(farm.dir().join("confined.log")).unwrap_or_default();
+        within(SOON, || log().contains(" mounted").then_some(()));
+        confined
+    }
+
+    /// Its mount is in a namespace of its own.
+    pub fn mount(&self) -> String {
+        let pid = fs::read_to_string(self.0.dir().join("confined.pid")).unwrap();
+        format!("/proc/{}/root{}", pid.trim(), self.0.mount(0).display())
+    }
+}
+
+impl Drop for Confined<'_> {
+    fn drop(&mut self) {
+        self.0.run("kill $(<confined.pid)");
+        within(SOON, || self.0.dir().join("confined.ended").exists().then_some(()));
+    }
 }
 
 /// Waits until node 0 can ask a shard.

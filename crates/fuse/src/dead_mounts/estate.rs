@@ -1,35 +1,25 @@
 //! What must be known about a mount even if its daemon and its supervisor die together.
 //!
-//! It matters only while the mount's programs live, so it is kept under `/run`: a directory for each
-//! connection, with an empty file for each fact. With no directory, the worst is assumed.
+//! It matters only while the mount's programs live, so it is kept under `/run`, or by another user than
+//! root under `/dev/shm`: a directory for each connection, with an empty file for each fact. With no
+//! directory, the worst is assumed.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs::{self, DirBuilder},
+    io,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::PathBuf,
+};
 
 use baton_host::Set;
-use baton_wire::Ino;
 use rustix::process::geteuid;
 
+use super::Claim;
+
 const PURGED: &str = "purged";
-
-/// A file has been locked.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Claim {
-    pub ino: Ino,
-    /// The process that did it, if `/proc` will not show us its descriptors.
-    pub hidden: Option<u32>,
-}
-
-impl Claim {
-    fn name(self) -> String {
-        format!("{}-{}", self.ino.0, self.hidden.unwrap_or(0))
-    }
-
-    fn named(name: &str) -> Option<Self> {
-        let (ino, process) = name.split_once('-')?;
-        let hidden = Some(process.parse().ok()?).filter(|process| *process != 0);
-        Some(Self { ino: Ino(ino.parse().ok()?), hidden })
-    }
-}
+/// The record was lost while the mount lived, so it may lack some claims.
+const INCOMPLETE: &str = "incomplete";
+const SIGNATURE: &str = "of-";
 
 pub struct Estate(PathBuf);
 
@@ -38,7 +28,7 @@ impl Estate {
         Self(estates().join(connection.to_string()))
     }
 
-    /// The connections and ids of the node's mounts that are on record.
+    /// The connections and incarnations of the node's mounts that are on record.
     pub fn signed_by(owner: u64) -> Vec<(u32, u64)> {
         let names = |dir| {
             let entries = fs::read_dir(dir).into_iter().flatten().flatten();
@@ -48,12 +38,31 @@ impl Estate {
             let id = |name: String| name.strip_prefix(&signature(owner))?.parse().ok();
             Some((connection, names(Self::of(connection).0).find_map(id)?))
         };
-        names(estates()).filter_map(|name| signed(name.parse().ok()?)).collect()
+        let connections = names(estates()).filter(|_| are_ours());
+        connections.filter_map(|name| signed(name.parse().ok()?)).collect()
     }
 
-    /// Lets the node find the record even after the mount has been unmounted.
-    pub fn sign(&self, owner: u64, id: u64) {
-        let _at_worst_it_is_not_found = fs::write(self.signature_file(owner, id), "");
+    /// Lets the node find the record even after the mount has been unmounted. If somebody has
+    /// removed the record, this begins one that assumes the worst.
+    pub fn sign(&self, owner: u64, id: u64) -> io::Result<()> {
+        if are_ours() && self.signature_file(owner, id).exists() {
+            return Ok(());
+        }
+        if !are_ours() || !self.0.exists() {
+            self.create()?;
+            fs::write(self.0.join(INCOMPLETE), "")?;
+        }
+        fs::write(self.signature_file(owner, id), "")
+    }
+
+    fn create(&self) -> io::Result<()> {
+        let mut builder = DirBuilder::new();
+        builder.recursive(true).mode(if geteuid().is_root() { 0o755 } else { 0o700 });
+        builder.create(estates())?;
+        if !are_ours() {
+            return Err(io::Error::other(format!("{} is another user's", estates().display())));
+        }
+        builder.create(&self.0)
     }
 
     /// This does no harm if the record is by now another mount's.
@@ -67,19 +76,28 @@ impl Estate {
 
     /// Replaces the record of an earlier mount that had this number.
     pub fn begin(&self) {
-        let _there_may_be_none = fs::remove_dir_all(&self.0);
-        if let Err(error) = fs::create_dir_all(&self.0) {
+        let _there_may_be_none = are_ours().then(|| fs::remove_dir_all(&self.0));
+        if let Err(error) = self.create() {
             tracing::debug!(%error, "no record of locks is kept; after a crash any file may have had one");
         }
     }
 
-    pub fn claims(&self) -> Option<Set<Claim>> {
-        let entries: Vec<_> = fs::read_dir(&self.0).ok()?.collect::<io::Result<_>>().ok()?;
-        Some(entries.iter().filter_map(|entry| Claim::named(entry.file_name().to_str()?)).collect())
+    /// Those on record, and whether that is all of them.
+    pub fn claims(&self) -> (Set<Claim>, bool) {
+        let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let Some(entries) = entries.ok().filter(|_| are_ours()) else { return Default::default() };
+        let names = entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned());
+        let claims: Vec<_> = (names.filter(|it| it != PURGED && !it.starts_with(SIGNATURE)))
+            .map(|name| Claim::named(&name))
+            .collect();
+        (claims.iter().flatten().copied().collect(), !claims.contains(&None))
     }
 
     /// Call it before the program is told that it has the lock. A record that lacks it must go.
     pub fn note(&self, claim: Claim) -> io::Result<()> {
+        if !are_ours() {
+            return Ok(());
+        }
         let noted = fs::write(self.0.join(claim.name()), "");
         noted.or_else(|_| if self.0.exists() { fs::remove_dir_all(&self.0) } else { Ok(()) })
     }
@@ -90,21 +108,27 @@ impl Estate {
 
     /// No mapping of the mount has a page left, and no read will be answered again.
     pub fn note_purged(&self) {
-        let _at_worst_it_is_not_known = fs::write(self.0.join(PURGED), "");
+        let _at_worst_it_is_not_known = are_ours().then(|| fs::write(self.0.join(PURGED), ""));
     }
 
     pub fn is_purged(&self) -> bool {
-        self.0.join(PURGED).exists()
+        are_ours() && self.0.join(PURGED).exists()
     }
 }
 
 fn estates() -> PathBuf {
     match geteuid().as_raw() {
         0 => "/run/baton/mounts".into(),
-        user => format!("/run/user/{user}/baton/mounts").into(),
+        user => format!("/dev/shm/baton-mounts-{user}").into(),
     }
 }
 
+/// Anyone can take a name in `/dev/shm`.
+fn are_ours() -> bool {
+    let user = geteuid();
+    user.is_root() || fs::symlink_metadata(estates()).is_ok_and(|it| it.uid() == user.as_raw())
+}
+
 fn signature(owner: u64) -> String {
-    format!("of-{owner:016x}-")
+    format!("{SIGNATURE}{owner:016x}-")
 }

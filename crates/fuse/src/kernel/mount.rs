@@ -9,7 +9,7 @@ use std::{
     mem::MaybeUninit,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::{ffi::OsStrExt, net::UnixStream},
+        unix::{ffi::OsStrExt, fs::MetadataExt, net::UnixStream},
     },
     path::{Path, PathBuf},
     process::Command,
@@ -42,8 +42,8 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
     fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))
 }
 
-/// Mounts in place of the dead mounts of ours that are there. Root leaves one that `must_stay`,
-/// with those below it, beneath the new mount.
+/// Mounts in place of the dead mounts of ours that are there, but leaves one that `must_stay`, with
+/// those below it, beneath the new mount. Only root can: see [`is_in_the_way`].
 pub fn mount(path: &Path, must_stay: impl Fn(u32) -> bool) -> io::Result<Device> {
     let is_root = geteuid().is_root();
     let fd = if is_root { mount_directly(path, must_stay)? } else { mount_by_helper(path)? };
@@ -99,9 +99,13 @@ fn detach(path: &Path) -> io::Result<()> {
         .map_err(|error| explain(error, "unmount", path))
 }
 
-/// The helper looks at the mount point first, and so cannot mount on a dead mount.
+/// Whether a mount is there that we cannot replace without baring the directory beneath. The helper
+/// looks at the mount point first, and so cannot mount on a dead mount.
+pub fn is_in_the_way(path: &Path) -> io::Result<bool> {
+    Ok(!geteuid().is_root() && connection_at(path)?.is_some())
+}
+
 fn mount_by_helper(path: &Path) -> io::Result<OwnedFd> {
-    unmount(path)?;
     // Other users are let in only where /etc/fuse.conf allows it.
     ask_helper(path, &format!("{HELPER_OPTIONS},allow_other"))
         .or_else(|_| ask_helper(path, HELPER_OPTIONS))
@@ -186,6 +190,13 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u32>> {
 /// The same for all of ours that lie on top of each other there, from the top down.
 pub fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
     Ok(find_connections(&fs::read("/proc/self/mountinfo")?, path))
+}
+
+/// Tells the file system that has this number now from all others that have had it since the machine
+/// started. `None` once nothing uses it any more: no mount in any namespace, descriptor or mapping.
+pub fn incarnation(connection: u32) -> Option<u64> {
+    // Each FUSE superblock has this entry for as long as it lives, and sysfs counts its inodes up.
+    Some(fs::metadata(format!("/sys/class/bdi/0:{connection}")).ok()?.ino())
 }
 
 /// Whether the file system with this device number is mounted anywhere that we can see.

@@ -5,7 +5,6 @@
 use std::{
     fs, io,
     os::fd::{AsFd, OwnedFd, RawFd},
-    path::Path,
 };
 
 use baton_wire::Ino;
@@ -13,6 +12,7 @@ use rustix::{
     fs::{AtFlags, CWD, FileType, StatxFlags},
     io::Errno as OsError,
     process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+    time::{ClockId, clock_gettime},
 };
 
 use super::{caller::IS_OUR_PROC, request::UNKNOWN_THREAD};
@@ -24,8 +24,10 @@ const ANCESTORS_MAX: usize = 4096;
 const MINOR_BITS: u32 = 20;
 /// `KCMP_FILES`.
 const SAME_TABLE: libc::c_int = 2;
-/// `STATX_MNT_ID_UNIQUE`, since Linux 6.8.
-const UNIQUE_MOUNT_ID: u32 = 0x4000;
+/// `/proc` counts time in hundredths of a second.
+const TICKS_PER_SECOND: u64 = 100;
+/// Counting from the field after the command's name in `/proc/PID/stat`.
+const START_TIME_FIELD: usize = 19;
 
 /// A regular file, and the mount that it is on. A connection has the number of its mount's device.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,10 +43,6 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
-    pub fn mount_id(&self) -> Option<u64> {
-        mount_id(format!("/proc/{0}/task/{0}/fd/{1}", self.thread, self.fd))
-    }
-
     /// Gives the calling thread the same open file. `None` if it has been closed meanwhile.
     pub fn duplicate(&self) -> io::Result<Option<OwnedFd>> {
         let thread = Pid::from_raw(self.thread as i32).ok_or(OsError::INVAL)?;
@@ -69,11 +67,41 @@ pub unsafe fn forget_descriptors() -> bool {
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
 }
 
-/// Unlike a device's number, this is never given to another mount. No file system is asked for it.
-pub fn mount_id(path: impl AsRef<Path>) -> Option<u64> {
-    let wanted = StatxFlags::from_bits_retain(UNIQUE_MOUNT_ID);
-    let status = rustix::fs::statx(CWD, path.as_ref(), AtFlags::STATX_DONT_SYNC, wanted).ok()?;
-    (status.stx_mask & UNIQUE_MOUNT_ID != 0).then_some(status.stx_mnt_id)
+/// What all the children that some process starts from now on have in common.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Origin {
+    pub user: u32,
+    /// In ticks since the machine started.
+    pub since: u64,
+}
+
+impl Origin {
+    /// `None` if the process has ended.
+    pub fn of_children(process: u32) -> Option<Self> {
+        let now = clock_gettime(ClockId::Boottime);
+        let ticks = now.tv_nsec as u64 * TICKS_PER_SECOND / 1_000_000_000;
+        let since = now.tv_sec as u64 * TICKS_PER_SECOND + ticks;
+        Some(Self { user: status_number(process, "Uid:").ok()?, since })
+    }
+
+    pub fn fits(self, process: u32) -> io::Result<bool> {
+        let fits = || {
+            let stat = fs::read(format!("/proc/{process}/stat"))?;
+            let stat = String::from_utf8_lossy(&stat);
+            let start = stat.rsplit_once(") ").and_then(|it| it.1.split(' ').nth(START_TIME_FIELD));
+            let is_older =
+                start.and_then(|it| it.parse().ok()).is_some_and(|it: u64| it < self.since);
+            Ok(!is_older && status_number(process, "Uid:")? == self.user)
+        };
+        Ok(unless_gone(fits())? == Some(true))
+    }
+}
+
+/// Whether the parent is the first process of a pid namespace, or is in another session than its
+/// child. Linux does not show who else adopts orphans.
+pub fn may_have_adopted(parent: u32, child: u32) -> io::Result<bool> {
+    Ok(status_numbers(parent, "NSpid:")?.last() == Some(&1)
+        || status_number(parent, "NSsid:")? != status_number(child, "NSsid:")?)
 }
 
 pub fn all() -> io::Result<Vec<u32>> {
@@ -82,11 +110,8 @@ pub fn all() -> io::Result<Vec<u32>> {
 
 /// The thread's process, and then its ancestors.
 pub fn lineage(thread: u32) -> io::Result<Vec<u32>> {
-    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
-        return Err(io::Error::other("the caller is outside this node's pid namespace"));
-    }
     let walk = || {
-        let mut line = vec![status_number(thread, "Tgid:")?];
+        let mut line = vec![process_of(thread)?];
         while line.len() < ANCESTORS_MAX {
             match status_number(line[line.len() - 1], "PPid:")? {
                 0 => return Ok(line),
@@ -98,10 +123,12 @@ pub fn lineage(thread: u32) -> io::Result<Vec<u32>> {
     (1..WALK_TRIES).fold(walk(), |walked, _| walked.or_else(|_| walk()))
 }
 
-/// The thread's process, if we may not see its descriptors. The thread must be waiting for us.
-pub fn hidden_process(thread: u32) -> Option<u32> {
-    let refusal = fs::read_link(format!("/proc/{thread}/cwd")).err()?;
-    is_refusal(&refusal).then(|| status_number(thread, "Tgid:").ok())?
+/// Like [`lineage`], this waits for nobody.
+pub fn process_of(thread: u32) -> io::Result<u32> {
+    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
+        return Err(io::Error::other("the caller is outside this node's pid namespace"));
+    }
+    status_number(thread, "Tgid:")
 }
 
 pub fn is_refusal(error: &io::Error) -> bool {
@@ -125,23 +152,14 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
     Ok(found)
 }
 
-/// Whether the process has mapped any file of this connection, through the mount with this id if
-/// one is given.
-pub fn maps_from(process: u32, connection: u32, id: Option<u64>) -> bool {
+/// Whether the process has mapped any file of this connection.
+pub fn maps_from(process: u32, connection: u32) -> bool {
     let device = format!("{:02x}:{:02x}", connection >> MINOR_BITS, connection % (1 << MINOR_BITS));
     let threads = numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
     // A first thread that has ended shows nothing.
-    let list = |it| Some((it, fs::read(format!("/proc/{process}/task/{it}/maps")).ok()?));
-    let found = threads.into_iter().filter_map(list).find(|(_, list)| !list.is_empty());
-    let Some((thread, list)) = found else { return false };
-    let id_of = |line: &str| {
-        let (from, to) = line.split(' ').next()?.split_once('-')?;
-        // These names have no leading zeros.
-        let [from, to] = [from, to].map(|address| u64::from_str_radix(address, 16).ok());
-        mount_id(format!("/proc/{thread}/map_files/{:x}-{:x}", from?, to?))
-    };
-    (String::from_utf8_lossy(&list).lines())
-        .any(|line| line.split(' ').nth(3) == Some(&device) && (id.is_none() || id_of(line) == id))
+    let list = |thread| fs::read(format!("/proc/{process}/task/{thread}/maps")).ok();
+    let list = threads.into_iter().filter_map(list).find(|it| !it.is_empty()).unwrap_or_default();
+    String::from_utf8_lossy(&list).lines().any(|line| line.split(' ').nth(3) == Some(&device))
 }
 
 /// It asks for nothing, so no file system is asked either, and another user's is no error.
@@ -159,10 +177,14 @@ fn share_descriptors(thread: u32, other: u32) -> bool {
 }
 
 fn status_number(thread: u32, label: &str) -> io::Result<u32> {
+    status_numbers(thread, label)?.first().copied().ok_or(io::ErrorKind::InvalidData.into())
+}
+
+fn status_numbers(thread: u32, label: &str) -> io::Result<Vec<u32>> {
     let status = fs::read(format!("/proc/{thread}/status"))?;
     let status = String::from_utf8_lossy(&status);
-    let number = status.lines().find_map(|line| line.strip_prefix(label)?.trim().parse().ok());
-    number.ok_or(io::ErrorKind::InvalidData.into())
+    let line = status.lines().find_map(|line| line.strip_prefix(label)).unwrap_or_default();
+    Ok(line.split_whitespace().flat_map(str::parse).collect())
 }
 
 fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
@@ -171,7 +193,7 @@ fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
     Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
 }
 
-fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)) => Ok(None),
         outcome => outcome.map(Some),

@@ -177,7 +177,7 @@ impl Filesystem {
         let answer = async {
             self.note_made(request, attr.ino);
             self.caches.looked_up(attr.ino.into(), &attr);
-            let opened = self.adopt(&attr, handle, flags);
+            let opened = self.adopt(request, &attr, handle, flags);
             let answered =
                 self.answer_entry(request, name, Some(&attr), Occasion::Made, opened.as_bytes());
             self.caches.forgotten(attr.ino.into(), 1);

@@ -37,7 +37,7 @@ impl Filesystem {
                 Ok((attr, handle)) => {
                     self.note_made(request, attr.ino);
                     self.caches.looked_up(attr.ino.into(), &attr);
-                    (attr, self.adopt(&attr, handle, flags))
+                    (attr, self.adopt(request, &attr, handle, flags))
                 }
                 Err(Errno::EXIST) if !flags.has(libc::O_EXCL) => {
                     match self.open_existing(request, name, flags).await? {
@@ -81,7 +81,7 @@ impl Filesystem {
             return Err(Errno::STALE);
         }
         self.caches.looked_up(found.ino.into(), &found);
-        let opened = self.open_file(found.ino, flags).await;
+        let opened = self.open_file(request, found.ino, flags).await;
         if opened.is_err() {
             self.caches.forgotten(found.ino.into(), 1);
         }

@@ -100,7 +100,7 @@ impl OpenFile {
 impl Filesystem {
     pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
-        let (_, opened) = self.open_file(self.own_file(request)?, flags).await?;
+        let (_, opened) = self.open_file(request, self.own_file(request)?, flags).await?;
         self.settle_end(opened.handle, request.ino, flags).await;
         self.answer(request, &opened)
     }
@@ -116,6 +116,7 @@ impl Filesystem {
 
     pub(super) async fn open_file(
         &self,
+        request: &Request,
         ino: Ino,
         flags: OpenFlags,
     ) -> Result<(Attr, abi::OpenOut)> {
@@ -131,7 +132,7 @@ impl Filesystem {
             true => self.client.open(ino, flags.access()).await?,
             false => self.client.open_after_writer(ino, flags.access()).await?,
         };
-        let opened = self.adopt(&attr, handle, flags);
+        let opened = self.adopt(request, &attr, handle, flags);
         // Nothing stands between a mapping and the pages or the size, so both must be right before
         // the open ends. The reply to `CREATE` has a size that the kernel cannot discard.
         let need = if flags.has(libc::O_CREAT) { Need::Reply } else { Need::End };
@@ -145,11 +146,18 @@ impl Filesystem {
     }
 
     /// Takes charge of a handle that the client has opened.
-    pub(super) fn adopt(&self, attr: &Attr, handle: Handle, flags: OpenFlags) -> abi::OpenOut {
+    pub(super) fn adopt(
+        &self,
+        request: &Request,
+        attr: &Attr,
+        handle: Handle,
+        flags: OpenFlags,
+    ) -> abi::OpenOut {
         let direct = self.goes_direct(attr, flags);
         self.caches.door.hold();
         let file = OpenFile { flags, direct, has_written: false, has_locked: false };
         self.files.borrow_mut().insert(handle.0, file);
+        self.holders.openers.borrow_mut().insert(handle.0, request.pid);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
@@ -395,6 +403,7 @@ impl Filesystem {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);
         }
+        self.holders.openers.borrow_mut().remove(&handle);
         self.client.release(Handle(handle)).await;
     }
 }

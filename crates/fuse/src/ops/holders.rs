@@ -5,8 +5,11 @@
 //! caller has lost a lock if it, or an ancestor, has a descriptor through which a lost lock was
 //! taken. `/proc` is asked only while some such descriptor exists.
 //!
-//! It may hide a process from us, as it hides `init` from a daemon that is not root. A hidden caller
-//! is refused. So are the descendants of a hidden process that took one of the locks.
+//! An orphan has lost its ancestors, so a job's processes are marked as they take a lock, and one that
+//! has inherited the mark is refused for as long as the job's descriptor is open.
+//!
+//! `/proc` may hide a process from us, as it hides `init` from a daemon that is not root. A hidden
+//! caller is refused. So are the descendants of a hidden process that may belong to such a job.
 
 use std::{
     cell::RefCell,
@@ -17,9 +20,10 @@ use std::{
 };
 
 use baton_client::{Client, Handle};
-use baton_host::Set;
+use baton_host::{Map, Set};
 use baton_wire::{Errno, Ino, timing::PATIENCE};
 use futures::{FutureExt, channel::oneshot, future::LocalBoxFuture};
+use rustix::process::geteuid;
 
 use super::{Filesystem, Result};
 use crate::{
@@ -27,8 +31,9 @@ use crate::{
     kernel::{
         convert,
         device::Device,
+        mount,
         pool::Pool,
-        processes::{self, Descriptor},
+        processes::{self, Descriptor, FileId},
         request::{Op, Request},
     },
 };
@@ -38,8 +43,12 @@ const CLEARED_MAX: usize = 4096;
 pub struct Holders {
     connection: u32,
     pub estate: Estate,
-    /// What the estate has on record.
-    noted: RefCell<Set<Claim>>,
+    /// The node and this mount's incarnation, by which the estate is found once it is unmounted.
+    signature: Option<(u64, u64)>,
+    /// What the estate has on record, by handle.
+    noted: RefCell<Map<u64, Vec<Claim>>>,
+    /// The thread that opened each handle. Those of an earlier daemon's handles are not known.
+    pub(super) openers: RefCell<Map<u64, u32>>,
     /// The locks of this node's dead mounts, for as long as anyone may believe in them.
     dead: RefCell<Vec<DeadLocks>>,
     /// It gives the mounts of those that nobody does.
@@ -56,38 +65,57 @@ impl Holders {
         let (connection, (search, cleared)) =
             (stack.first().map_or(0, |it| *it), Default::default());
         let estate = Estate::of(connection);
-        Self {
+        let mut noted = Map::<_, Vec<_>>::default();
+        estate.claims().0.into_iter().for_each(|it| noted.entry(it.handle).or_default().push(it));
+        let holders = Self {
             connection,
-            noted: estate.claims().unwrap_or_default().into(),
+            signature: mount::incarnation(connection).map(|id| (owner, id)),
+            noted: noted.into(),
+            openers: Default::default(),
             estate,
             dead: DeadLocks::all(stack, owner).into(),
             search,
             cleared,
             inspectors: Pool::new("fuse-inspect", device.clone()),
             searchers: Pool::at_most(1, "fuse-search", device),
-        }
+        };
+        let _a_lock_will_report_it = holders.sign();
+        holders
     }
 
-    /// Call it before the program is told that it has a lock.
-    pub(super) fn note_lock(&self, request: &Request) -> Result {
-        let claim = Claim { ino: request.ino, hidden: processes::hidden_process(request.pid) };
-        if !self.noted.borrow().contains(&claim) {
-            self.estate.note(claim).map_err(|error| {
-                tracing::error!(%error, "EIO: cannot record a lock under /run");
-                Errno::IO
-            })?;
-            self.noted.borrow_mut().insert(claim);
+    fn sign(&self) -> io::Result<()> {
+        let (owner, id) = self.signature.ok_or(io::Error::other("/sys is not mounted"))?;
+        self.estate.sign(owner, id)
+    }
+
+    fn note(&self, claim: Claim) -> Result {
+        let mut noted = self.noted.borrow_mut();
+        let claims = noted.entry(claim.handle).or_default();
+        // An earlier claim without marks reaches further back.
+        if claims.iter().any(|it| it.job == claim.job && it.unmarked.is_some() || *it == claim) {
+            return Ok(());
         }
+        // Root's dead mount stays in place, and so is found even with no record.
+        let is_findable = || if geteuid().is_root() { Ok(()) } else { self.sign() };
+        self.estate.note(claim).and_then(|()| is_findable()).map_err(|error| {
+            tracing::error!(%error, "EIO: cannot record a lock");
+            Errno::IO
+        })?;
+        claims.push(claim);
         Ok(())
     }
 
     /// Call it regularly, to forget the locks that nobody believes in any more.
-    pub(super) fn review(&self, client: &Client) {
-        self.forget_ended_locks(client);
+    pub(super) fn review(&self, client: &Client, is_open: impl Fn(u64) -> bool) {
+        let _a_lock_will_report_it = self.sign();
+        self.forget_ended_locks(client, is_open);
         let (mut search, mut dead) = (self.search.borrow_mut(), self.dead.borrow_mut());
         if let Some(forsaken) = search.as_mut().and_then(FutureExt::now_or_never) {
             dead.retain(|locks| !forsaken.iter().flatten().any(|it| *it == locks.mount));
             *search = None;
+            if dead.is_empty() {
+                tracing::info!("nobody believes in a dead mount's locks any more");
+            }
         }
         if search.is_none() && !dead.is_empty() {
             let dead = dead.clone();
@@ -98,11 +126,12 @@ impl Holders {
         }
     }
 
-    fn forget_ended_locks(&self, client: &Client) {
-        self.noted.borrow_mut().retain(|claim| {
-            let is_kept = client.may_seem_locked(claim.ino);
+    fn forget_ended_locks(&self, client: &Client, is_open: impl Fn(u64) -> bool) {
+        self.noted.borrow_mut().retain(|handle, claims| {
+            let is_kept =
+                is_open(*handle) && claims.iter().any(|it| client.may_seem_locked(it.ino));
             if !is_kept {
-                self.estate.forget(*claim);
+                claims.iter().for_each(|claim| self.estate.forget(*claim));
             }
             is_kept
         });
@@ -110,7 +139,7 @@ impl Holders {
 
     /// Whether any program may believe that it has a lock, on this mount or on a dead one.
     pub fn are_any(&self, client: &Client) -> bool {
-        self.forget_ended_locks(client);
+        self.forget_ended_locks(client, |_| true);
         !self.noted.borrow().is_empty() || !self.dead.borrow().is_empty()
     }
 
@@ -121,6 +150,32 @@ impl Holders {
 }
 
 impl Filesystem {
+    /// Call it before the program is told that it has a lock.
+    pub(super) async fn note_lock(&self, request: &Request, handle: u64) -> Result {
+        let Holders { connection, openers, inspectors, .. } = &self.holders;
+        let note = |line: &[u32]| self.holders.note(Claim::stake(request.ino, handle, line));
+        let Ok(taker) = processes::process_of(request.pid) else { return note(&[]) };
+        let opener = match openers.borrow().get(&handle) {
+            Some(thread) if *thread == request.pid => Some(taker),
+            thread => thread.and_then(|thread| processes::process_of(*thread).ok()),
+        };
+        if opener == Some(taker) {
+            return note(&[taker]);
+        }
+        // An ancestor that is hidden altogether makes every inspection of this job fail.
+        let lineage = processes::lineage(taker).unwrap_or(vec![taker]);
+        if let Some(at) = lineage.iter().position(|it| Some(*it) == opener) {
+            return note(&lineage[..=at]);
+        }
+        // The lock may be lost during the search.
+        note(&[taker])?;
+        let file = FileId { connection: *connection, ino: request.ino };
+        let search = inspectors.run(move |_| sharers(lineage, file));
+        let line = self.host().timeout(PATIENCE, search).await.ok().flatten().ok_or(Errno::IO)?;
+        openers.borrow_mut().extend(line.last().map(|job| (handle, *job)));
+        note(&line)
+    }
+
     /// Fails if the caller has lost a lock, or if that cannot be told. `handle` has passed its check.
     pub(super) async fn check_caller(&self, request: &Request, handle: Option<Handle>) -> Result {
         let Holders { dead, cleared, .. } = &self.holders;
@@ -142,13 +197,12 @@ impl Filesystem {
     async fn inspect(&self, caller: u32) -> Result {
         let files: Set<_> = self.client.lost_locks().values().copied().collect();
         let dead = self.holders.dead.borrow().clone();
-        let mut hidden_takers: Set<_> = dead.iter().flat_map(DeadLocks::hidden_takers).collect();
-        hidden_takers.extend(
-            (self.holders.noted.borrow().iter())
-                .filter_map(|claim| claim.hidden.filter(|_| files.contains(&claim.ino))),
-        );
+        let mut claims: Vec<_> = dead.iter().flat_map(|locks| &locks.claims).copied().collect();
+        for handle in files.iter().flat_map(|ino| self.client.fenced_handles(*ino)) {
+            claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
+        }
         let connection = self.holders.connection;
-        let inspection = Inspection { connection, files, dead, hidden_takers };
+        let inspection = Inspection { connection, files, dead, claims };
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
             // Waking a task takes one of our descriptors, so that is left to this thread.
@@ -195,7 +249,8 @@ struct Inspection {
     /// The files of this mount whose locks were lost.
     files: Set<Ino>,
     dead: Vec<DeadLocks>,
-    hidden_takers: Set<u32>,
+    /// The jobs that took the lost locks, on this mount and on the dead ones.
+    claims: Vec<Claim>,
 }
 
 impl Inspection {
@@ -225,10 +280,20 @@ impl Inspection {
             }
         };
         let mut find = || {
-            for (generation, process) in processes::lineage(caller)?.into_iter().enumerate() {
-                let may_be_hidden = generation > 0 && !self.hidden_takers.contains(&process);
+            let lineage = processes::lineage(caller)?;
+            for claim in &self.claims {
+                // We too may have been started by a job.
+                if lineage[0] != std::process::id() && claim.has_stray_in(&lineage)? {
+                    return Ok(Some(claim.job));
+                }
+            }
+            for (generation, process) in lineage.into_iter().enumerate() {
+                let is_bystander = || {
+                    generation > 0
+                        && self.claims.iter().all(|it| it.may_cover(process).is_ok_and(|it| !it))
+                };
                 let descriptors = match processes::descriptors(process) {
-                    Err(error) if may_be_hidden && processes::is_refusal(&error) => continue,
+                    Err(error) if processes::is_refusal(&error) && is_bystander() => continue,
                     descriptors => descriptors?,
                 };
                 if descriptors.iter().any(&mut has_lost_lock) {
@@ -239,6 +304,18 @@ impl Inspection {
         };
         let _ = verdict.send(find());
     }
+}
+
+/// The first of the lineage, and its ancestors for as long as they have the file open. A hidden
+/// parent may have, unless it is `init`.
+fn sharers(mut lineage: Vec<u32>, file: FileId) -> Vec<u32> {
+    let has_file = |(at, process): &(usize, &u32)| match processes::descriptors(**process) {
+        Ok(descriptors) => descriptors.iter().any(|it| it.file == file),
+        Err(_) => *at == 1 && **process != 1,
+    };
+    let count = lineage.iter().enumerate().skip(1).take_while(has_file).count();
+    lineage.truncate(1 + count);
+    lineage
 }
 
 fn is_lost(file: &OwnedFd) -> bool {

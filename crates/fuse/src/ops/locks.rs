@@ -66,7 +66,7 @@ impl Filesystem {
         outcome?;
         if lock.mode != LockMode::Unlock {
             self.caches.raise_stake(request.ino, Stake::Locks);
-            self.holders.note_lock(request)?;
+            self.note_lock(request, args.handle).await?;
             // The lock's last holder need not have synced or closed the file.
             self.refresh(request.ino).await?;
         }

@@ -1,0 +1,74 @@
+//! Who has taken a lock, in a form that still finds its descendants when their parents have gone.
+
+use std::io;
+
+use baton_wire::Ino;
+
+use crate::kernel::{
+    marks,
+    processes::{self, Origin},
+    request::UNKNOWN_THREAD,
+};
+
+/// A job has locked a file through a handle.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Claim {
+    pub ino: Ino,
+    pub handle: u64,
+    /// The process that opened the file, or else the oldest that is known to have had it. It is
+    /// [`UNKNOWN_THREAD`] for one outside our pid namespace.
+    pub job: u32,
+    /// The job's user and the time of the lock, if one of its processes could not be marked.
+    pub unmarked: Option<Origin>,
+}
+
+impl Claim {
+    /// `line` has the process that took the lock, and then its ancestors up to the job's first. It
+    /// is empty if we cannot see them. Each of them has the descriptor, and is marked.
+    pub fn stake(ino: Ino, handle: u64, line: &[u32]) -> Self {
+        let job = line.last().copied().unwrap_or(UNKNOWN_THREAD);
+        let unmarked: Vec<_> = line.iter().filter(|it| marks::put(**it, job).is_err()).collect();
+        let unmarked = unmarked.into_iter().find_map(|it| Origin::of_children(*it));
+        Self { ino, handle, job, unmarked }
+    }
+
+    /// Whether the process may be one of the job's. Ask it of those whose descriptors are hidden.
+    pub fn may_cover(&self, process: u32) -> io::Result<bool> {
+        Ok(process == self.job
+            || marks::is_on(process, self.job)?
+            || self.may_have_started(process)?)
+    }
+
+    /// Whether the first process of this lineage descends from the job, though the lineage no longer
+    /// leads there. Where there is no mark to go by, each of the user's younger processes that may
+    /// have been adopted counts.
+    pub fn has_stray_in(&self, lineage: &[u32]) -> io::Result<bool> {
+        if self.job == UNKNOWN_THREAD || lineage.contains(&self.job) {
+            return Ok(false);
+        }
+        for pair in lineage.windows(2) {
+            if marks::is_on(pair[0], self.job)?
+                || self.may_have_started(pair[0])? && processes::may_have_adopted(pair[1], pair[0])?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_have_started(&self, process: u32) -> io::Result<bool> {
+        self.unmarked.map_or(Ok(false), |origin| origin.fits(process))
+    }
+
+    pub(super) fn name(self) -> String {
+        let origin = self.unmarked.map(|it| format!("-{}-{}", it.user, it.since));
+        format!("{}-{}-{}{}", self.ino.0, self.handle, self.job, origin.unwrap_or_default())
+    }
+
+    pub(super) fn named(name: &str) -> Option<Self> {
+        let numbers: Vec<u64> = name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let (&[ino, handle, job], rest) = numbers.split_first_chunk()?;
+        let unmarked = rest.first_chunk().map(|&[user, since]| Origin { user: user as u32, since });
+        Some(Self { ino: Ino(ino), handle, job: job as u32, unmarked })
+    }
+}
