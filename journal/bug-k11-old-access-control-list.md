@@ -6,9 +6,10 @@
 
 **Fix.** With no token, the attributes are dropped before the reply, and the kernel then keeps nothing. Lists that it does keep are dropped just before a window ends.
 
-**Cost.** One notification for each list that has no token.
+The supervisor does the same for a daemon that is stopped: as the window ends it drops the attributes of every inode that the kernel has, and with them the lists.
 
-**Left.** While the daemon is stopped, the supervisor drops only the lists of files that are open for reading. `fgetxattr` on any other descriptor gives the old list.
-Not yet attempted: the supervisor's table would have to name every inode that has a list. Letting the kernel keep none would cost two requests for each step of a path.
+**Cost.** One notification for each list that has no token. See [N1](bug-n1-late-lookup-revives-a-name.md) for the supervisor's part.
 
-**Tests.** The three on such lists in `coherence/evictions.rs`. The one with a stopped daemon shows what is left, and is expected to fail.
+**Left.** As for N1, nobody drops a list while the supervisor is stopped too.
+
+**Tests.** The three on such lists in `coherence/evictions.rs`.

@@ -5,12 +5,11 @@
 **Cause.** The daemon let go of its [hidden directory](kernel-coherence.md) while no file was open, and could not find it again.
 
 **Fix.** It holds that for as long as the mount is attached anywhere. After `umount -l` it lets go as before, so the mount still ends.
+It holds the root too, and [moves a directory in the kernel](bug-k8-dot-dot-is-the-old-parent.md) by walking from there. Walking from the mount point had made a relative
+path in a moved directory give `ESTALE`.
 
 **Cost.** A plain `umount` always finds a node's mount busy. An idle daemon reads the mount table once a second.
 
 **Left.** A node that is started with `--mount` must allow a plain `umount`, so it behaves as before.
 
-**Test.** `places::a_file_that_is_opened_below_a_covered_mount_point_follows_another_mounts_size`.
-
-**Still open.** [Moving a directory in the kernel](bug-k8-dot-dot-is-the-old-parent.md) walks from the mount point. While that is covered, a relative path in a directory that another node
-has moved gives `ESTALE` after 10 s. Not yet attempted: the daemon would have to hold the root too. The test is `places::a_moved_directory_can_be_walked_below_a_covered_mount_point`.
+**Tests.** The two in `coherence/places.rs` that cover the mount point.

@@ -3,7 +3,8 @@
 //! The kernel never checks a lifetime before it serves a mapping or a splice, so a stopped or
 //! cut-off daemon would leave old bytes readable for ever. The daemon therefore publishes, in
 //! shared memory, the end of its window and the files that are open for reading. Once the window
-//! has ended the supervisor drops their pages, and the next touch waits for the daemon.
+//! has ended the supervisor drops their pages, and the next touch waits for the daemon. It drops all
+//! attributes too, because an access control list has no lifetime, and any lifetime can begin late.
 //!
 //! When the daemon has gone, the supervisor holds the last descriptor of the connection, so calls
 //! wait. If the daemon left a handover, or a ledger to make one from, both go to its successor.
@@ -27,6 +28,7 @@ use std::{
 };
 
 use baton_host::Time;
+use baton_wire::{Ino, fs::Kind};
 use rustix::{
     process::{Pid, PidfdFlags, Signal, pidfd_open},
     time::{ClockId, clock_gettime},
@@ -87,13 +89,17 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         if pause.is_zero() {
             match purged_for.replace(window_end) == Some(window_end) {
                 true => purger.purge_again(table.open_files()),
-                false => purger.purge(table.open_files()),
+                false => {
+                    purger.purge(table.open_files());
+                    drop_attributes(&table.ledger, &device);
+                }
             }
             pause = REPEAT_EVERY;
         }
     }
 
     purger.purge(table.open_files());
+    drop_attributes(&table.ledger, &device);
     if let Ok(keeper) = keeper
         && device.is_connected()
         && let Some(handover) = legacy(&shared, &device, process.as_ref().map(|it| (daemon, it)))
@@ -110,6 +116,21 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         mount::abort_connection(&mountpoint, connection)?;
     }
     Ok(())
+}
+
+/// This also voids the replies that callers have yet to act on. And it puts every cached name out of
+/// reach, since a walk checks a directory's permissions before it uses a name there.
+fn drop_attributes(ledger: &crash::Pages, device: &Device) {
+    device.drop_attr(Ino::ROOT.into());
+    for are_directories in [true, false] {
+        for entry in ledger.entries() {
+            if let crash::Entry::References { node, kind, .. } = entry
+                && (kind == Kind::Dir) == are_directories
+            {
+                device.drop_attr(node);
+            }
+        }
+    }
 }
 
 /// The handover that the daemon left, or else one that is made from its ledger.

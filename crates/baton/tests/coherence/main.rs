@@ -8,6 +8,8 @@ mod busy;
 mod common;
 mod evictions;
 mod ids;
+mod instants;
+mod latecomers;
 mod lifetimes;
 mod names;
 mod owners;

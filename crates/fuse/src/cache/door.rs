@@ -5,7 +5,7 @@
 //! believes. The directory is in no listing, has a random name, and admits only our own user.
 //!
 //! The way to it leads through the mount point, which may be moved or covered, and through the root,
-//! whose shard may be out of reach. So it is held open for good. That makes the mount busy, so if it is
+//! whose shard may be out of reach. So it is held open for good, and so is the root. That makes the mount busy, so if it is
 //! to be unmounted, or has been detached, the door is held only while some file is open.
 
 use std::{
@@ -20,7 +20,7 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use super::inode::{Permissions, blank};
 use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
@@ -33,7 +33,7 @@ const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXE
 pub struct Door {
     number: u64,
     name: String,
-    path: PathBuf,
+    mountpoint: PathBuf,
     threads: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
@@ -45,7 +45,12 @@ pub struct Door {
 struct Way {
     /// The threads that are walking to the door, or to a directory.
     visitors: Set<u32>,
-    held: Option<Arc<OwnedFd>>,
+    held: Option<Arc<Held>>,
+}
+
+struct Held {
+    root: OwnedFd,
+    door: OwnedFd,
 }
 
 /// What the kernel believes of a file.
@@ -61,9 +66,9 @@ impl Door {
     pub fn new(host: &Host, mountpoint: &Path, device: Arc<Device>) -> Self {
         let number = host.random();
         let name = name_of(number);
-        let (threads, path) = (Pool::new("fuse-door", device), mountpoint.join(&name));
+        let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
-        Self { path, name, number, threads, way, is_wanted, is_in_use }
+        Self { mountpoint, name, number, threads, way, is_wanted, is_in_use }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
@@ -80,9 +85,9 @@ impl Door {
 
     /// Whether the door is held, on a mount that is still attached somewhere.
     pub fn is_attached(&self) -> bool {
-        let Some(door) = lock(&self.way).held.clone() else { return false };
+        let Some(held) = lock(&self.way).held.clone() else { return false };
         let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
-        rustix::fs::statx(&*door, "", flags, StatxFlags::empty())
+        rustix::fs::statx(&held.door, "", flags, StatxFlags::empty())
             .is_ok_and(|it| mount::is_attached(it.stx_dev_major, it.stx_dev_minor))
     }
 
@@ -102,7 +107,6 @@ impl Door {
     /// The kernel keeps the door for good, under the name that the first daemon gave it.
     pub fn rename(&mut self, number: u64) {
         (self.number, self.name) = (number, name_of(number));
-        self.path.set_file_name(&self.name);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -138,47 +142,46 @@ impl Door {
     }
 
     fn look_up(&self, ino: Ino, how: &'static str) -> impl Future<Output = Option<Seen>> + 'static {
-        let (path, way) = (self.path.clone(), self.way.clone());
-        let seen = self.threads.run(move |_| {
-            let (door, thread) = (reach(&way, &path)?, this_thread());
+        self.run(move |held, _| {
             // Lookups of one name would wait for each other, so each thread has its own.
-            let file =
-                rustix::fs::openat(door, format!("{ino}.{thread}{how}"), HANDLE, Mode::empty());
-            Seen::of(file.ok()?)
-        });
-        async move { seen.await? }
+            let name = format!("{ino}.{}{how}", this_thread());
+            Seen::of(rustix::fs::openat(&held.door, name, HANDLE, Mode::empty()).ok()?)
+        })
     }
 
     /// The same for a directory, which can have no second name, and so is visited under its own.
     pub fn visit(&self, path: PathBuf) -> impl Future<Output = Option<Seen>> + 'static {
-        let way = self.way.clone();
-        let seen = self.threads.run(move |_| {
+        self.run(move |held, way| {
             let fetch = || {
-                let resolve = ResolveFlags::NO_SYMLINKS;
-                let dir = rustix::fs::openat2(CWD, path, HANDLE, Mode::empty(), resolve).ok()?;
+                let dir = held.walk(&path)?;
                 let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
                 rustix::fs::statx(&dir, "", flags, StatxFlags::BASIC_STATS).ok().map(|_| dir)
             };
-            Seen::of(as_visitor(&way, fetch)?)
-        });
-        async move { seen.await? }
+            Seen::of(as_visitor(way, fetch)?)
+        })
     }
 
     /// Looks a directory up under a hidden name in `parent`, and then again. True if the first found it.
     pub fn bring(&self, dir: Node, parent: PathBuf) -> impl Future<Output = bool> + 'static {
-        let (way, name) = (self.way.clone(), format!("{}.{}", self.name, dir.0));
-        let found = self.threads.run(move |_| {
-            as_visitor(&way, || {
-                // The whole path may be longer than one call takes.
-                let root = rustix::fs::open("/", HANDLE, Mode::empty())?;
-                let parent = parent.iter().try_fold(root, |dir, step| {
-                    rustix::fs::openat2(dir, step, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS)
-                })?;
-                let look_up = || rustix::fs::openat(&parent, &name, HANDLE, Mode::empty());
+        let name = format!("{}.{}", self.name, dir.0);
+        let found = self.run(move |held, way| {
+            as_visitor(way, || {
+                let parent = held.walk(&parent)?;
+                let look_up = || rustix::fs::openat(&parent, &name, HANDLE, Mode::empty()).ok();
                 look_up().map(|_| drop(look_up()))
             })
         });
-        async move { found.await == Some(Ok(())) }
+        async move { found.await.is_some() }
+    }
+
+    /// Starts the job on one of our threads, which first opens the door if it is not held.
+    fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Held, &Mutex<Way>) -> Option<T> + Send + 'static,
+    ) -> impl Future<Output = Option<T>> + 'static {
+        let (way, path) = (self.way.clone(), self.mountpoint.join(&self.name));
+        let outcome = self.threads.run(move |_| job(&*reach(&way, &path)?, &way));
+        async move { outcome.await? }
     }
 
     /// The directory that such a name stands for.
@@ -213,13 +216,25 @@ impl Seen {
     }
 }
 
-fn reach(way: &Mutex<Way>, path: &Path) -> Option<Arc<OwnedFd>> {
-    if let Some(door) = &lock(way).held {
-        return Some(door.clone());
+impl Held {
+    /// Opens a path below the root. The whole of it may be longer than one call takes.
+    fn walk(&self, path: &Path) -> Option<OwnedFd> {
+        let open = |dir, step| {
+            rustix::fs::openat2(dir, step, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS).ok()
+        };
+        path.iter().try_fold(self.root.try_clone().ok()?, open)
+    }
+}
+
+fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
+    if let Some(held) = &lock(way).held {
+        return Some(held.clone());
     }
     as_visitor(way, || {
-        let door = rustix::fs::open(path, HANDLE, Mode::empty()).ok()?;
-        Some(lock(way).held.insert(Arc::new(door)).clone())
+        let root =
+            rustix::fs::open(door.parent()?, HANDLE - OFlags::NOFOLLOW, Mode::empty()).ok()?;
+        let door = rustix::fs::openat(&root, door.file_name()?, HANDLE, Mode::empty()).ok()?;
+        Some(lock(way).held.insert(Arc::new(Held { root, door })).clone())
     })
 }
 

@@ -10,7 +10,10 @@ impl Caches {
     /// From now on the mount survives a crash, if it is meant to.
     pub fn validate_ledger(&self) {
         let (features, door) = (self.features, self.door.number());
-        self.watch.borrow_mut().with_ledger(|ledger, pages| ledger.validate(pages, features, door));
+        let mut watch = self.watch.borrow_mut();
+        if watch.survives_crashes() {
+            watch.with_ledger(|ledger, pages| ledger.validate(pages, features, door));
+        }
     }
 
     pub(super) fn enter_references(

@@ -99,7 +99,6 @@ impl Caches {
             if let Some(from) = from {
                 caches.pass_lock(from).await;
             }
-            let path = caches.mountpoint.join(path);
             let is_moved =
                 caches.door.bring(dir, path.clone()).await || caches.insist(dir, from, path).await;
             let shown_in = caches.moves.borrow_mut().remove(&dir).and_then(|it| it.shown_in);

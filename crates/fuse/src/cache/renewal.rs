@@ -74,7 +74,8 @@ impl Caches {
             let within = if round.due.len() < share { EARLY_WITHIN } else { DUE_WITHIN };
             if directory.renewed_until < now + within {
                 directory.renewed_until = until;
-                round.due.extend(self.path_of(*node).map(|path| (*node, path)));
+                let path = self.path_of(*node).map(|path| self.mountpoint.join(path));
+                round.due.extend(path.map(|path| (*node, path)));
             }
         }
         self.renewer.send(round);
@@ -97,6 +98,7 @@ impl Caches {
         due
     }
 
+    /// Where the kernel has a directory, below the root.
     pub(super) fn path_of(&self, mut dir: Node) -> Option<PathBuf> {
         let (nodes, mut names) = (self.nodes.borrow(), Vec::new());
         while dir != Node::from(Ino::ROOT) {
@@ -104,8 +106,6 @@ impl Caches {
             names.push(OsStr::from_bytes(&name.0));
             dir = *parent;
         }
-        let mut path = self.mountpoint.clone();
-        path.extend(names.iter().rev());
-        Some(path)
+        Some(names.iter().rev().collect())
     }
 }

@@ -123,7 +123,16 @@ impl Filesystem {
         let node = self.caches.name(place, attr, seeker);
         let trusted = trusted.filter(|_| !self.caches.is_spare(node));
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
-        let can_revoke = occasion != Occasion::Made && self.caches.features.safe_lookup_attrs;
+        let can_revoke = self.caches.features.safe_lookup_attrs
+            && match occasion {
+                // The supervisor cannot reach an inode that a late caller has yet to build, and that
+                // caller may go on to hold it. Those in a listing can be reached only by a walk.
+                Occasion::Found { .. } => {
+                    self.caches.with_inode(attr.ino, |inode| inode.is_built) == Some(true)
+                }
+                Occasion::Listed => true,
+                Occasion::Made => false,
+            };
         let attr_ttl =
             lifetimes.of_attr(node, attr, self.client.trust_attr(attr).filter(|_| can_revoke));
         convert::entry_out(node.0, convert::attr(&self.caches.as_counted(attr)), name_ttl, attr_ttl)

@@ -26,8 +26,7 @@ pub struct Watch {
     mountpoint: PathBuf,
     shared: Shared,
     free: Vec<u32>,
-    /// There if crashes are to be survived.
-    ledger: Option<Ledger>,
+    ledger: Ledger,
     process: Option<Child>,
 }
 
@@ -39,7 +38,7 @@ impl Watch {
         shared.table().daemon.store(std::process::id().into(), SeqCst);
         shared.table().owner.store(how.owner, SeqCst);
         let mountpoint = mountpoint.to_owned();
-        let (ledger, free) = (how.survives_crashes.then(Ledger::default), Vec::new());
+        let (ledger, free) = (Ledger::default(), Vec::new());
         let mut watch = Self { how, device, mountpoint, shared, free, ledger, process: None };
         watch.ensure_supervisor()?;
         Ok(watch)
@@ -64,9 +63,11 @@ impl Watch {
     }
 
     pub fn with_ledger(&mut self, write: impl FnOnce(&mut Ledger, &Pages)) {
-        if let Some(ledger) = &mut self.ledger {
-            write(ledger, &self.shared.table().ledger);
-        }
+        write(&mut self.ledger, &self.shared.table().ledger);
+    }
+
+    pub fn survives_crashes(&self) -> bool {
+        self.how.survives_crashes
     }
 
     /// Call it regularly. It replaces a supervisor that has ended, but gives whoever killed it one

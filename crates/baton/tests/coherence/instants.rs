@@ -1,0 +1,62 @@
+//! Answers that the kernel gives while it, or a caller, is halfway through taking in a change.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+    sync::atomic::{AtomicUsize, Ordering::SeqCst},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::fs::{AtFlags, statat, unlinkat};
+
+use crate::{common::Cluster, ids::handle, latecomers::while_asleep, names::directory};
+
+/// An open bug: the kernel marks new attributes valid just before it stores them. So many threads
+/// examine each changed file, at moments that are spread over the first one's request.
+#[test]
+fn a_stat_gives_no_old_size_while_another_threads_reply_is_being_stored() {
+    const FILES: usize = 500;
+    const THREADS: usize = 8;
+    let cluster = Cluster::up();
+    let give_up = Instant::now() + Duration::from_secs(30);
+    for round in (0..).take_while(|_| Instant::now() < give_up) {
+        let [here, there] = directory(&cluster, round);
+        let made = (0..FILES).map(|n| File::create(there.join(n.to_string())).unwrap());
+        made.for_each(drop);
+        let files: Vec<_> = (0..FILES).map(|n| handle(&here.join(n.to_string()))).collect();
+        for n in 0..FILES {
+            fs::write(there.join(n.to_string()), "1").unwrap();
+        }
+        let (arrived, old) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let examine = || {
+            for (n, file) in files.iter().enumerate() {
+                let turn = arrived.fetch_add(1, SeqCst) % THREADS;
+                while arrived.load(SeqCst) < (n + 1) * THREADS {
+                    thread::yield_now();
+                }
+                let (began, delay) = (Instant::now(), fastrand::u64(..=turn as u64 * 100_000));
+                while began.elapsed() < Duration::from_nanos(delay) {}
+                old.fetch_add(usize::from(file.metadata().unwrap().len() == 0), SeqCst);
+            }
+        };
+        thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(examine))));
+        assert_eq!(old.into_inner(), 0, "in round {round}");
+    }
+}
+
+#[test]
+fn a_name_has_gone_on_its_removers_mount_once_another_has_seen_its_directory_change() {
+    let cluster = Cluster::up();
+    for round in 0..3 {
+        let [here, there] = directory(&cluster, round);
+        fs::write(here.join("claim"), "").unwrap();
+        let [dir, other] = [&here, &there].map(|dir| handle(dir));
+        let time = || other.metadata().map(|it| (it.mtime(), it.mtime_nsec())).unwrap();
+        let exists = || statat(&dir, "claim", AtFlags::empty()).is_ok();
+        let (before, _) = (time(), exists());
+        let remove = || unlinkat(&dir, "claim", AtFlags::empty()).unwrap();
+        let is_old = while_asleep(remove, || time() != before && exists());
+        assert!(!is_old, "in round {round}");
+    }
+}
