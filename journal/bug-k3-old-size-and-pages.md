@@ -6,8 +6,8 @@ version before after most closes.
 **Cause.** Those calls use the kernel's pages and size without asking. A recall purged pages *before* the commit, when they can be read again at once, and set no size.
 
 **Fix.** Recalls no longer purge. The leader knows which mounts have a file open (`shard/src/leader/watchers.rs`), and after a change it has them *refresh* it: fetch the
-attributes, purge, and set the size. The writer's `fsync`, `close` or synchronous write waits for that (`client/src/watch.rs`), and so does a truncation by name or through a
-synchronous descriptor, unless its own node has pages of the file or is being refreshed. The commit
+attributes, purge, and set the size. The writer's `fsync`, `close` or synchronous write waits for that (`client/src/watch.rs`), and so does a truncation or `fallocate` that no `close`
+will follow, or whose descriptor is synchronous. The commit
 does not, since a purge waits for write-backs, which are commits. A change that nobody settles is passed on within half a second. Taking a lock always refreshes.
 
 - A silent watcher is revoked, as in a recall. One that answers is waited for until the writer gives up with `EIO`.
@@ -32,14 +32,19 @@ The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.
 
 **Found in review.** A mount forgot an unsettled change with the file's last handle. After a store into a mapping whose descriptor had been closed, or a truncation by name that could not
 wait, a later `open` and `fsync` returned while other nodes had the old bytes. Such changes are now settled in the background, and remembered until then. The test is
-`refreshes::an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened`. A truncation by name itself does not wait if its node has the file open for writing or reads it
-through the page cache.
+`refreshes::an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened`.
 
-**Also open.** For that last reason, `ftruncate` through an `O_DSYNC` descriptor returns some milliseconds before other nodes' `sendfile` has the new end, if the truncating node has pages of the file.
-The call then holds the write token, which the other nodes' reads wait for, so it cannot wait for their refresh. No fix has been attempted for this form. The test is
-`refreshes::a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages`.
-So does `open(O_RDONLY | O_TRUNC)`, which has no test. A truncation by name does the same (`refreshes::a_truncation_by_name_waits_although_its_node_has_the_file_cached`). And an `fallocate` through an `O_DSYNC` descriptor is never settled, so other
-nodes' `sendfile` and mappings give the old bytes of a hole for up to half a second (`refreshes::a_hole_through_a_synchronous_descriptor_needs_no_close`).
+**Truncations did not always wait.** One on a node that had the file's pages held the write token, which other nodes' refreshes need. It also stopped waiting when its own node was asked to
+refresh, since the kernel takes no size during a truncation, and two nodes would have waited for each other. And a synchronous `fallocate` never waited.
+
+- The truncation now lets go of the token while it waits, takes it again, and answers with the file's size if that has fallen meanwhile (`fuse/src/ops/truncation.rs`).
+- While it waits it *stands in* for its own node's refreshes (`fuse/src/cache/freeze.rs`). It drops every page but those of held reads, and raises the kernel's size by a store
+  whose copy fails. A size that is too high does no harm, because it only leads to a read.
+- The kernel writes no page back during a truncation. So if two such calls meet and both nodes have unsaved stores in a mapping, neither can be refreshed. After 4 s one or both give `EIO`,
+  with the truncation made. That is listed under [W1](bug-w1-stall-of-a-file-that-is-resized.md).
+
+Such a call costs a round of refreshes, and up to two commits more on a node that has the pages. The tests are the last six of `refreshes`, and
+`a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages`.
 
 **Also open, by reading.** A revoked mount delays its acknowledgement for one window at most, and the leader takes that for a refresh. With thousands of open files some are still in the queue
 then. Their pages have gone, but one that is open for writing there can show `sendfile` its old end after the writer's `close`. This has no test.

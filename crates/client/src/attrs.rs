@@ -11,7 +11,7 @@ use baton_wire::{
 use bytes::Bytes;
 
 use crate::{
-    Client, Result,
+    Client, Result, Unsettled,
     buffer::Unsaved,
     cache::{Inode, Xattrs},
     request::{attr_of, unexpected, view_of},
@@ -127,16 +127,24 @@ impl Client {
         {
             return self.stat(ino).await;
         }
-        let change = Change::SetAttr { ino, set };
-        let before = self.unsaved(ino);
         if set.size.is_some() || set.mtime.is_some() || set.gives_privileges() {
-            let file = self.file(ino);
-            let attr = attr_of(&self.change_content(ino, None, change).await?, ino)?;
-            self.settle_truncation(&file).await?;
+            let (attr, unsettled) = self.truncate(ino, set).await?;
+            if unsettled.1.writers.get() == 0 {
+                unsettled.settle().await?;
+            }
             return Ok(attr);
         }
-        let answer = self.change(self.session().await?, ino, change).await?;
+        let before = self.unsaved(ino);
+        let answer = self.change(self.session().await?, ino, Change::SetAttr { ino, set }).await?;
         self.attr_in(&answer, ino, before)
+    }
+
+    /// Sets attributes in order with the file's writes, and leaves it to the caller to wait for other
+    /// mounts' kernels.
+    pub async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<(Attr, Unsettled)> {
+        let file = self.file(ino);
+        let answer = self.change_content(ino, None, Change::SetAttr { ino, set }).await?;
+        Ok((attr_of(&answer, ino)?, Unsettled(self.clone(), file)))
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {

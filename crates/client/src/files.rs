@@ -77,7 +77,6 @@ pub(crate) struct File {
     fenced: RefCell<Vec<Handle>>,
     pub(crate) lock_calls: RefCell<LockCalls>,
     pub(crate) writers: Cell<usize>,
-    pub(crate) has_had_sync_writer: Cell<bool>,
     /// How often buffered data has been lost, and why it last was.
     losses: Cell<(u64, Errno)>,
     /// Rises whenever some of the buffer has been stored or committed, or has moved up in line.
@@ -164,7 +163,6 @@ impl Files {
 
     pub(crate) fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
         file.writers.update(|writers| writers + usize::from(access.write));
-        file.has_had_sync_writer.update(|has| has || access.write && access.sync);
         let (fenced, appends, has_written, read_ahead) = Default::default();
         let losses_before = Cell::new(file.losses.get().0);
         let open = Open { file, access, losses_before, fenced, appends, has_written, read_ahead };
@@ -282,7 +280,6 @@ impl Client {
             fenced: RefCell::default(),
             lock_calls: RefCell::default(),
             writers: Cell::default(),
-            has_had_sync_writer: Cell::default(),
             losses: Cell::new((0, Errno::IO)),
             progress: Cell::default(),
             changed: Signal::default(),

@@ -61,7 +61,7 @@ pub use kernel::{Kernel, NoKernel};
 pub use listing::Listing;
 pub use names::Expected;
 pub use pieces::Piece;
-pub use watch::REFRESHES_MAX;
+pub use watch::{REFRESHES_MAX, Unsettled};
 
 type Result<T> = std::result::Result<T, Errno>;
 

@@ -9,7 +9,6 @@
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
-use baton_host::{Either, race};
 use baton_wire::{
     Ino, ShardId,
     shard::{Answer, Query},
@@ -67,6 +66,30 @@ impl File {
     }
 }
 
+/// A change that no descriptor need belong to. If this is dropped first, it is left to a writer's
+/// `close`, or else settled in the background.
+pub struct Unsettled(pub(crate) Client, pub(crate) Rc<File>);
+
+impl Unsettled {
+    /// False if there is nothing to wait for.
+    pub fn is_watched(&self) -> bool {
+        self.1.freshness.get().unsettled.is_some()
+    }
+
+    /// Keep no [`Hold`](crate::Hold) meanwhile: other mounts' refreshes may need the token.
+    pub async fn settle(&self) -> Result<()> {
+        self.0.settle(&self.1).await
+    }
+}
+
+impl Drop for Unsettled {
+    fn drop(&mut self) {
+        if self.1.writers.get() == 0 {
+            self.0.settle_in_background(&self.1);
+        }
+    }
+}
+
 impl Client {
     /// Call it with the answer to a change of a file's content.
     pub(crate) fn note_watchers(&self, answer: &Answer) {
@@ -111,27 +134,6 @@ impl Client {
         Ok(())
     }
 
-    /// A truncation by name has no `close` to settle it, and a synchronous writer needs none. The
-    /// caller waits only while that is safe. Until it is answered this kernel takes no new size, so
-    /// another mount that is truncating the file too could be waiting for us. And a
-    /// [`Hold`](crate::Hold) keeps other mounts' reads waiting.
-    pub(crate) async fn settle_truncation(&self, file: &Rc<File>) -> Result<()> {
-        if file.writers.get() > 0 && !file.has_had_sync_writer.get() {
-            return Ok(());
-        }
-        if file.buffer.borrow().is_some() {
-            self.settle_in_background(file);
-            return Ok(());
-        }
-        match race(self.settle(file), file.changed.until(|| file.is_refreshing())).await {
-            Either::Left(settled) => settled,
-            Either::Right(()) => {
-                self.settle_in_background(file);
-                Ok(())
-            }
-        }
-    }
-
     /// For changes that no caller will wait for. It keeps the record of them until they are settled,
     /// so that an `fsync` through a handle that is opened meanwhile does wait.
     pub(crate) fn settle_in_background(&self, file: &Rc<File>) {
@@ -160,7 +162,6 @@ impl Client {
             file.with_freshness(|it| it.wanted = it.wanted.max(*version));
             if file.freshness.get().shown < *version && !file.is_refreshing() {
                 file.with_freshness(|it| it.is_refreshing = true);
-                file.changed.notify();
                 self.spawn(|client| client.refresh(file.clone()));
             }
         }

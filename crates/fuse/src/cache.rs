@@ -9,6 +9,7 @@
 mod door;
 mod ends;
 mod eviction;
+mod freeze;
 mod handover;
 mod identity;
 mod inode;
@@ -46,6 +47,7 @@ use baton_wire::Ino;
 
 pub use door::{DOOR, Door};
 pub use ends::Ends;
+pub use freeze::Freeze;
 pub use handover::Handover;
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
@@ -99,6 +101,8 @@ pub struct Caches {
     clock: Cell<Tick>,
     /// Notified when a purge, an eviction or a settlement ends.
     progress: Signal,
+    /// Notified when a refresh of a frozen file begins or ends.
+    refreshes_changed: Signal,
     /// Separate, because the jobs of one kind may wait for those of another.
     name_threads: Pool,
     page_threads: Pool,
@@ -134,6 +138,7 @@ impl Caches {
             stakes: RefCell::default(),
             clock: Cell::default(),
             progress: Signal::default(),
+            refreshes_changed: Signal::default(),
             name_threads: Pool::new("fuse-names", device.clone()),
             page_threads: Pool::new("fuse-pages", device.clone()),
             prune_threads: Pool::new("fuse-prune", device.clone()),

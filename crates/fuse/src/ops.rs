@@ -16,6 +16,7 @@ mod orphans;
 mod owner;
 mod parents;
 mod rollback;
+mod truncation;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 

@@ -28,6 +28,15 @@ fn updater(path: &Path) -> File {
     File::options().read(true).write(true).open(path).unwrap()
 }
 
+fn truncate(path: &Path, size: u64) -> io::Result<()> {
+    let name = std::ffi::CString::new(path.to_str().unwrap())?;
+    // SAFETY: the name outlives the call.
+    match unsafe { libc::truncate(name.as_ptr(), size as i64) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 fn signal(pid: u32, signal: i32) {
     // SAFETY: it only sends a signal, to a process of this test's own cluster.
     assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);

@@ -5,7 +5,10 @@ use std::{
     io::{Seek, Write},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::{
+        Barrier,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     thread,
 };
 
@@ -14,7 +17,7 @@ use rustix::fs::FallocateFlags;
 use crate::{
     Mapping, PATIENT,
     common::{Cluster, within},
-    sent, signal, updater, word_at, writer,
+    sent, signal, truncate, updater, word_at, writer,
 };
 
 /// Each version is a word longer than the last.
@@ -83,9 +86,7 @@ fn a_synchronous_write_and_a_truncation_by_name_need_no_close() {
     save(&there, 1);
     let reader = File::open(&here).unwrap();
     shows(&reader, 1);
-    let name = std::ffi::CString::new(there.to_str().unwrap()).unwrap();
-    // SAFETY: the name outlives the call.
-    assert_eq!(unsafe { libc::truncate(name.as_ptr(), 16) }, 0);
+    truncate(&there, 16).unwrap();
     assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 16);
     let mut synchronous = File::options();
     let synchronous = synchronous.write(true).custom_flags(libc::O_DSYNC).open(&there).unwrap();
@@ -95,7 +96,6 @@ fn a_synchronous_write_and_a_truncation_by_name_need_no_close() {
     assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 40);
 }
 
-/// An open bug: such a truncation holds the write token, so it cannot wait for other nodes.
 #[test]
 fn a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages() {
     let cluster = Cluster::up();
@@ -115,7 +115,6 @@ fn a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages() 
 fn an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened() {
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
-    let name = std::ffi::CString::new(there.to_str().unwrap()).unwrap();
     let sync_anew = || {
         // By then nothing has the file open on that node.
         thread::sleep(std::time::Duration::from_millis(50));
@@ -134,8 +133,7 @@ fn an_fsync_waits_for_changes_that_were_made_before_its_descriptor_was_opened() 
 
         let neighbour = File::open(&there).unwrap();
         sent(&neighbour, 0, 1).unwrap();
-        // SAFETY: the name outlives the call.
-        assert_eq!(unsafe { libc::truncate(name.as_ptr(), 4) }, 0);
+        truncate(&there, 4).unwrap();
         drop(neighbour);
         sync_anew();
         assert_eq!(sent(&reader, 0, 4096).unwrap().len(), 4);
@@ -202,9 +200,7 @@ fn shown_on_return(wanted: &[u8], change: impl Fn(&Path) -> Option<File>) {
 #[test]
 fn a_truncation_by_name_waits_although_its_node_has_the_file_cached() {
     shown_on_return(b"head", |path| {
-        let name = std::ffi::CString::new(path.to_str().unwrap()).unwrap();
-        // SAFETY: the name outlives the call.
-        assert_eq!(unsafe { libc::truncate(name.as_ptr(), 4) }, 0);
+        truncate(path, 4).unwrap();
         None
     });
 }
@@ -216,5 +212,72 @@ fn a_hole_through_a_synchronous_descriptor_needs_no_close() {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         rustix::fs::fallocate(&file, punch, 4, 4).unwrap();
         Some(file)
+    });
+}
+
+#[test]
+fn nor_does_a_truncation_by_an_open_that_cannot_write() {
+    shown_on_return(b"", |path| {
+        Some(File::options().read(true).custom_flags(libc::O_TRUNC).open(path).unwrap())
+    });
+}
+
+#[test]
+fn a_truncation_by_name_is_not_left_to_another_descriptors_close() {
+    shown_on_return(b"head", |path| {
+        let other = writer(path);
+        truncate(path, 4).unwrap();
+        Some(other)
+    });
+}
+
+/// Two nodes resize a file at the same moment, under busy readers. Each kernel takes no size until its
+/// own call is answered, and each call waits for the other's kernel.
+fn resize_at_once(sizes: fn(u64) -> [u64; 2], resize: fn(&Path, &File, u64)) {
+    const ROUNDS: u64 = 60;
+    let cluster = Cluster::up();
+    let paths = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&paths[0], [1; 10]).unwrap();
+    let readers = paths.each_ref().map(|path| File::open(path).unwrap());
+    readers.iter().for_each(|reader| assert_eq!(sent(reader, 0, 100).unwrap(), [1; 10]));
+    let open = |path| File::options().write(true).custom_flags(libc::O_DSYNC).open(path).unwrap();
+    let writers = paths.each_ref().map(open);
+    for round in 0..ROUNDS {
+        let (sizes, start) = (sizes(round), Barrier::new(2));
+        let call = |node: usize| {
+            start.wait();
+            resize(&paths[node], &writers[node], sizes[node]);
+            let len = sent(&readers[1 - node], 0, 1 << 20).unwrap().len() as u64;
+            // The other call may land in the middle of this look.
+            assert!((sizes[0]..=sizes[1]).contains(&len), "{len} bytes, for sizes {sizes:?}");
+        };
+        let is_over = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let calls = [0, 1].map(|node| scope.spawn(move || call(node)));
+            for reader in &readers {
+                scope.spawn(|| {
+                    while !is_over.load(SeqCst) {
+                        sent(reader, 0, 1 << 20).unwrap();
+                    }
+                });
+            }
+            let outcomes = calls.map(|call| call.join());
+            is_over.store(true, SeqCst);
+            assert!(outcomes.iter().all(Result::is_ok));
+        });
+    }
+}
+
+#[test]
+fn two_nodes_that_truncate_at_once_both_wait_for_the_other() {
+    let sizes = |round| [0, 4097].map(|more| (round % 3) * 20_000 + round + more);
+    resize_at_once(sizes, |path, _, size| truncate(path, size).unwrap());
+}
+
+#[test]
+fn and_so_do_two_that_lengthen_a_file_through_synchronous_descriptors() {
+    let sizes = |round| [1, 2].map(|step| (2 * round + step) * 300 + 4096);
+    resize_at_once(sizes, |_, file, size| {
+        rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size).unwrap()
     });
 }

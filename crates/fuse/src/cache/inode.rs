@@ -13,7 +13,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ends::Ends;
+use super::{ends::Ends, freeze::Refreshes};
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// A place in the order of this mount's own changes.
@@ -122,6 +122,11 @@ pub struct Inode {
     /// An `fallocate` is waiting for a purge. Until it is answered the kernel takes no new size.
     #[serde(skip)]
     pub is_allocating: bool,
+    /// A thread of ours is about to raise the kernel's size, so a look at that proves nothing.
+    #[serde(skip)]
+    pub is_rising: bool,
+    #[serde(skip)]
+    pub refreshes: Refreshes,
     /// One task at a time brings the kernel up to date.
     #[serde(skip)]
     pub settling: bool,
@@ -192,6 +197,8 @@ impl Inode {
             purging: 0,
             transfers: 0,
             is_allocating: false,
+            is_rising: false,
+            refreshes: Refreshes::default(),
             settling: false,
             told: attr,
             floor: attr.size,
@@ -404,6 +411,13 @@ impl Inode {
         self.late.iter_mut().for_each(|late| late.is_truncation = true);
     }
 
+    /// The kernel's size has been raised to one that was told.
+    pub fn risen(&mut self, size: u64) {
+        (self.is_rising, self.resizes) = (false, self.resizes + 1);
+        self.ends.told(size);
+        self.outgrow_knocks(size);
+    }
+
     pub fn late(&self) -> Option<Late> {
         self.late
     }
@@ -521,7 +535,7 @@ impl Inode {
     /// The kernel has shown its size, after all replies from before `check` were made void. Only
     /// our own changes can move it further.
     pub fn confirm_size(&mut self, check: SizeCheck, seen: u64) -> bool {
-        let stands = check.resizes == self.resizes && seen <= self.told.size;
+        let stands = check.resizes == self.resizes && !self.is_rising && seen <= self.told.size;
         if stands {
             let (least, most) = check.late.map_or((seen, seen), |late| late.sizes);
             self.floor = seen.min(least).min(check.cap.unwrap_or(seen));

@@ -129,6 +129,10 @@ impl Caches {
             if !is(&|inode| inode.may_reach_past(end)) {
                 return Ok(true);
             }
+            // The file has grown again, perhaps by a call here that is waiting for these pages.
+            if is(&|inode| inode.told().version > attr.version && inode.told().size > end) {
+                return Ok(false);
+            }
             // This node's truncation holds the write token, so the file is seldom shorter than that
             // left it. If it is, no size can land before the truncation has had these pages.
             let truncator = self.with_inode(ino, |inode| inode.truncator_beyond(end)).flatten();
@@ -207,7 +211,10 @@ impl Caches {
             });
             peeks = match race(looks.next(), self.host.sleep(patience)).await {
                 Either::Left(Some(Some(true))) if writer == Writer::HeldUp => return true,
-                Either::Left(Some(Some(_))) => false,
+                Either::Left(Some(Some(_))) => {
+                    self.await_thaw(ino, size).await;
+                    false
+                }
                 Either::Left(_) => break,
                 Either::Right(()) => {
                     patience *= 2;

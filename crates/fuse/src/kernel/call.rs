@@ -90,6 +90,16 @@ impl Call {
         matches!(number, libc::SYS_read | libc::SYS_pread64).then_some((address, count))
     }
 
+    /// The flags, if the call opens a file.
+    pub fn as_open(self) -> Option<i32> {
+        match self {
+            Self(libc::SYS_openat, [_, _, flags, ..]) => Some(flags as i32),
+            #[cfg(target_arch = "x86_64")]
+            Self(libc::SYS_open, [_, flags, ..]) => Some(flags as i32),
+            _ => None,
+        }
+    }
+
     pub fn is_truncation_to(self, size: u64) -> bool {
         self.0 == libc::SYS_ftruncate && self.1[1] == size
     }

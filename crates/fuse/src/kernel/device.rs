@@ -75,6 +75,22 @@ impl Device {
         self.send_in_parts(0, notify::STORE, body).is_ok()
     }
 
+    /// Raises the kernel's size to `size`, even during a truncation. It then waits for the read of the
+    /// last page, if there is one.
+    ///
+    /// This is a store of the last byte from an address that cannot be read. The kernel sets the size
+    /// before it copies, and leaves the page as it was when the copy fails.
+    pub fn raise_size(&self, ino: Ino, size: u64) {
+        let args = abi::Store { node: ino.0, offset: size - 1, size: 1, padding: 0 };
+        let len = (HEADER_LEN + size_of_val(&args) + 1) as u32;
+        let header = abi::OutHeader { len, error: notify::STORE, unique: 0 };
+        let message = [header.as_bytes(), args.as_bytes()].concat();
+        let parts = [(message.as_ptr(), message.len()), (std::ptr::null(), 1)]
+            .map(|(start, iov_len)| libc::iovec { iov_base: start as *mut _, iov_len });
+        // SAFETY: only the kernel reads through these pointers, and it checks them.
+        unsafe { libc::writev(self.as_raw_fd(), parts.as_ptr(), parts.len() as i32) };
+    }
+
     /// Drops a name and all below it. It waits for whoever has the directory locked.
     pub fn drop_name(&self, dir: Node, name: &Name) {
         self.invalidate_entry(dir, name, 0);

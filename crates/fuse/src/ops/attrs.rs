@@ -1,18 +1,17 @@
 //! Attributes, extended attributes, symlink targets and free space.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
-    Errno, Ino,
+    Errno,
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
 };
 use bytes::Bytes;
-use futures::FutureExt;
 use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Inode, Need, Tick},
+    cache::{Need, Tick},
     kernel::{abi, caller, convert, request::Request},
 };
 
@@ -101,35 +100,19 @@ impl Filesystem {
         Some(Attr { parent, ..attr })
     }
 
-    pub(super) async fn set_attr(&self, request: &Request, args: &abi::SetAttrIn) -> Result {
+    pub(super) async fn set_attr(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::SetAttrIn,
+    ) -> Result {
         let (set, since) = (convert::set_attr(args), self.caches.now());
-        let ends = self.lock_ends(request.ino);
-        // Until its caller has finished, the kernel takes no other size and waits for every page. A
-        // read that found the file shorter still could then be neither answered nor kept waiting.
-        let is_paged = self.caches.with_inode(request.ino, |inode| inode.is_paged) == Some(true);
-        let hold = match set.size.is_some() && is_paged {
-            true => Some(self.client.hold(request.ino).await?),
-            false => None,
-        };
-        let old_size = self.caches.size_below(request.ino, set.size.unwrap_or(0)).await;
-        let attr = match set.size {
-            Some(_) => {
-                let ino = self.own_file(request)?;
-                self.truncate(ino, self.unless_rollback(request, args, ends).await?).await?
-            }
-            None => {
-                let attr = self.set_attr_for(request, set).await?;
-                self.tellable(attr, since, Need::Reply).await?
-            }
-        };
-        self.answering_with(request, &attr);
-        let crop = old_size.map(|size| self.caches.crop_twin(attr.ino, size));
         if set.size.is_some() {
-            self.caches.with_inode(attr.ino, Inode::answered_truncation);
+            return self.set_size(request, args).await;
         }
-        if hold.is_some() || crop.is_some() {
-            self.host().spawn(self.caches.await_caller(attr.ino).map(|()| drop((hold, crop))));
-        }
+        self.lock_ends(request.ino);
+        let attr = self.set_attr_for(request, set).await?;
+        let attr = self.tellable(attr, since, Need::Reply).await?;
+        self.answering_with(request, &attr);
         // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
@@ -138,29 +121,6 @@ impl Filesystem {
     pub(super) fn answering_with(&self, request: &Request, attr: &Attr) {
         let now = self.caches.tick();
         self.caches.with_inode(attr.ino, |inode| inode.answered_with(attr, request.pid, now));
-    }
-
-    /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
-    /// The pages keep their old version, so the next `GETATTR` purges them.
-    pub(super) async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<Attr> {
-        // A file that is being rewritten here is as restless as one that another node rewrites.
-        let now = self.host().now();
-        self.caches.with_inode(ino, |inode| {
-            if inode.told().size > 0 {
-                inode.recalled_at = Some(now);
-            }
-        });
-        let attr = self.client.set_attr(ino, set).await?;
-        let cut = || {
-            let now = self.caches.tick();
-            self.caches.with_inode(ino, |inode| inode.cut(&attr, now));
-        };
-        // The knock that we wait for may be waiting for a read, which must not hold out for a
-        // smaller size than this.
-        cut();
-        self.caches.may_grow(ino, attr.size).await;
-        cut();
-        Ok(attr)
     }
 
     pub(super) async fn read_link(&self, request: &Request) -> Result {

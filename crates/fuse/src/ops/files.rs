@@ -61,6 +61,11 @@ impl OpenFlags {
         self.reads() && self.writes()
     }
 
+    /// Whether changes made through the handle need not show on other nodes before its `close`.
+    pub fn settles_at_close(self) -> bool {
+        self.writes() && !self.has(libc::O_DSYNC)
+    }
+
     pub fn access(self) -> Access {
         Access { read: self.reads(), write: self.writes(), sync: self.has(libc::O_DSYNC) }
     }
@@ -123,8 +128,11 @@ impl Filesystem {
         // Only `CREATE` carries this flag.
         if flags.has(libc::O_TRUNC) {
             let drop_privileges = flags.unprivileged;
-            self.truncate(ino, SetAttr { size: Some(0), drop_privileges, ..Default::default() })
-                .await?;
+            let set = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
+            let (_, unsettled) = self.truncate(ino, set).await?;
+            if !flags.settles_at_close() {
+                unsettled.settle().await?;
+            }
         }
         let since = self.caches.now();
         // For `CREATE` the kernel has the directory locked, and for `OPEN` nothing.
@@ -229,7 +237,7 @@ impl Filesystem {
         Err(Errno::IO)
     }
 
-    /// Makes sure that the kernel will not read on past `end`. False if the file has grown again.
+    /// Makes sure that the kernel will not read on past `end`. False if it must be read again.
     async fn may_end_at(&self, ino: Ino, args: &abi::IoIn, end: u64) -> Result<bool> {
         let overruns = || self.caches.with_inode(ino, |i| i.may_reach_past(end)) == Some(true);
         if !overruns() {
@@ -238,14 +246,16 @@ impl Filesystem {
         let since = self.caches.now();
         let attr = self.client.stat(ino).await?;
         let pages = args.offset..args.offset + u64::from(args.size);
+        let held = self.caches.hold_read(ino, pages.clone());
         self.caches.purge_last_page(&attr, pages.start).await;
         let is_that_short = |inode: &mut Inode| {
             !inode.supersedes(&attr, since) && inode.size_for(&attr, since) <= end
         };
-        if self.caches.with_inode(ino, is_that_short) == Some(true) {
-            return self.caches.shrink(&attr, pages, end).await;
-        }
-        Ok(!overruns())
+        let may_end = match self.caches.with_inode(ino, is_that_short) {
+            Some(true) => self.caches.shrink(&attr, pages, end).await?,
+            _ => !overruns(),
+        };
+        Ok(may_end && !held.was_spared())
     }
 
     pub(super) async fn write(&self, request: &Request, args: &abi::IoIn, data: Bytes) -> Result {
@@ -331,7 +341,11 @@ impl Filesystem {
     }
 
     /// Space is not reserved: chunks are never written in place.
-    pub(super) async fn fallocate(&self, request: &Request, args: &abi::FallocateIn) -> Result {
+    pub(super) async fn fallocate(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::FallocateIn,
+    ) -> Result {
         let (handle, end) = (Handle(args.handle), args.offset.saturating_add(args.len));
         self.caches.with_inode(request.ino, Inode::locked_again);
         let erases = match args.mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
@@ -340,20 +354,33 @@ impl Filesystem {
             _ => return Err(Errno::NOTSUP),
         };
         // The kernel leaves this to us, but does not say whether the caller is privileged.
-        self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
+        let file = self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
         let grows = args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0;
         let mark = |is_purging| {
             self.caches.with_inode(request.ino, |inode| inode.is_allocating = is_purging && grows)
         };
         if erases {
             self.client.punch(handle, args.offset, end).await?;
+        }
+        if grows {
+            self.client.grow(handle, end).await?;
+        }
+        let settled = match (file.flags.settles_at_close(), grows) {
+            (true, _) => Ok(()),
+            (false, false) => self.client.sync(handle).await,
+            (false, true) => {
+                let freeze = self.caches.freeze(request.ino);
+                self.settle_frozen((request.ino, &freeze), self.client.sync(handle)).await
+            }
+        };
+        if erases {
             // The kernel clears the pages at the hole's ends in place, which would pass for stores.
             mark(true);
             self.caches.purge_written(request.ino, args.offset, args.len).await;
             mark(false);
         }
+        settled?;
         if grows {
-            self.client.grow(handle, end).await?;
             // The kernel clears the page at its own size, which may be below the file's.
             let old_size = self.caches.size_below(request.ino, end).await;
             mark(true);

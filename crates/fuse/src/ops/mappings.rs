@@ -1,12 +1,16 @@
 //! Serving the calls that use the kernel's pages and size without asking: mappings and `sendfile`.
 
+use std::rc::Rc;
+
 use baton_client::{Handle, Stake};
-use baton_wire::{Errno, Ino};
+use baton_host::race;
+use baton_wire::{Errno, Ino, fs::Attr};
 use bytes::Bytes;
+use futures::FutureExt;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::Need,
+    cache::{Freeze, Need},
     kernel::{abi, request::Request},
 };
 
@@ -32,7 +36,28 @@ impl Filesystem {
     /// Gives the kernel an open file's current size, and takes its pages if they may be old. One pass
     /// is enough, since whatever is read afterwards is at least as new.
     pub async fn refresh(&self, ino: Ino) -> Result {
-        self.bring_up_to_date(ino, Need::Pages).await
+        let (began, stood_in) = self.caches.want_refresh(ino);
+        let in_person = async {
+            let attr = self.bring_up_to_date(ino, Need::Pages).await?;
+            attr.inspect(|attr| self.caches.refreshed(attr, began));
+            Ok(())
+        };
+        race(in_person, stood_in.map(Ok)).await.into_inner()
+    }
+
+    /// Waits for other nodes' refreshes, on behalf of a call that has frozen the file.
+    pub(super) async fn settle_frozen(
+        self: &Rc<Self>,
+        (ino, freeze): (Ino, &Freeze<'_>),
+        others: impl Future<Output = Result>,
+    ) -> Result {
+        let settled = freeze.settle(others, async || self.client.stat(ino).await).await;
+        // The kernel's size may have been left too high, and a call that fails brings it none.
+        if settled.is_err() || freeze.has_stood_in() {
+            let filesystem = self.clone();
+            self.host().spawn(async move { _ = filesystem.bring_up_to_date(ino, Need::End).await });
+        }
+        settled
     }
 
     /// An append that landed elsewhere than the kernel thinks has left it with the wrong size. No
@@ -44,12 +69,13 @@ impl Filesystem {
         }
         let mark = |is_stray| self.caches.with_inode(ino, |it| it.has_stray_appends = is_stray);
         mark(false);
-        self.bring_up_to_date(ino, Need::End).await.inspect_err(|_| _ = mark(true))
+        self.bring_up_to_date(ino, Need::End).await.map(drop).inspect_err(|_| _ = mark(true))
     }
 
-    async fn bring_up_to_date(&self, ino: Ino, need: Need) -> Result {
+    /// Gives the attributes that the kernel now has, unless it has none.
+    async fn bring_up_to_date(&self, ino: Ino, need: Need) -> Result<Option<Attr>> {
         if self.caches.with_inode(ino, |_| ()).is_none() {
-            return Ok(());
+            return Ok(None);
         }
         // An open that is under way will do the rest, once it finds its own attributes superseded.
         let need = || match self.caches.with_inode(ino, |inode| inode.handles) {
@@ -58,9 +84,9 @@ impl Filesystem {
         };
         let since = self.caches.now();
         match self.client.stat(ino).await {
-            Ok(attr) => self.tellable(attr, since, need()).await.map(drop),
+            Ok(attr) => self.tellable(attr, since, need()).await.map(Some),
             // The file has gone, and cannot change any more.
-            Err(Errno::STALE) => Ok(()),
+            Err(Errno::STALE) => Ok(None),
             Err(error) => Err(error),
         }
     }

@@ -1,0 +1,281 @@
+//! Refreshing a file while a call on this node has *frozen* it.
+//!
+//! Until a truncation or a lengthening `fallocate` is answered, the kernel takes no size from a reply.
+//! Reads that end early stay held, and so no purge gets past their pages. Yet such a call may itself be
+//! waiting for other nodes' refreshes, and one of those nodes may be frozen and waiting for ours.
+//!
+//! So while it waits, the call *stands in* for the refreshes here. It drops every page but those of
+//! held reads, which have no bytes yet, and raises the kernel's size if that is too low. One that is too
+//! high does no harm: whoever goes beyond the true end sends a read, and is held.
+
+use std::{cell::Cell, ops::Range, pin::pin, rc::Rc, time::Duration};
+
+use baton_host::{Either, race};
+use baton_wire::{
+    Errno, Ino,
+    fs::Attr,
+    timing::{PATIENCE, WINDOW},
+};
+use futures::channel::oneshot;
+
+use super::{Caches, Inode, Tick};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// How long a size that cannot land goes without another look.
+const THAW_PATIENCE: Duration = Duration::from_millis(10);
+/// How long dirty pages may keep a call from standing in. It outlasts the wait for a silent watcher.
+const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
+
+/// What an inode records for all this.
+#[derive(Clone, Debug, Default)]
+pub struct Refreshes {
+    /// When the latest refresh began, and when the latest did that has been done.
+    wanted: Tick,
+    done: Tick,
+    is_frozen: bool,
+    /// The newest attributes that a refresh has vouched for during this freeze.
+    shown: Option<Box<Attr>>,
+    /// The pages of each held read, and whether a purge has gone round them.
+    held: Vec<(Range<u64>, Rc<Cell<bool>>)>,
+}
+
+/// Keep it until the call that has frozen the file is answered.
+pub struct Freeze<'a>(&'a Rc<Caches>, Ino);
+
+impl Drop for Freeze<'_> {
+    fn drop(&mut self) {
+        self.0.with_refreshes(self.1, |it| (it.is_frozen, it.shown) = (false, None));
+        self.0.progress.notify();
+    }
+}
+
+/// A read that has ended early, and is waiting with its pages locked.
+pub struct HeldRead<'a>(&'a Caches, Ino, Rc<Cell<bool>>);
+
+impl HeldRead<'_> {
+    /// If so, its bytes may be older than a refresh, and must be read again.
+    pub fn was_spared(&self) -> bool {
+        self.2.get()
+    }
+}
+
+impl Drop for HeldRead<'_> {
+    fn drop(&mut self) {
+        self.0.with_refreshes(self.1, |it| it.held.retain(|(_, mark)| !Rc::ptr_eq(mark, &self.2)));
+    }
+}
+
+impl Freeze<'_> {
+    /// The attributes with which to answer a truncation. Its reply must not undo a refresh.
+    pub fn newest(&self, own: Attr) -> Attr {
+        let shown = self.0.with_refreshes(self.1, |it| it.shown.as_deref().copied()).flatten();
+        shown.filter(|shown| shown.version > own.version).unwrap_or(own)
+    }
+
+    pub fn has_stood_in(&self) -> bool {
+        self.0.with_refreshes(self.1, |it| it.shown.is_some()) == Some(true)
+    }
+
+    /// Waits for other nodes to be refreshed, and meanwhile stands in for the refreshes here.
+    pub async fn settle(
+        &self,
+        others: impl Future<Output = Result<(), Errno>>,
+        stat: impl AsyncFn() -> Result<Attr, Errno>,
+    ) -> Result<(), Errno> {
+        let (Self(caches, ino), mut others) = (self, pin!(others));
+        let is_wanted = || caches.with_refreshes(*ino, |it| it.wanted > it.done) == Some(true);
+        loop {
+            let cleared = async {
+                caches.refreshes_changed.until(is_wanted).await;
+                let began = caches.tick();
+                self.clear(stat().await?).await.map(|cleared| (began, cleared))
+            };
+            let (began, (attr, size)) = match race(&mut others, cleared).await {
+                Either::Left(settled) => return settled,
+                Either::Right(cleared) => cleared?,
+            };
+            // This is never abandoned, or it could land after the reply.
+            if let Some(size) = size {
+                self.raise(size).await?;
+            }
+            caches.refreshed(&attr, began);
+        }
+    }
+
+    /// Leaves no page that is older than these attributes. Gives them or newer ones, and the size to
+    /// which the kernel's must be raised at once, if it is too low.
+    async fn clear(&self, attr: Attr) -> Result<(Attr, Option<u64>), Errno> {
+        let &Self(caches, ino) = self;
+        let look = || caches.with_inode(ino, |it| (*it.told(), it.size_check().resizes));
+        let now = caches.tick();
+        caches.with_inode(ino, |inode| inode.tell(&attr, now));
+        // Whoever opens the file from now on waits for its size.
+        if caches.with_inode(ino, |inode| inode.readers > 0) != Some(true) {
+            return Ok((attr, None));
+        }
+        let frozen = caches.door.peek(ino).await.ok_or(Errno::IO)?.size;
+        loop {
+            // While this size stays told, no page is padded below it.
+            let (attr, resizes) = look().ok_or(Errno::IO)?;
+            self.purge().await?;
+            if attr.size <= frozen {
+                return Ok((attr, None));
+            }
+            caches.may_grow(ino, attr.size).await;
+            if look().is_some_and(|(_, now)| now == resizes) {
+                return Ok((attr, Some(attr.size)));
+            }
+        }
+    }
+
+    /// Drops all pages but those of held reads. It starts again when it may have met another of those.
+    async fn purge(&self) -> Result<(), Errno> {
+        let &Self(caches, ino) = self;
+        let is = |test: &dyn Fn(&Inode) -> bool| caches.with_inode(ino, |i| test(i)) == Some(true);
+        let mut busy_at = caches.host.now();
+        while is(&Inode::has_pages) {
+            let spared = caches.with_refreshes(ino, Refreshes::spare).unwrap_or_default();
+            let mut purge = caches.purge_around(ino, spared.clone());
+            while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
+                if caches.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
+                    return Ok(());
+                }
+                // The kernel writes no page back during a truncation.
+                if is(&|inode| inode.storers == 0 || inode.transfers > 0) {
+                    busy_at = caches.host.now();
+                } else if caches.host.now() - busy_at > DIRTY_PATIENCE {
+                    tracing::warn!(%ino, "EIO: two nodes with unsaved stores are truncating at once");
+                    return Err(Errno::IO);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn raise(&self, size: u64) -> Result<(), Errno> {
+        let &Self(caches, ino) = self;
+        caches.with_inode(ino, |inode| inode.is_rising = true);
+        // Once it has set the size, it may wait for a held read.
+        let mut raising = pin!(caches.page_threads.run(move |it| it.raise_size(ino, size)));
+        let give_up = caches.host.now() + PATIENCE;
+        let has_risen = loop {
+            let has_ended = caches.host.timeout(LOOK_EVERY, &mut raising).await.is_ok();
+            let has_risen = caches.door.peek(ino).await.is_some_and(|seen| seen.size >= size);
+            if has_risen || has_ended || caches.host.now() > give_up {
+                break has_risen;
+            }
+        };
+        caches.with_inode(ino, |inode| inode.risen(size));
+        if !has_risen {
+            tracing::error!(%ino, "EIO: cannot raise the kernel's size for a file");
+        }
+        has_risen.then_some(()).ok_or(Errno::IO)
+    }
+}
+
+impl Refreshes {
+    fn spare(&mut self) -> Vec<Range<u64>> {
+        self.held.iter().for_each(|(_, mark)| mark.set(true));
+        self.held.iter().map(|(pages, _)| pages.clone()).collect()
+    }
+}
+
+impl Caches {
+    pub fn freeze(self: &Rc<Self>, ino: Ino) -> Freeze<'_> {
+        self.with_refreshes(ino, |it| it.is_frozen = true);
+        Freeze(self, ino)
+    }
+
+    pub fn hold_read(&self, ino: Ino, pages: Range<u64>) -> HeldRead<'_> {
+        let mark = Rc::<Cell<bool>>::default();
+        self.with_refreshes(ino, |it| it.held.push((pages, mark.clone())));
+        HeldRead(self, ino, mark)
+    }
+
+    /// A refresh begins. The future ends if a call stands in for it.
+    pub fn want_refresh(&self, ino: Ino) -> (Tick, impl Future<Output = ()>) {
+        let began = self.tick();
+        self.with_refreshes(ino, |it| it.wanted = began);
+        self.announce(ino);
+        let is_done = move || self.with_refreshes(ino, |it| it.done >= began) == Some(true);
+        (began, self.refreshes_changed.until(is_done))
+    }
+
+    /// The kernel can serve nothing older than these attributes, which were fetched after `began`.
+    pub fn refreshed(&self, attr: &Attr, began: Tick) {
+        self.with_refreshes(attr.ino, |it| {
+            it.done = it.done.max(began);
+            if it.is_frozen && it.shown.as_ref().is_none_or(|shown| shown.version < attr.version) {
+                it.shown = Some(Box::new(*attr));
+            }
+        });
+        self.announce(attr.ino);
+    }
+
+    /// As [`Self::may_grow`]. No knock has set a size below the frozen one, so up to that there is
+    /// nothing to wait for. Nor could the wait end: that knock's read is held until the thaw.
+    pub async fn may_grow_frozen(&self, ino: Ino, end: u64) {
+        if self.with_inode(ino, |inode| inode.may_grow_to(end)) == Some(false)
+            && self.door.peek(ino).await.is_none_or(|seen| seen.size < end)
+        {
+            self.may_grow(ino, end).await;
+        }
+    }
+
+    /// Pauses between the looks at a size that cannot land yet.
+    pub(super) async fn await_thaw(&self, ino: Ino, size: u64) {
+        let must_wait = |inode: &mut Inode| inode.refreshes.is_frozen && !inode.reaches(size);
+        let may_go_on = || self.with_inode(ino, must_wait) != Some(true);
+        if !may_go_on() {
+            let _ = self.host.timeout(THAW_PATIENCE, self.progress.until(may_go_on)).await;
+        }
+    }
+
+    fn announce(&self, ino: Ino) {
+        if self.with_refreshes(ino, |it| it.is_frozen) == Some(true) {
+            self.refreshes_changed.notify();
+        }
+    }
+
+    fn purge_around(self: &Rc<Self>, ino: Ino, spared: Vec<Range<u64>>) -> oneshot::Receiver<()> {
+        let ((sender, purged), disturbance) = (oneshot::channel(), self.disturb(ino));
+        let purge = self.page_threads.run(move |device| {
+            gaps(spared).into_iter().for_each(|(offset, len)| device.drop_pages(ino, offset, len))
+        });
+        self.host.spawn(async move {
+            purge.await;
+            drop(disturbance);
+            let _ = sender.send(());
+        });
+        purged
+    }
+
+    fn with_refreshes<T>(&self, ino: Ino, action: impl FnOnce(&mut Refreshes) -> T) -> Option<T> {
+        self.with_inode(ino, |inode| action(&mut inode.refreshes))
+    }
+}
+
+/// The offset and length of each stretch of pages outside these. The last has no end, and length 0.
+fn gaps(mut ranges: Vec<Range<u64>>) -> Vec<(u64, u64)> {
+    ranges.sort_by_key(|range| range.start);
+    let (mut gaps, mut from) = (Vec::new(), 0);
+    for range in ranges {
+        gaps.extend((from < range.start).then(|| (from, range.start - from)));
+        from = from.max(range.end.next_multiple_of(rustix::param::page_size() as u64));
+    }
+    gaps.push((from, 0));
+    gaps
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_purge_covers_every_page_that_no_read_holds() {
+        let page = rustix::param::page_size() as u64;
+        assert_eq!(gaps(Vec::new()), [(0, 0)]);
+        let held = vec![5 * page..6 * page - 1, 0..page, page..2 * page];
+        assert_eq!(gaps(held), [(2 * page, 3 * page), (6 * page, 0)]);
+    }
+}

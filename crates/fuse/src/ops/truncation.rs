@@ -1,0 +1,118 @@
+//! Truncating a file, and waiting for other nodes' kernels to show that if no `close` will.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_client::{Hold, Unsettled};
+use baton_wire::{
+    Ino,
+    fs::{Attr, SetAttr},
+};
+use futures::FutureExt;
+
+use super::{Filesystem, OpenFlags, Result};
+use crate::{
+    cache::Inode,
+    kernel::{abi, call::Call, convert, request::Request},
+};
+
+impl Filesystem {
+    /// Serves a `SETATTR` that has a size.
+    pub(super) async fn set_size(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::SetAttrIn,
+    ) -> Result {
+        let ends = self.lock_ends(request.ino);
+        let ino = self.own_file(request)?;
+        let freeze = self.caches.freeze(ino);
+        let mut hold = self.hold_if_paged(ino).await?;
+        let old_size = self.caches.size_below(ino, args.size).await;
+        let set = self.unless_rollback(request, args, ends).await?;
+        let (own, unsettled) = self.truncate(ino, set).await?;
+        let mut has_waited = unsettled.is_watched();
+        if has_waited && !self.is_settled_later(request, args).await {
+            // Other nodes' refreshes wait for their reads, and those for the write token.
+            hold = None;
+            self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
+        }
+        let mut held = None;
+        if hold.is_none() {
+            hold = self.hold_if_paged(ino).await?;
+            if hold.is_some() {
+                let attr = self.client.stat(ino).await?;
+                // A held read must not hold out for a smaller size that the file has had meanwhile.
+                self.tell_cut(&attr);
+                (held, has_waited) = (Some(attr), true);
+            }
+        }
+        // A later size that is larger waits for its refresh. In this reply it would let dirty pages
+        // outlive the truncation.
+        let outcome = || {
+            let newest = freeze.newest(own);
+            held.filter(|held| held.size < newest.size).unwrap_or(newest)
+        };
+        let mut attr = own;
+        // The wait may have let another size be told, or a knock begin.
+        while std::mem::take(&mut has_waited) || outcome() != attr {
+            attr = outcome();
+            self.cut(&attr).await;
+        }
+        self.answering_with(request, &attr);
+        let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
+        self.caches.with_inode(ino, Inode::answered_truncation);
+        if hold.is_some() || crop.is_some() {
+            self.host().spawn(self.caches.await_caller(ino).map(|()| drop((hold, crop))));
+        }
+        // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
+        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
+    }
+
+    /// Until a truncation's caller has finished, the kernel takes no other size and waits for every
+    /// page. A read that found the file shorter still could then be neither answered nor kept waiting.
+    async fn hold_if_paged(&self, ino: Ino) -> Result<Option<Hold>> {
+        match self.caches.with_inode(ino, |inode| inode.is_paged) {
+            Some(true) => self.client.hold(ino).await.map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether the truncation is surely made through a descriptor that leaves that to its `close`.
+    async fn is_settled_later(&self, request: &Request, args: &abi::SetAttrIn) -> bool {
+        let flags = if args.valid & abi::set::HANDLE != 0 {
+            self.files.borrow().get(&args.handle).map(|file| file.flags())
+        } else {
+            // The request for `O_TRUNC` is that of a truncation by name.
+            let flags = Call::of(self.host(), request.pid).await.and_then(Call::as_open);
+            flags.map(|flags| OpenFlags::new(flags as u32, 0))
+        };
+        flags.is_some_and(OpenFlags::settles_at_close)
+    }
+
+    /// It must not wait for a purge, because the kernel holds back dirty pages until the reply.
+    /// The pages keep their old version, so the next `GETATTR` purges them.
+    pub(super) async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<(Attr, Unsettled)> {
+        // A file that is being rewritten here is as restless as one that another node rewrites.
+        let now = self.host().now();
+        self.caches.with_inode(ino, |inode| {
+            if inode.told().size > 0 {
+                inode.recalled_at = Some(now);
+            }
+        });
+        let (attr, unsettled) = self.client.truncate(ino, set).await?;
+        self.cut(&attr).await;
+        Ok((attr, unsettled))
+    }
+
+    async fn cut(&self, attr: &Attr) {
+        // The knock that we wait for may be waiting for a read, which must not hold out for a
+        // smaller size than this.
+        self.tell_cut(attr);
+        self.caches.may_grow_frozen(attr.ino, attr.size).await;
+        self.tell_cut(attr);
+    }
+
+    fn tell_cut(&self, attr: &Attr) {
+        let now = self.caches.tick();
+        self.caches.with_inode(attr.ino, |inode| inode.cut(attr, now));
+    }
+}
