@@ -66,3 +66,4 @@ their subject lines.
 - [Faults that had run only in the simulator](faults-on-real-mounts.md)
 - [Real power cuts](real-power-cuts.md)
 - [The closing audit](the-closing-audit.md)
+- [Judging half an hour of faults](judging-half-an-hour.md)

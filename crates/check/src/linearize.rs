@@ -2,13 +2,18 @@
 //!
 //! It looks for an order of the operations that the model accepts, and in which each takes effect
 //! between its start and its end (Wing and Gong's search, with Lowe's memo of visited situations).
-//! Two shortcuts keep long histories with stalls and lost answers tractable. Neither changes a verdict:
+//! Some shortcuts keep long histories with stalls and lost answers tractable. None changes a verdict:
 //!
 //! - An operation that only observes is placed as soon as it fits. Waiting could gain nothing.
 //! - A situation is skipped if it was reached before using only some of the same unanswered
 //!   operations. Those are optional, so having more of them left is never worse.
+//! - An unanswered operation that overwrites the state is placed only if the next operation can
+//!   depend on it. Any order stays lawful when the others are struck out of it.
+//! - Of those that have started and would leave the same state, only the first is tried.
+//! - They are tried last of all. Half an hour of faults leaves thousands, any of which can excuse a
+//!   wrong guess. A search that spent them on that would have to go back through every subset.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 
 pub trait Model {
@@ -21,6 +26,11 @@ pub trait Model {
 
     /// Whether `op`, with its answer, changes nothing in any state.
     fn only_observes(&self, op: &Self::Op) -> bool;
+
+    /// The state that `op` leaves, if it fits in every state and always leaves that one.
+    fn overwrites(&self, _op: &Self::Op) -> Option<Self::State> {
+        None
+    }
 }
 
 pub struct Timed<Op> {
@@ -58,16 +68,21 @@ pub fn search<M: Model>(
 ) -> Verdict<M::State> {
     let mut by_start: Vec<usize> = (0..history.len()).collect();
     by_start.sort_by_key(|&op| history[op].start);
-    let (answered, unanswered) = by_start.into_iter().partition(|&op| history[op].end.is_some());
-    Search { model, history, answered, unanswered }.run(initial, budget)
+    let (answered, lost): (_, Vec<_>) =
+        by_start.into_iter().partition(|&op| history[op].end.is_some());
+    let (overwrites, unanswered) =
+        lost.into_iter().partition(|&op| model.overwrites(&history[op].op).is_some());
+    Search { model, history, answered, unanswered, overwrites }.run(initial, budget)
 }
 
 struct Search<'a, M: Model> {
     model: &'a M,
     history: &'a [Timed<M::Op>],
-    /// Both in order of their starts.
+    /// All three in order of their starts.
     answered: Vec<usize>,
     unanswered: Vec<usize>,
+    /// The unanswered operations that overwrite the state. They are not in `unanswered`.
+    overwrites: Vec<usize>,
 }
 
 /// All that matters about the answered operations placed so far.
@@ -102,8 +117,15 @@ impl<M: Model> Search<'_, M> {
         let mut stack = vec![furthest.clone()];
         let mut visited: HashMap<Situation<M::State>, Vec<Vec<usize>>> = HashMap::new();
         let mut visits = 0;
+        // Attempts that have not yet been continued with one of `overwrites`, the furthest last.
+        let mut put_off = BTreeMap::new();
 
-        while let Some(mut attempt) = stack.pop() {
+        loop {
+            let Some(mut attempt) = stack.pop() else {
+                let Some((_, attempt)) = put_off.pop_last() else { break };
+                stack = self.successors(&attempt, self.useful_overwrites(&attempt));
+                continue;
+            };
             self.settle(&mut attempt);
             if attempt.situation.open.is_empty() {
                 return Verdict::Linearizable;
@@ -117,12 +139,16 @@ impl<M: Model> Search<'_, M> {
             if visits > budget {
                 return Verdict::Undecided;
             }
-            stack.extend(self.successors(&attempt).into_iter().rev());
+            stack.extend(self.successors(&attempt, self.candidates(&attempt)).into_iter().rev());
+            if self.unused(&self.overwrites, &attempt).next().is_some() {
+                put_off.insert((attempt.placed(), visits), attempt.clone());
+            }
             if attempt.placed() > furthest.placed() {
                 furthest = attempt;
             }
         }
-        let concurrent = self.candidates(&furthest).split_off(1);
+        let mut concurrent = self.candidates(&furthest).split_off(1);
+        concurrent.extend(self.useful_overwrites(&furthest));
         let Attempt { situation: Situation { open, state, .. }, recent, .. } = furthest;
         Verdict::Violation { recent, state, stuck: open[0], concurrent }
     }
@@ -157,21 +183,34 @@ impl<M: Model> Search<'_, M> {
 
     /// The likeliest first: answered operations by urgency, then unanswered ones.
     fn candidates(&self, attempt: &Attempt<M::State>) -> Vec<usize> {
-        let deadline = self.deadline(&attempt.situation);
-        let started =
-            self.unanswered.iter().take_while(move |&&op| self.history[op].start <= deadline);
-        attempt
-            .situation
-            .open
-            .iter()
-            .chain(started.filter(|op| !attempt.used.contains(op)))
-            .copied()
-            .collect()
+        let open = attempt.situation.open.iter().copied();
+        open.chain(self.unused(&self.unanswered, attempt)).collect()
     }
 
-    fn successors(&self, attempt: &Attempt<M::State>) -> Vec<Attempt<M::State>> {
+    /// Those of the unanswered `ops` that may come next.
+    fn unused(&self, ops: &[usize], attempt: &Attempt<M::State>) -> impl Iterator<Item = usize> {
+        let deadline = self.deadline(&attempt.situation);
+        let started = ops.iter().take_while(move |&&op| self.history[op].start <= deadline);
+        started.filter(|op| !attempt.used.contains(op)).copied()
+    }
+
+    /// One for each new state in which a candidate fits that is not itself an overwrite.
+    fn useful_overwrites(&self, attempt: &Attempt<M::State>) -> Vec<usize> {
+        let candidates = self.candidates(attempt).into_iter().map(|op| &self.history[op].op);
+        let dependent: Vec<_> =
+            candidates.filter(|op| self.model.overwrites(op).is_none()).collect();
+        let fits = |state: &_| dependent.iter().any(|op| !self.model.step(state, op).is_empty());
+        let mut tried = HashSet::from([attempt.situation.state.clone()]);
+        let useful = |&op: &usize| {
+            let state = self.model.overwrites(&self.history[op].op);
+            state.is_some_and(|state| tried.insert(state.clone()) && fits(&state))
+        };
+        self.unused(&self.overwrites, attempt).filter(useful).collect()
+    }
+
+    fn successors(&self, attempt: &Attempt<M::State>, ops: Vec<usize>) -> Vec<Attempt<M::State>> {
         let mut successors = Vec::new();
-        for op in self.candidates(attempt) {
+        for op in ops {
             for state in self.model.step(&attempt.situation.state, &self.history[op].op) {
                 let open =
                     attempt.situation.open.iter().copied().filter(|&other| other != op).collect();

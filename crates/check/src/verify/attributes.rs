@@ -63,6 +63,10 @@ impl Model for Register {
     fn only_observes(&self, access: &Access) -> bool {
         matches!(access, Access::Get(_))
     }
+
+    fn overwrites(&self, access: &Access) -> Option<Option<u64>> {
+        if let Access::Set(value) = *access { Some(Some(value)) } else { None }
+    }
 }
 
 /// Two looks at a directory's time must differ if a file was created in it between them.
