@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [F9 and K13](bug-f9-k13-path-descriptors.md): an `O_PATH` descriptor did not keep an unlinked file
 - [F10](bug-f10-flock-on-a-directory.md): `flock` on a directory does not exclude other nodes (open)
 - [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
+- [F12](bug-f12-a-write-under-flock-was-buffered.md): a write under `flock` was only buffered
 
 **The kernel's caches**
 

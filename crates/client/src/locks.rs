@@ -51,10 +51,10 @@ impl HeldLocks {
         self.by_owner.values().any(|held| held.handle == handle)
     }
 
-    /// Whether a byte-range lock overlaps `from..to`.
+    /// Whether a lock overlaps `from..to`. An `flock` covers the whole file.
     pub(crate) fn covers_any(&self, from: u64, to: u64) -> bool {
-        let held = self.by_owner.iter().filter(|((family, _), _)| *family == LockFamily::Range);
-        held.flat_map(|(_, held)| &held.ranges).any(|(start, end)| *start < to && *end >= from)
+        let mut ranges = self.by_owner.values().flat_map(|held| &held.ranges);
+        ranges.any(|(start, end)| *start < to && *end >= from)
     }
 
     /// The owner is locking through this handle, so no other handle's release may unlock it.

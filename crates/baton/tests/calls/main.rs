@@ -5,6 +5,7 @@ mod appends;
 #[path = "../common/mod.rs"]
 mod common;
 mod dead_writers;
+mod locked_writes;
 mod rollbacks;
 mod syncfs;
 
