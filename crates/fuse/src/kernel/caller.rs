@@ -44,6 +44,11 @@ pub fn opens_exclusively(thread: u32) -> bool {
     flags.is_some_and(|flags| flags & wanted == wanted)
 }
 
+/// Whether the thread is not one that the kernel has started for an `io_uring`.
+pub fn is_programs_own(thread: u32) -> bool {
+    read(thread, "comm").is_some_and(|name| !name.starts_with("iou-"))
+}
+
 /// Whether the thread is waiting for a lock. `None` if we cannot see it.
 pub fn is_held_up(thread: u32) -> Option<bool> {
     // It may have gone on to an `execve`, which `stat` can wait for. A name's newlines are escaped.

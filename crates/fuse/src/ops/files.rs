@@ -19,6 +19,7 @@ use crate::{
     cache::{Inode, Need},
     kernel::{
         abi::{self, flag},
+        caller,
         request::Request,
     },
 };
@@ -78,6 +79,9 @@ pub struct OpenFile {
     has_written: bool,
     /// A lock has been asked for through it.
     pub has_locked: bool,
+    /// Since the last `FLUSH` it has been written through a descriptor, whose `close` will send another.
+    #[serde(skip)]
+    awaits_flush: bool,
 }
 
 impl OpenFile {
@@ -98,7 +102,13 @@ impl OpenFile {
 
     pub fn from_word(word: u64) -> Self {
         let flags = OpenFlags::new((word >> 2) as u32, 0);
-        Self { flags, direct: word & 1 != 0, has_written: false, has_locked: word & 2 != 0 }
+        Self {
+            flags,
+            direct: word & 1 != 0,
+            has_written: false,
+            has_locked: word & 2 != 0,
+            awaits_flush: false,
+        }
     }
 }
 
@@ -163,7 +173,8 @@ impl Filesystem {
     ) -> abi::OpenOut {
         let direct = self.goes_direct(attr, flags);
         self.caches.door.hold();
-        let file = OpenFile { flags, direct, has_written: false, has_locked: false };
+        let file =
+            OpenFile { flags, direct, has_written: false, has_locked: false, awaits_flush: false };
         self.files.borrow_mut().insert(handle.0, file);
         self.holders.openers.borrow_mut().insert(handle.0, request.pid);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
@@ -282,7 +293,8 @@ impl Filesystem {
         }
         // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let mut synced = Ok(());
-        let is_synchronous = args.flags as i32 & libc::O_DSYNC != 0;
+        let is_synchronous =
+            args.flags as i32 & libc::O_DSYNC != 0 || !self.will_be_flushed(request, args);
         if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
             synced = self.client.sync_piece(handle).await;
         }
@@ -297,6 +309,18 @@ impl Filesystem {
         self.caches
             .with_inode(ino, |inode| inode.wrote(args.offset..args.offset + len, request.pid, now));
         self.answer(request, &written)
+    }
+
+    /// Whether a `FLUSH` is sure to follow this write. An `io_uring` can have a file open with no
+    /// descriptor, and closing that sends only a `RELEASE`, for which nobody waits.
+    fn will_be_flushed(&self, request: &Request, args: &abi::IoIn) -> bool {
+        // With both of these, a ring writes from the program's own thread.
+        const INLINE: i32 = libc::O_NONBLOCK | libc::O_DIRECT;
+        let mut files = self.files.borrow_mut();
+        let Some(file) = files.get_mut(&args.handle) else { return false };
+        file.awaits_flush = file.awaits_flush
+            || args.flags as i32 & INLINE != INLINE && caller::is_programs_own(request.pid);
+        file.awaits_flush
     }
 
     /// Writing takes away a file's capabilities and, unless the writer is privileged, its set-id bits.
@@ -409,6 +433,7 @@ impl Filesystem {
 
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
+        self.files.borrow_mut().entry(args.handle).and_modify(|file| file.awaits_flush = false);
         self.client.flush(Handle(args.handle), args.lock_owner).await?;
         if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {
             self.refresh_after_appends(request.ino).await?;

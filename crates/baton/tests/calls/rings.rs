@@ -1,0 +1,89 @@
+//! Files that only an `io_uring` has open.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    ptr,
+    sync::atomic::{AtomicU32, Ordering::SeqCst},
+};
+
+use rustix::{
+    mm::{MapFlags, ProtFlags, mmap, munmap},
+    process::{Pid, Signal, kill_process},
+};
+
+use crate::Cluster;
+
+const CLOSE: u64 = 19;
+const WRITE: u64 = 23;
+const FIXED_FILE: u64 = 1 << 8;
+
+/// A ring with one entry, and one file in its table of direct descriptors.
+struct Ring {
+    fd: OwnedFd,
+    /// `struct io_uring_params`.
+    params: [u32; 30],
+}
+
+impl Ring {
+    fn holding(file: &File) -> io::Result<Self> {
+        const REGISTER_FILES: u32 = 2;
+        let (mut params, files) = ([0; 30], [file.as_raw_fd()]);
+        // SAFETY: both arrays are as long as the kernel takes them to be, and the descriptor is new.
+        unsafe {
+            let fd = libc::syscall(libc::SYS_io_uring_setup, 1, params.as_mut_ptr()) as i32;
+            if fd < 0 {
+                return Err(io::Error::last_os_error());
+            }
+            let files = files.as_ptr();
+            assert_eq!(libc::syscall(libc::SYS_io_uring_register, fd, REGISTER_FILES, files, 1), 0);
+            Ok(Self { fd: OwnedFd::from_raw_fd(fd), params })
+        }
+    }
+
+    /// Makes one call, given as a `struct io_uring_sqe` on a little-endian machine, and waits for it.
+    fn call(&self, entry: [u64; 8]) -> i32 {
+        const PAGE: usize = 4096;
+        const ENTRIES: u64 = 0x1000_0000;
+        const WAIT: u32 = 1;
+        let [sent_at, taken_at, done_at, results_at] = [11, 20, 21, 25].map(|it| self.params[it]);
+        let (both, fd) = (ProtFlags::READ | ProtFlags::WRITE, &self.fd);
+        // SAFETY: the offsets are the kernel's own, and a ring this small fits in a page.
+        unsafe {
+            let map = |at| mmap(ptr::null_mut(), PAGE, both, MapFlags::SHARED, fd, at).unwrap();
+            let (queues, entries) = (map(0), map(ENTRIES));
+            let word = |at: u32| AtomicU32::from_ptr(queues.byte_add(at as usize).cast());
+            entries.cast::<[u64; 8]>().write(entry);
+            word(sent_at).fetch_add(1, SeqCst);
+            let taken = word(taken_at).load(SeqCst);
+            while word(done_at).load(SeqCst) == taken {
+                libc::syscall(libc::SYS_io_uring_enter, fd.as_raw_fd(), 1, 1, WAIT, 0usize, 0usize);
+            }
+            let result = word(results_at + 16 * (taken % 2) + 8).load(SeqCst) as i32;
+            word(taken_at).fetch_add(1, SeqCst);
+            [queues, entries].into_iter().for_each(|page| munmap(page, PAGE).unwrap());
+            result
+        }
+    }
+}
+
+#[test]
+fn closing_a_direct_descriptor_saves_its_writes() {
+    let cluster = Cluster::up();
+    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    let mut file = File::create(cluster.mount(1).join("frame")).unwrap();
+    let ring = match Ring::holding(&file) {
+        Ok(ring) => ring,
+        Err(error) => return eprintln!("skipped, since there is no io_uring here: {error}"),
+    };
+    file.write_all(b"header").unwrap();
+    drop(file);
+
+    let bytes = vec![1u8; 1 << 20];
+    let (place, len) = (bytes.as_ptr().expose_provenance() as u64, bytes.len() as u64);
+    assert_eq!(ring.call([WRITE | FIXED_FILE, 6, place, len, 0, 0, 0, 0]), len as i32);
+    assert_eq!(ring.call([CLOSE, 0, 0, 0, 0, 1 << 32, 0, 0]), 0);
+    kill_process(daemon, Signal::KILL).unwrap();
+    assert_eq!(fs::read(cluster.mount(2).join("frame")).unwrap().len(), 6 + bytes.len());
+}
