@@ -75,7 +75,7 @@ impl Counters {
             program.think().await;
         }
         let mut outcome = program.mount.write(ino, handle, offset, cells::fill(to, unit, 1)).await;
-        // Only a byte-range lock promises that a write is durable when it returns.
+        // The requirements ask only of a byte-range lock that a write be durable when it returns.
         if outcome.is_ok() && (self.family == LockFamily::Flock || self.guard != ino) {
             outcome = program.mount.sync(handle).await;
         }
