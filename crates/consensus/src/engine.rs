@@ -8,6 +8,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
     rc::{Rc, Weak},
+    time::Duration,
 };
 
 use baton_host::{Either, Host, Task, Time, race};
@@ -23,6 +24,9 @@ use crate::{
     replica::Replica,
     store::Store,
 };
+
+/// A shortage that is over sooner costs no snapshots.
+const SHED_AFTER: Duration = Duration::from_secs(10);
 
 type Running<M> = BTreeMap<u32, Rc<Replica<M>>>;
 
@@ -166,6 +170,7 @@ impl<M: Machine> Engine<M> {
             }
             Body::Receipt { .. } => {}
             Body::Hail => replica.node.borrow_mut().reassure(from.node),
+            Body::Plea { last } => replica.node.borrow_mut().hear_plea(from, envelope.term, last),
             Body::Inquiry { nonce } => replica.node.borrow_mut().answer_inquiry(from, nonce),
             Body::Position(position) => {
                 replica.node.borrow_mut().note_position(from, envelope.term, *position);
@@ -248,6 +253,11 @@ impl<M: Machine> Engine<M> {
         for replica in self.running.borrow().values() {
             replica.node.borrow_mut().tick(beat);
             replica.transfers.expire(now);
+            if self.store.starved_for() >= SHED_AFTER {
+                replica.node.borrow_mut().shed();
+            } else if !self.store.is_starved() && replica.transfers.is_ready(now) {
+                replica.node.borrow_mut().plead();
+            }
         }
         self.flush();
         self.store.note_tick();

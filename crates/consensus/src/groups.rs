@@ -8,7 +8,7 @@ use baton_wire::{NodeId, ReplicaId, encode};
 use futures::TryFutureExt;
 
 use crate::{
-    Config, Error, Machine, Members, NotLeader, Table, engine::Engine, membership::Wanted,
+    Config, Error, Machine, Members, NotLeader, Room, Table, engine::Engine, membership::Wanted,
     node::Node, replica::Replica, store::Store,
 };
 
@@ -59,7 +59,9 @@ impl<M: Machine> Groups<M> {
         }
         engine.stop(group);
         let replica = run(store.resume_or_begin(group, me, founders));
-        replica.machine.restored(&replica.stored.table);
+        if !replica.stored.is_hollow() {
+            replica.machine.restored(&replica.stored.table);
+        }
         engine.add(replica.clone());
         engine.flush_soon();
         Group { engine, replica }
@@ -77,10 +79,19 @@ impl<M: Machine> Groups<M> {
         self.0.flush_soon();
     }
 
-    /// While the disk is short of room, checkpoints are small and frequent, and the space of what has
-    /// been deleted is given back.
-    pub fn set_tight(&self, is_tight: bool) {
-        self.0.store.is_tight.set(is_tight);
+    /// Until this is called, the replicas may use the whole disk.
+    pub fn set_room(&self, room: Room) {
+        self.0.store.room.set(room);
+    }
+
+    /// Whether the disk is down to its floor, so that no replica takes entries.
+    pub fn is_starved(&self) -> bool {
+        self.0.store.is_starved()
+    }
+
+    /// Whether some replica has given its table up for lack of room, and has yet to get it back.
+    pub fn has_hollow(&self) -> bool {
+        self.0.store.has_hollow()
     }
 
     /// How long the log has been waiting for the disk.
@@ -97,6 +108,11 @@ impl<M: Machine> Groups<M> {
 impl<M: Machine> Group<M> {
     pub fn table(&self) -> &Table {
         &self.replica.stored.table
+    }
+
+    /// Whether the table has been given up for lack of room, and so stands for nothing.
+    pub fn is_hollow(&self) -> bool {
+        self.replica.stored.is_hollow()
     }
 
     /// The term in which this replica leads, once an entry of that term has been applied. It may
@@ -170,12 +186,13 @@ impl<M: Machine> Group<M> {
     }
 
     /// `None` if the replica is known to hold all that it ever acknowledged. Otherwise the nodes
-    /// whose answers it is waiting for, which are none if it is stopped or only catching up.
+    /// whose answers it is waiting for, which are none if it is stopped, hollow or only catching up.
     pub fn on_probation(&self) -> Option<Vec<NodeId>> {
         if !self.replica.is_running() {
             return Some(Vec::new());
         }
-        Some(self.replica.node.borrow().awaited()?.iter().map(|voter| voter.node).collect())
+        let awaited = self.replica.node.borrow().awaited().or(self.is_hollow().then(Vec::new))?;
+        Some(awaited.iter().map(|voter| voter.node).collect())
     }
 
     /// Tries to hand the lead to that node, or else to the most up-to-date follower. Nothing

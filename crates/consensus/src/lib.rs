@@ -37,6 +37,7 @@ pub use config::Config;
 pub use groups::{Group, Groups};
 pub use health::Error;
 pub use membership::Members;
+pub use store::Room;
 pub use table::Table;
 pub use view::Key;
 

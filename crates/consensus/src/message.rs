@@ -54,6 +54,10 @@ pub(crate) enum Body {
     Position(Box<Position>),
     /// A follower that has lost touch asks its leader for a heartbeat.
     Hail,
+    /// A hollow replica, whose log ends at that index, asks its leader for a snapshot.
+    Plea {
+        last: u64,
+    },
 }
 
 /// Answers an inquiry.

@@ -6,6 +6,7 @@
 
 mod elections;
 mod forks;
+mod hollow;
 mod inbound;
 mod leading;
 mod pace;
@@ -60,6 +61,8 @@ pub(crate) struct Node {
     pub excuses: Excuses,
     /// What the leader had applied, to be compared when this replica gets that far.
     expected: Option<Fingerprint>,
+    /// The most that any leader has said that it has applied.
+    leader_applied: u64,
 
     ticks: u64,
     election_ticks: usize,
@@ -124,6 +127,7 @@ impl Node {
             probation: Some(Probation::default()),
             excuses: Box::new(|_| false),
             expected: None,
+            leader_applied: 0,
             ticks: 0,
             election_ticks: ELECTION_TICKS.start,
             eager_until: 0,

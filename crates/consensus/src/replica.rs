@@ -188,6 +188,7 @@ impl<M: Machine> Replica<M> {
         self.node.borrow_mut().applied(index, &entry);
         match entry.content {
             Content::Blank => {}
+            Content::Command(_) if self.stored.is_hollow() => {}
             Content::Command(bytes) => {
                 let command = decode(&bytes).map_err(undecodable)?;
                 let outcome = self.machine.apply(&self.stored.table, index, command);

@@ -21,7 +21,7 @@ use crate::{
     log::Applied,
     message::{Batch, Body, Piece},
     replica::Replica,
-    store::Arriving,
+    store::{Arriving, Unstored},
     view::Base,
 };
 
@@ -29,6 +29,10 @@ const RESEND_AFTER: Duration = Duration::from_millis(500);
 const SENDS_MAX: u32 = 40;
 /// By then the sender has given up.
 const ABANDON_AFTER: Duration = RESEND_AFTER.saturating_mul(SENDS_MAX * 2);
+/// After a snapshot that did not fit, the next is taken only after this long, and some multiple of the
+/// time that was wasted. Only trying can tell whether enough has been deleted.
+const REST_MIN: Duration = Duration::from_secs(3);
+const REST_PER_WASTE: u32 = 3;
 
 /// The snapshots that one replica is sending and receiving.
 #[derive(Default)]
@@ -37,6 +41,7 @@ pub(crate) struct Transfers {
     outgoing: RefCell<Map<ReplicaId, Outgoing>>,
     receipt_came: Signal,
     incoming: RefCell<Option<Incoming>>,
+    resting_until: Cell<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +57,7 @@ struct Incoming {
     next: u64,
     /// Away while a piece is being written, and once the last has been.
     table: Option<Arriving>,
+    began: Time,
     heard: Time,
 }
 
@@ -62,6 +68,12 @@ impl Transfers {
 
     pub fn expire(&self, now: Time) {
         self.incoming.borrow_mut().take_if(|incoming| now - incoming.heard > ABANDON_AFTER);
+    }
+
+    /// Whether a snapshot would be welcome, and none is on its way.
+    pub fn is_ready(&self, now: Time) -> bool {
+        let is_quiet = |incoming: &Incoming| now - incoming.heard > RESEND_AFTER * 2;
+        now >= self.resting_until.get() && self.incoming.borrow().as_ref().is_none_or(is_quiet)
     }
 
     pub fn note_receipt(&self, from: ReplicaId, attempt: u64, next: u64) {
@@ -161,10 +173,13 @@ impl<M: Machine> Engine<M> {
             return;
         }
         let (id, heard) = ((term, piece.attempt), self.host().now());
+        if heard < replica.transfers.resting_until.get() {
+            return;
+        }
         let mut incoming = replica.transfers.incoming.borrow_mut();
         if piece.number == 0 && incoming.as_ref().is_none_or(|incoming| incoming.id < id) {
-            *incoming =
-                Some(Incoming { id, next: 0, table: Some(self.store.begin_arrival()), heard });
+            let table = Some(self.store.begin_arrival());
+            *incoming = Some(Incoming { id, next: 0, table, began: heard, heard });
         }
         let Some(incoming) = incoming.as_mut().filter(|incoming| incoming.id == id) else {
             return self.send_receipt(replica, from, id, 0);
@@ -186,11 +201,24 @@ impl<M: Machine> Engine<M> {
         piece: Piece,
     ) {
         let (id, next) = ((term, piece.attempt), piece.number + 1);
-        let Some(base) = table.extend(piece.pairs).await else { return };
+        let stored = table.extend(piece.pairs).await;
         let mut slot = replica.transfers.incoming.borrow_mut();
         // A table that is back in the slot belongs to a fresh start after this one expired.
         let is_ours = |it: &&mut Incoming| it.id == id && it.next + 1 == next && it.table.is_none();
         let Some(incoming) = slot.as_mut().filter(is_ours) else { return };
+        let base = match stored {
+            Ok(base) => base,
+            Err(Unstored::DiskFailed) => return,
+            Err(Unstored::NoRoom) => {
+                let (now, began) = (self.host().now(), incoming.began);
+                replica
+                    .transfers
+                    .resting_until
+                    .set(now + REST_MIN + (now - began) * REST_PER_WASTE);
+                *slot = None;
+                return replica.node.borrow_mut().shed();
+            }
+        };
         incoming.next = next;
         match piece.completes {
             None => incoming.table = Some(table),

@@ -12,6 +12,7 @@ mod recovery;
 mod ring;
 mod scribe;
 mod scrub;
+mod space;
 mod state;
 mod trim;
 
@@ -26,7 +27,11 @@ use std::{
 use baton_host::{Gate, Host, Signal, Time};
 use baton_wire::ReplicaId;
 
-pub(crate) use self::{checkpoint::Arriving, state::SavedTable};
+pub use self::space::Room;
+pub(crate) use self::{
+    checkpoint::{Arriving, Unstored},
+    state::SavedTable,
+};
 use self::{
     recovery::{Directory, Record},
     scribe::{Batch, Scribe},
@@ -51,7 +56,8 @@ pub(crate) struct Stored {
 pub(crate) struct Store {
     pub config: Config,
     pub health: Health,
-    pub is_tight: Cell<bool>,
+    pub room: Cell<Room>,
+    starved_ticks: Cell<u32>,
     host: Host,
     groups: RefCell<BTreeMap<u32, Rc<Stored>>>,
     /// For each group, the highest serial that has been erased here.
@@ -63,6 +69,8 @@ pub(crate) struct Store {
     pending: RefCell<Batch>,
     /// The size of the entries that are not synced.
     pending_bytes: Cell<u64>,
+    /// The size of those that replicas have taken since the last flush, and have yet to record.
+    admitted_bytes: Cell<u64>,
     /// What has been synced since the last checkpoint began.
     log_bytes: Cell<u64>,
     /// The numbers of the last record to be made, to be synced, and to be in a checkpoint.
@@ -92,6 +100,11 @@ impl Stored {
     pub fn replica(&self) -> ReplicaId {
         self.log.borrow().replica
     }
+
+    /// Whether it has given its table up.
+    pub fn is_hollow(&self) -> bool {
+        self.table_id.get() == TableId::NONE
+    }
 }
 
 impl Store {
@@ -113,6 +126,7 @@ impl Store {
             scribe: Scribe::new(found.ring),
             pending: RefCell::default(),
             pending_bytes: Cell::new(0),
+            admitted_bytes: Cell::new(0),
             recorded: Cell::new(found.records),
             synced: Cell::new(found.records),
             saved: Cell::new(found.saved),
@@ -124,7 +138,8 @@ impl Store {
             arriving: RefCell::default(),
             has_garbage: Cell::new(false),
             contents: Cell::new(Contents::UNKNOWN),
-            is_tight: Cell::new(false),
+            room: Cell::default(),
+            starved_ticks: Cell::new(0),
             is_checkpointing: Cell::new(false),
             checkpointed_at: Cell::new(host.now()),
             next_checkpoint_percent: Cell::new(checkpoint::draw_percent(&host)),
@@ -138,6 +153,10 @@ impl Store {
         self.groups.borrow().iter().map(|(group, stored)| (*group, stored.replica())).collect()
     }
 
+    pub fn has_hollow(&self) -> bool {
+        self.groups.borrow().values().any(|stored| stored.is_hollow())
+    }
+
     /// Whether this replica, or a successor, has been erased here.
     pub fn has_erased(&self, group: u32, me: ReplicaId) -> bool {
         self.erased.borrow().get(&group).is_some_and(|serial| me.serial <= *serial)
@@ -145,7 +164,7 @@ impl Store {
 
     /// An empty replica that is stored nowhere, for a group that will not run.
     pub fn placeholder(&self, group: u32, me: ReplicaId) -> Rc<Stored> {
-        Stored::new(group, TableId(0), Table::new(None, self.health.clone()), Log::new(me, &[]))
+        Stored::new(group, TableId::NONE, Table::new(None, self.health.clone()), Log::new(me, &[]))
     }
 
     /// What is stored for this replica, or else a new one in place of any other of its group.
@@ -183,9 +202,16 @@ impl Store {
     /// Switches to a snapshot. One record does it, so a crash leaves the old table or the new.
     pub fn restore(&self, stored: &Stored, arrived: &Arriving, base: Base, applied: Applied) {
         stored.table_id.set(arrived.table);
-        stored.table.replace(base);
+        stored.table.replace(Some(base));
         stored.log.borrow_mut().restore(applied.clone());
         self.record(stored.group, Record::Restore(arrived.table, Box::new(applied)));
+    }
+
+    /// Drops the table at the next checkpoint. A crash before that brings it back, which does no harm.
+    pub fn shed(&self, stored: &Stored) {
+        stored.table_id.set(TableId::NONE);
+        stored.table.replace(None);
+        self.has_garbage.set(true);
     }
 
     /// The number of the latest record.
@@ -200,6 +226,8 @@ impl Store {
 
     /// Ticks are counted rather than time, so that a pause of the process is not held against the disk.
     pub fn note_tick(&self) {
+        self.starved_ticks
+            .update(|ticks| if self.is_starved() { ticks.saturating_add(1) } else { 0 });
         if self.synced() < self.recorded() {
             self.stalled_ticks.update(|ticks| ticks.saturating_add(1));
         }
@@ -212,6 +240,7 @@ impl Store {
     /// Sends the pending records on their way to the disk. If they begin a batch, it gives a future
     /// that ends with the batch's sync, and must be run to its end.
     pub fn start_sync(self: &Rc<Self>) -> Option<impl Future<Output = ()> + use<>> {
+        self.admitted_bytes.set(0);
         if self.pending.borrow().records.is_empty() {
             return None;
         }

@@ -138,6 +138,11 @@ impl Table {
         self.0.recent_bytes.get() as u64
     }
 
+    pub(crate) fn unsaved_keys(&self) -> u64 {
+        let view = self.0.view.borrow();
+        (view.recent.len() + view.saving.len()) as u64
+    }
+
     /// Hands the recent writes to a checkpoint. They stay readable until [`Self::saved`].
     pub(crate) fn start_saving(&self) -> Arc<Layer> {
         let mut view = self.0.view.borrow_mut();
@@ -153,9 +158,9 @@ impl Table {
         (view.saving, view.base) = (Arc::default(), Some(base));
     }
 
-    pub(crate) fn replace(&self, base: Base) {
+    pub(crate) fn replace(&self, base: Option<Base>) {
         self.0.remembered.take();
-        self.0.view.replace(View { base: Some(base), ..View::default() });
+        self.0.view.replace(View { base, ..View::default() });
         self.0.recent_bytes.set(0);
     }
 }

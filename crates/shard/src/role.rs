@@ -83,7 +83,7 @@ fn agent_of(rpc: &Rpc) -> Address {
 
 async fn show_progress(rpc: Rpc, groups: Groups<ShardMachine>) {
     loop {
-        if groups.stalled_for() < PULSE_EVERY * 2 {
+        if groups.stalled_for() < PULSE_EVERY * 2 && !groups.is_starved() && !groups.has_hollow() {
             rpc.cast(agent_of(&rpc), &Pulse);
         }
         rpc.host().sleep(PULSE_EVERY).await;
@@ -188,7 +188,10 @@ impl ShardRole {
         self.around.rpc.serve(move |from, Digest { shard }| {
             let replicas = role.replicas.borrow();
             let group = replicas.get(&shard).map(|replica| replica.group.clone());
-            async move { Some(group.filter(|_| from.role == Role::Admin)?.digest().await) }
+            async move {
+                let group = group.filter(|it| from.role == Role::Admin && !it.is_hollow())?;
+                Some(group.digest().await)
+            }
         });
 
         let role = self.clone();

@@ -1,9 +1,12 @@
 //! Keeps the shards from filling the disks that they live on.
 //!
 //! Small files are kept in the metadata, and every voter stores them. A voter with no room left
-//! waits, and a group with no majority left cannot even delete. So a node that is down to its reserve
+//! stops, and a group with no majority left cannot even delete. So a node that is down to its reserve
 //! is *cramped*, and tells the other members of its groups. While those groups can do without it,
 //! they go on growing. Once one of them *needs* it, all the shards that it is in refuse to grow.
+//!
+//! A node that is not needed stops following its groups when half of the reserve has gone. It uses
+//! the rest to drop the replicas that have fallen behind, and fetches them again once they fit.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -60,7 +63,7 @@ impl Room {
     }
 
     pub async fn watch_disk(self: Rc<Self>, groups: Groups<ShardMachine>) {
-        let (host, mut told_at) = (self.rpc.host(), Time::default());
+        let (host, mut told_at, mut has_warned) = (self.rpc.host(), Time::default(), false);
         loop {
             let disk = host.disk();
             let Ok(Space { total, free }) = host.blocking(move || disk.space()).await else {
@@ -69,11 +72,19 @@ impl Room {
             };
             let reserve = RESERVE_MAX.min(total / RESERVE_SHARE);
             let is_tight = free < reserve * TIGHT_BELOW;
-            groups.set_tight(is_tight);
-            if free >= reserve {
+            let floor = reserve / 2;
+            // A hollow replica has made room on the disk, but is of no use to its group.
+            let is_cramped = free < reserve || groups.has_hollow();
+            let is_needed = is_cramped && self.is_needed(free < floor);
+            groups.set_room(baton_consensus::Room { free, floor, is_needed, is_tight });
+            if groups.is_starved() && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(free, "No space left on device: the shards go on without this node");
+            }
+            has_warned &= is_cramped;
+            if !is_cramped {
                 self.cramped.borrow_mut().remove(&host.node());
             } else {
-                let word = Cramped { is_needed: self.is_needed(free < reserve / 2) };
+                let word = Cramped { is_needed };
                 let is_news = self.word_of(host.node()) != Some(word);
                 self.note(host.node(), word);
                 if is_news {

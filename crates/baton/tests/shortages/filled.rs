@@ -41,23 +41,23 @@ fn leave_free(cluster: &Cluster, node: usize, mib: usize) {
     ));
 }
 
+/// Two nodes have room to spare, so there is always a leader that could go on.
 #[test]
 fn a_cluster_full_of_small_files_gives_enospc_restarts_and_gives_the_space_back() {
-    fill_restart_and_empty();
+    fill_restart_and_empty([80; 3]);
 }
 
-/// An open bug, which shows in about one run of four: a disk that ran down to zero stays there.
+/// The shards go on without these two, and leave them far behind.
 #[test]
-fn and_every_node_serves_again() {
-    await_safe(&fill_restart_and_empty());
+fn so_does_one_whose_smallest_disks_the_files_have_outgrown() {
+    fill_restart_and_empty([50, 55, 100]);
 }
 
-/// Two nodes have room to spare, so there is always a leader that could go on.
-fn fill_restart_and_empty() -> Small {
+fn fill_restart_and_empty(free_mib: [usize; 3]) {
     const WRITERS: usize = 4;
     let cluster = Small::up(&[512; 5]);
     make_directories(&cluster);
-    (0..3).for_each(|node| leave_free(&cluster, node, 80));
+    (0..3).for_each(|node| leave_free(&cluster, node, free_mib[node]));
     let write_until_refused = |first: usize| {
         let is_saved = |&number: &usize| is_saved(save(&cluster, &name(number), &content(number)));
         (first..).step_by(WRITERS).take_while(is_saved).collect::<Vec<_>>()
@@ -83,7 +83,7 @@ fn fill_restart_and_empty() -> Small {
     for number in kept {
         assert!(fs::read(cluster.mount(3).join(name(number))).unwrap() == content(number));
     }
-    cluster
+    await_safe(&cluster);
 }
 
 #[test]

@@ -103,7 +103,7 @@ impl Node {
         }
         // raft-rs draws from a generator of its own, which would keep a seed from replaying.
         self.raw.raft.set_randomized_election_timeout(self.election_ticks);
-        if self.may_stand() {
+        if self.may_lead() {
             self.raw.tick();
         } else {
             self.raw.raft.election_elapsed += 1;
@@ -117,7 +117,7 @@ impl Node {
     }
 
     fn stand(&mut self) {
-        if self.leader().is_none() && self.raw.raft.promotable() && self.may_stand() {
+        if self.leader().is_none() && self.raw.raft.promotable() && self.may_lead() {
             let _ = self.raw.campaign();
         }
     }

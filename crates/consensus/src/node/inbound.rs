@@ -8,7 +8,7 @@ use raft::{
 
 use super::{Node, pace::Pace};
 use crate::{
-    log::{Applied, Point},
+    log::{Applied, Entry, Point},
     membership::{raft_id, replica_id},
     message::Raft,
 };
@@ -26,6 +26,7 @@ impl Node {
                 return Err(LostEntry(commit.index));
             }
             self.look_for_fork(commit, applied);
+            self.leader_applied = self.leader_applied.max(applied.index);
         }
         self.inquire_of(from);
         let from = raft_id(from);
@@ -84,11 +85,13 @@ impl Node {
         match message {
             _ if self.is_mute() => false,
             // The leader will send them again.
-            Raft::Append { entries, .. } => entries.is_empty() || !self.store.is_congested(),
+            Raft::Append { entries, .. } if !entries.is_empty() => {
+                !self.stored.is_hollow() && self.store.admit(entries.iter().map(Entry::size).sum())
+            }
             // Only a replica that has caught up is made a voter, so one that is asked to vote with
             // an empty log has lost its disk (I8).
             Raft::Campaign { last, .. } => last_index > 0 && self.may_back(*last),
-            Raft::TakeOver => self.may_stand(),
+            Raft::TakeOver => self.may_lead(),
             // Nobody can have heard of a candidacy that is not durable yet.
             Raft::Ballot { trial: false, granted: true, .. }
                 if raft.state == StateRole::Candidate =>

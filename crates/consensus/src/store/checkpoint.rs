@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use super::{
     Store,
+    space::COST_PER_BYTE,
     state::{Manifest, TableId},
 };
 use crate::{
@@ -28,19 +29,28 @@ pub(crate) struct Arriving {
     pub table: TableId,
 }
 
+/// Why a piece of a snapshot was not stored.
+pub(crate) enum Unstored {
+    NoRoom,
+    DiskFailed,
+}
+
 impl Store {
-    /// Whether checkpoints have fallen so far behind that new entries must wait.
+    /// Whether new entries must wait, for a checkpoint or for room.
     pub fn is_congested(&self) -> bool {
         self.backlog() > self.config.checkpoint_bytes * BACKLOG_MAX
+            || self.is_starved()
+            || self.debt() > self.credit()
     }
 
     pub fn checkpoint_if_due(self: &Rc<Self>) {
         // Replicas of a group fill up together. Drawing the threshold keeps them from all loading
         // their disks at once, so that a majority stays fast.
         let percent = self.next_checkpoint_percent.get();
-        let haste = if self.is_tight.get() { TIGHT_HASTE } else { 1 };
-        let is_full =
-            self.backlog() * 100 * u64::from(haste) > self.config.checkpoint_bytes * percent;
+        let haste = if self.room.get().is_tight { TIGHT_HASTE } else { 1 };
+        let is_full = self.backlog() * 100 * u64::from(haste)
+            > self.config.checkpoint_bytes * percent
+            || self.debt() > self.credit() / 2;
         let age = self.host.now() - self.checkpointed_at.get();
         let is_old = age * 100 * haste > self.config.checkpoint_every * percent as u32
             && (self.recorded.get() > self.saved.get() || self.wants_trim());
@@ -56,10 +66,11 @@ impl Store {
     }
 
     fn wants_trim(&self) -> bool {
-        self.is_tight.get() && self.contents.get().have_fallen(self.config.checkpoint_bytes / 8)
+        self.room.get().is_tight
+            && self.contents.get().have_fallen(self.config.checkpoint_bytes / 8)
     }
 
-    fn backlog(&self) -> u64 {
+    pub(super) fn backlog(&self) -> u64 {
         let recent = self.groups.borrow().values().map(|stored| stored.table.recent_bytes()).sum();
         (self.log_bytes.get() + self.pending_bytes.get()).max(recent)
     }
@@ -97,9 +108,12 @@ impl Store {
                 state.trim(marker, directory.cache_bytes)?;
             }
             let bases: Result<Vec<_>, _> = writes.iter().map(|(id, _)| state.base(*id)).collect();
-            Ok::<_, Error>((bases?, state, writes, content))
+            Ok::<_, Error>((bases?, state, writes, content, directory.free()))
         });
-        let Some((bases, state, writes, content)) = self.health.check(saving.await) else { return };
+        let Some((bases, state, writes, content, free)) = self.health.check(saving.await) else {
+            return;
+        };
+        self.note_free(free);
         self.contents.update(|contents| contents.after_checkpoint(content, marker.is_some()));
 
         // Idle tables move on too: a reader of an old commit keeps redb from reusing pages.
@@ -124,15 +138,25 @@ pub(super) fn draw_percent(host: &baton_host::Host) -> u64 {
 }
 
 impl Arriving {
-    /// Durably adds the pairs, and gives the table so far. `None` if the disk has failed.
-    pub async fn extend(&self, pairs: Vec<Pair>) -> Option<Base> {
-        let _turn = self.store.state_writer.enter(1).await;
-        let (state, table) = (self.store.state.borrow().clone(), self.table);
-        let writing = self.store.host.blocking(move || {
+    /// Durably adds the pairs, and gives the table so far. A snapshot may never fit, so it does not
+    /// get the floor even on a node that is needed.
+    pub async fn extend(&self, pairs: Vec<Pair>) -> Result<Base, Unstored> {
+        let (store, table) = (&self.store, self.table);
+        let _turn = store.state_writer.enter(1).await;
+        let (room, bytes) = (store.room.get(), pairs.iter().map(|(k, v)| k.len() + v.len()));
+        if room.floor > 0 && room.free < room.floor + bytes.sum::<usize>() as u64 * COST_PER_BYTE {
+            return Err(Unstored::NoRoom);
+        }
+        let (state, directory) = (store.state.borrow().clone(), store.directory.clone());
+        let writing = store.host.blocking(move || {
             state.extend(table, &pairs)?;
-            state.base(table)
+            Ok::<_, Error>((state.base(table)?, state.content_bytes()?, directory.free()))
         });
-        self.store.health.check(writing.await)
+        let (base, content, free) =
+            store.health.check(writing.await).ok_or(Unstored::DiskFailed)?;
+        store.contents.update(|contents| contents.after_checkpoint(content, false));
+        store.note_free(free);
+        Ok(base)
     }
 }
 

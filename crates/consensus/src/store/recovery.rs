@@ -95,6 +95,10 @@ impl Directory {
         Ok(recovered)
     }
 
+    pub fn free(&self) -> Option<u64> {
+        self.disk.space().ok().map(|space| space.free)
+    }
+
     /// Files that have been deleted go on working for as long as they are open.
     pub fn check_names(&self) -> Result<(), Error> {
         let names = self.disk.list(&self.path)?;

@@ -20,7 +20,9 @@ use crate::{
 };
 
 /// The version of the state file and the log file together. It is the manifest's key.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
+/// This differs only in having no hollow replicas, so it is read too.
+const EARLIER_FORMAT: u32 = 3;
 const MANIFEST: TableDefinition<u32, &[u8]> = TableDefinition::new("manifest");
 /// Every table's id, and the bytes in its keys and values.
 const TABLES: TableDefinition<u64, u64> = TableDefinition::new("tables");
@@ -71,7 +73,8 @@ impl StateFile {
     pub fn manifest(&self) -> std::result::Result<Manifest, Error> {
         let read = || -> Result<_> {
             let table = self.database.begin_read()?.open_table(MANIFEST)?;
-            Ok(table.get(FORMAT)?.map(|bytes| decode(bytes.value())))
+            let found = table.get(FORMAT)?.or(table.get(EARLIER_FORMAT)?);
+            Ok(found.map(|bytes| decode(bytes.value())))
         };
         let unknown = || Error::OtherFormat(FORMAT);
         read()?.ok_or_else(unknown)?.map_err(Error::corrupt)
@@ -104,7 +107,9 @@ impl StateFile {
                     layer.iter().map(|(key, value)| Ok((&key[..], value.as_deref()))),
                 )?;
             }
-            transaction.open_table(MANIFEST)?.insert(FORMAT, &*encode(manifest))?;
+            let mut manifests = transaction.open_table(MANIFEST)?;
+            manifests.remove(EARLIER_FORMAT)?;
+            manifests.insert(FORMAT, &*encode(manifest))?;
             Ok(())
         })
     }
@@ -159,6 +164,9 @@ impl Drop for StateFile {
 }
 
 impl TableId {
+    /// The table of every hollow replica. It is empty.
+    pub const NONE: Self = Self(0);
+
     fn name(self) -> String {
         format!("{:016x}", self.0)
     }

@@ -29,6 +29,19 @@ fn faults_cost_time_but_never_an_answer() {
 }
 
 #[test]
+fn nor_do_they_while_disks_run_out_of_room() {
+    let run = |seed| {
+        let outcome = std::panic::catch_unwind(|| run_with(seed, Chaos::strike_or_starve));
+        assert!(outcome.is_ok(), "seed {seed} failed");
+    };
+    std::thread::scope(|scope| {
+        for lane in 0..LANES {
+            scope.spawn(move || seeds().skip(lane).step_by(LANES * 3).for_each(run));
+        }
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 1000..1004 {
         assert_eq!(run(seed), run(seed));
@@ -40,6 +53,10 @@ fn run_and_name(seed: u64) {
 }
 
 fn run(seed: u64) -> u64 {
+    run_with(seed, Chaos::strike)
+}
+
+fn run_with(seed: u64, strike: fn(&mut Chaos)) -> u64 {
     let cluster = Cluster::unstarted(seed, GROUPS, cramped());
     let (world, is_over) = (cluster.world.clone(), Rc::new(Cell::new(false)));
     for _ in 0..CLIENTS {
@@ -49,7 +66,7 @@ fn run(seed: u64) -> u64 {
     let mut chaos = Chaos { cluster: cluster.clone(), rng, wanted, lost_disks: 0 };
     (0..NODES).for_each(|node| cluster.start(node));
     for _ in 0..FAULTS {
-        chaos.strike();
+        strike(&mut chaos);
         cluster.steer(&chaos.wanted);
         world.run_for(chaos.rng.duration(MS..SECOND));
         // No fault here damages what was synced, so no node has cause to give up.
@@ -146,6 +163,15 @@ impl Chaos {
             12 => self.restart_the_dead(),
             _ => self.relent(),
         }
+    }
+
+    /// Any number of nodes may be starved at once, and for long enough to give their tables up.
+    fn strike_or_starve(&mut self) {
+        if self.rng.chance(0.8) {
+            return self.strike();
+        }
+        (0..NODES).for_each(|node| self.cluster.starve(node, self.rng.chance(0.3)));
+        self.cluster.world.run_for(self.rng.duration(SECOND..15 * SECOND));
     }
 
     fn relent(&mut self) {

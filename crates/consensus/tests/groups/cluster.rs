@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use baton_consensus::{Config, Error, Group, Groups};
+use baton_consensus::{Config, Error, Group, Groups, Room};
 use baton_rpc::Rpc;
 use baton_wire::{NodeId, ReplicaId, Role};
 use baton_world::World;
@@ -31,6 +31,7 @@ pub struct Cluster {
 struct Shared {
     ledger: Ledger,
     running: RefCell<BTreeMap<u32, Vec<Group<Checked>>>>,
+    stores: RefCell<BTreeMap<u32, Groups<Checked>>>,
     /// How many disks each node has lost.
     lost_disks: RefCell<BTreeMap<u32, u32>>,
     /// The serial with which each node last started.
@@ -47,7 +48,8 @@ struct Listed(Rc<Shared>, u32);
 impl Drop for Listed {
     fn drop(&mut self) {
         let handles = self.0.running.borrow_mut().remove(&self.1);
-        drop(handles);
+        let store = self.0.stores.borrow_mut().remove(&self.1);
+        drop((handles, store));
     }
 }
 
@@ -104,6 +106,7 @@ impl Cluster {
                         group
                     };
                     shared.running.borrow_mut().insert(node, (0..count).map(start).collect());
+                    shared.stores.borrow_mut().insert(node, groups.clone());
                     let _listed = Listed(shared.clone(), node);
                     groups.failed().await
                 }
@@ -116,6 +119,12 @@ impl Cluster {
     pub fn replace_disk(&self, node: u32) {
         self.world.wipe(NodeId(node));
         *self.shared.lost_disks.borrow_mut().entry(node).or_default() += 1;
+    }
+
+    /// Tells a node that its disk is down to its floor, or is not. A restart ends that too.
+    pub fn starve(&self, node: u32, is_starved: bool) {
+        let room = Room { free: 1 << 40, floor: u64::from(is_starved) << 60, ..Room::default() };
+        self.shared.stores.borrow().get(&node).inspect(|groups| groups.set_room(room));
     }
 
     /// As an operator would: nobody waits for these nodes any more, until they start again.

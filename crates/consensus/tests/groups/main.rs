@@ -7,3 +7,4 @@ mod leaders;
 mod ledger;
 mod members;
 mod rollbacks;
+mod room;

@@ -1,0 +1,69 @@
+//! Keeps the replicas from using up their disk.
+//!
+//! Deleting takes room too, since the state file is never changed in place. So entries and snapshots
+//! are taken only while the disk can pay for them and still have its *floor* free. At the floor the
+//! store is *starved*: its replicas fall behind, and then give their tables up (see `node::hollow`).
+
+use std::time::Duration;
+
+use super::Store;
+
+/// An entry is stored in the log, and then in pages that may be half empty.
+pub(super) const COST_PER_BYTE: u64 = 3;
+/// However small a change is, it may copy a page.
+const COST_PER_KEY: u64 = 4096;
+/// A store that is not starved may always owe this much, so that it keeps moving.
+const CREDIT_MIN: u64 = 256 * 1024;
+
+/// What the role knows of its disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    pub free: u64,
+    /// The free space that the replicas leave alone.
+    pub floor: u64,
+    /// Some group cannot go on without this node, so entries may take the floor too.
+    pub is_needed: bool,
+    /// Checkpoints are then small and frequent, and the space of what has been deleted is given back.
+    pub is_tight: bool,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { free: u64::MAX, floor: 0, is_needed: false, is_tight: false }
+    }
+}
+
+impl Store {
+    pub fn is_starved(&self) -> bool {
+        let Room { free, floor, is_needed, .. } = self.room.get();
+        free < floor && !is_needed
+    }
+
+    pub fn starved_for(&self) -> Duration {
+        self.config.tick * self.starved_ticks.get()
+    }
+
+    /// Whether a follower may take entries of this size. They count from now on.
+    pub fn admit(&self, bytes: u64) -> bool {
+        let has_room = !self.is_congested();
+        self.admitted_bytes.update(|sum| if has_room { sum + bytes } else { sum });
+        has_room
+    }
+
+    /// At most about this much of the disk will go to what has been taken and not yet saved.
+    pub(super) fn debt(&self) -> u64 {
+        let keys: u64 = self.groups.borrow().values().map(|it| it.table.unsaved_keys()).sum();
+        (self.backlog() + self.admitted_bytes.get()) * COST_PER_BYTE + keys * COST_PER_KEY
+    }
+
+    /// The most debt that the disk can bear.
+    pub(super) fn credit(&self) -> u64 {
+        let Room { free, floor, is_needed, .. } = self.room.get();
+        free.saturating_sub(if is_needed { 0 } else { floor }).max(CREDIT_MIN)
+    }
+
+    /// The role measures only now and then, and a debt that has been paid must show at once.
+    pub(super) fn note_free(&self, free: Option<u64>) {
+        self.room.update(|room| Room { free: free.unwrap_or(room.free), ..room });
+    }
+}

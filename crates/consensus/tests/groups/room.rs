@@ -1,0 +1,56 @@
+//! Replicas whose disks have no room for their tables.
+
+use baton_wire::NodeId;
+
+use crate::cluster::{Cluster, FOUNDERS, SECOND, cramped, others};
+
+fn is_hollow(cluster: &Cluster, node: u32) -> bool {
+    cluster.group(node, 0).is_some_and(|group| group.is_hollow())
+}
+
+/// Gives the two followers that have dropped their tables, and the three nodes that have gone on.
+fn with_two_hollow(seed: u64) -> (Cluster, Vec<u32>, Vec<u32>) {
+    let cluster = Cluster::new(seed, 1, cramped());
+    let hollow = others(cluster.await_leader(0).1)[..2].to_vec();
+    cluster.write(0, 200);
+    hollow.iter().for_each(|node| cluster.starve(*node, true));
+    cluster.write(0, 1);
+    cluster.await_that("hollow replicas", || hollow.iter().all(|it| is_hollow(&cluster, *it)));
+    let whole = FOUNDERS.into_iter().filter(|node| !hollow.contains(node)).collect();
+    (cluster, hollow, whole)
+}
+
+#[test]
+fn a_replica_keeps_its_table_until_the_group_has_gone_on_without_it() {
+    let cluster = Cluster::new(1, 1, cramped());
+    cluster.write(0, 50);
+    cluster.settle(&FOUNDERS);
+    FOUNDERS.into_iter().for_each(|node| cluster.starve(node, true));
+    cluster.world.run_for(30 * SECOND);
+    assert!(FOUNDERS.into_iter().all(|node| !is_hollow(&cluster, node)));
+}
+
+#[test]
+fn a_hollow_replica_asks_for_a_snapshot_although_it_has_missed_little() {
+    let (cluster, hollow, _) = with_two_hollow(2);
+    assert_eq!(cluster.group(hollow[0], 0).unwrap().on_probation(), Some(vec![]));
+    hollow.iter().for_each(|node| cluster.starve(*node, false));
+    cluster.settle(&FOUNDERS);
+}
+
+#[test]
+fn hollow_replicas_elect_the_last_whole_one_after_a_power_cut() {
+    for seed in 0..6 {
+        let (cluster, hollow, whole) = with_two_hollow(seed);
+        cluster.world.run_for(SECOND);
+        FOUNDERS.into_iter().for_each(|node| cluster.world.power_cut(NodeId(node)));
+        hollow.iter().for_each(|node| cluster.start(*node));
+        cluster.world.run_for(5 * SECOND);
+        assert!(hollow.iter().all(|node| is_hollow(&cluster, *node)));
+
+        whole[1..].iter().for_each(|node| cluster.replace_disk(*node));
+        whole.iter().for_each(|node| cluster.start(*node));
+        assert_eq!(cluster.await_leader(0).1, whole[0]);
+        cluster.settle(&FOUNDERS);
+    }
+}
