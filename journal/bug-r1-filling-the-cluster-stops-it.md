@@ -16,11 +16,24 @@ Refusing when three voters are `full` in the map is simpler. But names would los
 
 **Cost.** One `statvfs` a second, or ten on a tight disk. A new message between shard roles. While every other node is full, a dead node's votes are not replaced.
 
-**What remains.** A disk that its groups can do without is still filled to the end, as the price of [R7](bug-r7-one-full-disk-gives-enospc.md). Its node then counts as silent
-until it has room, and `status` says so. If there are no chunks on it to delete, that takes an operator.
-The test above met this in about one run of four: with three small disks, up to two ran down to zero around the restart, and deleting files did not bring them back. Every kept file read back,
-and writes worked again, but the data did not count as safe. That last check is now `filled::and_every_node_serves_again`, which is expected to fail, so nothing that must pass checks that the nodes return. Counting the unsaved backlog against the free
-space was tried, and it still failed once in six runs.
+**A second cause: a small disk never came back.** A disk that its groups could do without was still filled to the end, as the price of
+[R7](bug-r7-one-full-disk-gives-enospc.md). Deleting files did not bring its node back, since a replica catches up by the log or by a snapshot, and both add before they
+take away. The test above met this in about one run of four. Counting the unsaved backlog against the free space was tried first, and could not be enough:
+the shards may grow by any amount while the node is out.
+
+**Its fix.** The replicas take entries and snapshots only while the disk can pay for them and keep half of its reserve (`consensus/src/store/space.rs`). A replica that has been held
+at that floor for 10 s, or has no room for a snapshot, drops its table, but only once an entry beyond its log has been committed. That proves that three other disks have all that
+it had. It keeps its log and its vote, so the group bears the same failures as with a stale replica. It asks for a snapshot, with pauses, until one fits
+(`consensus/src/node/hollow.rs`). Meanwhile its node counts as silent, and is replaced if there is another to take its place.
+
+Setting the metadata aside, as for a damaged disk, was the other choice. Such a node forgets its votes, so two of them and one real failure would end a group of five.
+
+**Its tests.** `shortages`: `filled::so_does_one_whose_smallest_disks_the_files_have_outgrown`, and the first test again requires that every node returns. In `baton-consensus`: `room::*`,
+and `chaos::nor_do_they_while_disks_run_out_of_room`.
+
+**Its cost.** Wire version 4, and format 4 of the state file; format 3 is still read. A disk that another program fills for over 10 s gets snapshots afterwards. While the tables
+do not fit, a node spends up to a quarter of its time trying to fetch them. What a checkpoint will cost is an estimate, not a bound.
+A disk that another program keeps under half of its reserve stays out until it is given room.
 
 **Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
 four times. A timed copy of it took 35 s, with no unlink over 54 ms.

@@ -12,6 +12,13 @@ latest takes its place. So any session is released within two settlings of its f
 
 **Cost.** The record has changed, which is one reason for disk format 3.
 
-**Left.** Beside such a node, the [outside check](../docs/promises.md) still saw waits over their targets: 4.3 s for a rename of a file that it never held, 8 s on shared
-files, and 24 s for a lock while another node's disk was full too. None was for a dead session's lock, and each ended while the restarts went on. The cause is not
-known, and there is no test. Our guess is that each new life gets read tokens or watches, which cost others one more window.
+**A second cause: its shards kept going back to it.** Beside such a node, the [outside check](../docs/promises.md) still saw calls wait for 4 to 24 s. A node that is back within 2 s
+never counts as silent, so it stayed the preferred leader of its shards, and was handed them in each life. Each death then stalled them until its mount's window had ended.
+In the simulator, with a restart every second, a rename of a file that the node never touched was stalled for 30 s of 40, and one write under a lock waited 33 s, until the restarts ended.
+
+**Its fix.** A node takes no shard for the sake of balance until it has run for 10 s (`shard/src/fitness.rs`). The same rename now stalls once, for 2.1 s.
+A file that each life locks again still costs a window for each death: up to 6.2 s for an open, lock, write and close together.
+
+**Its test.** `half_alive::a_node_that_restarts_every_second_stalls_its_shard_once_and_starves_nobody`, in the simulator.
+
+**Its cost.** After a restart or a reload, a node's shards return 10 s later. A new field in a message, under wire version 4.

@@ -63,5 +63,7 @@ These are the larger ones that the bugs' own files record. They were not measure
   [owners](bug-p1-former-owner.md) and [privileges](bug-p7a-privileges-survive-a-write.md).
 - **The wire version went from 2 to 3**, so old and new nodes refuse each other. Among the new messages are [`Refresh`](bug-k3-old-size-and-pages.md),
   [`Invite`](bug-p3-unknown-sessions-and-certificates.md) and [one for repair](bug-c1-repair-deletes-good-copies.md).
+- **The wire version then went to 4**, and so did the format of the metadata's state file, for [replicas that have outgrown their disks](bug-r1-filling-the-cluster-stops-it.md).
+  Format 3 is read and rewritten, after which the earlier release refuses the disk.
 - **[The handover's format changed](bug-f2-a-job-went-on-after-losing-its-lock.md)**, so an old mount cannot be reloaded into the new release.
 - Scripts that call `baton join` [must change](bug-p4-token-on-the-command-line.md).

@@ -223,7 +223,8 @@ impl Client {
             }
             asked.push(holder.node);
             // A mount that does not answer may be dead, and then its locks last until its fence.
-            if self.0.map.get().nodes.get(&holder.node).is_some_and(|node| !node.silent) {
+            // That its node counts as silent proves nothing: only its disk may be at fault.
+            if !self.0.map.get().has_expired(holder) {
                 let _ = self.0.rpc.call(holder.node, &AwaitReleases { ino }, HOLD).await;
             }
         }

@@ -186,12 +186,13 @@ impl<M: Machine> Group<M> {
     }
 
     /// `None` if the replica is known to hold all that it ever acknowledged. Otherwise the nodes
-    /// whose answers it is waiting for, which are none if it is stopped, hollow or only catching up.
+    /// whose answers it is waiting for, which are none if it is stopped, out of room or only catching up.
     pub fn on_probation(&self) -> Option<Vec<NodeId>> {
         if !self.replica.is_running() {
             return Some(Vec::new());
         }
-        let awaited = self.replica.node.borrow().awaited().or(self.is_hollow().then(Vec::new))?;
+        let lacks_room = self.is_hollow() || self.engine.store.is_starved();
+        let awaited = self.replica.node.borrow().awaited().or(lacks_room.then(Vec::new))?;
         Some(awaited.iter().map(|voter| voter.node).collect())
     }
 

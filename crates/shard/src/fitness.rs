@@ -18,8 +18,12 @@ const UNFIT_SHARE: usize = 4;
 const UNFIT_FOR: Duration = Duration::from_secs(60);
 /// A node that has not stopped by then may have thought better of it.
 const RESIGNED_FOR: Duration = Duration::from_secs(20);
+/// A leader's death stalls its shards until its mount's window has ended. So a node that may be about
+/// to die again is given none until it has run for this long, unless their leader is no better.
+const PROVEN_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Fitness {
+    started_at: Time,
     /// When each mount was first and last seen to take a detour, in its current run of them.
     detours: RefCell<Map<NodeId, (Time, Time)>>,
     unreachable_until: Cell<Time>,
@@ -28,14 +32,18 @@ pub struct Fitness {
 }
 
 impl Fitness {
-    pub fn new(room: Rc<Room>) -> Self {
+    pub fn new(room: Rc<Room>, started_at: Time) -> Self {
         let (detours, unreachable_until, resigned_until) = Default::default();
-        Self { detours, unreachable_until, resigned_until, room }
+        Self { started_at, detours, unreachable_until, resigned_until, room }
     }
 
     pub fn is_fit(&self, now: Time) -> bool {
         now >= self.unreachable_until.get().max(self.resigned_until.get())
             && !self.room.is_cramped()
+    }
+
+    pub fn has_lasted(&self, now: Time) -> bool {
+        now - self.started_at >= PROVEN_AFTER
     }
 
     /// The node is about to stop.

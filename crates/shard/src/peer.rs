@@ -75,7 +75,10 @@ pub enum Fate {
 
 /// Asks a node whether it is fit to lead. Any answer also shows that it is alive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Offer;
+pub struct Offer {
+    /// The leader cannot stay, or has only just started itself. So a node that has, too, will do.
+    pub is_urgent: bool,
+}
 call!(604, Shard, Offer => bool);
 
 /// The sender's disk is down to its reserve. It repeats this for as long as that lasts.

@@ -65,7 +65,7 @@ impl Replica {
             (rpc.clone(), self.group.clone(), self.is_checking_leader.clone());
         rpc.host().clone().spawn(async move {
             let again_at = rpc.host().now() + CHECK_EVERY;
-            if rpc.call(node, &Offer, LEADER_ANSWERS_WITHIN).await.is_err() {
+            if rpc.call(node, &Offer { is_urgent: false }, LEADER_ANSWERS_WITHIN).await.is_err() {
                 group.give_up_on(node);
             }
             rpc.host().sleep_until(again_at).await;

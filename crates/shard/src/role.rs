@@ -44,6 +44,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
 }
 
 async fn host_replicas(rpc: Rpc, config: Config) -> Error {
+    let started_at = rpc.host().now();
     let map = MapWatch::follow_agent(rpc.clone()).await;
     rpc.cast(agent_of(&rpc), &Pulse);
     let first_new_shard = ShardId(map.get().shards.len() as u32);
@@ -57,7 +58,7 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
         map: map.clone(),
         tokens_max: config.tokens,
         cut_max: config.cut_max,
-        fitness: Rc::new(Fitness::new(room.clone())),
+        fitness: Rc::new(Fitness::new(room.clone(), started_at)),
     };
     let host = around.rpc.host().clone();
     let _watcher = host.spawn_owned(room.watch_disk(groups.clone()));
@@ -161,7 +162,10 @@ impl ShardRole {
     fn serve_members(self: &Rc<Self>) {
         let Surroundings { rpc, fitness, .. } = self.around.clone();
         let host = rpc.host().clone();
-        rpc.serve(move |_, Offer| std::future::ready(fitness.is_fit(host.now())));
+        rpc.serve(move |_, Offer { is_urgent }| {
+            let now = host.now();
+            std::future::ready(fitness.is_fit(now) && (is_urgent || fitness.has_lasted(now)))
+        });
         relay::serve::<Sight>(&rpc);
         relay::serve::<Propose>(&rpc);
         relay::serve::<Finish>(&rpc);

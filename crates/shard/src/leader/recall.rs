@@ -20,6 +20,8 @@ use crate::state::{Command, draft::Footprint, inode::Writer};
 
 /// How long a mount may work on a recall before the council is asked to void its tokens.
 const WORKING_MAX: Duration = Duration::from_secs(3);
+/// A node also counts as silent when only its disk is of no use. Its mount answers as soon as ever.
+const SILENT_MAY_ANSWER_WITHIN: Duration = Duration::from_millis(100);
 /// The pause before asking again, after an answer that came early or not at all.
 pub(super) const RETRY: Duration = Duration::from_millis(50);
 /// With more holders in its way than this, a request waits for the last of them to answer before it
@@ -160,7 +162,7 @@ impl Leader {
         }
     }
 
-    /// Makes one attempt, and starts to revoke the session at once if the council finds it silent.
+    /// Makes one attempt, and starts to revoke the session early if the council finds its node silent.
     pub(super) async fn call_or_revoke<C: Call + Clone>(
         self: &Rc<Self>,
         session: SessionId,
@@ -169,6 +171,9 @@ impl Leader {
     ) -> Option<C::Reply> {
         let give_up_early = async {
             self.map.changed().until(|| self.is_silent(session)).await;
+            if !self.map.get().has_expired(session) {
+                self.host().sleep(SILENT_MAY_ANSWER_WITHIN).await;
+            }
             self.revoke(session, serial);
             std::future::pending().await
         };

@@ -55,8 +55,10 @@ impl Leader {
     }
 
     async fn offer_lead(&self) -> bool {
-        for node in self.successors() {
-            if self.rpc.call(node, &Offer, HOLD).await == Ok(true) {
+        let must_go = self.must_go();
+        let is_urgent = must_go || !self.fitness.has_lasted(self.host().now());
+        for node in self.successors(must_go) {
+            if self.rpc.call(node, &Offer { is_urgent }, HOLD).await == Ok(true) {
                 self.group.transfer(Some(node));
                 return true;
             }
@@ -64,12 +66,15 @@ impl Leader {
         false
     }
 
+    fn must_go(&self) -> bool {
+        !self.fitness.is_fit(self.host().now())
+            || self.map.get().nodes.get(&self.host().node()).is_some_and(|info| !info.is_serving())
+    }
+
     /// The nodes that should rather lead than this one, best first.
-    fn successors(&self) -> Vec<NodeId> {
+    fn successors(&self, must_go: bool) -> Vec<NodeId> {
         let (map, me) = (self.map.get(), self.host().node());
         let preferred = map.shards.get(&self.shard).and_then(|info| info.preferred);
-        let must_go = !self.fitness.is_fit(self.host().now())
-            || map.nodes.get(&me).is_some_and(|info| !info.is_serving());
         let mut nodes: Vec<_> = self.group.members().voters.iter().map(|seat| seat.node).collect();
         nodes.retain(|node| {
             *node != me

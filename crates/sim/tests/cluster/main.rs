@@ -6,6 +6,7 @@ mod cuts;
 mod damage;
 mod differential;
 mod disk_changes;
+mod half_alive;
 mod handoffs;
 mod healing;
 mod late_boots;

@@ -1,0 +1,113 @@
+//! What a node that keeps restarting, or whose disk is of no use, costs the programs on it and beside it.
+
+use std::{cell::Cell, time::Duration};
+
+use baton_sim::{Mount, name};
+use baton_wire::{
+    Errno, Ino, NodeId,
+    fs::{Lock, LockFamily, LockMode, RenameMode},
+    shard::{Change, Submit},
+};
+use baton_world::{DiskFaults, Verdict};
+use futures::future::{join, join3};
+
+use crate::script::*;
+
+const LOOP: Duration = Duration::from_secs(30);
+
+async fn write_under_lock(s: &Stage, mount: &Mount, ino: Ino) -> Result<(), Errno> {
+    let handle = mount.open(ino, true).await?;
+    mount.lock(handle, whole_file(1, LockMode::Exclusive), MINUTE).await?;
+    mount.write(ino, handle, 0, text("new")).await?;
+    s.world.sleep(20 * MILLI).await;
+    mount.close(handle).await
+}
+
+/// Repeats the call for as long as the loop lasts, and gives the times of those that were slow.
+async fn stalls(s: &Stage, call: impl AsyncFn()) -> Vec<Duration> {
+    let (end, mut stalls) = (s.world.now() + LOOP, Vec::new());
+    while s.world.now() < end {
+        let began = s.world.now();
+        call().await;
+        stalls.extend(Some(s.world.now() - began).filter(|took| *took > SECOND));
+        s.world.sleep(50 * MILLI).await;
+    }
+    stalls
+}
+
+#[test]
+fn a_node_that_restarts_every_second_stalls_its_shard_once_and_starves_nobody() {
+    play(async |s| {
+        let (far, file) = (s.far_directory().await, name("f"));
+        s.quiet_file("f", text("")).await;
+        let shared = s.quiet_file("shared", text("old")).await;
+        let (victim, end) = (s.leader_of(ROOT).await, s.world.now() + LOOP);
+        let crash_loop = async {
+            while s.world.now() < end {
+                s.restart(victim);
+                let program = async {
+                    loop {
+                        let _ = write_under_lock(s, &s.mount(victim), shared).await;
+                        s.world.sleep(10 * MILLI).await;
+                    }
+                };
+                s.world.timeout(SECOND, program).await;
+            }
+            s.restart(victim);
+        };
+        let dirs = Cell::new((ROOT, far));
+        let moves = stalls(s, async || {
+            let (from, to) = dirs.get();
+            s.a.rename((from, &file), (to, &file), RenameMode::Replace).await.unwrap();
+            dirs.set((to, from));
+        });
+        let writes = stalls(s, async || write_under_lock(s, &s.b, shared).await.unwrap());
+        let ((), moves, writes) = join3(crash_loop, moves, writes).await;
+        assert!(moves.iter().sum::<Duration>() < 4 * SECOND, "{moves:?}");
+        assert!(writes.iter().all(|wait| *wait < 13 * SECOND), "{writes:?}");
+    });
+}
+
+/// Gives the mount of a node that counts as silent because its disk hangs.
+async fn mount_on_a_hung_disk(s: &Stage) -> (NodeId, Mount) {
+    let (node, latency) = (NodeId(3), 60 * MINUTE..60 * MINUTE);
+    s.world.set_disk_faults(node, DiskFaults { latency, ..DiskFaults::default() });
+    s.until(|status| status.nodes[3].info.silent).await;
+    s.world.sleep(5 * SECOND).await;
+    (node, s.mount(node))
+}
+
+#[test]
+fn a_mount_that_answers_recalls_is_not_revoked_for_its_nodes_disk() {
+    play(async |s| {
+        let (node, mount) = mount_on_a_hung_disk(s).await;
+        let ino = s.quiet_file("f", text("old")).await;
+        assert_eq!(mount.lookup(ROOT, &name("f")).await, Ok(Some(ino)));
+        s.b.remove(ROOT, &name("f"), false).await.unwrap();
+        s.world.sleep(SECOND).await;
+        assert_eq!(mount.lookup(ROOT, &name("f")).await, Ok(None));
+        assert_eq!(s.map().await.sessions[&node].revocations, 0);
+    });
+}
+
+#[test]
+fn a_lock_is_free_once_it_has_been_closed_on_such_a_node() {
+    play(async |s| {
+        let (_, mount) = mount_on_a_hung_disk(s).await;
+        let ino = s.quiet_file("f", text("")).await;
+        let flock = Lock { family: LockFamily::Flock, ..whole_file(1, LockMode::Exclusive) };
+        let [holder, rival] =
+            [mount.open(ino, false).await, s.b.open(ino, false).await].map(Result::unwrap);
+        mount.lock(holder, flock, SECOND).await.unwrap();
+        s.intercept(Verdict::Hold, |packet| {
+            let change = packet.request::<Submit>().map(|submit| submit.change);
+            matches!(change, Some(Change::Lock { lock, .. }) if lock.mode == LockMode::Unlock)
+        });
+        mount.close(holder).await.unwrap();
+        let deliver = async {
+            s.world.sleep(50 * MILLI).await;
+            s.release();
+        };
+        assert_eq!(join(s.b.lock(rival, flock, Duration::ZERO), deliver).await.0, Ok(()));
+    });
+}
