@@ -18,10 +18,20 @@ lost disks then cost files. It also exited with 0 while the stores logged that e
 
 `fsck --quick` no longer passes a copy that its store knows to be bad, and `drain` waits until a running node's store is empty.
 
-**What it cannot know.** Rot that nothing has read yet: finding it means reading every disk, which is what `fsck` and the scrub do.
-And if a disk goes back by a moment *while* both other holders are away, the new members are filled from it and vouch for what they
-got. That cannot be told from a restart and two deaths, which must heal. The absent holders' copies are handed back when they return.
-Both have a test in `expected-failures.txt`.
+**A disk that is a moment old.** If both other holders died before it had compared lists, new members were filled from it, their
+completion took the dead out of the map, and all three vouched for what they had. No store can tell that from a restart and two deaths,
+which must heal. The files can. So a new member that gets no compared list now asks every shard which of the trio's chunks are named
+(`store/src/named.rs`). If it has them all, it is complete. If not, the status is "unavailable" until a holder returns, the file is
+deleted or the trio is written off.
+
+**Still open,** each with a test in `expected-failures.txt`:
+
+- *Rot that nothing has read.* No fix is possible. A device does not announce rot, so two runs that differ only in one block's rotting after
+  its last read look the same to every process. A `status` that exits with 0 in one does so in the other. Reading every copy first would only move
+  that last read: it is `fsck`, takes hours on full disks, and says nothing of the blocks that it read first. Reading for a second or two would pass the test, whose
+  cluster has one chunk, and mend nothing.
+- *A late commit.* A chunk is stored, its commit is held up, one holder's disk goes back, the other two die, and a new member asks the shards,
+  all before the commit arrives. A fix needs commits to carry the epoch at which their chunks were stored, and writers to store them again if refused. Not yet attempted.
 
 **Tests.** `sim/tests/cluster/copies.rs`. Two older tests demanded the old behaviour: that a trio with a ruined chunk completes, and
 that the status is safe in the instant after a write-off. They now demand the wait, and its end. The simulator's attritions wipe two
@@ -30,9 +40,18 @@ disks as soon as the status allows it; with the stores' doubts switched off (`vo
 **Cost.** Each start lists one other holder of each trio. For up to a second after a start or a change of council leader the web page
 says degraded or at risk; the command waits that out, for up to 3 s. It also calls every store once. A trio with a ruined chunk
 takes no new member as complete until the file is deleted. Reports and lists have new fields.
+A repair that follows a restart with holders away reads through every shard's list of chunks, once for each new member, and is not complete while
+any shard is down. That call makes the wire version 4.
 
 **Found in review.** One ruined file makes the status "lost", and a node with damaged metadata waited for that to end before it mended itself, even if it
 held the good copy. It now goes on once its own disk is not needed. Test: `a_ruined_file_does_not_keep_a_node_from_mending_its_metadata`.
 
-**Found later.** `drain` could return just before a new holder vouched for its copies, so `status` then said that only one more node may fail. It now waits for that, up to 15 s.
-`a_lost_rack_stops_nothing_and_is_drained_while_dead` showed it in one run of four.
+**Healthy stores stayed in doubt.** `a_lost_rack_stops_nothing_and_is_drained_while_dead` failed in one run of four, and a wait in `drain` only hid it.
+Killing the rack at once after the start showed four causes. The first three have tests in `store/tests/data_path/rebuild.rs`.
+
+| Cause | Now |
+|---|---|
+| The first list was asked of a store that was still opening, and waited for for 3 s. A node that died in that time left its fellows uncompared | A store first asks for an empty page, and waits 0.2 s at first |
+| A fellow that had compared since it gave its list was asked again only after 30 s | The empty page shows that in the next round |
+| A new member was asked the moment the map called it complete, before its own map did, and then not for 5 s | News starts the pauses afresh |
+| The leaving holder was let go up to 0.5 s before the report in which the new member vouched. `status` did not wait that out while anything else was moving | Completion waits for that report, which makes each move up to 0.5 s longer (`the_status_stays_safe_while_a_healthy_node_is_drained`) |

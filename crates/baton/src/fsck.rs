@@ -57,6 +57,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 println!("{path}");
             }
         }
+        if report.problems.iter().any(|it| matches!(it, Problem::FewCopies { copies: 0, .. })) {
+            eprintln!(
+                "baton: some files that can still be read are damaged too; see `baton fsck`."
+            );
+        }
         let is_unknown = |problem: &&Problem| matches!(problem, Problem::UnreachableData { .. });
         if let count @ 1.. = report.problems.iter().filter(is_unknown).count() {
             eprintln!(

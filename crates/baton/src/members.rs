@@ -18,7 +18,6 @@ use crate::admin::{Admin, Target};
 const POLL: Duration = Duration::from_millis(250);
 /// Leaders are handed over in a second or two, unless something is wrong.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
-const VOUCHING_PATIENCE: Duration = Duration::from_secs(15);
 /// A node that waits to start afresh asks again twice a second, if it is running.
 const FRESH_START_PATIENCE: Duration = Duration::from_secs(5);
 const BAR: &str = "{bar:30} {percent:>3}%  {msg}";
@@ -158,20 +157,7 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool) -> Result<()> {
         println!("Node {node} holds nothing now. Run this again without --keep to remove it.");
     } else {
         admin.ask(&SetStanding { node, standing: Standing::Removed }).await??;
-        await_vouching(admin).await?;
         println!("Node {node} has been removed, and may be switched off.");
-    }
-    Ok(())
-}
-
-/// A store that has just been given copies vouches for them a moment after the map calls them
-/// complete, and until then they do not count. One that stays in doubt is for `status` to report.
-async fn await_vouching(admin: &Admin) -> Result<()> {
-    let (host, began) = (admin.rpc.host(), admin.rpc.host().now());
-    while admin.ask(&GetStatus).await?.nodes.iter().any(crate::status::is_in_doubt)
-        && host.now() - began < VOUCHING_PATIENCE
-    {
-        host.sleep(POLL).await;
     }
     Ok(())
 }

@@ -76,7 +76,6 @@ async fn survey(admin: &Admin) -> Result<Status> {
         status.nodes.iter().for_each(|row| host.introduce(row.node, &row.info.endpoint));
         baton_council::confirm_safety(&admin.rpc, &mut status).await;
         let may_pass = matches!(status.safety, Safety::Degraded | Safety::AtRisk)
-            && status.steady
             && status.nodes.iter().any(is_in_doubt)
             && status.nodes.iter().all(|row| !row.info.silent || row.holds_nothing());
         if !may_pass || host.now() >= deadline {
@@ -250,7 +249,7 @@ fn advice(status: &Status) -> Vec<String> {
     lines.into_iter().flatten().collect()
 }
 
-pub fn is_in_doubt(node: &NodeStatus) -> bool {
+fn is_in_doubt(node: &NodeStatus) -> bool {
     !node.info.silent && node.trios_in_doubt > 0
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_wire::{
     NodeId, TrioId,
     council::{Soundness, Usage},
-    map::{ClusterMap, Standing, TrioInfo},
+    map::{ClusterMap, Standing, TrioInfo, TrioMember},
     timing::LEASE,
 };
 
@@ -171,8 +171,26 @@ impl Roster {
         self.agents.get(&node)?.last.as_ref()
     }
 
-    /// What the node's store last said of a trio that the map gives it.
+    /// What is known of a holder's copy of a trio. One whose disk is a moment old is merely in
+    /// doubt by its own account. It is a new member that finds out, from the files.
     pub fn soundness(&self, node: NodeId, trio: TrioId, info: &TrioInfo) -> Soundness {
+        let is_left_short = |it: &TrioMember| {
+            !it.complete && self.claim(it.node, trio, info) == Soundness::Depleted
+        };
+        match self.claim(node, trio, info) {
+            Soundness::Doubted if info.members.iter().any(is_left_short) => Soundness::Depleted,
+            claim => claim,
+        }
+    }
+
+    /// Whether the node's store is reporting, but was still at work on the trio when it last did.
+    pub fn has_yet_to_vouch(&self, node: NodeId, trio: TrioId, info: &TrioInfo) -> bool {
+        self.last_report(node).is_some_and(|report| report.copies.is_some())
+            && self.claim(node, trio, info) == Soundness::Doubted
+    }
+
+    /// What the node's store last said of a trio that the map gives it.
+    fn claim(&self, node: NodeId, trio: TrioId, info: &TrioInfo) -> Soundness {
         let Some(copies) = self.last_report(node).and_then(|it| it.copies.as_ref()) else {
             return Soundness::Doubted;
         };

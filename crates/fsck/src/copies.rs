@@ -8,15 +8,18 @@ use std::{
 
 use baton_wire::{
     Call, ChunkId, Ino, NodeId, TrioId,
+    block::Blocks,
     fs::ChunkRef,
     map::{ClusterMap, TrioInfo},
-    store::{COPIES, Condition, ListChunks, Stored, VerifyChunks},
+    store::{
+        COPIES, Condition, ListChunks, Purpose, ReadBlocks, ReadRefusal, Stored, VerifyChunks,
+    },
 };
 use futures::future::join_all;
 
 use crate::{
     Checker, NODES_PER_JOB, Problem, Progress, Report, catalogue::Catalogue, is_silent,
-    namespace::Namespace,
+    namespace::Namespace, scan::Used,
 };
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,6 +52,10 @@ struct Tally {
     unheard: usize,
     /// Some holder that should have had a good copy did not.
     was_harmed: bool,
+    /// Some holder has a damaged copy, most of whose blocks may be good.
+    has_remains: bool,
+    /// No copy is whole, but each block that the file names is good in one.
+    is_readable: bool,
 }
 
 /// The nodes that may have the trio's chunks, and whether each should have all.
@@ -118,10 +125,50 @@ impl Checker<'_> {
         tallies.retain(|id, tally| {
             // The chunk may be deleted under this look too, so only what was seen before counts as harm.
             let before = earlier.0.get(id).copied().unwrap_or_default();
-            *tally = Tally { good: tally.good.max(before.good), unheard: tally.unheard, ..before };
+            *tally = Tally {
+                good: tally.good.max(before.good),
+                was_harmed: before.was_harmed,
+                ..*tally
+            };
             tally.good < COPIES || tally.was_harmed
         });
         Shortfalls(tallies)
+    }
+
+    /// A chunk without a good copy costs its file nothing if the damage is in blocks that the file
+    /// no longer names, or in different blocks of each copy.
+    pub async fn try_blocks(&self, map: &ClusterMap, used: &Used, shortfalls: &mut Shortfalls) {
+        let damaged = shortfalls.0.iter_mut().filter(|(_, it)| it.good == 0 && it.has_remains);
+        let tries = Vec::from_iter(damaged.map(async |(id, tally)| {
+            for &Blocks { chunk, first, end } in used.get(id).into_iter().flatten() {
+                for first in first..end {
+                    let block = Blocks { chunk, first, end: first + 1 };
+                    if let Err(unheard) = self.find_block(map, block).await {
+                        tally.unheard = unheard;
+                        return;
+                    }
+                }
+            }
+            tally.is_readable = true;
+        }));
+        self.stage("trying blocks", map.nodes.len() / NODES_PER_JOB, tries.into_iter()).await;
+    }
+
+    /// If no holder has it good, gives how many did not say.
+    async fn find_block(&self, map: &ClusterMap, blocks: Blocks) -> Result<(), usize> {
+        let (request, mut unheard) = (ReadBlocks { blocks, purpose: Purpose::Repair }, 0);
+        for (node, _) in map.trios.get(&blocks.chunk.trio).into_iter().flat_map(holders) {
+            let reply = match is_silent(map, node) {
+                true => None,
+                false => self.ask(node, &request, LIST_TIMEOUT).await,
+            };
+            match reply {
+                Some(Ok(_)) => return Ok(()),
+                Some(Err(ReadRefusal::Damaged | ReadRefusal::Absent { .. })) => {}
+                Some(Err(ReadRefusal::Busy | ReadRefusal::AskPeer(_))) | None => unheard += 1,
+            }
+        }
+        Err(unheard)
     }
 
     /// Shows the progress of verifying that many chunks, when told of each batch of copies.
@@ -167,6 +214,7 @@ impl Checker<'_> {
                 let tally = tallies.entry(chunk.id).or_default();
                 tally.unheard -= usize::from(condition != Condition::Unknown);
                 tally.good += usize::from(condition == Condition::Good);
+                tally.has_remains |= condition == Condition::Damaged;
                 let is_bad = matches!(condition, Condition::Damaged | Condition::Absent);
                 tally.was_harmed |= is_bad && owes(map) && owes(&latest);
             }
@@ -260,7 +308,7 @@ impl Shortfalls {
             let Some((chunk, ino)) = catalogue.get(*id) else { continue };
             let (copies, lost, unreachable) = files.entry(ino).or_insert((COPIES, 0, 0));
             *copies = tally.good.min(*copies);
-            if tally.good == 0 {
+            if tally.good == 0 && !tally.is_readable {
                 *(if tally.unheard == 0 { lost } else { unreachable }) += u64::from(chunk.len);
             }
         }
@@ -270,7 +318,7 @@ impl Shortfalls {
             let path = namespace.path(ino);
             match copies {
                 0 if lost > 0 => Problem::LostData { path, ino, bytes: lost },
-                0 => Problem::UnreachableData { path, ino, bytes: unreachable },
+                0 if unreachable > 0 => Problem::UnreachableData { path, ino, bytes: unreachable },
                 COPIES => Problem::Mended { path, ino },
                 _ => Problem::FewCopies { path, ino, copies },
             }

@@ -111,7 +111,7 @@ struct Survey {
 
 impl Checker<'_> {
     async fn first_survey(&self) -> Result<Survey, Error> {
-        let Reading { namespace, sieve, chunks } = self.scan(Set::default()).await?;
+        let Reading { namespace, sieve, chunks, .. } = self.scan(Set::default()).await?;
         let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
         let (suspects, flaws) = (sieve.suspects(), namespace.flaws());
         let stock = self.take_stock(&map, &catalogue).await;
@@ -125,13 +125,14 @@ impl Checker<'_> {
         watched.extend(earlier.shortfalls.files(&earlier.catalogue));
         drop((earlier.namespace, earlier.catalogue));
 
-        let Reading { namespace, chunks, .. } = self.scan(watched).await?;
+        let Reading { namespace, chunks, used, .. } = self.scan(watched).await?;
         let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
         let mut flaws = namespace.flaws();
         flaws.retain(|flaw| earlier.flaws.contains(flaw) || earlier.suspects.contains(&flaw.ino()));
         let mut stock = self.take_stock(&map, &catalogue).await;
         stock.keep_common(&earlier.stock);
-        let shortfalls = self.recount_copies(&map, &catalogue, earlier.shortfalls).await;
+        let mut shortfalls = self.recount_copies(&map, &catalogue, earlier.shortfalls).await;
+        self.try_blocks(&map, &used, &mut shortfalls).await;
         Ok(Survey { namespace, catalogue, suspects: Set::default(), flaws, shortfalls, stock })
     }
 

@@ -87,6 +87,10 @@ impl Namespace {
         }
     }
 
+    pub fn watches(&self, ino: Ino) -> bool {
+        self.watched.contains(&ino)
+    }
+
     fn keeps(&self, ino: Ino, kind: Kind) -> bool {
         kind == Kind::Dir || self.watched.contains(&ino)
     }
@@ -153,7 +157,7 @@ impl Namespace {
     pub fn path(&self, mut ino: Ino) -> String {
         let (mut parts, mut seen) = (Vec::new(), Set::default());
         while let Some(link) = self.links_to(ino).first().filter(|_| seen.insert(ino)) {
-            parts.push(String::from_utf8_lossy(&link.name.0).into_owned());
+            parts.push(printable(&link.name));
             ino = link.dir;
         }
         parts.push(if ino == Ino::ROOT { ".".into() } else { format!("<inode {ino}>") });
@@ -164,7 +168,7 @@ impl Namespace {
     pub fn describe(&self, flaw: &Flaw) -> Problem {
         match *flaw {
             Flaw::DanglingName { dir, ref name, ino } => {
-                let path = format!("{}/{}", self.path(dir), String::from_utf8_lossy(&name.0));
+                let path = format!("{}/{}", self.path(dir), printable(name));
                 Problem::DanglingName { path, ino }
             }
             Flaw::LinkCount { ino, recorded, counted, .. } => {
@@ -179,4 +183,20 @@ impl Namespace {
     pub fn census(&self) -> Report {
         self.census.clone()
     }
+}
+
+/// A name that takes one line, and stands for no other: lists of paths are fed to `rm`.
+fn printable(name: &Name) -> String {
+    let mut text = String::new();
+    for piece in name.0.utf8_chunks() {
+        for letter in piece.valid().chars() {
+            match letter {
+                '\\' => text += r"\\",
+                _ if letter.is_ascii_control() => text += &format!(r"\x{:02x}", u32::from(letter)),
+                _ => text.push(letter),
+            }
+        }
+        text.extend(piece.invalid().iter().map(|byte| format!(r"\x{byte:02x}")));
+    }
+    text
 }

@@ -29,6 +29,7 @@ impl Report {
 }
 
 /// A path is relative to the mount, or starts with `<inode N>` if it does not lead to the root.
+/// Control characters and bytes that are not UTF-8 appear as `\xNN`, and a backslash is doubled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "problem", rename_all = "snake_case")]
 pub enum Problem {
@@ -44,6 +45,7 @@ pub enum Problem {
         ino: Ino,
         bytes: u64,
     },
+    /// With 0, every copy of some chunk is damaged, but the file can still be read.
     FewCopies {
         path: String,
         ino: Ino,
@@ -96,6 +98,9 @@ impl fmt::Display for Problem {
             }
             Self::UnreachableData { path, bytes, .. } => {
                 write!(f, "{path}: {bytes} bytes can only be on stores that do not answer")
+            }
+            Self::FewCopies { path, copies: 0, .. } => {
+                write!(f, "{path}: can be read, but some of it has no whole copy; write it afresh")
             }
             Self::FewCopies { path, copies, .. } => {
                 write!(f, "{path}: some of it has only {copies} of 3 good copies")

@@ -2,13 +2,15 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     time::Duration,
 };
 
 use baton_host::Set;
 use baton_wire::{
-    Ino, NodeId, ShardId,
+    ChunkId, Ino, NodeId, ShardId,
     audit::{Record, Scan, Scanned},
+    block::Blocks,
     fs::ChunkRef,
     timing::PATIENCE,
 };
@@ -29,7 +31,11 @@ pub struct Reading {
     pub namespace: Namespace,
     pub sieve: Sieve,
     pub chunks: Vec<(ChunkRef, Ino)>,
+    pub used: Used,
 }
+
+/// The blocks that the watched files name. The rest of a chunk was overwritten or cut off.
+pub type Used = BTreeMap<ChunkId, Vec<Blocks>>;
 
 impl Reading {
     pub fn watching(files: Set<Ino>) -> Self {
@@ -39,8 +45,14 @@ impl Reading {
     pub fn add(&mut self, records: Vec<Record>, roll: &mut Roll) {
         for record in records {
             self.sieve.add(&record, roll, &self.namespace);
-            if let Record::Chunk { ino, chunk } = record {
+            if let Record::Chunk { ino, chunk, skip, len } = record {
                 self.chunks.push((chunk, ino));
+                if self.namespace.watches(ino) {
+                    self.used
+                        .entry(chunk.id)
+                        .or_default()
+                        .extend(Blocks::covering(chunk, skip, len));
+                }
             }
             self.namespace.add(record);
         }

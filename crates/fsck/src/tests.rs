@@ -42,7 +42,12 @@ fn name(dir: u64, name: &str, ino: u64, kind: Kind) -> Record {
 
 fn extent(ino: u64) -> Record {
     let id = ChunkId { ino: Ino(ino), ..ChunkId::default() };
-    Record::Chunk { ino: Ino(ino), chunk: ChunkRef { id, trio: TrioId(0), len: 1 } }
+    Record::Chunk {
+        ino: Ino(ino),
+        chunk: ChunkRef { id, trio: TrioId(0), len: 1 },
+        skip: 0,
+        len: 1,
+    }
 }
 
 fn read(shards: &[&[Record]], watched: Set<Ino>) -> Reading {

@@ -10,7 +10,7 @@ use baton_wire::{
     audit::{Digest, Explain, GetBusy, Locate, Scan},
     council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
-    shard::{Ask, Condemn, Detour, Doubt, Header, Refusal, ResignShards, Submit},
+    shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
     timing::{HOLD, PULSE_EVERY},
     token::{Recall, RecallWrite, Refresh},
 };
@@ -146,6 +146,7 @@ impl ShardRole {
         self.route_at_once(move |from, ask: &Ask| owns(from, &ask.header), Leader::ask);
         self.route_at_once(move |from, submit: &Submit| owns(from, &submit.header), Leader::submit);
         self.route(move |from, c: &Condemn| is(Role::Store, from, c.shard), Leader::condemn);
+        self.route(move |f, l: &ListNamed| is(Role::Store, f, l.shard), Leader::list_named);
         self.route(move |from, scan: &Scan| is(Role::Admin, from, scan.shard), Leader::scan);
         self.route(move |from, s: &Sight| is(Role::Shard, from, s.ino.shard()), Leader::sight);
         self.route(move |from, p: &Propose| is(Role::Shard, from, p.shard), Leader::prepare);

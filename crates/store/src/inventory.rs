@@ -3,13 +3,19 @@
 use std::time::Duration;
 
 use baton_wire::{
-    ChunkId, NodeId, TrioId,
+    ChunkId, Ino, NodeId, SessionId, TrioId,
     store::{Coverage, INVENTORY_MAX, Inventory, ListChunks, Stored},
 };
 
 use crate::Store;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+/// No chunk comes after this one.
+const LAST: ChunkId = ChunkId {
+    session: SessionId { node: NodeId(u32::MAX), incarnation: u32::MAX },
+    seq: u64::MAX,
+    ino: Ino(u64::MAX),
+};
 
 /// A walk over another store's chunks.
 pub struct Listing {
@@ -46,6 +52,12 @@ impl Listing {
 }
 
 impl Store {
+    /// What another store's list would be worth, for the price of an empty page.
+    pub async fn probe(&self, node: NodeId, trio: TrioId, patience: Duration) -> Option<Coverage> {
+        let request = ListChunks { trio, epoch: None, after: Some(LAST) };
+        Some(self.rpc.call(node, &request, patience.min(LIST_TIMEOUT)).await.ok()??.coverage)
+    }
+
     /// This store's own chunks of a trio. Each page is read only when it is asked for.
     pub fn pages(&self, trio: TrioId) -> impl Iterator<Item = Vec<Stored>> {
         let mut after: Option<ChunkId> = None;

@@ -4,6 +4,7 @@
 //! from the cluster map by itself, so there is no plan to lose in a crash or an election:
 //!
 //! - where the map calls it incomplete, and at each start, it copies what it lacks (`rebuild`);
+//! - if the holders in reach cannot say what that is, it asks the shards (`named`);
 //! - it re-reads its chunks and compares lists with its fellow members (`scrub`);
 //! - it replaces any copy that turns out bad or absent (`mend`);
 //! - it tells the council which trios it has whole (`vouch`);
@@ -14,6 +15,7 @@ mod crowd;
 mod hand_over;
 mod inventory;
 mod mend;
+mod named;
 mod pace;
 mod rebuild;
 mod record;

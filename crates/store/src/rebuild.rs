@@ -10,6 +10,10 @@
 //! once it has all that is on the list of a holder that has itself compared, or on the lists of all
 //! the complete holders. Until then it does not vouch for the trio, and says so with its own lists.
 //!
+//! A new member's completion takes the silent holders out of the map, and after that nobody waits
+//! for their lists. So it too must have compared first. If only silent holders' lists are lacking,
+//! it compares with what the files name instead (`named`): a repair must go on when two have died.
+//!
 //! No timer ends a wait for a list, and a chunk that cannot be copied never counts as copied. The
 //! ways out are a holder's return, the deletion of the file, and `baton write-off`.
 //!
@@ -23,10 +27,11 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Signal, Time, race};
+use baton_host::{Either, Signal, Time, race};
 use baton_wire::{
     NodeId, TrioId,
     council::ReportComplete,
+    fs::ChunkRef,
     map::ClusterMap,
     store::{Coverage, Stored},
 };
@@ -38,7 +43,10 @@ use crate::{Store, holders, inventory::Listing, mend::Mended};
 const CHUNKS_AHEAD: usize = 32;
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(5);
-/// A holder whose list was not enough is asked again after this long, in case it has since compared.
+/// A store that is still opening leaves calls unanswered. So the wait for its first answer starts
+/// short, and grows with the pause between rounds.
+const PATIENCE_PER_PAUSE: u32 = 4;
+/// A list that was not enough is copied again as soon as it is worth more, or else after this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
 /// How far this store has got with each trio since it started.
@@ -54,8 +62,9 @@ pub struct Progress {
 enum Proof {
     Nothing,
     /// A holder has given its list and knows of no loss. Only silent ones could contradict it.
-    /// That completes a member, since a repair must go on when any two nodes have died.
     Unopposed,
+    /// The same, but a file names a chunk that was on none of the lists.
+    Refuted,
     Compared,
 }
 
@@ -127,6 +136,11 @@ impl Store {
         self.progress.proof(trio) == Proof::Compared
     }
 
+    /// Whether this store cannot become complete for want of a chunk that no holder in reach has.
+    pub fn is_left_short(&self, trio: TrioId) -> bool {
+        self.progress.proof(trio) == Proof::Refuted && !self.is_complete(trio)
+    }
+
     /// Also forgets what was proved of the trios that this store has left.
     fn lacking_trios(&self) -> Vec<(TrioId, Reason)> {
         let (map, mut held, mut lacking) = (self.map.get(), BTreeSet::new(), Vec::new());
@@ -162,33 +176,53 @@ impl Store {
     }
 
     async fn copy_from_all(&self, trio: TrioId, reason: Reason) {
-        let (mut heard, mut pause) = (Heard::new(), RETRY_MIN);
-        let mut goal = Proof::Unopposed;
+        let (mut heard, mut missing, mut pause) = (Heard::new(), None, RETRY_MIN);
         if reason == Reason::Uncompared {
             heard.insert(self.host().node(), (Coverage::AllButLost, self.host().now()));
-            goal = Proof::Compared;
         }
         loop {
             let roll_call = self.roll_call(trio);
             for source in self.fellows(trio) {
-                let is_fresh = |(_, at): &(_, Time)| self.host().now() - *at < ASK_AGAIN_AFTER;
-                if !heard.get(&source).is_some_and(is_fresh)
-                    && self.weigh(trio, &heard) < Proof::Compared
+                let is_stale = |at| self.host().now() - at >= ASK_AGAIN_AFTER;
+                if self.weigh(trio, &heard) < Proof::Compared
+                    && let Some(worth) = self.probe(source, trio, pause * PATIENCE_PER_PAUSE).await
+                    && heard.get(&source).is_none_or(|(had, at)| worth > *had || is_stale(*at))
                     && let coverage = self.copy_from(source, trio, reason).await
                     && coverage > Coverage::Some
                 {
                     heard.insert(source, (coverage, self.host().now()));
                 }
             }
-            let proof = self.weigh(trio, &heard).max(self.progress.proof(trio));
-            self.progress.set(trio, proof);
-            if proof >= goal {
+            let news = || self.map.changed().until(|| self.roll_call(trio) != roll_call);
+            let mut proof = self.weigh(trio, &heard);
+            if proof == Proof::Unopposed
+                && reason != Reason::Uncompared
+                && let Either::Left(tested) = race(self.ask_files(trio, &mut missing), news()).await
+            {
+                proof = tested;
+            }
+            self.progress.set(trio, proof.max(self.progress.proof(trio)));
+            if self.has_compared(trio) {
                 return;
             }
-            let news = self.map.changed().until(|| self.roll_call(trio) != roll_call);
-            let _ = self.host().timeout(pause, news).await;
-            pause = RETRY_MAX.min(pause * 2);
+            // News is worth several quick rounds, since the fellows may hear it a moment later.
+            let is_news = self.host().timeout(pause, news()).await.is_ok();
+            pause = if is_news { RETRY_MIN } else { RETRY_MAX.min(pause * 2) };
         }
+    }
+
+    /// `missing` carries the outcome from one call to the next, so that the shards are read once.
+    async fn ask_files(&self, trio: TrioId, missing: &mut Option<Vec<ChunkRef>>) -> Proof {
+        let missing = match missing {
+            Some(missing) => missing,
+            None => missing.insert(self.find_missing(trio).await),
+        };
+        self.review_missing(trio, missing).await;
+        let Some(chunk) = missing.first() else { return Proof::Compared };
+        if self.progress.proof(trio) != Proof::Refuted {
+            tracing::error!(?chunk, "a file names a chunk that only silent nodes can have");
+        }
+        Proof::Refuted
     }
 
     /// The trio's complete holders, and whether each is silent.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
-    ChunkId, NodeId, ShardId, TrioId,
+    Call, ChunkId, NodeId, ShardId, TrioId,
     shard::{Condemn, Refusal},
     store::DeleteChunks,
 };
@@ -12,7 +12,7 @@ use crate::Store;
 
 /// The most chunks in one question to a shard.
 const CONDEMN_MAX: usize = 1024;
-const CONDEMN_ATTEMPTS: usize = 4;
+const ASK_ATTEMPTS: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The rest after asking about a chunk. It bounds the load that each store puts on the shards.
 const REST_PER_CHUNK: Duration = Duration::from_micros(500);
@@ -73,7 +73,8 @@ impl Store {
         let mut is_answered = true;
         for (shard, old) in by_shard {
             for chunks in old.chunks(CONDEMN_MAX) {
-                let garbage = self.condemn(Condemn { shard, chunks: chunks.to_vec() }).await;
+                let garbage =
+                    self.ask_shard(shard, &Condemn { shard, chunks: chunks.to_vec() }).await;
                 is_answered &= garbage.is_some();
                 self.delete_everywhere(trio, garbage.unwrap_or_default()).await;
                 self.host().sleep(REST_PER_CHUNK * chunks.len() as u32).await;
@@ -82,12 +83,15 @@ impl Store {
         is_answered
     }
 
-    /// `None` if the shard cannot say now. The next pass asks again.
-    async fn condemn(&self, request: Condemn) -> Option<Vec<ChunkId>> {
-        let mut leader: NodeId = self.map.get().shards.get(&request.shard)?.leader?;
-        for _ in 0..CONDEMN_ATTEMPTS {
-            match self.rpc.call(leader, &request, TIMEOUT).await.ok()? {
-                Ok(garbage) => return Some(garbage),
+    /// `None` if the shard cannot say now.
+    pub async fn ask_shard<C, T>(&self, shard: ShardId, request: &C) -> Option<T>
+    where
+        C: Call<Reply = Result<T, Refusal>>,
+    {
+        let mut leader: NodeId = self.map.get().shards.get(&shard)?.leader?;
+        for _ in 0..ASK_ATTEMPTS {
+            match self.rpc.call(leader, request, TIMEOUT).await.ok()? {
+                Ok(answer) => return Some(answer),
                 Err(Refusal::NotLeader(hint)) => leader = hint?,
                 Err(Refusal::Working | Refusal::Advancing) => {}
                 Err(Refusal::Unavailable | Refusal::Fenced) => return None,

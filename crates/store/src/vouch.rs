@@ -63,6 +63,7 @@ impl Store {
             _ if cfg!(sabotage = "vouch") => Soundness::Vouched,
             _ if is_behind && self.arrears.ruined.borrow().contains(&trio) => Soundness::Ruined,
             Coverage::AllButLost => Soundness::Depleted,
+            _ if self.is_left_short(trio) => Soundness::Depleted,
             _ if is_behind || !self.has_compared(trio) => Soundness::Doubted,
             _ => Soundness::Vouched,
         }

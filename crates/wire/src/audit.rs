@@ -37,10 +37,12 @@ pub enum Record {
         name: Name,
         entry: Entry,
     },
-    /// An extent of this file names this chunk.
+    /// An extent of this file names `len` bytes of this chunk, from `skip` on.
     Chunk {
         ino: Ino,
         chunk: ChunkRef,
+        skip: u32,
+        len: u32,
     },
 }
 

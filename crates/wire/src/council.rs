@@ -207,7 +207,8 @@ pub enum Soundness {
     Vouched,
     /// It is still copying, comparing lists or mending.
     Doubted,
-    /// Its disk has lost files, and no other holder has yet shown what was in them.
+    /// Its disk has lost files, and no other holder has yet shown what was in them. From an
+    /// incomplete member: a file names a chunk that no holder in reach has listed.
     Depleted,
     /// A file names a chunk of which no holder in reach has a good copy.
     Ruined,

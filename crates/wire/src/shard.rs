@@ -11,10 +11,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, call, cast,
+    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, TrioId, call, cast,
     fs::{
-        Attr, Caller, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode, SetAttr,
-        Strip, Times, Timestamp, XattrMode,
+        Attr, Caller, ChunkRef, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode,
+        SetAttr, Strip, Times, Timestamp, XattrMode,
     },
     token::{Stamp, Token, WriteToken},
 };
@@ -338,6 +338,23 @@ pub struct Condemn {
     pub chunks: Vec<ChunkId>,
 }
 call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);
+
+/// A store asks for the next page of the trio's chunks that this shard's files name. The shard has
+/// no index by trio, so it reads through all its chunks, and most pages are empty.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNamed {
+    pub shard: ShardId,
+    pub trio: TrioId,
+    pub after: Option<ChunkId>,
+}
+call!(423, Shard, ListNamed => Result<Named, Refusal>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Named {
+    pub chunks: Vec<ChunkRef>,
+    /// What to go on after. `None` on the last page.
+    pub next: Option<ChunkId>,
+}
 
 /// A mount that cannot reach a leader sends this to another member of the shard, which passes it
 /// on. The leader's recalls then take a detour too.

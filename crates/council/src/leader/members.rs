@@ -1,6 +1,6 @@
 //! Answers what agents, shards and stores say about disks, seats and trios.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_consensus::NotLeader;
 use baton_wire::{
@@ -15,6 +15,8 @@ use crate::{
     plan,
     state::{Command, GroupId, Seated},
 };
+
+const VOUCH_POLL: Duration = Duration::from_millis(50);
 
 impl Leader {
     pub async fn check_in(self: Rc<Self>, node: NodeId, _: CheckIn) -> Answer<Option<Stamp>> {
@@ -82,16 +84,29 @@ impl Leader {
         self.seat(GroupId::Shard(shard), Seated { index, generation, voters, learners }).await
     }
 
+    /// Completion lets a leaving holder go. So it waits for the report in which the new member
+    /// vouches for its copy, or for a moment the trio would have one copy fewer that counts.
     pub async fn report_complete(
         self: Rc<Self>,
         node: NodeId,
         report: ReportComplete,
     ) -> Answer<()> {
-        let is_known = self.council.state().map().trios.get(&report.trio).is_some_and(|trio| {
-            let is_complete = trio.members.iter().any(|it| it.node == node && it.complete);
-            trio.epoch > report.epoch || trio.epoch == report.epoch && is_complete
-        });
-        if is_known { Ok(()) } else { self.commit(Command::Complete(node, report)).await }
+        loop {
+            let is_early = match self.council.state().map().trios.get(&report.trio) {
+                Some(info) if info.epoch > report.epoch => return Ok(()),
+                Some(info) if info.epoch == report.epoch => {
+                    if info.members.iter().any(|it| it.node == node && it.complete) {
+                        return Ok(());
+                    }
+                    self.roster.borrow().has_yet_to_vouch(node, report.trio, info)
+                }
+                _ => false,
+            };
+            if !is_early {
+                return self.commit(Command::Complete(node, report)).await;
+            }
+            self.host().sleep(VOUCH_POLL).await;
+        }
     }
 
     pub async fn need_trio(self: Rc<Self>, node: NodeId, need: NeedTrio) -> Answer<MapUpdate> {

@@ -1,4 +1,4 @@
-//! Shows an operator's tools what the shard holds.
+//! Shows an operator's tools, and stores that are in doubt, what the shard holds.
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -6,7 +6,7 @@ use baton_wire::{
     Ino,
     audit::{Busy, Explain, Explanation, GetBusy, Locate, Located, Record, Scan, Scanned},
     fs::{Data, Entry, Name},
-    shard::Refusal,
+    shard::{ListNamed, Named, Refusal},
     token::{Token, WriteToken},
 };
 use bytes::Bytes;
@@ -37,12 +37,20 @@ impl Leader {
             })
         } else if Space::Extent.contains(after) {
             self.page(Space::Extent, after, None, |ino, data: Data| match data {
-                Data::Chunk { chunk, .. } => Some(Record::Chunk { ino, chunk }),
+                Data::Chunk { chunk, skip, len } => Some(Record::Chunk { ino, chunk, skip, len }),
                 Data::Inline(_) => None,
             })
         } else {
             Scanned::default()
         })
+    }
+
+    pub async fn list_named(self: Rc<Self>, ask: ListNamed) -> Result<Named, Refusal> {
+        self.confirm().await?;
+        let mut chunks = self.records().named_after(ask.after, PAGE_RECORDS);
+        let next = chunks.get(PAGE_RECORDS - 1).map(|last| last.id);
+        chunks.retain(|chunk| chunk.trio == ask.trio);
+        Ok(Named { chunks, next })
     }
 
     pub async fn explain(self: Rc<Self>, ask: Explain) -> Result<Option<Explanation>, Refusal> {

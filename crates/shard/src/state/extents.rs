@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use baton_wire::{
-    ChunkId, Ino, TrioId,
+    ChunkId, Ino, NodeId, SessionId, TrioId,
     fs::{CHUNK_MAX, ChunkRef, Data, Extent, Layout},
 };
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,17 @@ impl Records<'_> {
     /// The chunk as the extents that name it describe it.
     pub fn named(self, id: ChunkId) -> Option<ChunkRef> {
         self.get::<Count>(count_key(id)).map(|(_, trio, len)| ChunkRef { id, trio, len })
+    }
+
+    /// The first `limit` chunks behind `after` that anything names.
+    pub fn named_after(self, after: Option<ChunkId>, limit: usize) -> Vec<ChunkRef> {
+        let all = Space::Chunk.key();
+        let counts =
+            self.scan::<Count>(after.map_or(all, |it| count_key(it).next()), all.end(), limit);
+        counts
+            .into_iter()
+            .map(|(key, (_, trio, len))| ChunkRef { id: counted(key), trio, len })
+            .collect()
     }
 
     pub fn is_named(self, chunk: ChunkId) -> bool {
@@ -318,4 +329,13 @@ fn extent_key(ino: Ino, offset: u64) -> Key {
 
 fn count_key(chunk: ChunkId) -> Key {
     Space::Chunk.of(chunk.ino).and_session(chunk.session).and(chunk.seq)
+}
+
+fn counted(key: Key) -> ChunkId {
+    let (node, incarnation) = (NodeId((key.number(1) >> 32) as u32), key.number(1) as u32);
+    ChunkId {
+        ino: Ino(key.number(0)),
+        session: SessionId { node, incarnation },
+        seq: key.number(2),
+    }
 }

@@ -1,16 +1,22 @@
 //! `status` counts a copy only while its store vouches for it, and `fsck` calls data lost only when
 //! every holder has answered.
 
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+
 use baton_fsck::{Options, Problem};
 use baton_sim::{Cluster, Mount, name};
 use baton_wire::{
     Call, Ino, NodeId, Role,
-    admin::{Safety, WriteOff},
-    map::Seats,
-    store::{ListChunks, ReadBlocks},
+    admin::{Safety, SetStanding, WriteOff},
+    block::BLOCK,
+    fs::{Name, RenameMode},
+    map::{Seats, Standing},
+    shard::{Detour, Submit},
+    store::{ListChunks, PutChunk, ReadBlocks},
     timing::ORPHAN_GRACE,
 };
-use baton_world::Verdict;
+use baton_world::{Envelope, Verdict};
+use futures::future::join;
 
 use crate::script::{MILLI, MINUTE, ROOT, SECOND, big};
 
@@ -67,13 +73,29 @@ impl Scene {
         self.cluster.start(node);
     }
 
+    /// Two holders die before the third, which has restarted, can compare lists with them.
+    async fn restart_one_and_lose_two(&self, lost: &[&str]) -> [NodeId; 2] {
+        let [restarted, away @ ..] = self.holders;
+        self.drop_packets(ListChunks::METHOD);
+        self.restart_without(restarted, lost);
+        self.cluster.world.sleep(5 * SECOND).await;
+        away.into_iter().for_each(|node| self.cluster.world.kill(node));
+        self.cluster.world.clear_filter();
+        away
+    }
+
     fn drop_packets(&self, method: u16) {
         let verdict = move |it| if it == method { Verdict::Drop } else { Verdict::Pass };
         self.cluster.world.set_filter(move |packet| verdict(packet.method()));
     }
 
     fn flip(&self, node: NodeId) {
-        assert!(self.cluster.world.flip_byte(node, &segments(&self.cluster, node)[0], FIRST_IMAGE));
+        self.flip_block(node, 0);
+    }
+
+    fn flip_block(&self, node: NodeId, block: u64) {
+        let at = FIRST_IMAGE + block * BLOCK as u64;
+        assert!(self.cluster.world.flip_byte(node, &segments(&self.cluster, node)[0], at));
     }
 
     async fn safety_after(&self, seconds: u32) -> Safety {
@@ -213,6 +235,46 @@ fn a_file_whose_holders_are_only_switched_off_is_not_called_lost() {
 }
 
 #[test]
+fn a_file_is_not_called_lost_for_damage_to_bytes_that_it_no_longer_has() {
+    play(async |scene, cluster| {
+        scene.mount.truncate(scene.ino, 100).await.unwrap();
+        scene.holders.into_iter().for_each(|node| scene.flip_block(node, 1));
+        let problems = scene.problems(false).await;
+        let fresh = cluster.mount(cluster.add(None));
+        assert!(fresh.get(scene.ino).await.unwrap() == big(1)[..100]);
+        assert!(matches!(problems[..], [Problem::FewCopies { copies: 0, .. }]), "{problems:?}");
+    });
+}
+
+#[test]
+fn nor_is_one_whose_stores_have_yet_to_piece_its_blocks_together() {
+    play(async |scene, cluster| {
+        let is_mending =
+            |it: &Envelope| it.from.role == Role::Store && it.request::<ReadBlocks>().is_some();
+        cluster
+            .world
+            .set_filter(move |it| if is_mending(it) { Verdict::Drop } else { Verdict::Pass });
+        scene.holders.into_iter().zip([0, 1, 1]).for_each(|(node, at)| scene.flip_block(node, at));
+        let problems = scene.problems(false).await;
+        assert!(matches!(problems[..], [Problem::FewCopies { copies: 0, .. }]), "{problems:?}");
+        cluster.world.clear_filter();
+        scene.await_safe().await;
+    });
+}
+
+#[test]
+fn a_lost_files_path_cannot_be_taken_for_that_of_another() {
+    play(async |scene, _| {
+        let odd = Name::new(&b"whole\nalso\\whole\xff"[..]).unwrap();
+        scene.mount.rename((ROOT, &name("f")), (ROOT, &odd), RenameMode::Replace).await.unwrap();
+        scene.holders.into_iter().for_each(|node| scene.flip(node));
+        let problems = scene.problems(false).await;
+        let [Problem::LostData { path, .. }] = &problems[..] else { panic!("{problems:?}") };
+        assert_eq!(path, r"./whole\x0aalso\\whole\xff");
+    });
+}
+
+#[test]
 fn an_open_unlinked_file_outlasts_a_long_outage_of_the_council() {
     play(async |scene, cluster| {
         let handle = scene.mount.open(scene.ino, false).await.unwrap();
@@ -266,7 +328,6 @@ fn rot_that_nothing_has_read_yet_shows_in_the_status() {
     });
 }
 
-/// An open bug: to those who are left, this looks like a restart and two deaths.
 #[test]
 fn the_status_is_not_safe_while_a_chunk_is_only_on_two_nodes_that_are_away() {
     play(async |scene, cluster| {
@@ -277,5 +338,91 @@ fn the_status_is_not_safe_while_a_chunk_is_only_on_two_nodes_that_are_away() {
         away.into_iter().for_each(|node| cluster.world.kill(node));
         cluster.world.clear_filter();
         assert_ne!(scene.safety_after(180).await, Safety::Safe);
+    });
+}
+
+#[test]
+fn a_chunk_that_only_absent_nodes_have_is_waited_for_until_there_is_a_way_out() {
+    for way_out in ["return", "deletion", "write-off"] {
+        play(async |scene, cluster| {
+            let away = scene.restart_one_and_lose_two(FILES_AND_ROLL).await;
+            assert_eq!(scene.safety_after(180).await, Safety::Unavailable);
+            let problems = scene.problems(false).await;
+            assert!(problems.iter().any(|it| matches!(it, Problem::UnreachableData { .. })));
+            let trios = cluster.status().await.stranded_trios;
+            assert_eq!(trios.len(), 1);
+            match way_out {
+                "return" => {
+                    cluster.start(away[0]);
+                    return scene.await_safe().await;
+                }
+                "deletion" => scene.mount.remove(ROOT, &name("f"), false).await.unwrap(),
+                _ => cluster.ask(WriteOff { trios }).await,
+            }
+            cluster.until(|status| status.safety == Safety::Safe).await;
+        });
+    }
+}
+
+#[test]
+fn a_restart_and_two_deaths_heal_if_the_one_that_is_left_has_all_that_files_name() {
+    play(async |scene, _| {
+        scene.restart_one_and_lose_two(&[]).await;
+        assert_eq!(scene.safety_after(180).await, Safety::Safe);
+        scene.await_safe().await;
+    });
+}
+
+/// An open bug: the shards are asked before the file names the chunk.
+#[test]
+fn the_status_is_not_safe_after_a_late_commit_of_a_chunk_that_only_absent_nodes_have() {
+    play(async |scene, cluster| {
+        let (world, file) = (&cluster.world, name("late"));
+        scene.mount.remove(ROOT, &name("f"), false).await.unwrap();
+        world.sleep(MINUTE).await;
+        let stored = Rc::new(RefCell::new(BTreeSet::new()));
+        let noted = stored.clone();
+        let is_commit = |it: &Envelope| [Submit::METHOD, Detour::METHOD].contains(&it.method());
+        // Once the chunk is on its way, its commit is held up, and so is any comparing of lists.
+        world.set_filter(move |packet| {
+            if packet.request::<PutChunk>().is_some() {
+                noted.borrow_mut().insert(packet.to.node);
+            }
+            let is_held = is_commit(packet) || packet.method() == ListChunks::METHOD;
+            if is_held && !noted.borrow().is_empty() { Verdict::Drop } else { Verdict::Pass }
+        });
+        let faults = async {
+            world.sleep(2 * SECOND).await;
+            let holders = Vec::from_iter(stored.borrow().iter().copied());
+            scene.restart_without(holders[0], FILES_AND_ROLL);
+            world.sleep(3 * SECOND).await;
+            holders[1..].iter().for_each(|node| world.kill(*node));
+            world.set_filter(move |it| if is_commit(it) { Verdict::Drop } else { Verdict::Pass });
+            world.sleep(20 * SECOND).await;
+            world.clear_filter();
+        };
+        // Whether or not the program waited, the mount goes on with the commit.
+        let _ = join(scene.mount.put(ROOT, &file, 0, big(2)), faults).await;
+        let safety = scene.safety_after(180).await;
+        let problems = scene.problems(false).await;
+        let is_unreadable =
+            |it: &Problem| matches!(it, Problem::LostData { .. } | Problem::UnreachableData { .. });
+        assert!(safety != Safety::Safe || !problems.iter().any(is_unreadable), "{problems:?}");
+    });
+}
+
+#[test]
+fn the_status_stays_safe_while_a_healthy_node_is_drained() {
+    play(async |scene, cluster| {
+        let node = scene.holders[0];
+        cluster.ask(SetStanding { node, standing: Standing::Draining }).await.unwrap();
+        loop {
+            let status = cluster.status().await;
+            assert_eq!(status.trios_by_copies[..3], [0; 3]);
+            if status.nodes.iter().any(|row| row.node == node && row.holds_nothing()) {
+                break;
+            }
+            cluster.world.sleep(10 * MILLI).await;
+        }
     });
 }

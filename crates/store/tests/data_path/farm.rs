@@ -15,7 +15,7 @@ use baton_wire::{
     council::{DiskFailed, NeedTrio, ReportComplete, WatchMap, Watched},
     fs::ChunkRef,
     map::{ClusterMap, MapUpdate, NodeInfo, ShardInfo, TrioInfo, TrioMember},
-    shard::Condemn,
+    shard::{Condemn, ListNamed, Named},
     store::{Condition, ListChunks, VerifyChunks},
 };
 use baton_world::World;
@@ -96,7 +96,10 @@ impl Farm {
         });
         farm.start_agent(HEAD);
         let script = farm.script.clone();
-        Rpc::new(farm.world.host(HEAD, Role::Shard)).serve(move |_, mut request: Condemn| {
+        let shard = Rpc::new(farm.world.host(HEAD, Role::Shard));
+        // There are no files here.
+        shard.serve(|_, _: ListNamed| async { Ok(Named::default()) });
+        shard.serve(move |_, mut request: Condemn| {
             script.asked_about.update(|count| count + request.chunks.len());
             request.chunks.retain(|id| script.garbage.borrow().contains(id));
             async { Ok(request.chunks) }

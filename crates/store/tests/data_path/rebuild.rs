@@ -5,9 +5,9 @@ use std::cell::{Cell, RefCell};
 use baton_wire::{
     Call, NodeId, TrioId,
     block::make_image,
-    store::{ListChunks, Ping, PutChunk, ReadBlocks},
+    store::{Coverage, ListChunks, Ping, PutChunk, ReadBlocks},
 };
-use baton_world::{DiskFaults, Weather};
+use baton_world::{DiskFaults, Envelope, Verdict, Weather};
 use futures::future::{join, join_all};
 
 use crate::farm::*;
@@ -304,4 +304,59 @@ fn a_rebuild_keeps_its_least_rate_on_busy_disks_that_programs_are_using() {
     }
     // That is 128 MiB at 32 MiB/s, and a moment to begin and to report.
     assert!(farm.world.now() - started < secs(5), "{:?}", farm.world.now() - started);
+}
+
+fn has_compared(farm: &Farm, node: u32) -> bool {
+    let list = ListChunks { trio: TRIO, epoch: None, after: None };
+    farm.call(node, &list).unwrap().coverage == Coverage::Compared
+}
+
+/// Nodes 0 and 1 restart, and have each other's lists but not that of node 2.
+fn restart_two_out_of_reach_of_the_third() -> Farm {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    farm.mount(HEAD).write(10, KIB);
+    farm.world.partition(&[NodeId(0), NodeId(1)], &[NodeId(2)]);
+    (0..2).for_each(|node| farm.world.kill(NodeId(node)));
+    (0..2).for_each(|node| farm.start(node));
+    farm.world.run_for(secs(8));
+    assert!(!has_compared(&farm, 0) && !has_compared(&farm, 1));
+    farm
+}
+
+#[test]
+fn a_store_that_starts_just_before_its_fellows_has_soon_compared() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    // A store that is still opening leaves calls unanswered.
+    let is_list = |packet: &Envelope| packet.method() == ListChunks::METHOD;
+    farm.world.set_filter(move |it| if is_list(it) { Verdict::Drop } else { Verdict::Pass });
+    farm.world.kill(NodeId(0));
+    farm.start(0);
+    farm.world.run_for(ms(100));
+    farm.world.clear_filter();
+    farm.world.run_for(secs(1));
+    assert!(has_compared(&farm, 0));
+}
+
+#[test]
+fn a_store_in_doubt_soon_learns_that_a_fellow_has_since_compared() {
+    let farm = restart_two_out_of_reach_of_the_third();
+    farm.world.heal_between(&[NodeId(1)], &[NodeId(2)]);
+    farm.world.run_for(secs(18));
+    assert!(has_compared(&farm, 1) && has_compared(&farm, 0));
+}
+
+#[test]
+fn a_store_in_doubt_soon_compares_with_a_new_member_whose_map_is_late() {
+    let farm = restart_two_out_of_reach_of_the_third();
+    farm.world.kill(NodeId(2));
+    farm.set_silent(2, true);
+    farm.world.run_for(secs(40));
+    farm.replace(TRIO, 2, 3);
+    farm.script.edit(|map| map.trios.get_mut(&TRIO).unwrap().leaving.push(NodeId(2)));
+    farm.script.freeze(NodeId(3));
+    farm.await_whole();
+    farm.world.run_for(ms(300));
+    farm.script.stale.borrow_mut().clear();
+    farm.world.run_for(secs(1));
+    assert!(has_compared(&farm, 0) && has_compared(&farm, 1));
 }
