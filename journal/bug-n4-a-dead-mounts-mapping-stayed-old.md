@@ -21,3 +21,6 @@ The mount's unique id, tried first, missed bind mounts and needed Linux 6.8. The
 **What it does not reach.** While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see or name.
 Linux takes a mapped page away only for the connection, which has gone: `POSIX_FADV_DONTNEED` and `drop_caches` pass over mapped pages.
 `nor_by_a_process_that_is_hidden_from_the_daemon` shows it, and is expected to fail.
+
+**The fault trials had to learn of the kill.** Their recorder maps a file for a moment at a time. On a busy machine a restart once caught it so and killed it, and the trial failed waiting for it.
+The nemesis now runs it again, but only if the node's log names its pid as killed for a mapping. The new recorder must meet the same deadline.

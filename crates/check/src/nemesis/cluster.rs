@@ -160,14 +160,17 @@ impl Cluster {
 
     pub fn expect_in_logs(&self, nodes: &[u32], words: &str) -> anyhow::Result<()> {
         let deadline = Instant::now() + NOTICE_WITHIN;
-        for node in nodes {
-            let log = self.path(&format!("cluster/log/{node}.log"));
-            while !fs::read_to_string(&log)?.contains(words) {
+        for &node in nodes {
+            while !self.has_logged(node, words)? {
                 ensure!(Instant::now() < deadline, "node {node} did not log {words:?}");
                 thread::sleep(NOTICE_WITHIN / 100);
             }
         }
         Ok(())
+    }
+
+    pub fn has_logged(&self, node: u32, words: &str) -> anyhow::Result<bool> {
+        Ok(fs::read_to_string(self.path(&format!("cluster/log/{node}.log")))?.contains(words))
     }
 
     fn disk_and_copy(&self, node: u32) -> (PathBuf, PathBuf) {

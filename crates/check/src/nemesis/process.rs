@@ -24,6 +24,10 @@ impl Process {
         Ok(Self { child: child.with_context(|| format!("starting {command:?}"))?, output })
     }
 
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn output(&self) -> String {
         fs::read_to_string(&self.output).unwrap_or_default()
     }

@@ -27,6 +27,7 @@ const REJOIN_POLL: Duration = Duration::from_millis(100);
 const JOB_MARGIN_SECONDS: u64 = 600;
 /// Programs that share a hoard. One process may not be allowed 20,000 descriptors.
 const HOARDERS: u32 = 2;
+const MAPPER_KILLED: &str = "killing a program that would read old pages of the dead mount";
 const RAN_TO_ITS_END: &str = "the trial ran to its end";
 
 pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
@@ -290,6 +291,13 @@ impl Trial<'_> {
         (0..self.cluster.nodes).filter(struck)
     }
 
+    /// A node that finds a mapping of its dead mount kills that program, and a farm would run it again.
+    /// Only the node's own word excuses the death.
+    fn was_killed_for_a_mapping(&self, node: u32) -> anyhow::Result<bool> {
+        let pid = self.recorders()[node as usize].process.id();
+        self.cluster.has_logged(node, &format!("{MAPPER_KILLED} pid={pid}\n"))
+    }
+
     fn await_letting_go(&self, blow: &Blow, deadline: Instant) -> anyhow::Result<()> {
         let ask = |node: u32| {
             let question = letting_go::question(&self.recorders()[node as usize].marker);
@@ -298,6 +306,9 @@ impl Trial<'_> {
         let questions: Result<Vec<_>, _> = self.struck_by(blow).map(ask).collect();
         for (node, question) in questions? {
             while question.exists() {
+                if self.was_killed_for_a_mapping(node)? {
+                    self.cancel_and_rerun(node)?;
+                }
                 ensure!(
                     Instant::now() < deadline,
                     "node {node}'s programs had dead descriptors {REJOIN:?} after the fault was lifted"
