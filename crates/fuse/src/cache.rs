@@ -90,6 +90,8 @@ pub struct Caches {
     twins: RefCell<twins::Twins>,
     /// The files whose sizes are being, or have been, [made too large](lapse) for the kernel.
     inflated: RefCell<Set<Ino>>,
+    /// Where those sizes last ended.
+    farthest: Cell<u64>,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
@@ -131,6 +133,7 @@ impl Caches {
             renames: RefCell::default(),
             twins: RefCell::default(),
             inflated: RefCell::default(),
+            farthest: Cell::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),

@@ -6,10 +6,10 @@ use std::{
     os::unix::fs::FileExt,
     sync::mpsc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use rustix::fs::Advice;
+use rustix::fs::{Advice, AtFlags, StatxFlags};
 
 use crate::{
     Mapping, PATIENT,
@@ -66,6 +66,43 @@ fn pages_that_are_being_read_do_not_shelter_those_behind_them() {
         for offset in [0, 1 << 20, 3 << 20] {
             rustix::fs::fadvise(reader, offset, NonZero::new(64 << 10), Advice::WillNeed).unwrap();
         }
+    });
+}
+
+/// A daemon that has been away gives the kernel huge sizes until it has the true ones again.
+#[test]
+fn read_ahead_at_a_huge_size_does_not_hang_the_mount_in_a_second_pause() {
+    const BEYOND_THE_WINDOW: Duration = Duration::from_millis(2500);
+    let cluster = Cluster::up();
+    let (daemon, here) = (cluster.pid(NODE), cluster.mount(NODE));
+    cluster.sh("for name in {1..200}; do echo pixels >mnt/0/$name; done");
+    let files: Vec<_> =
+        (1..=200).map(|it| File::open(here.join(it.to_string())).unwrap()).collect();
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let size = |file| rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size;
+    // The daemon must see the end of its window before it sees the reads, which is a matter of luck.
+    for _ in 0..8 {
+        signal(daemon, libc::SIGSTOP);
+        thread::sleep(BEYOND_THE_WINDOW);
+        for file in &files {
+            let last = size(file).saturating_sub(1);
+            rustix::fs::fadvise(file, 0, None, Advice::DontNeed).unwrap();
+            rustix::fs::fadvise(file, last, NonZero::new(1), Advice::WillNeed).unwrap();
+        }
+        signal(daemon, libc::SIGCONT);
+        // The next pause begins when the first of the true sizes is back.
+        let (give_up, mut most) = (Instant::now() + LINGER, 0);
+        while Instant::now() < give_up {
+            let huge = files.iter().filter(|file| size(file) > 1 << 40).count();
+            if huge < std::mem::replace(&mut most, huge) {
+                break;
+            }
+        }
+    }
+    // If the mount hangs, so does closing these.
+    crate::finishes(move || {
+        within(PATIENT, || rustix::fs::statfs(&here).ok());
+        drop(files);
     });
 }
 

@@ -13,13 +13,19 @@ use baton_wire::Ino;
 use super::{Caches, Inode};
 
 const FAR: u64 = 1 << 62;
+/// No page is larger.
+const PAGE_MAX: u64 = 64 << 10;
 
 impl Caches {
     pub(super) fn inflate_sizes(self: &Rc<Self>) {
+        // A program can still be reading at an earlier such size, and has that page locked. So each is
+        // in a page beyond the last, and the clock takes it beyond those of earlier daemons too.
+        let far = (FAR + self.host.now().0).max(self.farthest.get() + PAGE_MAX);
+        self.farthest.set(far);
         let inodes = self.inodes.borrow();
         for (ino, _) in inodes.iter().filter(|(_, inode)| inode.is_only_read()) {
             if self.inflated.borrow_mut().insert(*ino) {
-                self.host.spawn(self.clone().inflate(*ino));
+                self.host.spawn(self.clone().inflate(*ino, far));
             }
         }
     }
@@ -29,7 +35,7 @@ impl Caches {
         self.inflated.borrow_mut().drain().collect()
     }
 
-    async fn inflate(self: Rc<Self>, ino: Ino) {
+    async fn inflate(self: Rc<Self>, ino: Ino, far: u64) {
         // From here on no read ends early before the size has been confirmed anew. So unless that
         // has happened, no page has zeros that the larger size would uncover.
         let Some((doubt, padded_from)) = self.with_inode(ino, Inode::doubt_size) else { return };
@@ -37,10 +43,10 @@ impl Caches {
             self.purge_written(ino, from, 0).await;
         }
         let is_due = self.inflated.borrow().contains(&ino)
-            && self.with_inode(ino, |inode| inode.may_inflate(doubt, FAR + 1)) == Some(true);
+            && self.with_inode(ino, |inode| inode.may_inflate(doubt, far + 1)) == Some(true);
         if is_due {
-            // No read has that page locked, so this cannot wait for us.
-            self.device.store_pages(ino, FAR, &[[0]]);
+            // Reads stop at the kernel's size, so none has that page locked, and this cannot wait for us.
+            self.device.store_pages(ino, far, &[[0]]);
         }
     }
 }
