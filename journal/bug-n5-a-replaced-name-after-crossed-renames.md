@@ -1,19 +1,26 @@
-# N5: a name showed a file that had been replaced, after two nodes' renames crossed (open)
+# N5: a name showed a file that had been replaced, after two nodes' renames crossed
 
-**How it showed.** Once, in the `one-way` fault trial, on a healthy node, as the first fault began. In a busy directory, with times in seconds:
+**How it showed.** Once in about 80 fault trials, on a healthy node. Node 2 renamed `0/a` over `0/b`, which was file X, while node 1 renamed `0/b` to `1/a` and node 3
+created `0/b`. After all three had returned, node 1 looked up `0/b` and got X. That history was lost.
 
-| From | To | Node | Call |
-|---|---|---|---|
-| 13.262 | 13.397 | 2 | renames `0/a` over `0/b`, which was file X |
-| 13.292 | 13.411 | 1 | renames `0/b` to `1/a`, and moves what had been `0/a` |
-| 13.309 | 13.421 | 3 | creates `0/b`, file Y |
-| 13.426 | 13.432 | 1 | looks up `0/b`, and gets **X** |
+**Causes.** We found four ways for a rename to go wrong. The first three fit that trial, through an earlier `RENAME_EXCHANGE`, and we cannot say which it was.
+1. The kernel reports success, without asking, if both names of a rename have one id. We relied on its looking the second name up, which it does not for an exchange.
+   While an exchange waited for a lock, another node moved the file. Its old name could not be evicted, and another thread cached the new one. The exchange then did nothing.
+2. The same, if the first name was looked up with no lifetime, and the file went back to a name that the kernel still had before the caller woke.
+3. If a name was replaced between the two lookups of an exchange with itself, the kernel afterwards had two entries for it. An eviction reaches only the first,
+   so the second came to light later, with its lifetime running.
+4. The kernel moves a lifetime to the new name. We recorded that only after counting the replaced file's links, and a recall that came meanwhile found nothing to take.
 
-No other answer in that trial was wrong. It is the only such breach in about 80 fault trials of the full test runs since the fixes for names, and the outside check has not seen it.
+We found the first by running only the names workload of `baton check`, with more hard links, every token and lifetime granted however busy the directory, and 1.5% of requests and replies delayed by up
+to 160 ms. It broke the promise in 2 of 5 runs of 40 s. With only the fourth left, it did so in 2 of 9. The second and third came from reading the kernel.
 
-**Cause.** Not known. Node 1's rename held the directory's lock in its kernel while node 2's recalled `0/b`, so the name's eviction was held up and the directory barred.
-Both steps changed with [N1](bug-n1-late-lookup-revives-a-name.md) and [M8](bug-m8-changes-wait-out-a-lifetime.md): a file's name is now expired and not dropped, and some calls pass a bar.
-So those fixes may have caused it. Reading the history beside that code did not show how, and no fix has been attempted.
-A rename that succeeds takes the kernel's `0/b` away, so that alone cannot explain it. A second id for the directory is an untested suspect.
+**Fix.** `cache/aliases.rs` knows under which names the kernel may have each file. A file has a lifetime under one name at a time, and a rename's lookup gets a spare id if the file has any other.
+A rename of a name to itself is made only as a second try, when neither entry has a lifetime. For a minute after this mount's rename, only the new name gets one, since a late
+lookup of the old name would give its lifetime to the entry that was moved. We have not seen that race happen. A lifetime's move is recorded as soon as the shard has answered.
 
-**Test.** None shows it on demand. Any fault trial can, as a breach of "names are atomic and linearizable". Keep the history of one that does: a later run that passes proves nothing.
+**Cost.** Of a file's hard links, a node caches one at a time. Each lookup of a file that it has seen under two names reads the caller's stack. If such a file is renamed while it is open,
+`/proc` may show it as deleted.
+
+**Left.** The second way stays open, in principle, to a caller outside the daemon's pid namespace, whose stack we cannot see, and for a name that the kernel learnt from an earlier daemon.
+
+**Tests.** The four in `coherence/aliases.rs`, in that order. Without its fix the second failed in 2 runs of 3, and each of the others in all 3.

@@ -6,6 +6,7 @@
 //! checks those first, and we drop old pages before we tell the kernel of a newer version. Mappings
 //! check nothing, so after a change the leader has us refresh each open file.
 
+mod aliases;
 mod door;
 mod ends;
 mod eviction;

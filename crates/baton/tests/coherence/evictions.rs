@@ -21,12 +21,12 @@ use rustix::{
 use crate::{common::Cluster, names::directory, stopped::signal};
 
 /// Longer than any lifetime.
-const LIFETIME: Duration = Duration::from_millis(2200);
+pub const LIFETIME: Duration = Duration::from_millis(2200);
 const ACL: &str = "system.posix_acl_access";
 
 /// Runs `change` just after a thread of the lowest priority, which owes its busy CPU some time, has
 /// begun `call`. That thread wakes once `change` has returned, if not before.
-fn while_starved(call: impl FnOnce() + Send, change: impl FnOnce()) {
+pub fn while_starved(call: impl FnOnce() + Send, change: impl FnOnce()) {
     const RIVALS: usize = 3;
     let (mut cpu, done, (calling, called)) =
         (CpuSet::new(), AtomicBool::new(false), mpsc::channel());

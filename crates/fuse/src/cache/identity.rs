@@ -27,11 +27,18 @@ impl Caches {
     /// Whether the id for this lookup's reply depends on the call that the thread is in.
     pub fn id_depends_on_call(&self, request: &Request, name: &Name, attr: &Attr) -> bool {
         attr.kind != Kind::Dir
-            && self.nodes.borrow().may_have_twice(attr.ino, (request.node, name), request.pid)
+            && (self.has_other_name(attr.ino, (request.node, name))
+                || self.may_have_twice(request, name, attr))
+    }
+
+    /// Whether a thread whose call we cannot see is to be taken for renaming.
+    pub fn may_have_twice(&self, request: &Request, name: &Name, attr: &Attr) -> bool {
+        self.nodes.borrow().may_have_twice(attr.ino, (request.node, name), request.pid)
     }
 
     /// Picks the id for a reply that names this inode, and counts the reference. `seeker` is the
-    /// thread, if it is looking up this one name, and whether that may be for a rename.
+    /// thread, if it is looking up this one name, and whether that may be for a rename that would
+    /// find the same file under its other name.
     pub fn name(
         self: &Rc<Self>,
         place: (Node, &Name),
@@ -58,7 +65,10 @@ impl Caches {
         self.looked_up(node, attr);
         self.enter_homes();
         if !self.is_spare(node) {
-            self.with_inode(attr.ino, |inode| inode.named_in = Some((place.0, self.host.now())));
+            self.with_inode(attr.ino, |inode| {
+                inode.named_in = Some((place.0, self.host.now()));
+                inode.aliases.add(place);
+            });
         }
         node
     }

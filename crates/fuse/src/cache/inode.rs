@@ -13,7 +13,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ends::Ends, freeze::Refreshes};
+use super::{aliases::Aliases, ends::Ends, freeze::Refreshes};
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// A place in the order of this mount's own changes.
@@ -89,6 +89,8 @@ pub struct Inode {
     /// Where and when a reply last gave the kernel its own id.
     #[serde(skip)]
     pub named_in: Option<(Node, Time)>,
+    #[serde(skip)]
+    pub aliases: Aliases,
     /// The kernel has used that id, and as far as we know still has the inode.
     pub is_built: bool,
     /// Removals of a name for whose sake the kernel is being told too high a link count.
@@ -183,6 +185,7 @@ impl Inode {
             lookups: 0,
             own_lookups: 0,
             named_in: None,
+            aliases: Aliases::default(),
             is_built: false,
             overcounts: 0,
             attr_until: Time::default(),

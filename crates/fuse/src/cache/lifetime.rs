@@ -92,9 +92,11 @@ impl Lifetimes<'_> {
             Some(_) if is_made => News::Made,
             Some(attr) => News::Found(Duration::from_secs(age(attr))),
         };
+        let is_free = entry.is_none_or(|entry| self.caches.may_lease(entry.ino, (dir, name)));
         let mut names = self.caches.names.borrow_mut();
         // A name that is missed for the first time is most likely about to be created.
         let worthwhile = (entry.is_some() || names.was_sought(dir, name))
+            && is_free
             && !names.is_at_risk(dir, news, self.now)
             && self.caches.features.drop_names
             && !self.caches.is_spare(dir)
@@ -110,6 +112,9 @@ impl Lifetimes<'_> {
             name,
             Lease { until, absent_until, entry, was_found, ..Lease::default() },
         );
+        if let Some(file) = entry.filter(|entry| entry.kind != Kind::Dir) {
+            self.caches.with_inode(file.ino, |inode| inode.aliases.lease((dir, name)));
+        }
         self.gifts.borrow_mut().names.push(((dir, name.clone()), entry.is_none()));
         self.until(until)
     }

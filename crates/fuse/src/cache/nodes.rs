@@ -6,7 +6,7 @@
 //! - It keeps a directory under one name. Finding it under another, it tries to move it, and fails
 //!   the call if it cannot get the locks.
 //! - It marks as dead the directory that it believes `rmdir` or `rename` has removed.
-//! - It reports success, without asking, for a rename whose two names had the same id.
+//! - It reports success, without asking, for a rename whose two names had the same id. See `aliases`.
 //!
 //! In those cases the inode gets a fresh id, and the kernel builds a second inode, with the same
 //! `st_ino`. Only an inode's *own* id is given lifetimes or pages. The others are *spares*.
@@ -155,15 +155,14 @@ impl Nodes {
     /// The id under which to tell a thread of anything else that it has looked up.
     ///
     /// A spare id makes the kernel ask about a rename, but cannot be opened. So it goes only to a
-    /// thread that `may_rename`. It has no lifetime, so whoever else meets it asks again.
+    /// thread that `is_in_doubt`. It has no lifetime, so whoever else meets it asks again.
     pub fn for_file(
         &mut self,
         ino: Ino,
         place: (Node, &Name),
-        (thread, may_rename): (u32, bool),
+        (thread, is_in_doubt): (u32, bool),
         now: Time,
     ) -> Node {
-        let is_in_doubt = may_rename && self.may_have_twice(ino, place, thread);
         let seeker = self.seekers.entry(thread).or_default();
         seeker.at = now;
         let excused = seeker.sent_back.take().filter(|(file, _)| *file == ino);
@@ -374,7 +373,10 @@ mod tests {
     #[test]
     fn a_thread_that_finds_one_file_under_two_names_gets_two_ids() {
         let (mut nodes, [a, b]) = (Nodes::default(), names());
-        let mut find = |name, thread| nodes.for_file(X, (ROOT, name), (thread, true), Time(0));
+        let mut find = |name, thread| {
+            let is_in_doubt = nodes.may_have_twice(X, (ROOT, name), thread);
+            nodes.for_file(X, (ROOT, name), (thread, is_in_doubt), Time(0))
+        };
         let own = find(&a, 1);
         assert_ne!(find(&b, 1), own);
         assert_eq!(find(&b, 2), own);

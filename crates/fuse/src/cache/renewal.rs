@@ -92,8 +92,9 @@ impl Caches {
             let sought = directory.leases.iter().filter(|(_, lease)| lease.renew_until > now);
             sought.filter_map(|(name, lease)| Some((name.clone(), lease.entry?))).collect()
         });
-        due.retain(|(name, _)| {
+        due.retain(|(name, entry)| {
             directory.leases.get(name).is_none_or(|lease| lease.until < directory.renewed_until)
+                && self.may_lease(entry.ino, (dir, name))
         });
         due
     }

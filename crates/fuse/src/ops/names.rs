@@ -31,6 +31,7 @@ const RECOUNT_LIMIT: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Occasion {
     Found {
+        /// For a rename that could find the same file under its other name.
         may_rename: bool,
     },
     Listed,
@@ -61,11 +62,14 @@ impl Filesystem {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
-        let mut may_rename = true;
+        let mut may_rename = false;
         if let Some(found) = attr.filter(|it| self.caches.id_depends_on_call(request, name, it)) {
             let stack = Box::pin(Stack::of_caller(self.host(), request.pid)).await;
-            may_rename = stack.is_none_or(|stack| stack.is_in_rename());
             attr = Some(self.tellable(found, since, Need::Reply).await?);
+            may_rename = match stack {
+                Some(stack) => stack.is_in_rename(),
+                None => self.caches.may_have_twice(request, name, &found),
+            };
         }
         self.answer_entry(request, name, attr.as_ref(), Occasion::Found { may_rename }, &[])?;
         self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
@@ -196,7 +200,10 @@ impl Filesystem {
             self.caches.expect_retry(request, &[place], true).await;
         }
         removed?;
-        self.keep_linked(files, &[request.node]).await;
+        self.keep_linked(&files, &[request.node]).await;
+        for ino in files {
+            self.caches.with_inode(ino, |inode| inode.aliases.remove(place));
+        }
         self.caches.removed((request.node, name));
         self.done(request)
     }
@@ -218,26 +225,33 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
         let expected = self.expected(request, places, mode);
-        let files = self.caches.files_at(request, places[1]);
+        let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
-        let renamed = self.client.rename(from, to, mode, expected, request.caller).await;
+        let renamed = match expected {
+            Some(expected) => self.client.rename(from, to, mode, expected, request.caller).await,
+            None => Err(Errno::STALE),
+        };
         if renamed == Err(Errno::STALE) {
             self.caches.expect_retry(request, &places, mode == RenameMode::Replace).await;
         }
         let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
-        if mode == RenameMode::Replace {
-            self.keep_linked(files, &[request.node, to_dir]).await;
-        }
+        // With no await since the answer: a recall of the new name must find the lifetime that moves there.
+        let entries = [moved].into_iter().chain(other).map(|entry| entry.ino);
+        let inos = entries.chain(sources).chain(files.iter().copied()).collect();
+        self.caches.rename_aliases(inos, places, swapped.is_some());
         self.caches.renamed(request, places, moved, swapped);
+        if mode == RenameMode::Replace {
+            self.keep_linked(&files, &[request.node, to_dir]).await;
+        }
         self.done(request)
     }
 
     /// The kernel is about to lower its link count for one of these files. The change was made in
     /// these directories, and the file's name was in the last.
-    async fn keep_linked(&self, files: Vec<Ino>, dirs: &[Node]) {
+    async fn keep_linked(&self, files: &[Ino], dirs: &[Node]) {
         let (mut closure, dir) = (None, dirs[dirs.len() - 1]);
-        for ino in files {
+        for &ino in files {
             if self.client.cached_attr(ino).is_some_and(|attr| attr.nlink == 0) {
                 continue;
             }
@@ -251,19 +265,26 @@ impl Filesystem {
     }
 
     /// What the kernel would get wrong if a rename's names had come to mean something else.
+    ///
+    /// `None` if it cannot go ahead. The kernel asks about a rename of a name to itself only if it found
+    /// two things there, and then brings back the one that it had let go. After an exchange it has both,
+    /// and an eviction reaches only the first. That is harmless only if neither has a lifetime.
     fn expected(
         &self,
         request: &Request,
         [from, to]: [(Node, &Name); 2],
         mode: RenameMode,
-    ) -> Expected {
+    ) -> Option<Expected> {
         let retry = self.caches.retries.borrow_mut().take(request.pid);
+        if from == to && !retry.has_no_lifetime(from) {
+            return None;
+        }
         let cached =
             |place| self.caches.cached_meaning(place).filter(|_| !retry.has_no_lifetime(place));
-        Expected {
+        Some(Expected {
             victim: self.victim(request, to, &retry).filter(|_| mode == RenameMode::Replace),
             cached: [cached(from), cached(to).filter(|_| mode == RenameMode::Exchange)],
-        }
+        })
     }
 
     /// The directory that the kernel will take for dead if a change to this name succeeds.

@@ -1,0 +1,153 @@
+//! The names under which the kernel may have one inode.
+//!
+//! The kernel reports success, without asking, for a rename whose two names have the same id. That is
+//! right only if both meant the file at one instant. But it resolves them one after the other, maybe long
+//! after the walk, and each of them from its cache if it can: an eviction waits for the rename's locks. So:
+//!
+//! - A file has a lifetime under one name at a time. At least one of the two is then looked up.
+//! - That lookup gets a spare id if the kernel may have the file under any other name. With both
+//!   directories locked, it can gain no such name meanwhile except by the rename's own second lookup.
+//!
+//! A lookup that confirms a name holds no lock, and gives its lifetime to whatever our own rename has made
+//! of that name by then. So after a rename, only the name that it gave is worthy of one.
+
+use std::{num::NonZeroU64, time::Duration};
+
+use baton_host::Time;
+use baton_wire::{Ino, fs::Name};
+
+use super::{
+    Caches,
+    nodes::{self, Place},
+};
+use crate::kernel::request::Node;
+
+/// Longer than any lookup may take.
+const MOVE_MEMORY: Duration = Duration::from_secs(60);
+
+type Hash = NonZeroU64;
+
+/// It counts only what the kernel has under the inode's own id, and may count names that have gone.
+#[derive(Clone, Debug, Default)]
+pub struct Aliases {
+    known: [Option<Hash>; 2],
+    has_more: bool,
+    /// The name that was last given a lifetime.
+    leased: Option<Place>,
+    /// When our own rename last moved it, and the one name that may get a lifetime, if any may.
+    moved: Option<(Time, Option<Hash>)>,
+}
+
+impl Aliases {
+    pub fn add(&mut self, place: (Node, &Name)) {
+        let name = Some(hash(place));
+        if !self.known.contains(&name) {
+            match self.known.iter_mut().find(|slot| slot.is_none()) {
+                Some(slot) => *slot = name,
+                None => self.has_more = true,
+            }
+        }
+    }
+
+    pub fn has_other_than(&self, place: (Node, &Name)) -> bool {
+        self.has_more || self.known.iter().flatten().any(|name| *name != hash(place))
+    }
+
+    pub fn lease(&mut self, (dir, name): (Node, &Name)) {
+        self.leased = Some((dir, name.clone()));
+    }
+
+    /// The kernel is about to lose this name, and holds its directory's lock until it has.
+    pub fn remove(&mut self, place: (Node, &Name)) {
+        self.known.iter_mut().for_each(|slot| _ = slot.take_if(|name| *name == hash(place)));
+        self.leased.take_if(|(dir, name)| (*dir, &*name) == place);
+    }
+
+    fn rename(&mut self, [from, to]: [(Node, &Name); 2], exchanges: bool, now: Time) {
+        let before = self.clone();
+        [from, to].into_iter().for_each(|place| self.remove(place));
+        for (old, new) in [(from, to), (to, from)].into_iter().take(1 + usize::from(exchanges)) {
+            if before.has_more || before.known.contains(&Some(hash(old))) {
+                self.add(new);
+                let is_alone = old != new && !before.has_other_than(old);
+                self.moved = Some((now, is_alone.then(|| hash(new))));
+            }
+            if before.leased.as_ref().is_some_and(|(dir, name)| (*dir, name) == old) {
+                self.lease(new);
+            }
+        }
+    }
+
+    fn has_just_left(&self, place: (Node, &Name), now: Time) -> bool {
+        self.moved.is_some_and(|(at, to)| now - at < MOVE_MEMORY && to != Some(hash(place)))
+    }
+}
+
+impl Caches {
+    pub(super) fn has_other_name(&self, ino: Ino, place: (Node, &Name)) -> bool {
+        self.with_inode(ino, |inode| inode.aliases.has_other_than(place)) == Some(true)
+    }
+
+    /// Whether the inode's other names leave this one free to get a lifetime.
+    pub(super) fn may_lease(&self, ino: Ino, place: (Node, &Name)) -> bool {
+        let may_run = |(dir, name): &Place| {
+            (*dir, name) != place && self.cached_meaning((*dir, name)) == Some(ino)
+        };
+        let is_taken = |it: &Aliases| {
+            it.has_just_left(place, self.host.now()) || it.leased.as_ref().is_some_and(may_run)
+        };
+        self.with_inode(ino, |inode| is_taken(&inode.aliases)) != Some(true)
+    }
+
+    /// Our own rename is being answered, and the kernel may have had these inodes under its names.
+    pub fn rename_aliases(&self, mut inos: Vec<Ino>, places: [(Node, &Name); 2], exchanges: bool) {
+        inos.sort_unstable();
+        inos.dedup();
+        for ino in inos {
+            self.with_inode(ino, |inode| inode.aliases.rename(places, exchanges, self.host.now()));
+        }
+    }
+}
+
+fn hash(place: (Node, &Name)) -> Hash {
+    NonZeroU64::MIN | nodes::hash(place)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Time = Time(0);
+
+    fn with_places(test: impl FnOnce([(Node, &Name); 3])) {
+        let names = [b"a", b"b", b"c"].map(|name| Name::new(name).unwrap());
+        test(names.each_ref().map(|name| (Node(2), name)));
+    }
+
+    #[test]
+    fn a_file_that_only_this_mount_links_and_moves_ends_with_one_name() {
+        with_places(|[a, b, c]| {
+            let mut aliases = Aliases::default();
+            [a, b].into_iter().for_each(|place| aliases.add(place));
+            assert!(aliases.has_other_than(a) && aliases.has_other_than(b));
+            aliases.remove(a);
+            aliases.rename([b, c], false, START);
+            assert!(aliases.has_other_than(b) && !aliases.has_other_than(c));
+            aliases.rename([a, c], true, START);
+            assert!(aliases.has_other_than(c) && !aliases.has_other_than(a));
+        });
+    }
+
+    #[test]
+    fn a_late_lookup_of_a_name_that_was_moved_gives_no_lifetime() {
+        with_places(|[a, b, _]| {
+            let mut aliases = Aliases::default();
+            aliases.add(a);
+            aliases.rename([a, b], false, START);
+            assert!(aliases.has_just_left(a, START) && !aliases.has_just_left(b, START));
+            assert!(!aliases.has_just_left(a, START + MOVE_MEMORY));
+            aliases.rename([b, b], true, START);
+            assert!(aliases.has_just_left(b, START));
+        });
+    }
+}
