@@ -8,9 +8,10 @@ supervisor used the same kind of pool, so both purges failed together.
 
 **Fix.** There is one `Pool` now, in `os`. A thread that cannot be started is owed by a reserve of three, which each process starts early
 (`os/src/pool/reserve.rs`). Two of them do the jobs meanwhile. The third only retries, since a job may stick in the kernel. Host names are resolved in such a
-pool too, because tokio's resolver panics when it cannot start a thread.
+pool too, because tokio's resolver panics when it cannot start a thread. So is the control socket read: at first that was missed, and `baton reload` killed such a node.
 
-**Tests.** `shortages`: `threads::a_mapping_follows_another_nodes_write_while_no_thread_can_start`. It needs the `pids` controller, and says so where there is none.
+**Tests.** `shortages`: `threads::a_mapping_follows_another_nodes_write_while_no_thread_can_start` and `threads::a_reload_is_refused_while_no_thread_can_start_and_the_node_goes_on`.
+They need the `pids` controller, and say so where there is none.
 
 **Cost.** Three idle threads in each process. A standing thread in every pool would have doubled an idle node's threads.
 

@@ -14,6 +14,9 @@ acts on that:
 - A late answer to an earlier copy of an image is accepted.
 - A slow upload counts as progress for `close` and for a recall of the write token.
 
+Small files come from the shards, and had the same fault: in the simulator, of 128 that were read at once at 1.6 Mbit/s, 62 gave `EIO`. Now a call to a shard does not time out
+while earlier calls to that node are still being answered (`client/src/detour.rs`). A single answer must still cross the link in 0.9 s.
+
 **Measured**, once each, 64 MiB under `tc`: written at 100 Mbit/s in 17 s with 201 MiB sent, where 192 would do; read at 25 Mbit/s in
 25 s with 73 MiB sent.
 

@@ -50,7 +50,7 @@ use baton_chunks::Chunks;
 use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
-    Errno, Ino, SessionId, ShardId, activity::ShardTraffic, council::Usage, token::Token,
+    Errno, Ino, NodeId, SessionId, ShardId, activity::ShardTraffic, council::Usage, token::Token,
 };
 
 pub use create::Reservation;
@@ -107,6 +107,7 @@ struct Mount {
     renew_now: Signal,
     channels: RefCell<Map<ShardId, Rc<request::Channel>>>,
     bypasses: RefCell<Map<ShardId, detour::Bypass>>,
+    last_replies: RefCell<Map<NodeId, detour::LastReply>>,
     cache: RefCell<cache::Cache>,
     scans: RefCell<Map<Ino, listing::Scan>>,
 
@@ -141,6 +142,7 @@ impl Client {
             renew_now: Signal::default(),
             channels: RefCell::default(),
             bypasses: RefCell::default(),
+            last_replies: RefCell::default(),
             cache: RefCell::default(),
             scans: RefCell::default(),
             renames: RefCell::default(),

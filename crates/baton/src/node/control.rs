@@ -19,13 +19,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_os::Credentials;
+use baton_os::{Credentials, Pool};
 use futures::{Stream, channel::mpsc};
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
 use serde::{Deserialize, Serialize};
 
 use crate::config::{self, Config};
 
+const READERS_MAX: usize = 8;
 /// Longer than a handover, or a wait for the node to rejoin, may take.
 const ANSWER_LIMIT: Duration = Duration::from_secs(90);
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
@@ -172,6 +173,8 @@ pub fn listen(owner: u64) -> impl Stream<Item = (Request, Answerer)> {
 }
 
 async fn accept(listener: tokio::net::UnixListener, requests: mpsc::Sender<(Request, Answerer)>) {
+    // Tokio's own pool panics when it cannot start a thread.
+    let readers = Pool::new("control".into(), READERS_MAX);
     loop {
         let Ok(peer) = listener.accept().await.and_then(|(peer, _)| peer.into_std()) else {
             tokio::time::sleep(REQUEST_LIMIT).await;
@@ -179,11 +182,12 @@ async fn accept(listener: tokio::net::UnixListener, requests: mpsc::Sender<(Requ
         };
         if socket_peercred(&peer).is_ok_and(|peer| peer.uid.is_root() || peer.uid == geteuid()) {
             let mut requests = requests.clone();
-            tokio::task::spawn_blocking(move || {
+            let read = move || {
                 peer.set_nonblocking(false).ok()?;
                 let request = receive(&peer, REQUEST_LIMIT).ok()??;
                 requests.try_send((request, Answerer(peer))).ok()
-            });
+            };
+            readers.run(Box::new(move || _ = read()));
         }
     }
 }

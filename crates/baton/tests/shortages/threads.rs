@@ -33,3 +33,13 @@ fn a_mapping_follows_another_nodes_write_while_no_thread_can_start() {
     // SAFETY: nothing refers into the mapping any more.
     unsafe { libc::munmap(mapping, SIZE) };
 }
+
+#[test]
+fn a_reload_is_refused_while_no_thread_can_start_and_the_node_goes_on() {
+    let cluster = Cluster::up();
+    let Some(cramped) = Cgroup::new("pids", &["pids.max"], 1) else { return };
+    cramped.admit(family(&cluster, 1));
+    let complaint = cluster.sh("! timeout 60 baton reload -c conf/1/node.toml 2>&1");
+    assert!(complaint.contains("cannot run"), "{complaint}");
+    assert_works(&cluster, 1, 0, "frame");
+}

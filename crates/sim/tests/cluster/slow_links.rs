@@ -3,6 +3,7 @@
 use baton_sim::{Mount, name};
 use baton_wire::Ino;
 use bytes::Bytes;
+use futures::future::join_all;
 
 use crate::script::{A, MINUTE, ROOT, play_once};
 
@@ -57,5 +58,22 @@ fn a_large_file_is_read_over_a_slow_link() {
         let ino = save(&stage.b, drop).await;
         stage.world.throttle(A, RATE);
         stage.within(10 * MINUTE, assert_whole(&stage.a, ino)).await;
+    });
+}
+
+/// These come from the shard, which answers at once. It is the answers that queue.
+#[test]
+fn many_small_files_are_read_at_once_over_a_slow_link() {
+    play_once(0, async |stage| {
+        let (mut files, content) = (Vec::new(), Bytes::from(vec![1; 15_000]));
+        for number in 0..200 {
+            let file = name(&number.to_string());
+            files.push(stage.b.put(ROOT, &file, 0, content.clone()).await.unwrap());
+        }
+        stage.world.throttle(A, RATE);
+        let reads = join_all(files.into_iter().map(|ino| stage.a.get(ino)));
+        for read in stage.within(MINUTE, reads).await {
+            assert!(read.unwrap() == content);
+        }
     });
 }
