@@ -18,7 +18,7 @@ lock passed on. When the node was back, the first job renamed its old copy over 
   descriptor is open. A hidden ancestor counts if it is the opener or has the mark. If a mark cannot be set, the user's younger processes count
   instead, if they are hidden or may have been adopted (`dead_mounts/claim.rs`).
 
-**Tests.** `fencing`: all of `holders`, but for the two that are expected to fail. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
+**Tests.** `fencing`: all of `holders`, but for the five that are expected to fail. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
 of both processes.
 
 **Cost.** A program must close a lost lock before it can go on, so the checker's programs now do. Meanwhile each change on that node costs
@@ -40,7 +40,11 @@ process that may have been adopted would refuse each new login and service, so t
 
 **What it does not reach.** An orphan that has neither the descriptor nor the mark. `an_orphan_that_has_reset_its_limits_is_refused` shows it, and is
 expected to fail. The same goes for one that branched off before the lock was taken, and, where no mark can be set, for one that a subreaper in its own
-session has adopted. A cgroup cannot be left in that way, but would take jobs away from their service manager. The kernel's feed of `fork` events has a gap
+session has adopted. Each has such a test. A cgroup cannot be left in that way, but would take jobs away from their service manager. The kernel's feed of `fork` events has a gap
 whenever the daemon is dead, which is when locks are lost. Neither has been attempted.
+
+A reload forgets who opened a file, and of the hidden ancestors only the taker's parent is then counted (`and_though_it_opened_the_file_before_a_reload`,
+expected to fail). Counting them all was tried: it marked every process up to `init`, and so would refuse most of the machine. Carrying the opener
+through the handover would cure it, and has not been attempted.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts.

@@ -255,6 +255,30 @@ fn an_orphan_that_has_reset_its_limits_is_refused() {
     assert_eq!(released(&farm, "worker"), "saved\n");
 }
 
+/// Open: the mark comes too late for it.
+#[test]
+fn an_orphan_from_before_the_lock_is_refused() {
+    let farm = farm_with_list();
+    let mut old = Job::start(&farm, &["bash"]);
+    start_orphan(&farm, &mut old, "worker", "");
+    assert!(old.can("exec 9<$tree/lock && flock 9"));
+    end_lease(&farm);
+    assert_eq!(released(&farm, "worker"), "saved\n");
+}
+
+/// Open: with no mark, it looks like any other child of the process that has adopted it.
+#[test]
+fn an_unmarked_orphan_that_is_adopted_within_its_session_is_refused() {
+    let farm = farm_with_list();
+    // 36 is `PR_SET_CHILD_SUBREAPER`.
+    let reaper = "import ctypes, os; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.system('bash')";
+    let mut old = Job::start(&farm, &["python3", "-c", reaper]);
+    assert!(old.can("setsid() { \"$@\"; }; ulimit -x 100; exec 9<$tree/lock && flock 9"));
+    start_orphan(&farm, &mut old, "worker", "");
+    end_lease(&farm);
+    assert_eq!(released(&farm, "worker"), "saved\n");
+}
+
 /// The daemon sees only processes that have no capability which it lacks.
 #[test]
 fn a_job_is_refused_though_only_a_hidden_process_has_its_descriptor() {
@@ -268,6 +292,19 @@ fn a_job_is_refused_though_only_a_hidden_process_has_its_descriptor() {
     farm.run(&format!("{BLIND} baton dev restart . 0"));
     assert!(!old.can(&format!("{BLIND} mv $tree/draft $tree/list 9<&-")));
     assert!(other.can(&format!("{BLIND} rm $tree/other")));
+}
+
+/// Open: after a reload nobody knows who opened the file, and here that is the taker's grandparent.
+#[test]
+fn and_though_it_opened_the_file_before_a_reload() {
+    let farm = farm_with_list();
+    farm.run(&format!("{BLIND} baton dev restart . 0"));
+    let mut old = Job::start(&farm, &["bash"]);
+    assert!(old.can("exec 9<$tree/lock"));
+    farm.run("baton dev reload . 0");
+    assert!(old.can(&format!("({BLIND} flock 9; exit)")));
+    end_lease(&farm);
+    assert!(!old.can(&format!("{BLIND} mv $tree/draft $tree/list 9<&-")));
 }
 
 #[test]
