@@ -6,7 +6,7 @@
 **Cause.** A mount has up to 72 MiB of images on their way. It took a reply that was a second late for a lost one, ignored it when it
 came, and queued the image again behind the first. Hedges added more. Reads did the same.
 
-**Fix.** The transport says with which peers a backlog of 200 ms or more is moving (`Platform::backlogs`), and `chunks/src/traffic.rs`
+**Fix.** The transport says with which peers a backlog of 200 ms or more is moving (`Platform::backlogs`), and `rpc/src/traffic.rs`
 acts on that:
 
 - Timeouts and patience count from the last movement, for up to ten minutes.

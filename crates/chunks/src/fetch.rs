@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Either, Gate, Time, race};
-use baton_rpc::Rpc;
+use baton_rpc::{EXCUSE_MAX, Rpc, Traffic};
 use baton_wire::{
     NodeId,
     block::Blocks,
@@ -20,7 +20,6 @@ use crate::{
     hedge::{Hedger, Terms},
     loans::{Loans, loan_time},
     peers::{Health, Peers},
-    traffic::{EXCUSE_MAX, Traffic},
 };
 
 /// The most bytes being fetched at once.

@@ -14,7 +14,6 @@ mod pauses;
 mod peers;
 mod place;
 mod spill;
-mod traffic;
 mod warming;
 mod write;
 

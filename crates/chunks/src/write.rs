@@ -7,7 +7,7 @@ use std::{
 };
 
 use baton_host::{Gate, Time};
-use baton_rpc::{CallError, Rpc};
+use baton_rpc::{CallError, EXCUSE_MAX, Rpc, Traffic};
 use baton_wire::{
     ChunkId, Errno, Ino, NodeId, SessionId,
     block::make_image,
@@ -24,7 +24,6 @@ use crate::{
     hedge::{Hedger, Terms},
     peers::{Health, Peers},
     place::{Fills, Target, choose},
-    traffic::{EXCUSE_MAX, Traffic},
 };
 
 /// The most bytes being written at once. More would only wait in the stores' queues.

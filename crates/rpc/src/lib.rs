@@ -4,8 +4,10 @@ mod council;
 mod endpoint;
 mod map;
 mod ration;
+mod traffic;
 
 pub use council::{CouncilLink, Seed};
 pub use endpoint::{CallError, Rpc};
 pub use map::{MapWatch, introduce};
 pub use ration::Ration;
+pub use traffic::{EXCUSE_MAX, Traffic};

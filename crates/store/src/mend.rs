@@ -3,6 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_host::Signal;
+use baton_rpc::{CallError, EXCUSE_MAX, Traffic};
 use baton_wire::{
     NodeId, TrioId,
     block::Blocks,
@@ -127,7 +128,10 @@ impl Store {
             (ReadBlocks { blocks, purpose: Purpose::Repair }, Refusals::default());
         let our_epoch = self.trio(blocks.chunk.trio, |info| info.epoch);
         for node in sources {
-            match self.rpc.call_with(node, &request, Bytes::new(), READ_TIMEOUT).await {
+            // Many chunks are asked for at once, and on a slow link each waits for those before it.
+            let call = self.rpc.call_with(node, &request, Bytes::new(), EXCUSE_MAX);
+            let reply = Traffic(self.host().clone()).timeout(node, READ_TIMEOUT, call).await;
+            match reply.unwrap_or(Err(CallError::TimedOut)) {
                 Ok((Ok(served), image)) => {
                     if served.in_use {
                         self.pacer.note_source_in_use();

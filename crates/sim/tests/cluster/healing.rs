@@ -292,3 +292,19 @@ fn disks_of_different_sizes_fill_evenly() {
         farm.expect("even", 4 * MINUTE, is_even).await;
     });
 }
+
+#[test]
+fn a_rebuild_over_a_slow_link_ends() {
+    under_load(1, 5, async |farm| {
+        for number in 0..30 {
+            let file = name(&format!("large-{number}"));
+            farm.writer.put(ROOT, &file, 0, content(number, 4 << 20)).await.unwrap();
+        }
+        let node = NodeId(3);
+        farm.world.wipe(node);
+        farm.world.throttle(node, 600_000);
+        farm.start(node);
+        farm.world.sleep(5 * SECOND).await;
+        farm.expect_rebuilt_without(3 * MINUTE, &[]).await;
+    });
+}
