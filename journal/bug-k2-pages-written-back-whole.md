@@ -22,23 +22,23 @@ of a mapped one. A crash of the daemon loses the twins, so stores that had not b
 two were mixed: `AAAAZZZZ`, stored after `bbbbbbbb` was written over `AAAAAAAA`, gave `bbbbZZZZ`. Now a mount tells the leader before it first reads pages with twins, and other nodes then commit
 and [settle](bug-k3-old-size-and-pages.md) each write to that file before it returns. That costs a commit and a refresh for each. The test is `a_store_after_another_nodes_unsynced_write_is_saved_whole`.
 
-**Still open.** The same mixing happens if the two really race for the same bytes: the other node's write has yet to return, or is itself a store that has not been synced. The kernel sends only the
-page, so nothing tells such a byte from one that was left alone. Saving it too is the bug above. The test is `two_nodes_unsynced_stores_to_one_word_are_not_mixed`.
+**Zeros in a growing file's last page.** Three nodes wrote their own records at the end of one file, and each kept storing into a header in the same page. One synced record in a thousand
+became zeros. A page can be read with bytes that lie beyond the kernel's size. The kernel clears those in place at a write-back, an `ftruncate` or an `fallocate`, and if its size rose before the
+page was sent, the zeros passed for stores. Marking the twin only at those calls left gaps, and made real stores of zeros vanish instead. Two rules now cover both:
 
-**Found in review.** A page can be read with bytes that another node has just appended, before the kernel has the new size. An `ftruncate` or `fallocate` that lengthened the file
-then cleared those in place, and a write-back saved the zeros. Both calls now read the kernel's size back and mark the twin as cropped there. The test is
-`sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`. A page that is first read and stored into between the reply and the caller's waking was not covered at first.
+1. A twin is *cropped*, as it is filled, at the least size that the kernel may have. Zeros beyond that are not stores.
+2. No write returns while its bytes lie in the cropped part of a page. A refresh, or a write on the same node, first gives the kernel the size and then purges that page. So a store of zeros that is
+   dropped came before the write had returned, and the write wins.
 
-**Also open: synced bytes are lost in a growing file's last page.** Three nodes write their own 16-byte records at the end of one file, and each keeps storing into its own word of a header
-in the same page. After every `fsync` has succeeded, some records are zeros.
+Raising the size from within the read was tried first, and hung: on Linux 7.3 a knock waits for the last page before it sets a larger size. So such a read waits for a writer that has been answered instead.
+It costs a look at the kernel's size for a read near the end, and a purge for a write that meets a cropped page. Before Linux 6.6 writes go through the page cache, and neither wait nor purge; that has not been run.
+The tests are `stores::records_outlast_*`, `zeros_that_are_stored_*` and `sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`.
 
-- With an `fallocate` before each record, a third of them were. That is the gap named above, and it is not narrow: the call purges the page just before its reply, so a busy thread reads it
-  again at just that time. The crop now lasts until the caller has woken, and covers twins that are made meanwhile. That left one record lost in about 2,400, so the test, `stores::records_outlast_fallocates_while_their_page_is_stored_into`, still fails at times.
-  That change at first lost a store on a single node: zeros stored over bytes that the program had saved just after lengthening the file. A crop now also ends at the next call that has the
-  file's lock, or at a write-back beyond the old size (`stores::zeros_that_are_stored_just_after_lengthening_a_file_are_saved`). Zeros that are stored over *another* node's bytes in a cropped
-  part of a page are still taken for the kernel's, and dropped; that has no test.
-- With plain `pwrite`s, about one in a thousand was. The cause is not proved. Most likely a write-back clears the page beyond the kernel's size, and a writer raises that size before the request
-  is cropped to it, so the zeros pass for stores. No fix has been attempted. The test is `stores::records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into`.
+**Holes and truncations** were not settled as writes are, so a later store was mixed with their zeros. Now they are, at the same cost. The tests are
+`stores::a_store_after_another_nodes_unsynced_hole_is_saved_whole` and `so_is_one_after_its_unsynced_truncation`.
 
-**Also open: holes and truncations are not settled as writes are.** After another node's `fallocate` or `ftruncate` has returned, unsynced, the page is still old, and a store there is mixed with
-the zeros: `AAAAZZZZ` is saved as four zeros and `ZZZZ`. No fix has been attempted. The tests are `stores::a_store_after_another_nodes_unsynced_hole_is_saved_whole` and `so_is_one_after_its_unsynced_truncation`.
+**Still open.** The mixing happens if two nodes really race for the same bytes: the other's write has yet to return, or is itself a store that has not been synced. The kernel sends only the
+page, and tells us nothing at a store, so nothing distinguishes such a byte from one that was left alone. Saving it too is the first bug above. The test is `two_nodes_unsynced_stores_to_one_word_are_not_mixed`.
+What would mend it is to let one node at a time have a page. Loads look the same to us as stores, so nodes that only read through a descriptor that can write would take pages from each other too. That has not been attempted.
+
+The kernel writes no page back during a truncation. So if two nodes that both have dirty pages truncate at once, one stops waiting after half a second, and a store just after that can be mixed with its zeros.

@@ -321,6 +321,39 @@ fn records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into
     write_records_below_a_header(30, |_, _, _| {});
 }
 
+/// Each write lengthens the file, while a thread keeps reading its last page in and dirtying it.
+#[test]
+fn zeros_that_are_stored_over_a_write_that_has_just_lengthened_the_file_are_saved() {
+    const WORDS: usize = 60;
+    let cluster = Cluster::up();
+    for round in 0..6 {
+        let path = |node| cluster.mount(node).join(round.to_string());
+        fs::write(path(0), [1; 8]).unwrap();
+        let (file, writers) = (updater(&path(0)), [0, 1].map(|node| writer(&path(node))));
+        let mapping = Mapping::to_write(&file, PAGE);
+        mapping.load(0);
+        thread::scope(|scope| {
+            let erasing = scope.spawn(|| {
+                for word in 1..=WORDS {
+                    let (writer, offset) = (&writers[word % 2], word as u64 * 8);
+                    if word % 3 == 0 {
+                        rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, 4).unwrap();
+                    }
+                    writer.write_all_at(&[0xff; 8], offset).unwrap();
+                    assert_eq!(mapping.load(word * 8), u64::MAX, "round {round}, word {word}");
+                    mapping.store(word * 8, 0);
+                }
+            });
+            for count in (0..).take_while(|_| !erasing.is_finished()) {
+                mapping.store(0, count);
+                thread::sleep(Duration::from_micros(20));
+            }
+        });
+        file.sync_all().unwrap();
+        assert_eq!(fs::read(path(2)).unwrap()[8..], [0; WORDS * 8], "round {round}");
+    }
+}
+
 #[test]
 fn zeros_that_are_stored_just_after_lengthening_a_file_are_saved() {
     let cluster = Cluster::up();

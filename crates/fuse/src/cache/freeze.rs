@@ -25,6 +25,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 const THAW_PATIENCE: Duration = Duration::from_millis(10);
 /// How long dirty pages may keep a call from standing in. It outlasts the wait for a silent watcher.
 const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
+/// The same, for a truncation that need not fail then.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
 
 /// What an inode records for all this.
 #[derive(Clone, Debug, Default)]
@@ -76,6 +78,21 @@ impl Freeze<'_> {
         self.0.with_refreshes(self.1, |it| it.shown.is_some()) == Some(true)
     }
 
+    /// Ends if a refresh here seems to be stuck behind dirty pages, which a truncation holds back.
+    pub async fn blocks_refresh(&self) {
+        let &Self(caches, ino) = self;
+        let is_stuck = |it: &mut Inode| {
+            it.refreshes.wanted > it.refreshes.done && it.storers > 0 && it.has_pages()
+        };
+        let mut free_at = caches.host.now();
+        while caches.host.now() - free_at < STUCK_AFTER {
+            caches.host.sleep(THAW_PATIENCE).await;
+            if caches.with_inode(ino, is_stuck) != Some(true) {
+                free_at = caches.host.now();
+            }
+        }
+    }
+
     /// Waits for other nodes to be refreshed, and meanwhile stands in for the refreshes here.
     pub async fn settle(
         &self,
@@ -97,6 +114,9 @@ impl Freeze<'_> {
             // This is never abandoned, or it could land after the reply.
             if let Some(size) = size {
                 self.raise(size).await?;
+                if caches.twins.borrow().cropped_below(*ino, size).is_some() {
+                    self.purge().await?;
+                }
             }
             caches.refreshed(&attr, began);
         }
@@ -224,7 +244,8 @@ impl Caches {
 
     /// Pauses between the looks at a size that cannot land yet.
     pub(super) async fn await_thaw(&self, ino: Ino, size: u64) {
-        let must_wait = |inode: &mut Inode| inode.refreshes.is_frozen && !inode.reaches(size);
+        let must_wait =
+            |it: &mut Inode| (it.refreshes.is_frozen || it.is_allocating) && !it.reaches(size);
         let may_go_on = || self.with_inode(ino, must_wait) != Some(true);
         if !may_go_on() {
             let _ = self.host.timeout(THAW_PATIENCE, self.progress.until(may_go_on)).await;

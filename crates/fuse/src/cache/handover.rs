@@ -83,7 +83,9 @@ impl Caches {
     }
 
     pub fn take_over(&mut self, from: Handover) {
-        let Handover { door, mut inodes, mut nodes, twins, victims, mut retries, callers } = from;
+        let Handover { door, mut inodes, mut nodes, mut twins, victims, mut retries, callers } =
+            from;
+        twins.take_over();
         retries.take_over(self.host.now());
         self.door.rename(door);
         nodes.take_over(self.host.now());

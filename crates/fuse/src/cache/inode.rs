@@ -387,12 +387,23 @@ impl Inode {
         if self.written_at > since { attr.size.max(self.told.size) } else { attr.size }
     }
 
-    /// The kernel grows the file by itself when a write is answered, but only once the writer wakes.
-    pub fn wrote(&mut self, Range { start, end }: Range<u64>, thread: u32, now: Tick) {
+    /// A write is to be answered. From now on a knock may give the kernel its end.
+    pub fn grow(&mut self, end: u64, now: Tick) {
         self.written_at = now;
         self.outgrow_knocks(end);
         self.told.size = self.told.size.max(end);
         self.ceiling = self.ceiling.max(end);
+    }
+
+    /// The write that was answered last, if the kernel's size may be short both of it and of `end`.
+    pub fn writer_below(&self, end: u64) -> Option<Late> {
+        let is_short = |late: &Late| self.floor < late.sizes.1.min(self.told.size).min(end);
+        self.late.filter(|late| late.drops_from < late.sizes.1 && is_short(late))
+    }
+
+    /// The kernel grows the file by itself when a write is answered, but only once the writer wakes.
+    pub fn wrote(&mut self, Range { start, end }: Range<u64>, thread: u32, now: Tick) {
+        self.grow(end, now);
         self.ends.raised(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
         let (sizes, drops_from) = ((u64::MAX, end), start);
@@ -522,6 +533,10 @@ impl Inode {
         may
     }
 
+    pub fn least_size(&self) -> u64 {
+        self.floor
+    }
+
     pub fn largest_size(&self) -> u64 {
         self.ceiling
     }
@@ -544,6 +559,16 @@ impl Inode {
             self.floor = seen.min(least).min(check.cap.unwrap_or(seen));
             self.ceiling = self.told.size.max(most);
             self.ends.confirmed([seen, self.floor, self.ceiling]);
+        }
+        stands
+    }
+
+    /// The same, for the lower bound alone. So it holds even if the size is about to fall.
+    pub fn raise_floor(&mut self, check: SizeCheck, seen: u64) -> bool {
+        let stands = check.resizes == self.resizes;
+        if stands {
+            let bounds = [Some(self.told.size), check.late.map(|late| late.sizes.0), check.cap];
+            self.floor = self.floor.max(bounds.into_iter().flatten().fold(seen, u64::min));
         }
         stands
     }

@@ -25,7 +25,7 @@ use crate::{
 /// A closed file up to this size is purged on the spot, in under a millisecond.
 const INLINE_PURGE_MAX: u64 = 4 << 20;
 /// How long a knock may take before we peek at what it has done. This doubles each time.
-const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
+pub(super) const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
 /// A thread that has spent this many clock ticks outside the kernel has left its call.
 const TICKS_OUTSIDE: u64 = 2;
 
@@ -52,6 +52,9 @@ impl Drop for Turn<'_> {
 impl Caches {
     /// Records the attributes as told, unless they need [`Self::settle`] first.
     pub fn try_tell(&self, attr: &Attr, since: Tick, need: Need) -> bool {
+        if self.twins.borrow().cropped_below(attr.ino, attr.size).is_some() {
+            return false;
+        }
         let told = self.with_inode(attr.ino, |inode| {
             inode.admits(attr, since, need).then(|| inode.tell(attr, since)).is_some()
         });
@@ -95,6 +98,7 @@ impl Caches {
         if needs_size == Some(true) && !self.push_size(ino, attr.size, Writer::Awaited).await {
             return Err(size_refused(ino));
         }
+        self.purge_cropped(ino, attr.size).await;
         Ok(!superseded())
     }
 
@@ -362,6 +366,33 @@ impl Caches {
         let padding = || self.with_inode(ino, |inode| inode.take_padding_below(end)).flatten();
         let (offset, len) = padding().map_or((offset, len), |from| (from.min(offset), 0));
         self.purge_written(ino, offset, len).await;
+        self.purge_padding(ino, end).await;
+    }
+
+    /// The same for a write past the page cache, whose bytes must not be left in a cropped page either.
+    pub async fn purge_for_write(
+        self: &Rc<Self>,
+        ino: Ino,
+        wrong: (u64, u64),
+        end: u64,
+    ) -> Result<(), Errno> {
+        self.purge_for_growth(ino, wrong, end).await;
+        if self.twins.borrow().cropped_below(ino, end).is_none() {
+            return Ok(());
+        }
+        // The size cannot be left to the writer, or the page could be read and cropped again.
+        let now = self.tick();
+        self.with_inode(ino, |inode| inode.grow(end, now));
+        if !self.push_size(ino, end, Writer::Awaited).await {
+            return Err(size_refused(ino));
+        }
+        self.purge_cropped(ino, end).await;
+        self.purge_padding(ino, end).await;
+        Ok(())
+    }
+
+    async fn purge_padding(self: &Rc<Self>, ino: Ino, end: u64) {
+        let padding = || self.with_inode(ino, |inode| inode.take_padding_below(end)).flatten();
         let mut turn = None;
         for _ in 0..PADDING_TRIES {
             self.may_grow(ino, end).await;
@@ -434,7 +465,7 @@ impl Caches {
     }
 }
 
-fn size_refused(ino: Ino) -> Errno {
+pub(super) fn size_refused(ino: Ino) -> Errno {
     tracing::error!(%ino, "EIO: cannot set the kernel's size for a file; has the mount been moved?");
     Errno::IO
 }

@@ -5,16 +5,29 @@
 //! from the twin were stored. It does not say which files are mapped, so every file that is open
 //! for reading and writing has twins of all its pages. Nor does it say when it evicts a page, so a
 //! twin goes only once we have purged its page.
+//!
+//! The kernel also clears a page in place from its own size on, which the file may have outgrown.
+//! Those zeros were not stored. So a twin with bytes beyond the least size that the kernel may have
+//! is *cropped* there, and further zeros do not count. A real store of zeros would not count either.
+//! So no write returns, on any node, while its bytes lie in the cropped part of a page here: the
+//! kernel gets the larger size, and the page is purged. A store before that has raced the write.
 
 use std::{collections::BTreeMap, ops::Range, rc::Rc};
 
 use baton_host::Map;
-use baton_wire::Ino;
+use baton_wire::{Errno, Ino, timing::PATIENCE};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Caches, Tick};
-use crate::kernel::abi::{IoIn, flag};
+use super::{
+    Caches, Inode, Tick, WAKE_MARGIN,
+    inode::Late,
+    pages::{KNOCK_PATIENCE, size_refused},
+};
+use crate::kernel::{
+    abi::{IoIn, flag},
+    caller,
+};
 
 /// Beyond this many bytes, the pages that were read longest ago are purged.
 const BUDGET: usize = 256 << 20;
@@ -36,14 +49,18 @@ pub struct Twins {
     /// The kernel's sizes that calls are about to raise. See [`Crop`].
     #[serde(skip)]
     crops: Vec<(Ino, u64)>,
+    /// Where cached pages may be cropped, and how many crops there had been before each.
+    #[serde(skip)]
+    cropped: Map<Ino, BTreeMap<u64, u64>>,
+    #[serde(skip)]
+    crop_count: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Twin {
     /// The rest of the page is zeros.
     bytes: Bytes,
-    /// The kernel's size ended here at a write-back, or when a call raised it. So it may have cleared
-    /// what follows.
+    /// The kernel's size may end here, or have done so. So it may clear what follows.
     cropped_at: Option<usize>,
     #[serde(skip)]
     filled: Tick,
@@ -63,8 +80,9 @@ impl Twin {
 
     /// The kernel may clear this page, which is at `offset`, from `size` on.
     fn crop(&mut self, offset: u64, size: u64) {
-        if offset < size && size - offset < self.bytes.len() as u64 {
-            let at = (size - offset) as usize;
+        let at = size.saturating_sub(offset);
+        if at < self.bytes.len() as u64 {
+            let at = at as usize;
             self.cropped_at = Some(self.cropped_at.map_or(at, |known| known.min(at)));
         }
     }
@@ -75,11 +93,13 @@ impl Twin {
 }
 
 impl Twins {
-    /// These pages are being filled with `bytes`, and then with zeros.
-    fn fill(&mut self, ino: Ino, pages: Range<u64>, bytes: &[u8], now: Tick) {
+    /// These pages are being filled with `bytes`, and then with zeros. The kernel's size is at least `size`.
+    fn fill(&mut self, ino: Ino, pages: Range<u64>, bytes: &[u8], size: u64, now: Tick) {
         let mut contents = bytes.chunks(page_len());
         for offset in pages.step_by(page_len()) {
-            self.put(ino, offset, Twin::new(contents.next().unwrap_or_default(), now));
+            let mut twin = Twin::new(contents.next().unwrap_or_default(), now);
+            twin.crop(offset, size);
+            self.put(ino, offset, twin);
         }
     }
 
@@ -106,8 +126,16 @@ impl Twins {
                     page[place.clone()].copy_from_slice(new);
                     // A write through the page cache may have brought a whole page back.
                     let filled = if new.len() == page_len() { now } else { twin.filled };
-                    let cropped_at = if is_write_back { Some(place.end) } else { twin.cropped_at };
-                    self.put(ino, start, Twin { cropped_at, ..Twin::new(&page, filled) });
+                    // A write-back ends at the kernel's size, and a write takes that to its own end.
+                    let size = match is_write_back {
+                        true => Some(place.end),
+                        false => {
+                            twin.cropped_at.map(|at| if at < skip { at } else { at.max(place.end) })
+                        }
+                    };
+                    let mut twin = Twin::new(&page, filled);
+                    size.inspect(|size| twin.crop(0, *size as u64));
+                    self.put(ino, start, twin);
                 }
                 None => {
                     former = None;
@@ -125,9 +153,35 @@ impl Twins {
         for (_, size) in self.crops.iter().filter(|(file, _)| *file == ino) {
             twin.crop(offset, *size);
         }
+        if let Some(at) = twin.cropped_at {
+            self.cropped.entry(ino).or_default().insert(offset + at as u64, self.crop_count);
+            self.crop_count += 1;
+        }
         self.weight += twin.weight();
         let replaced = self.files.entry(ino).or_default().insert(offset, twin);
         self.weight -= replaced.map_or(0, |twin| twin.weight());
+    }
+
+    /// The kernel may clear the page in which this size ends.
+    pub fn crop(&mut self, ino: Ino, size: u64) {
+        let offset = size - size % page_len() as u64;
+        if let Some(mut twin) = self.files.get(&ino).and_then(|it| it.get(&offset)).cloned() {
+            twin.crop(offset, size);
+            self.put(ino, offset, twin);
+        }
+    }
+
+    /// The lowest offset at which a page may be cropped, if that is below `end`.
+    pub fn cropped_below(&self, ino: Ino, end: u64) -> Option<u64> {
+        self.cropped.get(&ino)?.keys().next().copied().filter(|at| *at < end)
+    }
+
+    pub fn take_over(&mut self) {
+        for (ino, twins) in &self.files {
+            let crops = twins.iter().filter_map(|(at, it)| Some((at + it.cropped_at? as u64, 0)));
+            self.cropped.insert(*ino, crops.collect());
+        }
+        self.crop_count = 1;
     }
 
     /// A purge of these pages has ended that began at this time.
@@ -138,6 +192,7 @@ impl Twins {
     }
 
     pub fn remove(&mut self, ino: Ino) {
+        self.cropped.remove(&ino);
         let twins = self.files.remove(&ino).unwrap_or_default();
         self.weight -= twins.values().map(Twin::weight).sum::<usize>();
     }
@@ -160,9 +215,8 @@ impl Twins {
     }
 }
 
-/// A call is raising the kernel's size from here, and on waking clears the rest of that page. The page
-/// may hold what other nodes have appended, and those zeros are not stores. Keep this until the caller
-/// has woken: the page can be read again, or written back, at any time before.
+/// A truncation is raising the kernel's size from here, and only *then* clears the rest of that page.
+/// Keep this until the caller has woken: the page can be read again, or written back, at any time before.
 pub struct Crop(Rc<Caches>, (Ino, u64));
 
 impl Drop for Crop {
@@ -171,6 +225,7 @@ impl Drop for Crop {
         if let Some(place) = crops.iter().position(|crop| *crop == self.1) {
             crops.swap_remove(place);
         }
+        self.0.progress.notify();
     }
 }
 
@@ -219,10 +274,8 @@ impl Caches {
 
     /// Call it before that call is answered.
     pub fn crop_twin(self: &Rc<Self>, ino: Ino, size: u64) -> Crop {
-        let (mut twins, offset) = (self.twins.borrow_mut(), size - size % page_len() as u64);
-        if let Some(twin) = twins.files.get_mut(&ino).and_then(|it| it.get_mut(&offset)) {
-            twin.crop(offset, size);
-        }
+        let mut twins = self.twins.borrow_mut();
+        twins.crop(ino, size);
         twins.crops.push((ino, size));
         Crop(self.clone(), (ino, size))
     }
@@ -233,10 +286,59 @@ impl Caches {
         self.twins.borrow_mut().crops.retain(|&(file, size)| file != ino || end <= size);
     }
 
+    /// The kernel is being given this size, from which it clears the page.
+    pub fn knocking_with(&self, ino: Ino, size: u64) {
+        self.twins.borrow_mut().crop(ino, size);
+    }
+
+    /// Purges the pages that are cropped below `end`. The kernel's size must be known to reach that far.
+    pub(super) async fn purge_cropped(self: &Rc<Self>, ino: Ino, end: u64) {
+        let crops = || self.twins.borrow().crops.iter().any(|it| it.0 == ino && it.1 < end);
+        self.progress.until(|| !crops()).await;
+        let Some(from) = self.twins.borrow().cropped_below(ino, end) else { return };
+        let count = self.twins.borrow().crop_count;
+        self.purge_written(ino, from, 0).await;
+        if let Some(cropped) = self.twins.borrow_mut().cropped.get_mut(&ino) {
+            cropped.retain(|at, before| *at < from || *before >= count);
+        }
+    }
+
+    /// Finds out how far the kernel's size reaches into a read that ends at `end`, so that no more is
+    /// cropped than must be. A writer that has been answered gets to raise the size first, unless it
+    /// is waiting to drop these pages. Gives that writer.
+    pub async fn measure_for_twins(&self, ino: Ino, end: u64) -> Result<Option<Late>, Errno> {
+        let began = self.host.now();
+        while self.host.now() - began < PATIENCE {
+            let unsure = |it: &mut Inode| (it.least_size() < end).then(|| it.size_check());
+            let Some(check) = self.with_inode(ino, unsure).flatten() else { return Ok(None) };
+            // This comes before the peek, or it could show what the writer has gone on to.
+            let held_up = self.writer_below(ino, end).filter(|late| {
+                caller::is_held_up(late.thread()).unwrap_or(self.host.now() - began > WAKE_MARGIN)
+            });
+            // No reply with an earlier size can land after this.
+            self.device.drop_attr(ino.into());
+            let Some(seen) = self.door.peek(ino).await else { break };
+            if self.with_inode(ino, |inode| inode.raise_floor(check, seen.size)) == Some(false) {
+                continue;
+            }
+            if self.writer_below(ino, end).is_none_or(|late| Some(late) == held_up) {
+                return Ok(held_up);
+            }
+            self.host.sleep(KNOCK_PATIENCE).await;
+        }
+        Err(size_refused(ino))
+    }
+
+    /// A write that has been answered, and whose bytes a read that ends at `end` would crop.
+    pub fn writer_below(&self, ino: Ino, end: u64) -> Option<Late> {
+        self.with_inode(ino, |inode| inode.writer_below(end))?.filter(|_| self.needs_twins(ino))
+    }
+
     /// Call it before a read of these pages is answered.
     pub fn filling_pages(self: &Rc<Self>, ino: Ino, pages: Range<u64>, parts: &[Bytes]) {
         if self.needs_twins(ino) {
-            self.twins.borrow_mut().fill(ino, pages, &parts.concat(), self.tick());
+            let size = self.with_inode(ino, |inode| inode.least_size()).unwrap_or(0);
+            self.twins.borrow_mut().fill(ino, pages, &parts.concat(), size, self.tick());
             self.shed_twins_if_due();
         }
     }
@@ -249,9 +351,6 @@ impl Caches {
         let (is_write_back, now) = (args.io_flags & flag::WRITE_CACHE != 0, self.tick());
         let end = args.offset + bytes.len() as u64;
         self.end_crops(ino, end);
-        if is_write_back && !end.is_multiple_of(page_len() as u64) {
-            self.with_inode(ino, |inode| inode.padded(end));
-        }
         let former =
             self.twins.borrow_mut().exchange(ino, (args.offset, bytes), is_write_back, now);
         self.shed_twins_if_due();
@@ -305,7 +404,7 @@ mod tests {
     #[test]
     fn a_write_back_gives_what_the_pages_last_held() {
         let (mut twins, now) = (Twins::default(), Tick::default());
-        twins.fill(FILE, pages(1), b"read", now);
+        twins.fill(FILE, pages(1), b"read", u64::MAX, now);
         assert_eq!(twins.exchange(FILE, (0, b"stored"), true, now).unwrap(), b"read\0\0");
         assert_eq!(twins.exchange(FILE, (0, b"again!!"), true, now).unwrap(), b"stored\0");
         assert_eq!(twins.exchange(FILE, (pages(1).end, b"no twin"), true, now), None);
@@ -314,16 +413,24 @@ mod tests {
     #[test]
     fn zeros_beyond_the_kernels_former_size_were_not_stored() {
         let (mut twins, now) = (Twins::default(), Tick::default());
-        twins.fill(FILE, pages(1), b"old and more", now);
+        twins.fill(FILE, pages(1), b"old and more", u64::MAX, now);
         twins.exchange(FILE, (0, b"new"), true, now);
         assert_eq!(twins.exchange(FILE, (0, b"new\0!\0"), true, now).unwrap(), b"new\0a\0");
     }
 
     #[test]
+    fn nor_were_zeros_beyond_its_size_when_the_page_was_read() {
+        let (mut twins, now) = (Twins::default(), Tick::default());
+        twins.fill(FILE, pages(1), b"old and more", 3, now);
+        assert_eq!([3, 4].map(|end| twins.cropped_below(FILE, end)), [None, Some(3)]);
+        assert_eq!(twins.exchange(FILE, (0, b"\0ld\0\0"), true, now).unwrap(), b"old\0\0");
+    }
+
+    #[test]
     fn a_page_that_was_read_again_during_a_purge_keeps_its_twin() {
         let (mut twins, before) = (Twins::default(), Tick::default());
-        twins.fill(FILE, pages(2), b"old", before);
-        twins.fill(FILE, pages(1), b"new", before.next().next());
+        twins.fill(FILE, pages(2), b"old", u64::MAX, before);
+        twins.fill(FILE, pages(1), b"new", u64::MAX, before.next().next());
         assert_eq!(twins.oldest(), [(FILE, pages(1).end..pages(2).end)]);
         twins.purged(FILE, pages(2), before.next());
         assert_eq!(twins.weight, b"new".len() + OVERHEAD);

@@ -11,7 +11,6 @@ use baton_wire::{
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
 };
 use bytes::Bytes;
-use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::{Filesystem, Result, create::is_in_group};
@@ -231,10 +230,20 @@ impl Filesystem {
         for _ in 0..READ_TRIES {
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
-            self.check_pages(ino)?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
-            if len == u64::from(args.size)
-                || Box::pin(self.may_end_at(ino, args, args.offset + len)).await?
+            let mut held_up = None;
+            if self.caches.needs_twins(ino) {
+                Box::pin(self.make_known(ino)).await?;
+                let measure = Box::pin(self.caches.measure_for_twins(ino, args.offset + len));
+                held_up = self.caches.transfer(ino, measure).await?;
+            }
+            self.check_pages(ino)?;
+            if (len == u64::from(args.size)
+                || Box::pin(self.may_end_at(ino, args, args.offset + len)).await?)
+                && self
+                    .caches
+                    .writer_below(ino, args.offset + len)
+                    .is_none_or(|it| Some(it) == held_up)
             {
                 if len < u64::from(args.size) {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
@@ -246,6 +255,16 @@ impl Filesystem {
         }
         tracing::error!(%ino, "EIO: the file's size changed during every attempt to read its end");
         Err(Errno::IO)
+    }
+
+    /// After a crash the door has no attributes to answer with.
+    async fn make_known(&self, ino: Ino) -> Result {
+        if self.caches.with_inode(ino, |inode| inode.is_known()) == Some(false) {
+            let since = self.caches.now();
+            let attr = self.client.stat(ino).await?;
+            self.caches.with_inode(ino, |it| (!it.is_known()).then(|| it.tell(&attr, since)));
+        }
+        Ok(())
     }
 
     /// Makes sure that the kernel will not read on past `end`. False if it must be read again.
@@ -301,7 +320,7 @@ impl Filesystem {
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
-            self.caches.purge_for_growth(ino, (wrong_from, wrong_len), args.offset + len).await;
+            self.caches.purge_for_write(ino, (wrong_from, wrong_len), args.offset + len).await?;
         }
         synced?;
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
@@ -389,7 +408,9 @@ impl Filesystem {
         if grows {
             self.client.grow(handle, end).await?;
         }
-        let settled = match (file.flags.settles_at_close(), grows) {
+        // Zeros are bytes like any others to a node that may store over them.
+        let is_urgent = erases && self.client.is_mapped_elsewhere(request.ino);
+        let settled = match (file.flags.settles_at_close() && !is_urgent, grows) {
             (true, _) => Ok(()),
             (false, false) => self.client.sync(handle).await,
             (false, true) => {
@@ -410,15 +431,11 @@ impl Filesystem {
             mark(true);
             self.caches.purge_for_growth(request.ino, (old_size.unwrap_or(end), 0), end).await;
             mark(false);
-            let crop = old_size.map(|size| self.caches.crop_twin(request.ino, size));
             let now = self.caches.tick();
             self.caches.with_inode(request.ino, |inode| {
                 inode.wrote(end..end, request.pid, now);
                 inode.allocator = Some(request.pid);
             });
-            if let Some(crop) = crop {
-                self.host().spawn(self.caches.await_caller(request.ino).map(|()| drop(crop)));
-            }
         }
         self.done(request)
     }

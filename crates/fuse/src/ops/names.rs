@@ -91,6 +91,8 @@ impl Filesystem {
                     .ok_or(Errno::NOENT)?;
                 if Door::is_peek(&name) {
                     self.caches.device.drop_attr(attr.ino.into());
+                } else {
+                    self.caches.knocking_with(attr.ino, attr.size);
                 }
                 self.caches.looked_up(attr.ino.into(), &attr);
                 let attr = convert::attr(&self.caches.as_counted(&attr));

@@ -3,6 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_client::{Hold, Unsettled};
+use baton_host::{Either, race};
 use baton_wire::{
     Ino,
     fs::{Attr, SetAttr},
@@ -34,6 +35,12 @@ impl Filesystem {
             // Other nodes' refreshes wait for their reads, and those for the write token.
             hold = None;
             self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
+        } else if has_waited && self.client.is_mapped_elsewhere(ino) {
+            // A store into an old page there would be mixed with the zeros. But if that node is
+            // truncating too, and both have dirty pages, neither can be refreshed until one goes on.
+            hold = None;
+            let others = race(unsettled.settle(), freeze.blocks_refresh().map(Ok));
+            self.settle_frozen((ino, &freeze), others.map(Either::into_inner)).await?;
         }
         let mut held = None;
         if hold.is_none() {
