@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K2](bug-k2-pages-written-back-whole.md): a mapped page was written back whole, over others' saved bytes
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished
+- [Zeros](bug-zeros-for-a-preempted-reader.md): a cached `read` that is preempted while the file grows
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn
 - [K7](bug-k7-old-pages-out-of-touch.md): a node that was out of touch served old mapped bytes

@@ -176,6 +176,54 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
     }
 }
 
+/// The readers share one CPU, so they are stopped somewhere in their calls when a hog takes it.
+#[test]
+fn a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros() {
+    const READERS: usize = 24;
+    const LASTS: Duration = Duration::from_secs(10);
+    let cluster = Cluster::up();
+    let (mut cpu, end) = (CpuSet::new(), Instant::now() + LASTS);
+    cpu.set(sched_getcpu());
+    for round in (0..).take_while(|_| Instant::now() < end) {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        fs::write(&there, [1; 100]).unwrap();
+        let (reader, is_done) = (File::open(&here).unwrap(), AtomicBool::new(false));
+        let is_hogged = AtomicBool::new(false);
+        let read = || {
+            sched_setaffinity(None, &cpu).unwrap();
+            while !is_done.load(SeqCst) {
+                let mut bytes = [1; 200];
+                reader.read_at(&mut bytes, 0).unwrap();
+                assert!(!bytes.contains(&0), "round {round}");
+            }
+        };
+        thread::scope(|scope| {
+            (0..READERS).for_each(|_| _ = scope.spawn(read));
+            thread::sleep(Duration::from_millis(100));
+            scope.spawn(|| {
+                sched_setaffinity(None, &cpu).unwrap();
+                // SAFETY: it changes only this thread's scheduling.
+                unsafe {
+                    let mut first: libc::sched_param = std::mem::zeroed();
+                    first.sched_priority = 1;
+                    libc::sched_setscheduler(0, libc::SCHED_FIFO, &first)
+                };
+                let until = Instant::now() + Duration::from_millis(50);
+                is_hogged.store(true, SeqCst);
+                while !is_done.load(SeqCst) && Instant::now() < until {
+                    std::hint::spin_loop();
+                }
+            });
+            while !is_hogged.load(SeqCst) {
+                thread::sleep(Duration::from_millis(1));
+            }
+            let written = writer(&here).write_all_at(&[1; 100], 100);
+            is_done.store(true, SeqCst);
+            written.unwrap();
+        });
+    }
+}
+
 /// The kernel clears its last page from its own size on, which another node's bytes have outgrown.
 #[test]
 fn lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes() {

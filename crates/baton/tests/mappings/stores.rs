@@ -14,7 +14,7 @@ use rustix::{
     io::{pread, preadv, retry_on_intr},
 };
 
-use crate::{Mapping, common::Cluster, updater, word_at, writer};
+use crate::{Mapping, common::Cluster, signal, updater, word_at, writer};
 
 const PAGE: usize = 4096;
 
@@ -157,13 +157,21 @@ fn read_into_a_mapping(
     read: impl Fn(&File, &mut [u8], u64) -> rustix::io::Result<usize> + Sync,
     meddle: impl Fn(&File, &File) + Sync,
 ) {
+    read_into_a_mapping_from(0, read, meddle);
+}
+
+fn read_into_a_mapping_from(
+    source_node: usize,
+    read: impl Fn(&File, &mut [u8], u64) -> rustix::io::Result<usize> + Sync,
+    meddle: impl Fn(&File, &File) + Sync,
+) {
     const MEDDLINGS: usize = 30;
     const PIECE: usize = 1 << 20;
     const LEN: usize = 16 * PIECE;
     let cluster = Cluster::up();
     let bytes: Vec<_> = (0..LEN).map(|offset| (offset % 251) as u8 + 1).collect();
     fs::write(cluster.mount(0).join("source"), &bytes).unwrap();
-    let source = updater(&cluster.mount(0).join("source"));
+    let source = updater(&cluster.mount(source_node).join("source"));
     for round in 0..5 {
         let path = |node| cluster.mount(node).join(round.to_string());
         File::create(path(0)).unwrap().set_len((LEN + PAGE) as u64).unwrap();
@@ -191,9 +199,30 @@ fn read_into_a_mapping(
     }
 }
 
-/// `/proc` does not show its buffer.
 fn read_vector(file: &File, buffer: &mut [u8], offset: u64) -> rustix::io::Result<usize> {
     preadv(file, &mut [io::IoSliceMut::new(buffer)], offset)
+}
+
+/// One read through Linux AIO.
+fn read_submitted(
+    context: usize,
+    file: &File,
+    buffer: &mut [u8],
+    offset: u64,
+) -> rustix::io::Result<usize> {
+    let (kind, place) = ((file.as_raw_fd() as u64) << 32, buffer.as_mut_ptr() as u64);
+    // `struct iocb` and `struct io_event`, on a little-endian machine.
+    let (block, mut event) = ([0, 0, kind, place, buffer.len() as u64, offset, 0, 0], [0i64; 4]);
+    // SAFETY: the kernel is done with the buffer once it has given the event.
+    unsafe {
+        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1usize, &block.as_ptr()), 1);
+        let event = event.as_mut_ptr();
+        assert_eq!(
+            libc::syscall(libc::SYS_io_getevents, context, 1usize, 1usize, event, 0usize),
+            1
+        );
+    }
+    usize::try_from(event[2]).map_err(|_| rustix::io::Errno::from_raw_os_error(-event[2] as i32))
 }
 
 fn write_footer(_: &File, elsewhere: &File) {
@@ -217,6 +246,51 @@ fn a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes() {
 #[test]
 fn so_does_a_vectored_read() {
     read_into_a_mapping(read_vector, write_footer);
+}
+
+#[test]
+fn so_does_an_asynchronous_read() {
+    let mut context = 0usize;
+    // SAFETY: it only sets the number.
+    assert_eq!(unsafe { libc::syscall(libc::SYS_io_setup, 1usize, &raw mut context) }, 0);
+    read_into_a_mapping(
+        |file, buffer, offset| read_submitted(context, file, buffer, offset),
+        write_footer,
+    );
+}
+
+/// The source's mount is another file system, to the kernel.
+#[test]
+fn so_does_a_read_from_another_file_system() {
+    read_into_a_mapping_from(3, |file, buffer, offset| pread(file, buffer, offset), write_footer);
+}
+
+#[test]
+fn so_does_a_slow_read_whose_page_another_thread_maps_again() {
+    let cluster = Cluster::up();
+    let path = |node, name: &str| cluster.mount(node).join(name);
+    ["source", "target"].iter().for_each(|name| fs::write(path(0, name), [1; PAGE]).unwrap());
+    let (source, target) = (updater(&path(0, "source")), updater(&path(0, "target")));
+    let mapping = Mapping::to_write(&target, PAGE);
+    mapping.store(0, 0);
+    // The read waits for the node that has buffered this.
+    let holder = writer(&path(4, "source"));
+    holder.write_all_at(&[1; PAGE], 0).unwrap();
+    signal(cluster.pid(4), libc::SIGSTOP);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            // SAFETY: it is within the mapping, and the other thread loads from beyond it.
+            let buffer = unsafe { std::slice::from_raw_parts_mut(mapping.address as *mut u8, 8) };
+            retry_on_intr(|| pread(&source, &mut *buffer, 0)).unwrap();
+        });
+        thread::sleep(Duration::from_millis(200));
+        // This purges the page.
+        target.write_all_at(&[1], 16).unwrap();
+        mapping.load(16);
+        signal(cluster.pid(4), libc::SIGCONT);
+    });
+    mapping.sync();
+    assert_eq!(word_at(&path(2, "target"), 0), u64::from_le_bytes([1; 8]));
 }
 
 #[test]

@@ -255,6 +255,13 @@ impl Caches {
         (begun == ended).then_some(ended)
     }
 
+    /// Whether a page with some of these bytes has been read anew, or written back, after that time.
+    pub fn has_filled_since(&self, ino: Ino, bytes: &Range<u64>, since: Tick) -> bool {
+        let pages = bytes.start - bytes.start % page_len() as u64..bytes.end;
+        let twins = self.twins.borrow();
+        twins.files.get(&ino).is_some_and(|it| it.range(pages).any(|(_, twin)| twin.filled > since))
+    }
+
     /// Keep it for as long as a thread of ours may be dropping pages of the file.
     pub(super) fn disturb(self: &Rc<Self>, ino: Ino) -> Option<Disturbance> {
         self.needs_twins(ino).then(|| Disturbance::begin(self))

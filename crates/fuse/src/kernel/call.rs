@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_host::Host;
 
-use super::caller;
+use super::{buffer::Target, caller};
 
 /// How long to wait for a caller to fall asleep. The call counts as hidden after that.
 const LOOKS_MAX: usize = 10_000;
@@ -84,10 +84,17 @@ impl Call {
         Some(Write { flags, length })
     }
 
-    /// The address and length of the buffer, if the call reads into just one.
-    pub fn as_read(self) -> Option<(u64, u64)> {
-        let Self(number, [_, address, count, ..]) = self;
-        matches!(number, libc::SYS_read | libc::SYS_pread64).then_some((address, count))
+    /// Where the call puts what it reads.
+    pub fn as_read(self) -> Option<Target> {
+        let Self(number, [_, second, third, ..]) = self;
+        match number {
+            libc::SYS_read | libc::SYS_pread64 => Some(Target::One { address: second, len: third }),
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
+                Some(Target::Vector { address: second, count: third })
+            }
+            libc::SYS_io_submit => Some(Target::Submitted { address: third, count: second }),
+            _ => None,
+        }
     }
 
     /// The flags, if the call opens a file.

@@ -201,6 +201,7 @@ impl Filesystem {
         // Only a read that goes past the page cache names a lock owner.
         let is_paged = args.io_flags & flag::READ_LOCK_OWNER == 0;
         let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
+        let arrival = self.arrival();
         let parts = match is_paged {
             true => self.read_pages(request.ino, args).await?,
             false => self.client.read(Handle(args.handle), args.offset, args.size).await?,
@@ -208,7 +209,7 @@ impl Filesystem {
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         let may_fill_mapping = !is_paged && len > 0 && self.caches.has_twins();
         if may_fill_mapping {
-            Box::pin(self.check_buffer(request, args, len as u64)).await?;
+            Box::pin(self.check_buffer(request, args, arrival, len as u64)).await?;
         }
         self.activity.borrow_mut().bytes_read += len as u64;
         // That, and a short read into the page cache, must land before anything else happens here.
