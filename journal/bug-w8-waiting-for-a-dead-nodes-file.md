@@ -8,13 +8,18 @@
 - One program overwrote such a file and another unlinked it. The first waited inside `SETATTR` with the file's lock in the kernel, and
   the `unlink` waited for that with the directory's. An `open` for writing now waits for the other writer, as one for reading does.
   The kernel holds no lock then.
+- The same, through a descriptor that was open before the dead node took the token. `vfs_unlink` and `vfs_rename` wait for the file's lock
+  before they send anything, but it is the lock of the inode that they have found. So while a file is open for writing here, or being truncated, and no token
+  rules out another node's writer, its name has no lifetime and their lookups get a spare id. The shard itself does not wait for a writer.
 
 **Tests.** `dead_writers`, in the `calls` suite.
 
-**Cost.** An `open` for writing recalls another node's write token even if nothing is then written.
+**Cost.** An `open` for writing recalls another node's write token even if nothing is then written. Each lookup of a file that is open for writing here
+without a token is a request, and reads the caller's stack. If it is renamed or removed then, `/proc` shows it as deleted under its old name, and a watch on the
+file itself, rather than on its directory, is not told.
 
-**What is left.** The second case remains where no such `open` comes first: for a descriptor that was open before the dead node took the
-token, for `truncate` by name, and for `O_CREAT | O_TRUNC` of a name that the kernel took to be absent. The kernel takes the file's lock
-before it sends `WRITE` or `SETATTR`, and `vfs_unlink` waits for it under the directory's lock before it sends anything. We could
-free them only by failing a write that promise 5 says will succeed, or by accepting one that has no token. Nothing was tried. The wait
-ends with the lease. `so_does_a_write_through_a_descriptor_that_was_open_already` shows it, and is expected to fail.
+**What is left.**
+- `link` also waits for the file's lock with a directory's. A spare id would not help one made through a descriptor, and our reply to `LINK` relies on
+  that lock to order sizes, so we did not try it. `a_link_to_its_file_leaves_the_directory_free` shows it, and is expected to fail.
+- `O_CREAT | O_TRUNC` of a name that the kernel took to be absent waits with the directory's lock.
+- A caller whose stack we cannot see gets no spare id, and neither does one that found the name just before a `truncate` by name began.

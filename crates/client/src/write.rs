@@ -42,6 +42,18 @@ impl Client {
         self.write_at(handle, Some(offset), data).await.map(drop)
     }
 
+    /// Whether a token shows that no other node has the file's write token.
+    pub fn excludes_writers(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.buffer.borrow().is_some())
+            || self.cached(ino, |_| Some(())).is_some()
+    }
+
+    /// Whether a change to the file's content may be waiting for another node's writer, or may begin to.
+    pub fn may_wait_for_writer(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.writers.get() > 0 || file.turn.taken() > 0)
+            && !self.excludes_writers(ino)
+    }
+
     /// Says what changes to the file's bytes take away from it, until the next such call.
     pub fn strip_with_writes(&self, handle: Handle, strip: Strip) -> Result<()> {
         self.handle(handle).map(|open| open.file.strip.set(strip))

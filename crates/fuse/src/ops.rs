@@ -176,6 +176,11 @@ impl Filesystem {
     /// The futures of the rarer requests are boxed, to keep the common ones small.
     async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
         self.births.admit(request, &op).await?;
+        if matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_))
+            && !self.client.excludes_writers(request.ino)
+        {
+            self.caches.expire_name_of(request.ino);
+        }
         match op {
             Op::Forget(list) => {
                 list.iter().for_each(|item| self.caches.forgotten(Node(item.node), item.lookups));

@@ -76,7 +76,7 @@ fn overwriting_and_removing_its_file_leaves_the_directory_free() {
     save_beside(&cluster, held, &[vec![&overwrite], vec![&remove]]);
 }
 
-/// An open bug: the write waits with the file's lock, and the kernel's `unlink` with the directory's.
+/// The write waits with the file's lock, for which an `unlink` must not wait with the directory's.
 #[test]
 fn so_does_a_write_through_a_descriptor_that_was_open_already() {
     let cluster = cluster();
@@ -87,7 +87,7 @@ fn so_does_a_write_through_a_descriptor_that_was_open_already() {
     save_beside(&cluster, held, &[vec![&write], vec![&remove]]);
 }
 
-/// An open bug: the kernel makes one move between directories at a time on each mount.
+/// The kernel makes one move between directories at a time on each mount.
 #[test]
 fn a_move_of_its_file_holds_up_no_other_move() {
     let cluster = cluster();
@@ -99,6 +99,17 @@ fn a_move_of_its_file_holds_up_no_other_move() {
     let [a, b] = ["a", "b"].map(|name| File::open(here.join(name)).unwrap());
     let other = || rustix::fs::renameat(&a, "other", &b, "other").unwrap();
     change_beside(&cluster, held, &[vec![&write], vec![&put_away]], other);
+}
+
+/// An open bug: the kernel's `link` waits for the file's lock with the directory's.
+#[test]
+fn a_link_to_its_file_leaves_the_directory_free() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let file = open_to_write(&paths[0]);
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let link = || fs::hard_link(&paths[0], paths[0].with_extension("link")).unwrap();
+    save_beside(&cluster, held, &[vec![&write], vec![&link]]);
 }
 
 #[test]

@@ -11,13 +11,14 @@
 //! A lookup that confirms a name holds no lock, and gives its lifetime to whatever our own rename has made
 //! of that name by then. So after a rename, only the name that it gave is worthy of one.
 
-use std::{num::NonZeroU64, time::Duration};
+use std::{num::NonZeroU64, rc::Rc, time::Duration};
 
 use baton_host::Time;
 use baton_wire::{Ino, fs::Name};
 
 use super::{
     Caches,
+    eviction::Batch,
     nodes::{self, Place},
 };
 use crate::kernel::request::Node;
@@ -97,6 +98,22 @@ impl Caches {
             it.has_just_left(place, self.host.now()) || it.leased.as_ref().is_some_and(may_run)
         };
         self.with_inode(ino, |inode| is_taken(&inode.aliases)) != Some(true)
+    }
+
+    fn take_lease_of(&self, ino: Ino) -> Option<(Node, Batch)> {
+        let (dir, name) = self.with_inode(ino, |inode| inode.aliases.leased.clone())??;
+        let mut names = self.names.borrow_mut();
+        let leases = &mut names.directories.get_mut(&dir)?.leases;
+        leases.get(&name)?.entry.filter(|entry| entry.ino == ino)?;
+        Some((dir, leases.remove_entry(&name).into_iter().collect()))
+    }
+
+    /// Has the next unlink or rename of the file look its name up.
+    pub fn expire_name_of(self: &Rc<Self>, ino: Ino) {
+        let Some((dir, batch)) = self.take_lease_of(ino) else { return };
+        self.evict(dir, batch);
+        let caches = self.clone();
+        self.host.spawn(async move { caches.evicted_or_barred(dir).await });
     }
 
     /// Our own rename is being answered, and the kernel may have had these inodes under its names.

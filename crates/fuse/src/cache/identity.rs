@@ -37,8 +37,7 @@ impl Caches {
     }
 
     /// Picks the id for a reply that names this inode, and counts the reference. `seeker` is the
-    /// thread, if it is looking up this one name, and whether that may be for a rename that would
-    /// find the same file under its other name.
+    /// thread, if it is looking up this one name, and whether it needs a spare id for a file.
     pub fn name(
         self: &Rc<Self>,
         place: (Node, &Name),

@@ -7,6 +7,7 @@
 //!   the call if it cannot get the locks.
 //! - It marks as dead the directory that it believes `rmdir` or `rename` has removed.
 //! - It reports success, without asking, for a rename whose two names had the same id. See `aliases`.
+//! - An unlink or a rename waits for the lock of the inode that it has found, and holds up others meanwhile.
 //!
 //! In those cases the inode gets a fresh id, and the kernel builds a second inode, with the same
 //! `st_ino`. Only an inode's *own* id is given lifetimes or pages. The others are *spares*.

@@ -163,6 +163,10 @@ impl Caches {
                         let absent = names.recalled(self.own_node(ino), now).take_absences(now);
                         batches.entry(self.own_node(ino)).or_default().extend(absent);
                     }
+                    // The next write here may have to wait for whoever wants the token.
+                    if self.with_inode(ino, |inode| inode.is_open_to_write()) == Some(true) {
+                        self.expire_name_of(ino);
+                    }
                     inos.push(ino);
                 }
             }

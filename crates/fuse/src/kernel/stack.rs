@@ -43,6 +43,10 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
+    pub fn is_in_unlink(&self) -> bool {
+        self.0.contains("unlink") && !self.0.contains(" ovl_")
+    }
+
     /// Whether the thread is passing through a directory, to a name in it or to its parent. The walk
     /// has several callers and is large, so it is never inlined.
     pub fn is_walking(&self) -> bool {

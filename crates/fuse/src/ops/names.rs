@@ -31,8 +31,10 @@ const RECOUNT_LIMIT: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Occasion {
     Found {
-        /// For a rename that could find the same file under its other name.
-        may_rename: bool,
+        /// It is for a rename that could find the same file under its other name. Or it is for a rename
+        /// or an unlink, which would wait for the file's lock with the directory's, while a write that
+        /// has the file's may be waiting for a dead node.
+        needs_spare: bool,
     },
     Listed,
     /// The kernel keeps the attributes in this reply even if a recall has overtaken them.
@@ -54,7 +56,7 @@ impl Filesystem {
         }
         self.births.await_name(request.ino, name).await;
         if self.is_about_to_create(request, name) {
-            let occasion = Occasion::Found { may_rename: false };
+            let occasion = Occasion::Found { needs_spare: false };
             return self.answer_entry(request, name, None, occasion, &[]);
         }
         let since = self.caches.now();
@@ -62,16 +64,19 @@ impl Filesystem {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
-        let mut may_rename = false;
-        if let Some(found) = attr.filter(|it| self.caches.id_depends_on_call(request, name, it)) {
+        let mut needs_spare = false;
+        let may_wait = attr.is_some_and(|it| self.client.may_wait_for_writer(it.ino));
+        let depends_on_call =
+            |it: &Attr| may_wait || self.caches.id_depends_on_call(request, name, it);
+        if let Some(found) = attr.filter(depends_on_call) {
             let stack = Box::pin(Stack::of_caller(self.host(), request.pid)).await;
             attr = Some(self.tellable(found, since, Need::Reply).await?);
-            may_rename = match stack {
-                Some(stack) => stack.is_in_rename(),
+            needs_spare = match stack {
+                Some(stack) => stack.is_in_rename() || may_wait && stack.is_in_unlink(),
                 None => self.caches.may_have_twice(request, name, &found),
             };
         }
-        self.answer_entry(request, name, attr.as_ref(), Occasion::Found { may_rename }, &[])?;
+        self.answer_entry(request, name, attr.as_ref(), Occasion::Found { needs_spare }, &[])?;
         self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
         Ok(())
     }
@@ -123,11 +128,12 @@ impl Filesystem {
             return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
         };
         let seeker = match occasion {
-            Occasion::Found { may_rename } => Some((request.pid, may_rename)),
+            Occasion::Found { needs_spare } => Some((request.pid, needs_spare)),
             Occasion::Listed | Occasion::Made => None,
         };
         let node = self.caches.name(place, attr, seeker);
-        let trusted = trusted.filter(|_| !self.caches.is_spare(node));
+        let trusted = trusted
+            .filter(|_| !self.caches.is_spare(node) && !self.client.may_wait_for_writer(attr.ino));
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
         let can_revoke = self.caches.features.safe_lookup_attrs
             && match occasion {
