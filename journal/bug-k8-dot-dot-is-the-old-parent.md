@@ -8,28 +8,32 @@
 thread of the daemon looks its id up under a hidden name in the true parent, which makes the kernel move it (`cache/parents.rs`). After 5 s the call gets `ESTALE`.
 A busy directory's cached permissions serve a walk only while a token shows that it has not moved.
 
-Rejected: `ESTALE` at once, which fails every relative path of a running task. And moving it under its real name, which may have another id by then: an earlier trial of that broke the checker.
+Rejected: `ESTALE` at once, which fails every relative path of a running task.
 
 **Cost.** The first walk after a move pays for finding the new path. A program that is chrooted within the tree gets `ESTALE` there, since the move could lead it out of its root.
 
-**Left.** `getcwd` sends no request (`fs/d_path.c`), so it gives the old path until something on that node walks through the directory or looks up its old name, and fails with `ENOENT`
-afterwards. After a daemon's crash we do not know where the kernel has a
-directory until its name is next looked up, and until then `..` is not checked there.
+**`getcwd`** sends no request (`fs/d_path.c`), so the kernel has to be told. After a directory's rename is committed, its mount asks the leader to *push* that to every mount that has had
+the directory lately (`leader/pushes.rs`), and waits for at most 2 s. Each looks in `/proc` for programs that work in or below it (`cache/workplaces.rs`). If there are any, the directory keeps
+its id: it is moved to the new parent as above, and the next lookup of its new name, by whichever thread, is given the old id, which makes the kernel rename it (`ops/workplaces.rs`).
+Every 10 s a mount also checks the paths of all its working directories, which makes up for a push that it missed.
 
-**Tried for `getcwd`, and failed.** About 150 lines made every mount that is shown a directory its watcher, as [for files](bug-k3-old-size-and-pages.md). After the commit, a rename's
-reply waited until each watcher had looked the directory's old id up under its new name. That passed the test for `getcwd`, and 9 runs of 50 moves with nothing else going on. It failed in three ways:
+That costs a directory's rename one more round trip, with walks through both parents held up on its own node, and a scan of `/proc` on each mount that has the directory. With a dead mount
+among those it waits until that is found silent, or 2 s. There are two new messages.
 
-- *Two nodes that each move a directory.* A kernel holds its rename mutex until we reply, and moves a directory to another parent only if it can take that mutex (`__d_unalias` in `fs/dcache.c`).
-  So each reply would wait for the other. The trial let a rename stop waiting once its own kernel had a move to make, and the path was then wrong after 8 to 24 of 50 moves.
-- *A program that polls the new name.* A lookup between the commit and the move gives the directory a fresh id, or finds the old name gone and unhashes it. The path was wrong after
-  47 to 50 of 50 moves, mostly shown as deleted.
-- *`baton check run calm` broke*, with no fault injected: one exchange of two names took 77 s, and two others, of the same names on two nodes, never returned. Probably each mount's move
-  waited for its own rename of that name, which waited for the other mount. That was not confirmed.
+An earlier trial moved *every* directory under its real name, and waited without limit. Lookups of the new name took it a fresh id first, and `baton check run calm` hung on two nodes' exchanges.
 
-So it was not kept. It also did nothing about watchers that a new leader has not heard of, and it stopped walks through both parents on the renaming node while it waited.
-This does not show that no fix exists. One would have to order directory renames across the cluster *before* their kernels take the mutex, and hold lookups of both names until the move is made.
+**Left.** `getcwd` gives the old path, or `ENOENT`, until the next of those checks:
 
-**Tests.** `coherence/places.rs`. The one for `getcwd` is expected to fail.
+- If the mount is stopped or cut off. Only a reply to a lookup moves a directory, and no notification does. Waiting for it would break promise 5.
+- If the leader is new, and has not heard from that mount about the directory.
+- If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so the first wait has to run out.
+- If a lookup of the old name ends just after the move. The kernel then drops the directory's new name. We look that up again 100 ms later.
+
+It does not follow at all for a daemon that is not root, a process that is hidden from `/proc` or chrooted, or a thread with a working directory of its own. Nor for a program that entered
+the directory by its new name during a move that was held up for over a second. After a daemon's crash we do not know where the kernel has a directory until its name is next looked up,
+and until then `..` is not checked there.
+
+**Tests.** `coherence/places.rs`. `it_is_not_old_while_the_daemon_is_stopped` is expected to fail.
 
 **Found in review.** The kernel only *tries* the old parent's lock and the lock for renames. With three programs making directories in the old parent it never got them, and every
 relative path in the moved directory gave `ESTALE` after 10 s. So did a new path beyond `PATH_MAX`. After one failure, the old parent and the sources of renames are now barred until

@@ -5,12 +5,15 @@
 **Cause.** `fuse_do_setattr` calls `setattr_prepare`, which compares with the owner in the kernel's inode and sends no request first. A recall marks those attributes old, but leaves them there.
 Any `stat`, `open` or lookup of the file brings the new owner.
 
-**Fix.** A change of owner also recalls the inode's last name, so a call by that path looks it up first (`change_owner` in the shard). Ending every name's lifetime with its
-attributes' was rejected: each recall of a file would then need its directory's lock.
+**Fix.** After its commit, a `chown` has the leader push the new owner to every mount that has the file open, or has had the inode in the last 30 s (`leader/pushes.rs`). Each has its
+kernel fetch the attributes, and checks that it took them. The `chown` waits for that, for at most 2 s.
 
-**Cost.** A `chown` waits for the mounts that have the name cached.
+An earlier fix recalled the inode's last name, so that a call by that path looked it up first. That missed descriptors, older hard links, and names on another shard than their inode,
+so whether its test passed depended on where the shards had put the file. It has been removed.
 
-**Left.** A call through a descriptor; and, for up to 2 s, one by an older hard link, or by a name on another shard than its inode. Not yet attempted: the `chown` would have to wait
-after its commit until every kernel that has the inode had been told.
+**Cost.** A `chown` that may change the owner takes one more round trip.
 
-**Tests.** The first two in `coherence/owners.rs`. The second shows what is left, and is expected to fail.
+**Left.** A mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5. And a leader forgets a mount that only holds an
+`O_PATH` descriptor, or an open directory, without a token, after 30 s or when its term ends.
+
+**Tests.** The first four in `coherence/owners.rs`. The one with a stopped daemon is expected to fail.

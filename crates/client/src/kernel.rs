@@ -1,7 +1,11 @@
 //! The second cache that tokens must keep coherent.
 
 use baton_host::Time;
-use baton_wire::{Errno, Ino, ShardId, fs::Attr, token::Token};
+use baton_wire::{
+    Errno, Ino, ShardId,
+    fs::Attr,
+    token::{Lasting, Token},
+};
 use bytes::Bytes;
 use futures::future::{LocalBoxFuture, ready};
 
@@ -27,6 +31,11 @@ pub trait Kernel {
     /// Fetches an open file's attributes, gives the kernel its size, and drops any older pages.
     fn refresh(&self, _ino: Ino) -> LocalBoxFuture<'static, Result<(), Errno>> {
         Box::pin(ready(Ok(())))
+    }
+
+    /// Fetches the inode's owner or place, and gives it to the kernel if that may need it.
+    fn push(&self, _ino: Ino, _what: Lasting) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
     }
 
     /// Finishes once the client has been given every request that the kernel has queued by now.

@@ -32,6 +32,7 @@ mod names;
 mod patch;
 mod patience;
 mod pieces;
+mod push;
 mod read;
 mod read_ahead;
 mod recall;

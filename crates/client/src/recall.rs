@@ -6,7 +6,7 @@ use baton_wire::{
     Call, Role, ShardId,
     shard::Query,
     timing::HOLD,
-    token::{Census, Progress, Recall, RecallWrite, Refresh, Stamp, Token},
+    token::{Census, Progress, Push, Recall, RecallWrite, Refresh, Stamp, Token},
 };
 
 use crate::Client;
@@ -36,7 +36,11 @@ impl Client {
         self.0.rpc.serve(move |_, request| client.clone().on_await_releases(request));
         let client = self.clone();
         self.0.rpc.serve(move |_, refresh| client.clone().on_refresh(refresh));
-        for method in [Recall::METHOD, RecallWrite::METHOD, Refresh::METHOD, Census::METHOD] {
+        let client = self.clone();
+        self.0.rpc.serve(move |_, push| client.clone().on_push(push));
+        for method in
+            [Recall::METHOD, RecallWrite::METHOD, Refresh::METHOD, Census::METHOD, Push::METHOD]
+        {
             self.0.rpc.restrict(method, &[Role::Shard]);
         }
     }

@@ -32,6 +32,7 @@ mod retries;
 mod twins;
 mod unrest;
 mod victims;
+mod workplaces;
 
 use std::{
     cell::{Cell, RefCell},
@@ -86,6 +87,7 @@ pub struct Caches {
     closing: RefCell<(Time, Option<Task>)>,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
+    workplaces: RefCell<workplaces::Workplaces>,
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
@@ -110,6 +112,7 @@ pub struct Caches {
     name_threads: Pool,
     page_threads: Pool,
     prune_threads: Pool,
+    survey_threads: Pool,
 }
 
 impl Caches {
@@ -131,6 +134,7 @@ impl Caches {
             closing: RefCell::default(),
             nodes: RefCell::default(),
             moves: RefCell::default(),
+            workplaces: RefCell::default(),
             renames: RefCell::default(),
             twins: RefCell::default(),
             inflated: RefCell::default(),
@@ -146,6 +150,7 @@ impl Caches {
             name_threads: Pool::new("fuse-names", device.clone()),
             page_threads: Pool::new("fuse-pages", device.clone()),
             prune_threads: Pool::new("fuse-prune", device.clone()),
+            survey_threads: Pool::new("fuse-survey", device.clone()),
             host,
             device,
             features,

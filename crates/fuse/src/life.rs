@@ -213,7 +213,7 @@ struct Mount {
 
 impl Mount {
     async fn obey(mut self, mut orders: Receiver<Order>) -> io::Result<()> {
-        let _upkeep = self.filesystem.start_upkeep();
+        let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_surveys());
         loop {
             match race(self.session.run(), next(&mut orders)).await {
                 Either::Left(unmounted) => {

@@ -17,6 +17,7 @@ mod owner;
 mod parents;
 mod rollback;
 mod truncation;
+mod workplaces;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 

@@ -16,7 +16,7 @@ use crate::{
         Attr, Caller, ChunkRef, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode,
         SetAttr, Strip, Times, Timestamp, XattrMode,
     },
-    token::{Stamp, Token, WriteToken},
+    token::{Lasting, Stamp, Token, WriteToken},
 };
 
 /// The most entries in one [`Page`].
@@ -92,6 +92,9 @@ pub enum Query {
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
     /// delivers the header.
     Return { tokens: Vec<(Token, Stamp)> },
+    /// Sends a [`Push`](crate::token::Push) to the other mounts that have had the inode lately, and
+    /// succeeds once those that answer have done it.
+    Push { ino: Ino, what: Lasting },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

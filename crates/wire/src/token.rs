@@ -94,6 +94,23 @@ pub enum Refreshed {
     NotMine,
 }
 
+/// Something that a kernel keeps of an inode with no lifetime, and uses without asking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lasting {
+    /// A directory's name and parent, for `getcwd`.
+    Place,
+    /// For the check on a `chmod`.
+    Owner,
+}
+
+/// Asks a mount to bring that up to date in its kernel. The reply is false if it is still at work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push {
+    pub ino: Ino,
+    pub what: Lasting,
+}
+call!(309, Mount, Push => bool);
+
 /// Asks which of these unlinked files the mount has open, or is opening. It must ask the leader
 /// before it opens any of the others. The reply is `None` if the session is not this mount's.
 #[derive(Clone, Debug, Serialize, Deserialize)]

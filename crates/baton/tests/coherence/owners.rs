@@ -4,6 +4,8 @@ use std::{
     fs::{self, Permissions},
     mem::MaybeUninit,
     os::unix::fs::{PermissionsExt, chown},
+    thread,
+    time::Duration,
 };
 
 use rustix::{
@@ -15,6 +17,7 @@ use rustix::{
 use crate::{
     common::Cluster,
     names::{NOBODY, as_nobody, directory},
+    stopped::signal,
 };
 
 #[test]
@@ -38,6 +41,41 @@ fn a_new_owner_can_change_the_mode_through_a_descriptor_from_before() {
 }
 
 #[test]
+fn so_can_the_new_owner_of_a_directory_or_of_an_older_hard_link() {
+    let cluster = Cluster::up();
+    for round in 0..8 {
+        let [here, there] = directory(&cluster, round);
+        fs::write(there.join("frame"), "").unwrap();
+        fs::hard_link(there.join("frame"), there.join("link")).unwrap();
+        for path in ["frame", ""] {
+            fs::metadata(here.join(path)).unwrap();
+            chown(there.join(path), Some(NOBODY), None).unwrap();
+            let mode = Permissions::from_mode(0o700);
+            as_nobody(|| fs::set_permissions(here.join(path), mode)).unwrap();
+        }
+    }
+}
+
+/// An open bug: the kernel refuses without asking, and a stopped daemon cannot be told.
+#[test]
+fn so_can_one_whose_daemon_was_stopped_during_the_chown() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("frame"));
+    fs::write(&there, "").unwrap();
+    let file = fs::OpenOptions::new().write(true).open(here).unwrap();
+    signal(cluster.pid(0), libc::SIGSTOP);
+    let given = chown(&there, Some(NOBODY), None);
+    let changed = thread::scope(|scope| {
+        let chmod = || file.set_permissions(Permissions::from_mode(0o600));
+        let changed = scope.spawn(move || as_nobody(chmod));
+        thread::sleep(Duration::from_millis(300));
+        signal(cluster.pid(0), libc::SIGCONT);
+        changed.join().unwrap()
+    });
+    given.and(changed).unwrap();
+}
+
+#[test]
 fn one_users_unfinished_listings_are_bounded_and_hinder_no_other_user() {
     const TRIES: usize = 900;
     let most = getrlimit(Resource::Nofile).maximum;
@@ -57,5 +95,5 @@ fn one_users_unfinished_listings_are_bounded_and_hinder_no_other_user() {
     assert_eq!(as_nobody(begin).err(), Some(Errno::NOMEM), "after {}", begun.len());
     begin().unwrap();
     drop(begun);
-    crate::common::within(std::time::Duration::from_secs(30), || as_nobody(begin).ok());
+    crate::common::within(Duration::from_secs(30), || as_nobody(begin).ok());
 }

@@ -6,13 +6,21 @@ use std::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt},
     },
+    path::{Path, PathBuf},
+    process::{Child, Command},
     thread,
     time::Duration,
 };
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, statat};
 
-use crate::{common::Cluster, names::directory, rounds, while_checking};
+use crate::{
+    common::{Cluster, within},
+    names::directory,
+    rounds,
+    stopped::signal,
+    while_checking,
+};
 
 #[test]
 fn dot_dot_leads_to_the_new_parent_after_each_move_by_another_mount() {
@@ -106,6 +114,81 @@ fn a_working_directorys_path_follows_a_move_by_another_mount() {
          cd mnt/0/wip/shot/sub
          mv $other/wip/shot $other/final/shot
          [[ $(readlink /proc/$$/cwd) == */final/shot/sub ]]");
+}
+
+/// A program that does nothing in its working directory.
+struct Idler(Child);
+
+impl Idler {
+    fn within(dir: &Path) -> Self {
+        Self(Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap())
+    }
+
+    /// What its `getcwd` would give, below this directory.
+    fn path(&self, top: &Path) -> PathBuf {
+        let path = fs::read_link(format!("/proc/{}/cwd", self.0.id())).unwrap();
+        path.strip_prefix(top).unwrap().into()
+    }
+}
+
+impl Drop for Idler {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    for dir in ["wip/a/sub", "final"] {
+        fs::create_dir_all(there.join(dir)).unwrap();
+    }
+    let idlers = ["wip/a", "wip/a/sub"].map(|dir| Idler::within(&here.join(dir)));
+    let paths = ["wip/a", "wip/b", "final/b", "final/a", "wip/a"];
+    let look = || {
+        paths.iter().for_each(|path| _ = fs::metadata(here.join(path).join("sub")));
+        fs::read_dir(here.join("final")).unwrap().for_each(drop);
+        thread::sleep(Duration::from_millis(1));
+    };
+    let move_around = |is_quiet: bool| {
+        for (from, to) in paths.iter().zip(&paths[1..]).cycle().take(12) {
+            fs::rename(there.join(from), there.join(to)).unwrap();
+            let shown = || idlers.each_ref().map(|idler| idler.path(&here));
+            let right = [to.into(), Path::new(to).join("sub")];
+            assert!(!is_quiet || shown()[1] == right[1], "{:?} after a move to {to}", shown());
+            // A lookup of the old name can make `getcwd` fail for a moment.
+            within(Duration::from_secs(30), || (shown() == right).then_some(()));
+        }
+    };
+    move_around(true);
+    while_checking(&[&look], || move_around(false));
+}
+
+/// Has another mount move a working directory while the daemon is stopped, and gives its path just then.
+fn move_while_stopped(cluster: &Cluster) -> (Idler, PathBuf) {
+    let [here, there] = directory(cluster, 0);
+    fs::create_dir(there.join("wip")).unwrap();
+    let idler = Idler::within(&here.join("wip"));
+    signal(cluster.pid(0), libc::SIGSTOP);
+    let moved = fs::rename(there.join("wip"), there.join("final"));
+    let shown = idler.path(&here);
+    signal(cluster.pid(0), libc::SIGCONT);
+    moved.map(|()| (idler, shown)).unwrap()
+}
+
+#[test]
+fn it_catches_up_with_a_move_that_a_stopped_daemon_has_missed() {
+    let cluster = Cluster::up();
+    let (idler, _) = move_while_stopped(&cluster);
+    let has_followed = || idler.path(&cluster.mount(0)) == Path::new("0/final");
+    within(Duration::from_secs(60), || has_followed().then_some(()));
+}
+
+/// An open bug: `getcwd` asks nobody.
+#[test]
+fn it_is_not_old_while_the_daemon_is_stopped() {
+    assert_ne!(move_while_stopped(&Cluster::up()).1, Path::new("wip"));
 }
 
 #[test]

@@ -49,6 +49,9 @@ impl Caches {
         let is_doomed = |thread| self.retries.borrow_mut().looked_up(thread, place, is_dir);
         let node = match (attr.kind, seeker) {
             (_, Some((thread, _))) if is_doomed(thread) => self.nodes.borrow_mut().issue(attr.ino),
+            (Kind::Dir, _) if self.is_workplace(attr.ino) && self.is_displaced(attr.ino, place) => {
+                self.nodes.borrow_mut().issue(attr.ino)
+            }
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
             (_, Some(seeker)) => {
                 self.nodes.borrow_mut().for_file(attr.ino, place, seeker, self.host.now())

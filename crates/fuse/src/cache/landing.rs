@@ -12,7 +12,7 @@ use baton_wire::{Ino, fs::Name};
 
 use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
 use crate::kernel::{
-    request::Node,
+    request::{Node, UNKNOWN_THREAD},
     stack::{self, Progress},
 };
 
@@ -82,6 +82,13 @@ impl InHand {
 }
 
 impl Caches {
+    /// Follows a reply that gives no lifetime, but may move or drop a name.
+    pub fn await_landing(&self, thread: u32) {
+        if self.features.drop_names && thread != UNKNOWN_THREAD {
+            self.in_hand.borrow_mut().give(thread, Gifts::default(), self.host.now());
+        }
+    }
+
     /// The thread has acted on its last reply.
     pub(super) fn has_landed(&self, thread: u32) {
         if let Some(mut reply) = self.in_hand.borrow_mut().replies.remove(&thread) {
@@ -119,6 +126,12 @@ impl Caches {
             self.host.sleep(pause).await;
             pause = LOOK_EVERY.min(pause * 2);
         }
+    }
+
+    /// Ends once every reply that is in hand now has landed.
+    pub async fn all_landed(&self) {
+        let tickets = self.in_hand.borrow().replies.values().map(|reply| reply.ticket).collect();
+        self.landed(tickets).await;
     }
 
     /// Has what could outlast the window taken back just before it ends, unless it moves again.

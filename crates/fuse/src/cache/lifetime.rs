@@ -125,10 +125,11 @@ impl Lifetimes<'_> {
         if self.start.get().is_none() {
             device.reply(unique, body);
         } else if guard.reply(device, unique, body) {
-            in_hand.borrow_mut().give(self.thread, self.gifts.take(), self.now);
+            return in_hand.borrow_mut().give(self.thread, self.gifts.take(), self.now);
         } else {
             device.reply(unique, &without());
         }
+        self.caches.await_landing(self.thread);
     }
 
     /// We could never tell when a caller outside our pid namespace had started a lifetime.

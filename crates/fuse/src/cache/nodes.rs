@@ -95,7 +95,11 @@ impl Nodes {
         }
     }
 
-    fn parent_of(&self, dir: Node) -> Option<Node> {
+    pub fn has_directories(&self) -> bool {
+        !self.homes.is_empty()
+    }
+
+    pub fn parent_of(&self, dir: Node) -> Option<Node> {
         self.place_of(dir).map(|place| place.0).or_else(|| self.lodgings.get(&dir).copied())
     }
 
@@ -113,6 +117,11 @@ impl Nodes {
             self.unplace(self.ino(dir));
         }
         self.lodgings.remove(&dir)
+    }
+
+    pub fn rehome(&mut self, ino: Ino, place: Place) {
+        self.unplace(ino);
+        self.settle(ino, self.own(ino), place);
     }
 
     /// Our own rename may have moved any directory that had no home in `parent` out of it.

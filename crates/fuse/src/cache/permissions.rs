@@ -7,7 +7,10 @@
 
 use std::rc::Rc;
 
-use baton_wire::fs::{Attr, Kind};
+use baton_wire::{
+    Ino,
+    fs::{Attr, Kind},
+};
 
 use super::{Caches, STEP_LIMIT, inode::Permissions};
 use crate::kernel::request::Request;
@@ -29,8 +32,7 @@ impl Caches {
     }
 
     /// It gives up if the inode is out of our reach, as a directory is that has been removed.
-    pub async fn push_permissions(self: &Rc<Self>, request: &Request) {
-        let ino = request.ino;
+    pub async fn push_permissions(self: &Rc<Self>, ino: Ino) {
         let told = || self.with_inode(ino, |inode| *inode.told());
         let push = async {
             loop {

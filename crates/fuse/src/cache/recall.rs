@@ -14,7 +14,7 @@ use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino, ShardId,
     fs::{Attr, Kind},
-    token::Token,
+    token::{Lasting, Token},
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
@@ -81,6 +81,17 @@ impl Kernel for Link {
             Some(filesystem) => Box::pin(async move { filesystem.refresh(ino).await }),
             None => Box::pin(async { Ok(()) }),
         }
+    }
+
+    fn push(&self, ino: Ino, what: Lasting) -> LocalBoxFuture<'static, ()> {
+        let filesystem = self.filesystem.get().and_then(Weak::upgrade);
+        Box::pin(async move {
+            match (filesystem, what) {
+                (Some(filesystem), Lasting::Place) => filesystem.push_place(ino).await,
+                (Some(filesystem), Lasting::Owner) => filesystem.push_owner(ino).await,
+                (None, _) => {}
+            }
+        })
     }
 
     /// The kernel's queue is first in, first out, so a request of our own marks its end.

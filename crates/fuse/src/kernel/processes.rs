@@ -15,7 +15,10 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use super::{caller::IS_OUR_PROC, request::UNKNOWN_THREAD};
+use super::{
+    caller::{IS_OUR_PROC, is_chrooted},
+    request::UNKNOWN_THREAD,
+};
 
 /// How often a walk to the first process starts again because one on the way has ended.
 const WALK_TRIES: usize = 16;
@@ -150,6 +153,17 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
         }
     }
     Ok(found)
+}
+
+/// Those on this connection's mount, of the processes that we can see and that are not chrooted.
+pub fn working_directories(connection: u32) -> Vec<Ino> {
+    let of = |process| {
+        let (path, flags) = (format!("/proc/{process}/cwd"), AtFlags::STATX_DONT_SYNC);
+        let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
+        let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
+        (is_ours && !is_chrooted(process)).then_some(Ino(status.stx_ino))
+    };
+    all().unwrap_or_default().into_iter().filter_map(of).collect()
 }
 
 /// Whether the process has mapped any file of this connection.

@@ -53,6 +53,14 @@ impl Stack {
         self.0.contains(" link_path_walk") || self.0.contains(" lookup_one")
     }
 
+    /// Whether this is a walk's lookup of a name that the kernel does not have. Its thread then shares
+    /// the directory's lock, so no change is between its own two lookups there.
+    pub fn looks_up_afresh(&self) -> bool {
+        self.0.contains(" fuse_lookup+")
+            && self.0.contains("lookup_slow")
+            && !self.0.contains("rename")
+    }
+
     /// Whether the thread is checking its right to change or open a directory.
     pub fn checks_end_of_path(&self) -> bool {
         self.0.contains(" fuse_permission+") && !self.is_walking()

@@ -175,6 +175,10 @@ impl Filesystem {
         entry: &Entry,
     ) -> Option<abi::EntryOut> {
         self.client.trust_name(request.ino, name, Some(entry.ino))?;
+        // A program may be working in it, which only a lookup can find out.
+        if entry.kind == Kind::Dir && self.caches.is_displaced(entry.ino, (request.node, name)) {
+            return None;
+        }
         let attr = self.client.cached_attr(entry.ino)?;
         let tellable = self.caches.try_tell(&attr, self.caches.now(), Need::Reply);
         tellable.then(|| self.entry(&reply.lifetimes, request, name, Some(&attr), Occasion::Listed))

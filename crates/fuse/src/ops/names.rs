@@ -7,6 +7,7 @@ use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name, NewInode, RenameMode},
     shard::SMALL_DIRECTORY,
+    token::Lasting,
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
@@ -60,7 +61,13 @@ impl Filesystem {
             return self.answer_entry(request, name, None, occasion, &[]);
         }
         let since = self.caches.now();
-        let mut attr = match self.client.lookup(request.ino, name).await? {
+        let mut found = self.client.lookup(request.ino, name).await?;
+        if let Some(dir) = found.filter(|it| it.kind == Kind::Dir)
+            && self.caches.is_displaced(dir.ino, (request.node, name))
+        {
+            found = Box::pin(self.look_up_displaced(request, name, dir)).await?;
+        }
+        let mut attr = match found {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
@@ -249,6 +256,13 @@ impl Filesystem {
         let inos = entries.chain(sources).chain(files.iter().copied()).collect();
         self.caches.rename_aliases(inos, places, swapped.is_some());
         self.caches.renamed(request, places, moved, swapped);
+        let dirs = [Some(moved), swapped].into_iter().flatten().filter(|it| it.kind == Kind::Dir);
+        for dir in dirs.clone() {
+            // Until the reply, the kernel has the old names, and the old `..` in what has moved.
+            let moved = dirs.clone().map(|it| self.caches.own_node(it.ino));
+            let _closure = self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir])));
+            self.client.push(dir.ino, Lasting::Place).await;
+        }
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;
         }

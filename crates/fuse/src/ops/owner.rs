@@ -1,17 +1,22 @@
 //! Changes that only an inode's owner may make.
 //!
 //! The kernel checks them against the owner in its own inode, and does not refresh that first. So a
-//! former owner passes. The shard checks again, in the log entry that makes the change.
+//! former owner passes. The shard checks again, in the log entry that makes the change. A new owner would
+//! be refused, so a `chown` has the other kernels told before it returns.
 
 use baton_wire::{
-    Errno,
+    Errno, Ino,
     fs::{Attr, Kind, SetAttr, SetTime},
+    token::Lasting,
 };
 
 use super::{Filesystem, Result, attrs::ACLS, create::is_in_group};
-use crate::kernel::{
-    caller::{self, Capability},
-    request::Request,
+use crate::{
+    cache::Need,
+    kernel::{
+        caller::{self, Capability},
+        request::Request,
+    },
 };
 
 impl Filesystem {
@@ -82,7 +87,24 @@ impl Filesystem {
             _ => Capability::ActAsOwner,
         };
         let change = async |owner| self.client.set_attr(ino, SetAttr { owner, ..set }).await;
-        self.as_owner(request, capability, change).await
+        // Without a token for the old owner, we cannot tell whether this is a new one.
+        let old_owner = self.client.cached_attr(ino).map(|attr| attr.uid);
+        let attr = self.as_owner(request, capability, change).await?;
+        if set.uid.is_some() && set.uid != old_owner {
+            self.client.push(ino, Lasting::Owner).await;
+        }
+        Ok(attr)
+    }
+
+    /// Another mount has changed the inode's owner, whom this kernel would refuse without asking.
+    pub async fn push_owner(&self, ino: Ino) {
+        let since = self.caches.now();
+        if self.caches.with_inode(ino, |_| ()).is_some()
+            && let Ok(attr) = self.client.stat(ino).await
+            && self.tellable(attr, since, Need::Reply).await.is_ok()
+        {
+            self.caches.push_permissions(ino).await;
+        }
     }
 
     /// Whether only its owner may set or remove this attribute of the inode.

@@ -11,8 +11,8 @@ use super::{Filesystem, Result};
 use crate::kernel::{caller, request::Request, stack::Stack};
 
 /// The kernel moves nothing while any rename between directories is under way on this mount.
-const MOVE_LIMIT: Duration = Duration::from_secs(5);
-const RETRY_AFTER: Duration = Duration::from_millis(1);
+pub(super) const MOVE_LIMIT: Duration = Duration::from_secs(5);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// No path can name more directories than this.
 const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
 
@@ -55,7 +55,7 @@ impl Filesystem {
     }
 
     /// A directory's path below the root. `None` if it has changed meanwhile.
-    async fn path_to(&self, mut dir: Ino) -> Result<Option<PathBuf>> {
+    pub(super) async fn path_to(&self, mut dir: Ino) -> Result<Option<PathBuf>> {
         let mut names = Vec::new();
         while dir != Ino::ROOT {
             let attr = self.client.stat(dir).await?;
@@ -68,7 +68,7 @@ impl Filesystem {
         Ok(Some(names.iter().rev().map(|name| OsStr::from_bytes(&name.0)).collect()))
     }
 
-    async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {
+    pub(super) async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {
         if let Some((_, name)) = self.caches.place_of(self.caches.own_node(dir.ino))
             && self.client.lookup(dir.parent, &name).await?.is_some_and(|it| it.ino == dir.ino)
         {

@@ -66,6 +66,10 @@ impl Watch {
         write(&mut self.ledger, &self.shared.table().ledger);
     }
 
+    pub fn connection(&self) -> u32 {
+        self.shared.table().connection.load(SeqCst) as u32
+    }
+
     pub fn survives_crashes(&self) -> bool {
         self.how.survives_crashes
     }

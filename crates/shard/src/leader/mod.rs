@@ -10,6 +10,7 @@ mod heat;
 mod lock_queues;
 mod orphans;
 mod participant;
+mod pushes;
 mod query;
 mod recall;
 mod steering;
@@ -85,6 +86,7 @@ pub struct Leader {
     heat: RefCell<HeatMap>,
     recalls: Recalls,
     watchers: watchers::Watchers,
+    acquaintances: RefCell<pushes::Acquaintances>,
     proposed: withholding::Proposed,
     transactions: Transactions,
     suspects: Suspects,
@@ -154,6 +156,7 @@ impl Leader {
             heat: RefCell::default(),
             recalls: Recalls::default(),
             watchers: Default::default(),
+            acquaintances: RefCell::default(),
             proposed: Default::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),

@@ -6,7 +6,7 @@ use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Kind, Lock, Name},
     shard::{Answer, Ask, Detail, PAGE_ENTRIES, Query, Refusal, SMALL_DIRECTORY},
-    token::{Stamp, Token},
+    token::{Push, Stamp, Token},
 };
 
 use super::{Leader, Phase, facts::Report, tokens::Sender};
@@ -49,6 +49,7 @@ impl Leader {
             Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
             Query::Watch { inos, mapped } => Ok(self.watch(session, &inos, &mapped)),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
+            Query::Push { ino, what } => Ok(self.push(session, Push { ino, what }).await),
             query => return self.describe(session, !ask.confirm, &query).await,
         };
         Ok(Report::new(&self, session, false).finish(outcome))
@@ -204,6 +205,7 @@ impl Leader {
         let mut table = self.tokens.borrow_mut();
         for (token, stamp) in tokens.iter().filter(|(_, stamp)| stamp.term == self.term) {
             table.give_back(token, session, stamp.serial);
+            self.lose_token(token, session);
         }
         if !tokens.is_empty() {
             self.recalls.progress.notify();

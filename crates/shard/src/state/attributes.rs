@@ -42,9 +42,6 @@ pub fn set_attr(
     if set.mode.is_some() || set.uid.is_some() || set.gid.is_some() || set.drop_set_group {
         change_access(draft, ino)?;
     }
-    if let Some(uid) = set.uid {
-        change_owner(draft, ino, uid)?;
-    }
     let (records, now) = (draft.records, draft.now);
     let inode = draft.modify(ino)?;
     let attr = &mut inode.attr;
@@ -93,19 +90,6 @@ fn without_privileges(mode: u16) -> u16 {
 pub fn check_owner(draft: &mut Draft, ino: Ino, owner: Option<u32>) -> Result<(), Halt> {
     let uid = draft.inode(ino)?.attr.uid;
     if owner.is_none_or(|owner| owner == uid) { Ok(()) } else { Err(Errno::PERM.into()) }
-}
-
-/// A kernel refuses a `chmod` by the owner that it has, without asking. Recalling the inode's name
-/// makes it look that up first. We know only its last name, and can recall that only on this shard.
-fn change_owner(draft: &mut Draft, ino: Ino, uid: u32) -> Result<(), Errno> {
-    let inode = draft.load(ino)?;
-    if let Some((dir, cookie)) = inode.place.filter(|_| inode.attr.uid != uid)
-        && let Some((name, entry)) = draft.records.slot_at(dir, cookie)
-        && entry.ino == ino
-    {
-        draft.footprint.change(Token::Name(dir, name));
-    }
-    Ok(())
 }
 
 fn change_access(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {

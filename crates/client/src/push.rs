@@ -1,0 +1,29 @@
+//! Keeping up to date what kernels use without asking: owners, and the paths of working directories.
+
+use baton_wire::{
+    Ino,
+    shard::Query,
+    timing::PUSH_LIMIT,
+    token::{Lasting, Push},
+};
+
+use crate::{Client, recall::ANSWER_WITHIN};
+
+impl Client {
+    /// Has other mounts' kernels follow a change that we have made. It cannot fail, since the change
+    /// stands. And it gives up in time: a mount may need a lock that its own change holds while it
+    /// waits for us in the same way.
+    pub async fn push(&self, ino: Ino, what: Lasting) {
+        let pushed = self.ask(ino.shard(), Query::Push { ino, what });
+        let _ = self.0.host.timeout(PUSH_LIMIT, pushed).await;
+    }
+
+    pub(crate) async fn on_push(self, Push { ino, what }: Push) -> bool {
+        let mut pushed = self.0.kernel.push(ino, what);
+        let is_done = self.0.host.timeout(ANSWER_WITHIN, &mut pushed).await.is_ok();
+        if !is_done {
+            self.0.host.spawn(pushed);
+        }
+        is_done
+    }
+}

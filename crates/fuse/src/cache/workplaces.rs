@@ -1,0 +1,78 @@
+//! The directories that programs work in, and those above them.
+//!
+//! `getcwd` reads the kernel's own tree, and sends no request. A directory that another node has moved
+//! normally gets a fresh id, which leaves its old one behind under the old name. So a *workplace* keeps
+//! its id instead, and the kernel is made to move that. Nothing tells us of a `chdir`, so we look in `/proc`.
+
+use std::time::Duration;
+
+use baton_host::{Set, Time};
+use baton_wire::{Ino, fs::Name};
+
+use super::{Caches, nodes};
+use crate::kernel::{processes, request::Node, stack};
+
+#[derive(Default)]
+pub struct Workplaces {
+    inos: Set<Ino>,
+    /// When the survey that found them began.
+    as_of: Time,
+}
+
+impl Caches {
+    /// Finds the workplaces anew, unless that was begun less than `max_age` ago.
+    pub async fn survey(&self, max_age: Duration) {
+        let (began, connection) = (self.host.now(), self.watch.borrow().connection());
+        let is_recent = began - self.workplaces.borrow().as_of < max_age;
+        if is_recent || !self.nodes.borrow().has_directories() || !stack::is_visible() {
+            return;
+        }
+        let found = self.survey_threads.run(move |_| processes::working_directories(connection));
+        let (found, mut inos) = (found.await.unwrap_or_default(), Set::default());
+        let (nodes, mut known) = (self.nodes.borrow(), self.workplaces.borrow_mut());
+        for ino in found {
+            let mut dir = Some(nodes.own(ino));
+            while let Some(at) = dir.filter(|at| inos.insert(nodes.ino(*at))) {
+                dir = nodes.parent_of(at);
+            }
+        }
+        inos.remove(&Ino::ROOT);
+        if known.as_of <= began {
+            *known = Workplaces { inos, as_of: began };
+        }
+    }
+
+    pub fn workplaces(&self) -> Vec<Ino> {
+        self.workplaces.borrow().inos.iter().copied().collect()
+    }
+
+    pub fn is_workplace(&self, ino: Ino) -> bool {
+        self.workplaces.borrow().inos.contains(&ino)
+    }
+
+    /// Until the next survey it may get a fresh id, which works but for `getcwd`.
+    pub fn give_up_workplace(&self, ino: Ino) {
+        self.workplaces.borrow_mut().inos.remove(&ino);
+    }
+
+    /// Whether the kernel has the directory's own id somewhere other than this place, which could be its home.
+    pub fn is_displaced(&self, ino: Ino, place: (Node, &Name)) -> bool {
+        self.nodes.borrow().home(ino).is_some_and(|(_, at)| at != Some(nodes::hash(place)))
+            && self.with_inode(ino, |inode| inode.own_lookups > 0) == Some(true)
+            && !self.is_spare(place.0)
+    }
+
+    /// Whether the kernel has the directory's own id in this parent, and is not about to move it.
+    pub fn rests_in(&self, ino: Ino, parent: Node) -> bool {
+        let dir = self.own_node(ino);
+        self.nodes.borrow().parent_of(dir) == Some(parent) && self.is_at_rest(dir)
+    }
+
+    /// Has lookups of this name give the directory's own id, so that the kernel renames it. Within one
+    /// parent that takes no lock, and so cannot fail.
+    pub fn rehome(&self, ino: Ino, (parent, name): (Node, &Name)) {
+        if self.is_displaced(ino, (parent, name)) && self.rests_in(ino, parent) {
+            self.nodes.borrow_mut().rehome(ino, (parent, name.clone()));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Telling mounts of a new owner or place, which their kernels would use without asking.
+//!
+//! A recall is no help. It comes before the change, and only marks what the kernel has as old. So
+//! after the change its author has the news pushed to every mount that may be using the inode: those
+//! that have it open or hold its token, and its *acquaintances*, which have had it lately without one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use baton_host::Time;
+use baton_wire::{
+    Ino, NodeId, SessionId,
+    shard::Detail,
+    timing::{PUSH_LIMIT, SURVEY_EVERY},
+    token::{Lasting, Push, Token},
+};
+use futures::{channel::oneshot, future::join_all};
+
+use super::Leader;
+
+/// A mount whose programs work in a directory asks about it well within this many surveys.
+const SURVEYS_REMEMBERED: u32 = 3;
+/// The second goes round a cut link.
+const SILENT_ATTEMPTS: usize = 2;
+
+#[derive(Default)]
+pub struct Acquaintances {
+    /// When each mount last lost the inode's token, or was shown the inode without it.
+    met_at: BTreeMap<(Ino, NodeId), Time>,
+    swept_at: Time,
+}
+
+impl Leader {
+    pub(super) fn acquaint(&self, ino: Ino, session: SessionId) {
+        self.acquaintances.borrow_mut().met_at.insert((ino, session.node), self.host().now());
+    }
+
+    pub(super) fn lose_token(&self, token: &Token, session: SessionId) {
+        if let Token::Inode(ino) | Token::Access(ino) = token {
+            self.acquaint(*ino, session);
+        }
+    }
+
+    /// Call it regularly.
+    pub(super) fn forget_acquaintances(&self) {
+        let (mut known, now) = (self.acquaintances.borrow_mut(), self.host().now());
+        if now - known.swept_at >= SURVEY_EVERY {
+            known.swept_at = now;
+            known.met_at.retain(|_, at| now - *at < SURVEY_EVERY * SURVEYS_REMEMBERED);
+        }
+    }
+
+    pub(super) async fn push(self: &Rc<Self>, asker: SessionId, push: Push) -> Detail {
+        let start = |node| {
+            let (leader, push, (done, is_done)) = (self.clone(), push.clone(), oneshot::channel());
+            // It outlasts this request, which is retried if it takes long.
+            self.spawn(async move {
+                let _ = leader.host().timeout(PUSH_LIMIT, leader.push_to(node, &push)).await;
+                done.send(())
+            });
+            is_done
+        };
+        join_all(self.audience(&push).into_iter().filter(|it| *it != asker.node).map(start)).await;
+        Detail::Done
+    }
+
+    fn audience(&self, &Push { ino, what }: &Push) -> BTreeSet<NodeId> {
+        let (known, table) = (self.acquaintances.borrow(), self.tokens.borrow());
+        let met = known.met_at.range((ino, NodeId(0))..=(ino, NodeId(!0))).map(|((_, it), _)| *it);
+        let tokens = [Token::Inode(ino), Token::Access(ino)];
+        let holders = tokens.iter().flat_map(|token| table.holders_of(token));
+        let watchers = (what == Lasting::Owner).then(|| self.watchers_of(ino));
+        let sessions = holders.chain(watchers.into_iter().flatten());
+        let map = self.map.get();
+        let answers = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
+        met.chain(sessions.map(|session| session.node)).filter(answers).collect()
+    }
+
+    /// A silent mount is not revoked: that would not make its kernel let go of these.
+    async fn push_to(&self, node: NodeId, push: &Push) {
+        let mut silences = 0;
+        while silences < SILENT_ATTEMPTS {
+            match self.routes.call(node, push).await {
+                Some(true) => return,
+                Some(false) => {}
+                None => silences += 1,
+            }
+        }
+        self.acquaintances.borrow_mut().met_at.remove(&(push.ino, node));
+    }
+}
