@@ -43,6 +43,11 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
+    /// Finishes once its names show every change that the client has answered by now.
+    fn acted(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
     /// The files that it has, open or not. A program can hold one without opening it.
     fn files(&self) -> Vec<Ino> {
         Vec::new()

@@ -24,7 +24,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(2);
 const PAUSE_MAX: Duration = Duration::from_millis(50);
 /// How often a leader may say that it is working before that stops counting as progress: a minute.
 const WORKING_MAX: u32 = 200;
-/// How long after a change's answer the calling thread is taken to have updated the kernel's caches.
+/// How long after a change's answer we begin to look whether its caller has updated the kernel's caches.
 const KERNEL_CATCH_UP: Duration = Duration::from_millis(100);
 /// How long to wait for some other request to carry `seen_below`.
 const PIGGYBACK: Duration = Duration::from_millis(50);
@@ -321,6 +321,7 @@ impl Client {
             channel.changed.until(|| channel.done_below() > channel.seen_below.get()).await;
             let done_below = channel.done_below();
             self.0.host.sleep(KERNEL_CATCH_UP).await;
+            self.0.kernel.acted().await;
             self.purged().await;
             channel.seen_below.set(done_below);
             self.0.host.sleep(PIGGYBACK).await;

@@ -45,18 +45,40 @@ fn a_stat_gives_no_old_size_while_another_threads_reply_is_being_stored() {
     }
 }
 
-#[test]
-fn a_name_has_gone_on_its_removers_mount_once_another_has_seen_its_directory_change() {
+/// One mount's remover is slow to wake. Once `look` shows on another that it has been, so must the first.
+fn assert_gone_once_shown<T: PartialEq>(pause: Duration, look: impl Fn(&File) -> T) {
     let cluster = Cluster::up();
     for round in 0..3 {
         let [here, there] = directory(&cluster, round);
         fs::write(here.join("claim"), "").unwrap();
         let [dir, other] = [&here, &there].map(|dir| handle(dir));
-        let time = || other.metadata().map(|it| (it.mtime(), it.mtime_nsec())).unwrap();
         let exists = || statat(&dir, "claim", AtFlags::empty()).is_ok();
-        let (before, _) = (time(), exists());
+        let (before, _) = (look(&other), exists());
         let remove = || unlinkat(&dir, "claim", AtFlags::empty()).unwrap();
-        let is_old = while_asleep(remove, || time() != before && exists());
-        assert!(!is_old, "in round {round}");
+        let has_shown = || {
+            thread::sleep(pause);
+            look(&other) != before
+        };
+        thread::scope(|scope| {
+            // It may rightly wait for the remover, so the remover must not wait for it.
+            let found = while_asleep(remove, || {
+                let found = has_shown().then(|| scope.spawn(exists));
+                thread::sleep(Duration::from_millis(50));
+                found
+            });
+            assert!(!found.is_some_and(|found| found.join().unwrap()), "in round {round}");
+        });
     }
+}
+
+#[test]
+fn a_name_has_gone_on_its_removers_mount_once_another_has_seen_its_directory_change() {
+    let time = |dir: &File| dir.metadata().map(|it| (it.mtime(), it.mtime_nsec())).unwrap();
+    assert_gone_once_shown(Duration::ZERO, time);
+}
+
+#[test]
+fn so_it_has_once_another_has_missed_it_however_late_the_remover_wakes() {
+    let exists = |dir: &File| statat(dir, "claim", AtFlags::empty()).is_ok();
+    assert_gone_once_shown(Duration::from_millis(400), exists);
 }

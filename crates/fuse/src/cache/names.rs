@@ -97,11 +97,13 @@ pub struct Names {
     pub directories: Map<Node, Directory>,
     /// Fingerprints of names that were looked up.
     sought: Box<[u32]>,
+    /// The sum of the directories' own.
+    closures: u32,
 }
 
 impl Default for Names {
     fn default() -> Self {
-        Self { directories: Map::default(), sought: vec![0; SOUGHT_MAX].into() }
+        Self { directories: Map::default(), sought: vec![0; SOUGHT_MAX].into(), closures: 0 }
     }
 }
 
@@ -125,11 +127,17 @@ impl Names {
             .is_some_and(|directory| directory.barred || directory.closures > 0)
     }
 
+    pub fn has_closures(&self) -> bool {
+        self.closures > 0
+    }
+
     pub fn close(&mut self, dir: Node) {
+        self.closures += 1;
         self.directories.entry(dir).or_default().closures += 1;
     }
 
     pub fn reopen(&mut self, dir: Node) {
+        self.closures -= 1;
         self.directories.entry(dir).and_modify(|directory| directory.closures -= 1);
     }
 

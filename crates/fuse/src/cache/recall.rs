@@ -102,6 +102,18 @@ impl Kernel for Link {
         }
     }
 
+    /// The kernel changes a name only when the caller wakes. A reply that is held back has closed
+    /// its directories.
+    fn acted(&self) -> LocalBoxFuture<'static, ()> {
+        let caches = self.caches();
+        Box::pin(async move {
+            if let Some(caches) = caches {
+                caches.progress.until(|| !caches.names.borrow().has_closures()).await;
+                caches.all_landed().await;
+            }
+        })
+    }
+
     fn files(&self) -> Vec<Ino> {
         self.caches().map_or_else(Vec::new, |caches| caches.files())
     }

@@ -220,6 +220,7 @@ impl Filesystem {
             self.caches.with_inode(ino, |inode| inode.aliases.remove(place));
         }
         self.caches.removed((request.node, name));
+        self.caches.await_landing(request.pid);
         self.done(request)
     }
 
@@ -266,6 +267,7 @@ impl Filesystem {
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;
         }
+        self.caches.await_landing(request.pid);
         self.done(request)
     }
 

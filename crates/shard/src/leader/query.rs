@@ -139,7 +139,7 @@ impl Leader {
     fn look_at(&self, draft: &mut Draft, session: SessionId, ino: Ino) -> Result<Kind, Halt> {
         let kind = draft.inode(ino)?.attr.kind;
         let (tokens, token) = (self.tokens.borrow(), Token::Inode(ino));
-        draft.footprint.seen.extend(tokens.behind_link_count(&token, session));
+        draft.footprint.seen.extend(tokens.behind_traces(&token, session).map(|(_, it)| it));
         Ok(kind)
     }
 

@@ -69,7 +69,7 @@ struct Ahead {
     /// The change comes after this index in the log.
     after: u64,
     tokens: Vec<Token>,
-    /// Its marks among the telltales and recounts.
+    /// Its marks among the telltales, recounts and traces.
     telltales: Vec<Token>,
 }
 
@@ -96,6 +96,9 @@ pub struct TokenTable {
     /// The same for directories whose link counts it changed, but only towards those who ask for
     /// them: other changes in the directory need not wait.
     recounts: Marks,
+    /// All the names that it changed, and their directories, whose times show that. Unlike the marks
+    /// above these keep no promise from being made, or the next leader would wait in every busy directory.
+    traces: Marks,
     sessions: Map<SessionId, SessionState>,
     /// The sweep goes on below this. It runs backwards, since a removal moves the last token down.
     swept: usize,
@@ -109,6 +112,7 @@ impl TokenTable {
         Self {
             node,
             names_here: BTreeSet::new(),
+            traces: Marks::new(),
             capacity,
             count: 0,
             serial: 0,
@@ -141,6 +145,7 @@ impl TokenTable {
                 let mark = (token, header.session, seq);
                 self.telltales.remove(&mark);
                 self.recounts.remove(&mark);
+                self.traces.remove(&mark);
             }
             for token in tokens {
                 self.ahead.remove(&(token, header.session, seq));
@@ -178,7 +183,7 @@ impl TokenTable {
             && !self.pins.contains_key(token)
             && self.others_ahead(token, session).next().is_none()
             && self.betrayed_by(token, session).next().is_none()
-            && self.behind_link_count(token, session).next().is_none()
+            && self.behind_traces(token, session).next().is_none()
     }
 
     /// Records a grant. The caller has asked [`Self::can_grant`], unless the session is bound to
@@ -281,11 +286,13 @@ impl TokenTable {
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
         self.telltales.extend(telltales.iter().map(|token| (token.clone(), session, seq)));
         let recounts = footprint.recounted.iter().map(|dir| Token::Inode(*dir));
-        self.recounts.extend(recounts.clone().map(|token| (token, session, seq)));
+        self.recounts.extend(recounts.map(|token| (token, session, seq)));
+        let traces = changed.iter().filter(|token| !is_child(token));
+        self.traces.extend(traces.clone().map(|token| (token.clone(), session, seq)));
         let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
         let ahead = ahead.or_insert(Ahead { after, tokens: Vec::new(), telltales: Vec::new() });
         ahead.tokens.extend(held);
-        ahead.telltales.extend(telltales.into_iter().chain(recounts));
+        ahead.telltales.extend(telltales.into_iter().chain(traces.cloned()));
     }
 
     /// The grants that must end before the sender's request may go on.
@@ -302,6 +309,11 @@ impl TokenTable {
         for token in footprint.seen.iter().chain(&gone) {
             let holders = self.others_ahead(token, sender.session);
             obstacles.extend(holders.map(|session| (session, token.clone())));
+        }
+        // Changes to a directory's other names show nothing, and need not wait.
+        let shows = |it: &&Token| matches!(it, Token::Name(..)) || !footprint.changed.contains(it);
+        for token in footprint.tokens().filter(shows) {
+            obstacles.extend(self.behind_traces(token, sender.session));
         }
         for token in footprint.tokens().chain(&gone) {
             obstacles.extend(self.betrayed_by(token, sender.session));
@@ -325,14 +337,14 @@ impl TokenTable {
             .collect()
     }
 
-    /// What other sessions are ahead on through the changes that a directory's link count shows.
-    pub fn behind_link_count(
+    /// What other sessions are ahead on through the changes that a name, or a directory's times, would show.
+    pub fn behind_traces(
         &self,
-        dir: &Token,
+        token: &Token,
         session: SessionId,
-    ) -> impl Iterator<Item = Token> {
-        let changes = marks_by_others(&self.recounts, dir, session);
-        changes.flat_map(|(other, seq)| self.kept_through(other, seq)).map(|(_, token)| token)
+    ) -> impl Iterator<Item = (SessionId, Token)> {
+        let changes = marks_by_others(&self.traces, token, session);
+        changes.flat_map(|(other, seq)| self.kept_through(other, seq))
     }
 
     /// The names in a directory that another session is ahead on, or that would betray one.
@@ -437,6 +449,7 @@ impl TokenTable {
             self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
             self.telltales.retain(|(_, session, _)| sessions.contains_key(session));
             self.recounts.retain(|(_, session, _)| sessions.contains_key(session));
+            self.traces.retain(|(_, session, _)| sessions.contains_key(session));
         }
     }
 
