@@ -13,4 +13,4 @@ descriptor is held. The answer to `KeepAlive` changed.
 
 **Left.** Kernels before 6.18 cannot be asked to let go. Counting their inodes would keep the space of deleted files for ever, so there the bug remains.
 
-**Test.** `coherence/ids.rs`, the third. The keep-alives' part takes ten minutes to show, and has no test.
+**Test.** `coherence/ids.rs`, the third. It is listed as an expected failure for those kernels, though it has not been run on one. The keep-alives' part takes ten minutes to show, and has no test.

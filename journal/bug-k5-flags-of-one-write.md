@@ -21,4 +21,6 @@ takes the write token even of a contended file. An honest hidden write at exactl
 
 **What is left.** A hidden `RWF_NOAPPEND` on an `O_APPEND` descriptor is refused, except at exactly the kernel's end of file. There
 it is the very request of an ordinary append, and is served as one: if another node has appended meanwhile, the bytes land
-after that node's rather than over them. Refusing it would refuse every contended asynchronous append.
+after that node's rather than over them. `fuse_write_flags` adds only `O_SYNC` and `O_DSYNC` to the descriptor's flags, so nothing in the request tells the two apart. Refusing it would
+refuse every contended asynchronous append, which the first two tests forbid. For Linux AIO alone the flags could be read from the caller's memory; that was not attempted.
+`a_hidden_call_that_declines_to_append_lands_at_its_offset` shows this, and is expected to fail.

@@ -8,4 +8,5 @@
 
 **Cost.** A replaced file's pages stay until the next lookup or the census. Kernels before 6.2 cannot expire a name, and keep the bug.
 
-**Test.** `an_open_file_does_not_show_as_deleted_because_another_mount_lists_it`, in `coherence/evictions.rs`.
+**Test.** `an_open_file_does_not_show_as_deleted_because_another_mount_lists_it`, in `coherence/evictions.rs`. It is listed as an expected failure
+for those kernels, though it has not been run on one.

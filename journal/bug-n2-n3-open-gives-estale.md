@@ -18,3 +18,4 @@ a mapping would still give one file two page caches.
 `ESTALE`. The alternative is to let two nodes win one rename.
 
 **Tests.** `coherence/ids.rs`: the first for N3, the second for N2. That one is a race: the old code passed 5 s of it, and failed a run with `BATON_RACE_SECONDS=40`.
+`calls/opens.rs` shows what is left, and is expected to fail.

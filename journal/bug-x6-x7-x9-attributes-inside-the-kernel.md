@@ -1,13 +1,34 @@
-# X6, X7 and X9: old attributes that the kernel serves without asking (open)
+# X6, X7 and X9: old attributes that the kernel serves without asking (partly fixed)
 
 These were found by reading, and are listed in `docs/semantics.md`.
 
-**X6, two threads at one instant.** `fuse_change_attributes_common` marks the attributes valid before it stores them, and `fuse_update_get_attr` reads both with no lock. A `stat` in
-between gets the previous ones. No request is involved. Giving attributes no lifetime would close it, at a request for each step of every path; that was not attempted. It has no test:
-a run of 3.8 million racing calls did not show it.
+## X6, two threads at one instant (open)
 
-**X7, a directory's times.** A mount keeps its tokens [through its own change](tokens-through-own-changes.md). Another node's look at the name recalls them, but a look at only the directory's
-times does not, so until the call returns other threads of its node may see the old name. Not yet attempted, and it has no test.
+`fuse_change_attributes_common` marks the attributes valid before it stores them, and `fuse_update_get_attr` reads both with no lock. A `stat` in
+between gets the previous ones. No request is involved. The first test in `coherence/instants.rs` aims eight threads at that moment. It is expected to fail, and does in some runs.
 
-**X9, `AT_STATX_DONT_SYNC`.** For this flag `fuse_update_get_attr` copies the inode's fields whatever their age, as `statx(2)` allows. A fix would have every change wait until each
-kernel that has the inode had been told; not attempted. `statx_without_sync_shows_a_size_that_another_mount_has_saved`, in `coherence/evictions.rs`, is expected to fail.
+Only a reply with no lifetime is safe, unless the kernel already has its values. We cannot tell that it has, since it discards replies without saying so.
+
+## X7, a change that shows elsewhere before it does at home (mostly fixed)
+
+**Cause.** A mount keeps its tokens [through its own change](tokens-through-own-changes.md). Another node's look at the name recalled them, but a look at only the directory's
+times did not, nor did a failed `rmdir`. And the mount said that its kernel had caught up 100 ms after the answer, whether or not the caller had woken. So other threads of its
+node could find a name that other nodes knew to be gone.
+
+**Fix.** A change leaves *traces* on its names and their directories, and whoever else looks at one first has all that the change kept recalled (`leader/tokens.rs`). The mount reports
+that it has caught up only once its callers [have acted on their replies](bug-n1-late-lookup-revives-a-name.md).
+
+**Cost.** More recalls in a busy directory. If a mount dies in the midst of a change, a look at that directory waits for its revocation.
+
+**Left.** Traces end with the leader's term. If the mount is on the leader's own node and is cut off with it, it can show a renamed file's old `ctime`, or the old link count of a file
+whose directory has a new time, until its window ends. We tried counting traces against the promise that lets the next leader go on without that mount. Two tests in `cluster/succession.rs`
+then failed, because the next leader waited in every busy directory. And a caller that is hidden from `/proc` is still taken to wake within 100 ms.
+
+**Tests.** The last two in `coherence/instants.rs`, and the last four in the simulator's `cluster/link_counts.rs`. The one with a leader that is cut off is expected to fail.
+
+## X9, `AT_STATX_DONT_SYNC` (open)
+
+For this flag `fuse_update_get_attr` copies the inode's fields whatever their age, as `statx(2)` allows. No notification sets a time or lowers a size, and none makes that call fail.
+So on a node that is stopped or cut off it cannot be right, unless every writer waits for that node, which would break promise 5. With no fault it could be, if every change waited for
+every kernel that has the inode, as [a `chown` does](bug-p7c-new-owner-is-refused.md). That was not attempted: it would put a round trip on each `close` for callers that have asked not to wait.
+`statx_without_sync_shows_a_size_that_another_mount_has_saved`, in `coherence/evictions.rs`, is expected to fail.

@@ -116,6 +116,17 @@ fn a_hidden_flag_never_overwrites_a_record() {
     assert_eq!(fs::read(&there).unwrap(), b"theirs\nmine\n");
 }
 
+/// An open bug: this is the very request of an ordinary append. An error would do as well.
+#[test]
+fn a_hidden_call_that_declines_to_append_lands_at_its_offset() {
+    let cluster = Cluster::up();
+    let [mine, mut theirs] = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));
+    theirs.write_all(b"theirs\n").unwrap();
+    if aio_write(&mine, b"MINE", 0, libc::RWF_NOAPPEND).is_ok() {
+        assert_eq!(fs::read_to_string(cluster.mount(0).join("f")).unwrap(), "MINErs\n");
+    }
+}
+
 #[test]
 fn hidden_writes_are_not_refused_for_changes_from_before_the_open() {
     let cluster = Cluster::up();

@@ -6,6 +6,7 @@ mod appends;
 mod common;
 mod dead_writers;
 mod locked_writes;
+mod opens;
 mod rings;
 mod rollbacks;
 mod syncfs;
