@@ -12,7 +12,7 @@ handle's release back until its read-ahead has been answered, so with none no pa
 
 **Test.** `mappings`: `sizes::read_ahead_through_a_handle_that_cannot_read_does_not_hang_the_mount`.
 
-**Found in review.** When its window ends, a daemon gives the kernel a huge size by storing a byte at 2^62, on the mount's thread (`cache/lapse.rs`). A user
+**Found in review.** When its window ends, a daemon gave the kernel a huge size by storing a byte at 2^62, on the mount's thread. (The supervisor does so now.) A user
 could then start read-ahead there. If the window ended again before the true size was back, the second store waited for that read, for good. Each store
 now goes into a page beyond all earlier ones. The test is `lapses::read_ahead_at_a_huge_size_does_not_hang_the_mount_in_a_second_pause`; without the fix it
 needs luck to fail. Random mixes of read-ahead, truncation, holes, mappings and `execve` with dirty pages, as an ordinary user for 45 s each, hung nothing.

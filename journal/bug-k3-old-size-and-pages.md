@@ -23,12 +23,17 @@ waits for the window once. A lock costs a `stat` unless the file's token comes w
 
 **Tests.** `mappings`: `refreshes::*`. The simulator's `watchers::*`.
 
-**A node that is out of touch** cannot be refreshed, and its supervisor only drops pages. So as the window ends, the daemon stores one byte at a huge offset of each file that is open
-only for reading (`fuse/src/cache/lapse.rs`). That raises the kernel's size, so `sendfile` must send a read, which waits. The test is `lapses::sendfile_does_not_end_early_on_a_node_that_is_cut_off`.
+**A node that is out of touch** cannot be refreshed, and dropping its pages leaves its size. So as the window ends, the supervisor raises the kernel's size of each file that is open for
+reading to beyond 2^62 (`fuse/src/supervisor/sizes.rs`). `sendfile` must then send a read, which waits. At first the daemon did this, and only for files with no writer, which left out a daemon that is
+stopped or restarting. A latch in shared memory keeps a padded last page from coming to lie within such a size.
 
-**Still open.** `sendfile` can report the old end of a file that has grown if the daemon is stopped or restarting, or if the node that is cut off also has the file open for writing. The huge size would
-misplace appends. And if the supervisor set it, a reply that the daemon was about to send could leave a padded page within it, which would turn an early end into zeros. Neither has been attempted.
-The test is `lapses::sendfile_does_not_end_early_while_the_daemon_is_stopped`.
+A mount that a leader has revoked may still reach the council, and so keep a window, while that leader goes on after the old one. Each file that has not been refreshed by then is inflated too.
+
+That costs a look at the size of every open file after a reload. And an `RWF_APPEND` that takes its offset from an inflated size gives `ESTALE`, and works when it is made again. The tests are in `lapses`.
+
+**Still open.** A file that also has an `O_APPEND` descriptor on that node is not inflated: the kernel would make the next append's position from the size, and no reply can correct it
+(`lapses::nor_through_a_descriptor_that_appends`). Nor is a file whose last page is dirty or being read, or for which the daemon was stopped in the middle of a `GETATTR`. And a seek to the end whose
+thread wakes over 40 ms late, just as the window ends, can return the inflated size; a write there is refused.
 
 **Found in review.** A mount forgot an unsettled change with the file's last handle. After a store into a mapping whose descriptor had been closed, or a truncation by name that could not
 wait, a later `open` and `fsync` returned while other nodes had the old bytes. Such changes are now settled in the background, and remembered until then. The test is
@@ -45,6 +50,3 @@ refresh, since the kernel takes no size during a truncation, and two nodes would
 
 Such a call costs a round of refreshes, and up to two commits more on a node that has the pages. The tests are the last six of `refreshes`, and
 `a_synchronous_truncation_needs_no_close_on_a_node_that_has_the_files_pages`.
-
-**Also open, by reading.** A revoked mount delays its acknowledgement for one window at most, and the leader takes that for a refresh. With thousands of open files some are still in the queue
-then. Their pages have gone, but one that is open for writing there can show `sendfile` its old end after the writer's `close`. This has no test.

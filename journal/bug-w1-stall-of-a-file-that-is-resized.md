@@ -29,3 +29,11 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
   a hold that exists. The test is `a_truncation_saves_dirty_pages_while_another_node_wants_the_file`.
 - The kernel takes no size during an `fallocate` either, and both our handler and the answered caller waited for a held read's page: 15 to 30 s, and `EIO`. That read now fails within 100 ms, and the kernel reads once
   more, so a program can still get `EIO` in this race. The test is `a_file_that_is_read_and_lengthened_while_another_node_truncates_it_does_not_stall`.
+- A held read failed when the file had been cut, and then lengthened by a truncation here. It is now read again. And a truncation waited up to 2 s for a knock that could not end before it did.
+  It now waits only if it raises the kernel's size.
+- A truncation's caller clears the rest of the new last page in place, and a reader that was copying from it got zeros. That page is now dropped before the reply, unless it is dirty.
+  The test is `pages::a_reader_that_is_in_the_middle_of_a_page…`, in `coherence`.
+
+**Still open.** Besides the race with `fallocate`: a truncation that no `close` follows [waits for other nodes' refreshes](bug-k3-old-size-and-pages.md). From `fuse_set_nowrite` until its reply the kernel writes no page
+back, so a node with a dirty page cannot be refreshed meanwhile. Two such nodes wait for each other, and after 4 s one or both give `EIO`, with the truncation made. To answer sooner would show old bytes.
+The test is `sizes::two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name`.

@@ -70,8 +70,14 @@ pub trait Kernel {
         false
     }
 
-    /// Called after each renewal.
+    /// Called after each renewal, and when the window is closed early.
     fn window_moved(&self, _until: Time) {}
+
+    /// Called after each renewal, with the end that its window has or would have had.
+    fn renewed(&self, _until: Time) {}
+
+    /// A leader will stop waiting for our refreshes when the window that we have now ends.
+    fn revoked(&self) {}
 }
 
 /// For a user of the client that caches nothing.

@@ -229,6 +229,7 @@ impl Client {
         drop(session);
         self.0.map.heard_at(sent);
         self.0.kernel.window_moved(window_end);
+        self.0.kernel.renewed(sent + WINDOW);
         self.0.session_changed.notify();
     }
 
@@ -247,6 +248,7 @@ impl Client {
         drop((map, session));
 
         if revoked {
+            self.0.kernel.revoked();
             self.void_tokens(None);
         }
         if revoked || is_first {

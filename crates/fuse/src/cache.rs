@@ -91,10 +91,9 @@ pub struct Caches {
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
-    /// The files whose sizes are being, or have been, [made too large](lapse) for the kernel.
+    /// The files whose sizes have been [made too large](lapse) for the kernel.
     inflated: RefCell<Set<Ino>>,
-    /// Where those sizes last ended.
-    farthest: Cell<u64>,
+    revoked_at: Cell<Tick>,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
@@ -138,7 +137,7 @@ impl Caches {
             renames: RefCell::default(),
             twins: RefCell::default(),
             inflated: RefCell::default(),
-            farthest: Cell::default(),
+            revoked_at: Cell::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),

@@ -19,7 +19,7 @@ mod rollback;
 mod truncation;
 mod workplaces;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
 
 pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
-    cache::{Caches, DOOR},
+    cache::{Caches, DOOR, Door},
     kernel::{
         pool::Pool,
         request::{Node, Op, Request},
@@ -114,8 +114,10 @@ impl Filesystem {
 
     pub fn take_over(&self, from: Handover) {
         for (handle, file) in &from.files {
-            let ino = self.client.ino_of(Handle(*handle));
-            ino.inspect(|ino| self.caches.enter_handle(*handle, *ino, *file, true));
+            if let Some(ino) = self.client.ino_of(Handle(*handle)) {
+                self.caches.enter_handle(*handle, ino, *file, true);
+                self.caches.count_appender(ino, file.flags());
+            }
         }
         self.caches.review_stakes(&self.client);
         self.files.replace(from.files);
@@ -157,7 +159,13 @@ impl Filesystem {
             self.caches.heard_from(&request);
         }
         self.end_call_before(&request, &op);
-        if let Err(error) = self.within_fence(&request, op).await {
+        let file = match &op {
+            Op::Lookup(name) if request.ino == DOOR => {
+                (Door::file_named(name).unwrap_or(DOOR), false)
+            }
+            op => (request.ino, matches!(op, Op::GetAttr(_))),
+        };
+        if let Err(error) = self.caches.latched(file, pin!(self.within_fence(&request, op))).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::IO {
                 // Whatever decided on it has just logged why.

@@ -5,12 +5,14 @@
 //! shared memory, the end of its window and the files that are open for reading. Once the window
 //! has ended the supervisor drops their pages, and the next touch waits for the daemon. It drops all
 //! attributes too, because an access control list has no lifetime, and any lifetime can begin late.
+//! And it makes their [sizes] too large, so that no file seems to end early.
 //!
 //! When the daemon has gone, the supervisor holds the last descriptor of the connection, so calls
 //! wait. If the daemon left a handover, or a ledger to make one from, both go to its successor.
 //! Otherwise the connection is aborted, and calls fail.
 
 mod purger;
+mod sizes;
 mod succession;
 mod table;
 mod watch;
@@ -33,10 +35,11 @@ use rustix::{
     process::{Pid, PidfdFlags, Signal, pidfd_open},
     time::{ClockId, clock_gettime},
 };
+pub use sizes::{Latch, is_inflated};
 pub use succession::inherit;
 pub use watch::Watch;
 
-use self::{purger::Purger, succession::Keeper, table::Shared};
+use self::{purger::Purger, sizes::Inflater, succession::Keeper, table::Shared};
 use crate::{
     crash,
     dead_mounts::Estate,
@@ -66,7 +69,8 @@ pub struct Supervisor {
 /// The body of the supervisor process. Call it before starting any thread. `stand_in` runs a
 /// daemon that is known to work, in case the intended successor does not.
 pub fn supervise(stand_in: Command) -> io::Result<()> {
-    let shared = Shared::open(io::stdin().as_fd().try_clone_to_owned()?)?;
+    let shared: &Shared =
+        Box::leak(Shared::open(io::stdin().as_fd().try_clone_to_owned()?)?.into());
     let table = shared.table();
     let mountpoint = PathBuf::from(std::env::var_os(MOUNTPOINT_VARIABLE).unwrap_or_default());
     let connection = table.connection.load(SeqCst) as u32;
@@ -78,6 +82,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     let death = Death::watch(daemon.into())?;
     // Its threads must inherit the mask that `Death` has just set.
     let purger = Purger::new(device.clone());
+    let inflater = Inflater::start(table, device.clone())?;
     let keeper = Keeper::listen(table.owner.load(SeqCst), connection)
         .inspect(|_| table.can_keep.store(true.into(), SeqCst))
         .inspect_err(|error| tracing::warn!(%error, "the mount cannot be kept through a restart"));
@@ -98,16 +103,22 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         }
     }
 
+    inflater.free_latches();
     purger.purge(table.open_files());
     drop_attributes(&table.ledger, &device);
     if let Ok(keeper) = keeper
         && device.is_connected()
-        && let Some(handover) = legacy(&shared, &device, process.as_ref().map(|it| (daemon, it)))
-        && keeper.pass_on(&device, &handover, stand_in)
+        && let Some(handover) = legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
+        && keeper.pass_on(&device, &handover, stand_in, || inflater.stop())
     {
         return Ok(());
     }
+    inflater.finish();
+    let give_up = now() + LAST_PURGE_LIMIT;
     let is_purged = purger.wait(LAST_PURGE_LIMIT);
+    while inflater.is_busy() && now() < give_up {
+        thread::sleep(Duration::from_millis(1));
+    }
     // While we hold a live connection, its number cannot have passed to another mount.
     if device.is_connected() {
         if is_purged {

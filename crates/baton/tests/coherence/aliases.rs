@@ -37,7 +37,7 @@ fn create(path: &Path) -> u64 {
 }
 
 /// The address of a page. Whoever touches it waits until the descriptor is closed.
-fn trap() -> (usize, OwnedFd) {
+pub fn trap() -> (usize, OwnedFd) {
     const API: libc::Ioctl = 0xc018_aa3f;
     const REGISTER: libc::Ioctl = 0xc020_aa00;
     let (access, kind) =
@@ -53,7 +53,7 @@ fn trap() -> (usize, OwnedFd) {
 }
 
 /// Starts a call, and returns once it waits in a kernel function with this in its name, and not for a reply.
-fn stuck_in<'scope>(
+pub fn stuck_in<'scope>(
     scope: &'scope Scope<'scope, '_>,
     function: &str,
     call: impl FnOnce() + Send + 'scope,

@@ -12,6 +12,7 @@ use std::{
 
 use crate::{
     Mapping, Progress,
+    aliases::{stuck_in, trap},
     common::{Cluster, within},
     rounds, while_checking,
 };
@@ -94,6 +95,25 @@ fn a_shrinking_file_is_never_padded() {
                 });
             }
         });
+    });
+}
+
+#[test]
+fn a_reader_that_is_in_the_middle_of_a_page_sees_no_zeros_from_its_own_nodes_truncation() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, pattern(0, 4096)).unwrap();
+    let (reader, (page, release)) = (File::open(&here).unwrap(), trap());
+    assert_eq!(checked_length(&reader), 4096);
+    thread::scope(|scope| {
+        let _release = release;
+        stuck_in(scope, "handle_userfault", || {
+            // SAFETY: the page is mapped for good, and nothing else uses it.
+            let buffer = unsafe { std::slice::from_raw_parts_mut(page as *mut u8, 4096) };
+            let len = reader.read_at(buffer, 0).unwrap();
+            assert!(buffer[..len] == pattern(0, len as u64));
+        });
+        writer(&here).set_len(100).unwrap();
     });
 }
 

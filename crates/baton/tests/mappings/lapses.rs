@@ -2,19 +2,24 @@
 
 use std::{
     fs::{self, File},
+    io::{IoSlice, Seek, SeekFrom},
     num::NonZero,
     os::unix::fs::FileExt,
+    path::Path,
     sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
 
-use rustix::fs::{Advice, AtFlags, StatxFlags};
+use rustix::{
+    fs::{Advice, AtFlags, StatxFlags},
+    io::ReadWriteFlags,
+};
 
 use crate::{
     Mapping, PATIENT,
     common::{Cluster, within},
-    sent, signal, writer,
+    sent, signal, updater, writer,
 };
 
 const NODE: usize = 4;
@@ -152,4 +157,115 @@ fn sendfile_does_not_end_early_on_a_node_that_is_cut_off() {
         assert!(look.join().unwrap().ok().is_none_or(|bytes| bytes == b"new"));
     });
     assert_eq!(within(PATIENT, || sent(&reader, 0, 100).ok()), b"oldnew");
+}
+
+/// The node has read a file to its end, and then `fault` befalls it while another lengthens that.
+/// Gives what `sendfile` finds at the old end, once `mend` has had its turn.
+fn sent_after(
+    open: fn(&Path) -> File,
+    fault: impl FnOnce(&Cluster),
+    mend: impl FnOnce(&Cluster),
+) -> Option<Vec<u8>> {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (file, writer) = (open(&here), writer(&there));
+    assert_eq!(sent(&file, 0, 100).unwrap(), b"old");
+    fault(&cluster);
+    writer.write_all_at(b"new", 3).unwrap();
+    writer.sync_data().unwrap();
+    let found = thread::scope(|scope| {
+        let look = scope.spawn(|| sent(&file, 3, 100));
+        thread::sleep(LINGER);
+        mend(&cluster);
+        look.join().unwrap().ok()
+    });
+    assert_eq!(within(PATIENT, || File::open(&here).ok()?.seek(SeekFrom::End(0)).ok()), 6);
+    found
+}
+
+fn sent_after_a_stop(open: fn(&Path) -> File) -> Option<Vec<u8>> {
+    let stop = |cluster: &Cluster| signal(cluster.pid(NODE), libc::SIGSTOP);
+    sent_after(open, stop, |cluster| signal(cluster.pid(NODE), libc::SIGCONT))
+}
+
+#[test]
+fn nor_does_it_through_a_descriptor_that_can_write() {
+    // An error is lawful too.
+    assert!(sent_after_a_stop(updater).is_none_or(|bytes| bytes == b"new"));
+}
+
+#[test]
+fn nor_while_the_daemon_is_restarting() {
+    let kill = |cluster: &Cluster| signal(cluster.pid(NODE), libc::SIGKILL);
+    let restart = |cluster: &Cluster| drop(cluster.dev("restart", &[&NODE.to_string()]));
+    let found = sent_after(|path| File::open(path).unwrap(), kill, restart);
+    assert!(found.is_none_or(|bytes| bytes == b"new"));
+}
+
+/// An open bug: the kernel would make the next append's position from an inflated size.
+#[test]
+fn nor_through_a_descriptor_that_appends() {
+    let open = |path: &Path| File::options().read(true).append(true).open(path).unwrap();
+    assert!(sent_after_a_stop(open).is_none_or(|bytes| bytes == b"new"));
+}
+
+#[test]
+fn an_append_is_not_placed_by_a_size_that_was_inflated() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let mut file = updater(&here);
+    let kernels_size = || {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        rustix::fs::statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+    };
+    let record = [IoSlice::new(b"new")];
+    let append = || rustix::io::pwritev2(&file, &record, u64::MAX, ReadWriteFlags::APPEND);
+    // A panic here would leave the daemon stopped.
+    let (give_up, mut is_inflated) = (Instant::now() + PATIENT / 4, false);
+    let await_inflation = || {
+        while !is_inflated && Instant::now() < give_up {
+            thread::sleep(Duration::from_millis(10));
+            is_inflated = kernels_size() > 3;
+        }
+    };
+    if look_after(&[cluster.pid(NODE)], await_inflation, append) == Err(rustix::io::Errno::STALE) {
+        append().unwrap();
+    }
+    assert!(is_inflated);
+    assert_eq!(file.stream_position().unwrap(), 6);
+    assert_eq!(fs::read(&there).unwrap(), b"oldnew");
+}
+
+/// Its window stays open, since it reaches the council. But a leader that cannot reach it goes on.
+#[test]
+fn sendfile_does_not_end_early_on_a_node_that_a_leader_has_revoked() {
+    const WORKSTATION: usize = 5;
+    let cluster = Cluster::up_with(&["--nodes=5", "--mounts=6"]);
+    // Some of them are on shards that the council's leader does not lead.
+    cluster.sh("for name in {1..8}; do mkdir mnt/0/$name; printf old >mnt/0/$name/file; done");
+    let path = |node, name: u32| cluster.mount(node).join(format!("{name}/file"));
+    let files: Vec<_> = (1..=8).map(|name| File::open(path(WORKSTATION, name)).unwrap()).collect();
+    files.iter().for_each(|file| assert_eq!(sent(file, 0, 100).unwrap(), b"old"));
+    let table = cluster.dev("status", &[]);
+    let others =
+        (table.lines().filter(|line| line.contains(" shard") && !line.contains("council")))
+            .filter_map(|line| line.split_whitespace().next()?.parse().ok())
+            .filter(|node: &usize| *node != WORKSTATION)
+            .map(|node| node.to_string());
+    let others = others.collect::<Vec<_>>().join(",");
+    cluster.dev("cut", &["--from", &WORKSTATION.to_string(), "--to", &others]);
+    thread::scope(|scope| {
+        for name in 1..=8 {
+            scope.spawn(move || writer(&path(0, name)).write_all_at(b"new", 3).unwrap());
+        }
+    });
+    thread::scope(|scope| {
+        for file in &files {
+            scope.spawn(|| assert!(sent(file, 3, 100).ok().is_none_or(|bytes| bytes == b"new")));
+        }
+        thread::sleep(LINGER);
+        cluster.dev("heal", &[]);
+    });
 }

@@ -5,7 +5,10 @@ use std::{
     io::Write,
     num::NonZero,
     os::unix::fs::FileExt,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::{
+        Barrier,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -19,7 +22,7 @@ use rustix::{
 use crate::{
     Mapping, PATIENT,
     common::{Cluster, within},
-    finishes, sent, updater, writer,
+    finishes, sent, truncate, updater, writer,
 };
 
 #[test]
@@ -243,5 +246,23 @@ fn lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes() {
         drop(far);
         let bytes = fs::read(path(2)).unwrap();
         assert!(bytes[0] == 3 && bytes[8..4096] == [2; 4088], "round {round}");
+    }
+}
+
+/// An open bug: each kernel writes its dirty page back only once its own truncation has been answered.
+#[test]
+fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
+    let cluster = Cluster::up();
+    let paths = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&paths[0], [0; 8192]).unwrap();
+    let mappings = paths.each_ref().map(|path| Mapping::to_write(&updater(path), 4096));
+    for round in 1..=50 {
+        let start = Barrier::new(2);
+        let change = |node: usize| {
+            mappings[node].store(node * 8, round);
+            start.wait();
+            truncate(&paths[node], 8192 + round).unwrap();
+        };
+        thread::scope(|scope| (0..2).for_each(|node| _ = scope.spawn(move || change(node))));
     }
 }

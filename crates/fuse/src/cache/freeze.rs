@@ -27,6 +27,8 @@ const THAW_PATIENCE: Duration = Duration::from_millis(10);
 const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
 /// The same, for a truncation that need not fail then.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
+/// The same for the last page, which is no reason to fail.
+const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
 
 /// What an inode records for all this.
 #[derive(Clone, Debug, Default)]
@@ -115,7 +117,7 @@ impl Freeze<'_> {
             if let Some(size) = size {
                 self.raise(size).await?;
                 if caches.twins.borrow().cropped_below(*ino, size).is_some() {
-                    self.purge().await?;
+                    self.purge_all().await?;
                 }
             }
             caches.refreshed(&attr, began);
@@ -137,7 +139,7 @@ impl Freeze<'_> {
         loop {
             // While this size stays told, no page is padded below it.
             let (attr, resizes) = look().ok_or(Errno::IO)?;
-            self.purge().await?;
+            self.purge_all().await?;
             if attr.size <= frozen {
                 return Ok((attr, None));
             }
@@ -148,28 +150,52 @@ impl Freeze<'_> {
         }
     }
 
-    /// Drops all pages but those of held reads. It starts again when it may have met another of those.
-    async fn purge(&self) -> Result<(), Errno> {
+    /// On waking, a truncation's caller clears the rest of the new last page in place, under the eyes of
+    /// any reader that is copying from it. Once dropped, the page keeps its bytes for such a reader, and a
+    /// new read of it is held. A dirty one cannot be dropped.
+    pub async fn purge_last_page(&self, size: u64) {
+        let is_cleared =
+            self.0.with_inode(self.1, |inode| inode.may_reach_past(size)) == Some(true);
+        if is_cleared && !size.is_multiple_of(rustix::param::page_size() as u64) {
+            self.purge(Some(size), LAST_PAGE_PATIENCE).await;
+        }
+    }
+
+    async fn purge_all(&self) -> Result<(), Errno> {
+        if !self.purge(None, DIRTY_PATIENCE).await {
+            tracing::warn!(ino = %self.1, "EIO: two nodes with unsaved stores are truncating at once");
+            return Err(Errno::IO);
+        }
+        Ok(())
+    }
+
+    /// Drops all pages, or only the one at this offset, but for those of held reads. It starts again when
+    /// it may have met another of those. False if a dirty page seems to be in the way.
+    async fn purge(&self, only: Option<u64>, patience: Duration) -> bool {
         let &Self(caches, ino) = self;
         let is = |test: &dyn Fn(&Inode) -> bool| caches.with_inode(ino, |i| test(i)) == Some(true);
         let mut busy_at = caches.host.now();
         while is(&Inode::has_pages) {
             let spared = caches.with_refreshes(ino, Refreshes::spare).unwrap_or_default();
-            let mut purge = caches.purge_around(ino, spared.clone());
+            let stretches = match only {
+                Some(offset) if spared.iter().any(|pages| pages.contains(&offset)) => return true,
+                Some(offset) => vec![(offset, 1)],
+                None => gaps(spared.clone()),
+            };
+            let mut purge = caches.purge_stretches(ino, stretches);
             while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
                 if caches.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
-                    return Ok(());
+                    return true;
                 }
                 // The kernel writes no page back during a truncation.
                 if is(&|inode| inode.storers == 0 || inode.transfers > 0) {
                     busy_at = caches.host.now();
-                } else if caches.host.now() - busy_at > DIRTY_PATIENCE {
-                    tracing::warn!(%ino, "EIO: two nodes with unsaved stores are truncating at once");
-                    return Err(Errno::IO);
+                } else if caches.host.now() - busy_at > patience {
+                    return false;
                 }
             }
         }
-        Ok(())
+        true
     }
 
     async fn raise(&self, size: u64) -> Result<(), Errno> {
@@ -258,10 +284,14 @@ impl Caches {
         }
     }
 
-    fn purge_around(self: &Rc<Self>, ino: Ino, spared: Vec<Range<u64>>) -> oneshot::Receiver<()> {
+    fn purge_stretches(
+        self: &Rc<Self>,
+        ino: Ino,
+        stretches: Vec<(u64, u64)>,
+    ) -> oneshot::Receiver<()> {
         let ((sender, purged), disturbance) = (oneshot::channel(), self.disturb(ino));
         let purge = self.page_threads.run(move |device| {
-            gaps(spared).into_iter().for_each(|(offset, len)| device.drop_pages(ino, offset, len))
+            stretches.into_iter().for_each(|(offset, len)| device.drop_pages(ino, offset, len))
         });
         self.host.spawn(async move {
             purge.await;

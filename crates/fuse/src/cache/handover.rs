@@ -71,9 +71,12 @@ impl Caches {
     }
 
     pub fn hand_over(&self) -> Handover {
+        // The supervisor may inflate their sizes before the next daemon comes.
+        let mut inodes = self.inodes.borrow().clone();
+        inodes.values_mut().filter(|inode| inode.watch_slot.is_some()).for_each(Inode::doubt_size);
         Handover {
             door: self.door.number(),
-            inodes: self.inodes.borrow().clone(),
+            inodes,
             nodes: self.nodes.borrow().clone(),
             twins: self.twins.borrow().clone(),
             victims: self.victims.borrow().clone(),

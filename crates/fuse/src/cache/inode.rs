@@ -111,6 +111,9 @@ pub struct Inode {
     pub readers: u32,
     /// Those among them that can write too, and so store into a mapping.
     pub storers: u32,
+    /// Open handles that append. They are counted anew after a handover.
+    #[serde(skip)]
+    pub appenders: u32,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
     #[serde(skip)]
@@ -195,6 +198,7 @@ impl Inode {
             handles: 0,
             readers: 0,
             storers: 0,
+            appenders: 0,
             has_stray_appends: false,
             watch_slot: None,
             purging: 0,
@@ -514,27 +518,9 @@ impl Inode {
         self.ceiling.max(self.incoming) > end
     }
 
-    pub fn is_only_read(&self) -> bool {
-        self.readers > 0 && self.readers == self.handles && self.storers == 0
-    }
-
-    /// The kernel's size may be about to become anything. Gives a mark for [`Self::may_inflate`],
-    /// and where pages may be padded.
-    pub fn doubt_size(&mut self) -> (u64, Option<u64>) {
+    /// The kernel's size may have been raised to anything.
+    pub fn doubt_size(&mut self) {
         (self.ceiling, self.resizes) = (u64::MAX, self.resizes + 1);
-        (self.resizes, self.padded_from)
-    }
-
-    /// Whether nothing has set or confirmed the size since then. If so, it is taken to become `size`.
-    pub fn may_inflate(&mut self, mark: u64, size: u64) -> bool {
-        let is_still = self.knocks == 0 && !self.settling && self.resizes == mark;
-        let may =
-            is_still && self.ceiling == u64::MAX && self.is_only_read() && self.told.size < size;
-        if may {
-            self.resizes += 1;
-            self.ends.told(size);
-        }
-        may
     }
 
     pub fn least_size(&self) -> u64 {

@@ -137,14 +137,11 @@ impl Caches {
     /// Has what could outlast the window taken back just before it ends, unless it moves again.
     pub(super) fn watch_window(self: &Rc<Self>, end: Time) {
         let (caches, closing) = (Rc::downgrade(self), end.max(self.host.now()) - WAKE_MARGIN / 2);
-        let (due, is_open) = (self.host.sleep_until(closing), end > self.host.now());
+        let due = self.host.sleep_until(closing);
         let task = self.host.spawn_owned(async move {
             due.await;
             let Some(caches) = caches.upgrade() else { return };
             caches.take_back_beyond(end);
-            if is_open {
-                caches.inflate_sizes();
-            }
         });
         self.closing.replace((closing, Some(task)));
     }

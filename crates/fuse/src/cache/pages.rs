@@ -447,21 +447,32 @@ impl Caches {
                     inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
             }
         });
+        self.count_appender(attr.ino, flags);
+    }
+
+    /// Counts the handle if it appends, and tells the supervisor what it may do to the file's size.
+    pub fn count_appender(&self, ino: Ino, flags: OpenFlags) {
+        self.with_inode(ino, |inode| inode.appenders += u32::from(flags.appends()));
+        self.publish_floor(ino);
     }
 
     pub fn remove_handle(&self, ino: Ino, flags: OpenFlags) {
+        // A slot that the supervisor is working on stays until the next release.
+        let is_free = self.touch_latch(ino);
         self.with_inode(ino, |inode| {
             inode.handles = inode.handles.saturating_sub(1);
+            inode.appenders = inode.appenders.saturating_sub(flags.appends().into());
             inode.readers = inode.readers.saturating_sub(flags.reads().into());
             inode.storers = inode.storers.saturating_sub(flags.may_store().into());
             if inode.storers == 0 {
                 self.twins.borrow_mut().remove(ino);
             }
             inode.is_paged &= inode.readers > 0;
-            if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0) {
+            if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0 && is_free) {
                 self.watch.borrow_mut().remove(slot);
             }
         });
+        self.publish_floor(ino);
     }
 }
 

@@ -31,11 +31,13 @@ pub struct Link {
     caches: OnceCell<Weak<Caches>>,
     filesystem: OnceCell<Weak<Filesystem>>,
     window_end: Cell<Time>,
+    heard_until: Cell<Time>,
 }
 
 impl Link {
     pub fn attach(&self, caches: &Rc<Caches>) {
         caches.window_moved(self.window_end.get());
+        caches.watch.borrow().renewed(self.heard_until.get());
         self.caches.get_or_init(|| Rc::downgrade(caches));
     }
 
@@ -143,17 +145,24 @@ impl Kernel for Link {
 
     fn window_moved(&self, until: Time) {
         self.window_end.set(until);
+        self.caches().inspect(|caches| caches.window_moved(until));
+    }
+
+    fn renewed(&self, until: Time) {
+        self.heard_until.set(until);
         let Some(caches) = self.caches() else { return };
-        caches.window_moved(until);
-        if until > caches.host.now() {
-            // If this fails, the next read that ends early sets the size.
-            let inflated = caches.take_inflated();
-            if !inflated.is_empty() {
-                let refreshes: Vec<_> = inflated.into_iter().map(|ino| self.refresh(ino)).collect();
-                let in_turns = stream::iter(refreshes).buffer_unordered(REFRESHES_MAX);
-                caches.host.spawn(in_turns.for_each(async |_| {}));
-            }
+        caches.watch.borrow().renewed(until);
+        // If a refresh fails, the next read that ends early sets the size.
+        let inflated = if until > caches.host.now() { caches.take_inflated() } else { Vec::new() };
+        if !inflated.is_empty() {
+            let refreshes: Vec<_> = inflated.into_iter().map(|ino| self.refresh(ino)).collect();
+            let in_turns = stream::iter(refreshes).buffer_unordered(REFRESHES_MAX);
+            caches.host.spawn(in_turns.for_each(async |_| {}));
         }
+    }
+
+    fn revoked(&self) {
+        self.caches().inspect(|caches| caches.revoked());
     }
 }
 

@@ -20,6 +20,7 @@ use crate::{
         init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
         request::{Node, Op, Request, UNKNOWN_THREAD},
     },
+    supervisor::is_inflated,
 };
 
 /// The kernel cuts a call once it has this many parts of pages. An admin can lower the number.
@@ -56,6 +57,9 @@ impl Filesystem {
         });
         if sequel.is_none() {
             self.client.end_call(ino);
+        }
+        if self.is_inflated_end(ino, args.offset) {
+            return Box::pin(self.refuse(ino, is_direct)).await;
         }
         let at_offset = async || {
             self.client.end_call(ino);
@@ -106,6 +110,11 @@ impl Filesystem {
             return Box::pin(self.refuse(ino, is_direct)).await;
         }
         Ok(placed)
+    }
+
+    /// Whether the kernel has this offset from a size that the supervisor has inflated.
+    pub(super) fn is_inflated_end(&self, ino: Ino, offset: u64) -> bool {
+        is_inflated(offset) && self.caches.with_inode(ino, |it| it.told().size) != Some(offset)
     }
 
     /// Tells the kernel where the file ends now, so that the same call will work next time.

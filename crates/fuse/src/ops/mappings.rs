@@ -42,7 +42,8 @@ impl Filesystem {
             attr.inspect(|attr| self.caches.refreshed(attr, began));
             Ok(())
         };
-        race(in_person, stood_in.map(Ok)).await.into_inner()
+        let refreshed = race(in_person, stood_in.map(Ok)).await.into_inner();
+        refreshed.map(|()| self.caches.vouch_for_size(ino, began))
     }
 
     /// Waits for other nodes' refreshes, on behalf of a call that has frozen the file.

@@ -30,12 +30,12 @@ impl Filesystem {
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
         let (own, unsettled) = self.truncate(ino, set).await?;
-        let mut has_waited = unsettled.is_watched();
-        if has_waited && !self.is_settled_later(request, args).await {
+        let is_watched = unsettled.is_watched();
+        if is_watched && !self.is_settled_later(request, args).await {
             // Other nodes' refreshes wait for their reads, and those for the write token.
             hold = None;
             self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
-        } else if has_waited && self.client.is_mapped_elsewhere(ino) {
+        } else if is_watched && self.client.is_mapped_elsewhere(ino) {
             // A store into an old page there would be mixed with the zeros. But if that node is
             // truncating too, and both have dirty pages, neither can be refreshed until one goes on.
             hold = None;
@@ -49,7 +49,7 @@ impl Filesystem {
                 let attr = self.client.stat(ino).await?;
                 // A held read must not hold out for a smaller size that the file has had meanwhile.
                 self.tell_cut(&attr);
-                (held, has_waited) = (Some(attr), true);
+                held = Some(attr);
             }
         }
         // A later size that is larger waits for its refresh. In this reply it would let dirty pages
@@ -58,12 +58,16 @@ impl Filesystem {
             let newest = freeze.newest(own);
             held.filter(|held| held.size < newest.size).unwrap_or(newest)
         };
-        let mut attr = own;
-        // The wait may have let another size be told, or a knock begin.
-        while std::mem::take(&mut has_waited) || outcome() != attr {
-            attr = outcome();
+        // Each wait may have let another size be told, or a knock begin.
+        let attr = loop {
+            let attr = outcome();
+            self.tell_cut(&attr);
+            freeze.purge_last_page(attr.size).await;
             self.cut(&attr).await;
-        }
+            if attr == outcome() {
+                break attr;
+            }
+        };
         self.answering_with(request, &attr);
         let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
         self.caches.with_inode(ino, Inode::answered_truncation);
@@ -76,7 +80,7 @@ impl Filesystem {
 
     /// Until a truncation's caller has finished, the kernel takes no other size and waits for every
     /// page. A read that found the file shorter still could then be neither answered nor kept waiting.
-    async fn hold_if_paged(&self, ino: Ino) -> Result<Option<Hold>> {
+    pub(super) async fn hold_if_paged(&self, ino: Ino) -> Result<Option<Hold>> {
         match self.caches.with_inode(ino, |inode| inode.is_paged) {
             Some(true) => self.client.hold(ino).await.map(Some),
             _ => Ok(None),
@@ -118,7 +122,7 @@ impl Filesystem {
         self.tell_cut(attr);
     }
 
-    fn tell_cut(&self, attr: &Attr) {
+    pub(super) fn tell_cut(&self, attr: &Attr) {
         let now = self.caches.tick();
         self.caches.with_inode(attr.ino, |inode| inode.cut(attr, now));
     }

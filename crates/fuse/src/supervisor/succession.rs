@@ -54,8 +54,15 @@ impl Keeper {
         UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(owner, connection))?).map(Self)
     }
 
-    /// False if no daemon has taken the mount, or it has been unmounted.
-    pub fn pass_on(self, device: &Device, handover: &[u8], mut stand_in: Command) -> bool {
+    /// False if no daemon has taken the mount, or it has been unmounted. One that has taken it does
+    /// nothing until `let_go` has returned.
+    pub fn pass_on(
+        self,
+        device: &Device,
+        handover: &[u8],
+        mut stand_in: Command,
+        let_go: impl FnOnce(),
+    ) -> bool {
         let (give_up, mut stand_in_at) = (now() + KEEP_LIMIT, now() + STAND_IN_AFTER);
         let mut standing_in = None::<Child>;
         while device.is_connected() {
@@ -64,6 +71,7 @@ impl Keeper {
                     Ok(_hung_up_last) => {
                         // The daemon's own supervisor will want the name.
                         drop(self);
+                        let_go();
                         return true;
                     }
                     Err(error) => tracing::warn!(%error, "a daemon did not take the mount over"),

@@ -14,6 +14,7 @@ use rustix::{
     mm::{MapFlags, ProtFlags},
 };
 
+use super::sizes::Latch;
 use crate::crash::Pages;
 
 /// The most open files that are watched. Slots that were never used take no memory.
@@ -26,6 +27,10 @@ pub struct Table {
     pub owner: AtomicU64,
     pub connection: AtomicU64,
     pub window_end: AtomicU64,
+    /// Until when other nodes wait for this one. It is the window's end, even while none is opened.
+    pub heard_until: AtomicU64,
+    /// Not 0 if a size has been inflated since the daemon last looked.
+    pub has_inflated: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
     pub can_keep: AtomicU64,
     /// Not 0 once a whole handover follows this table.
@@ -34,11 +39,16 @@ pub struct Table {
     pub slots_used: AtomicU64,
     /// Inode numbers, or 0.
     pub slots: [AtomicU64; SLOTS],
+    pub latches: [Latch; SLOTS],
 }
 
 impl Table {
+    pub fn slots_used(&self) -> usize {
+        self.slots_used.load(SeqCst) as usize
+    }
+
     pub fn open_files(&self) -> impl Iterator<Item = Ino> {
-        let used = self.slots.iter().take(self.slots_used.load(SeqCst) as usize);
+        let used = self.slots.iter().take(self.slots_used());
         used.map(|slot| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
     }
 }

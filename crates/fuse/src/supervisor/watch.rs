@@ -11,7 +11,7 @@ use std::{
 use baton_host::Time;
 use baton_wire::Ino;
 
-use super::{MOUNTPOINT_VARIABLE, Supervisor, table::Shared};
+use super::{Latch, MOUNTPOINT_VARIABLE, Supervisor, table::Shared};
 use crate::{
     crash::{Ledger, Pages},
     kernel::{device::Device, mount},
@@ -48,6 +48,23 @@ impl Watch {
         self.shared.table().window_end.store(until.0, SeqCst);
     }
 
+    pub fn renewed(&self, until: Time) {
+        self.shared.table().heard_until.store(until.0, SeqCst);
+    }
+
+    pub fn heard_until(&self) -> Time {
+        Time(self.shared.table().heard_until.load(SeqCst))
+    }
+
+    pub fn latch(&self, slot: u32) -> &Latch {
+        &self.shared.table().latches[slot as usize]
+    }
+
+    /// Whether any size has been inflated since the last call.
+    pub fn has_inflated(&self) -> bool {
+        self.shared.table().has_inflated.swap(0, SeqCst) != 0
+    }
+
     /// Gives the slot to pass to [`Self::remove`], unless all are taken.
     pub fn add(&mut self, ino: Ino) -> Option<u32> {
         let table = self.shared.table();
@@ -57,7 +74,10 @@ impl Watch {
         Some(slot as u32)
     }
 
+    /// Touch the slot's latch first.
     pub fn remove(&mut self, slot: u32) {
+        self.latch(slot).set_floor(None);
+        self.latch(slot).clear_due();
         self.shared.table().slots[slot as usize].store(0, SeqCst);
         self.free.push(slot);
     }
@@ -93,7 +113,9 @@ impl Watch {
         if let Some(Ok(Some(status))) = self.process.as_mut().map(Child::try_wait) {
             tracing::warn!(%status, "the mount's supervisor has ended; starting another");
             self.process = None;
-            self.shared.table().can_keep.store(false.into(), SeqCst);
+            let table = self.shared.table();
+            table.can_keep.store(false.into(), SeqCst);
+            table.latches.iter().take(table.slots_used()).for_each(Latch::end_inflation);
         }
     }
 

@@ -1,0 +1,231 @@
+//! Keeping `sendfile` from reporting an old end of file once other nodes have stopped waiting for us.
+//!
+//! It compares its offset with the kernel's size, and asks nothing if that is the end. So the supervisor
+//! *inflates* that size to far beyond any end. The kernel must then send a read, which waits until the
+//! daemon knows the true size again.
+//!
+//! The daemon pads the last page with zeros, and those must never come to lie within the size, wherever
+//! either process is stopped. So each open file has a [`Latch`]. The daemon touches it before each step of
+//! a request for the file, and so learns of an inflation. The supervisor drops the last page, and inflates
+//! only if the latch has not been touched since. A read that was seen before has that page locked, so the
+//! supervisor waits for its reply, and drops that too.
+
+use std::{
+    sync::{
+        Arc, Mutex, PoisonError, RwLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use baton_host::{Map, Time};
+use baton_wire::{Ino, timing::WINDOW};
+
+use super::{REPEAT_EVERY, now, table::Table};
+use crate::kernel::{device::Device, pool::Pool};
+
+/// An inflated size is this plus a multiple of [`STRIDE`]. No program writes there of its own accord.
+const FAR: u64 = (1 << 62) + 0xBA7;
+/// No page is larger.
+const STRIDE: u64 = 2 << 20;
+
+/// How long a file must have had no request. A seek to the end takes the kernel's size as it wakes.
+const QUIET: Duration = Duration::from_millis(40);
+/// How long before its time a quiet file is inflated. The kernel's lifetimes have ended by then.
+const LEAD: Duration = Duration::from_millis(40);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A worker sticks if the last page is being read. So while files are left, each look adds this many.
+const HIRED_AT_ONCE: usize = 4;
+const WORKERS_MAX: usize = 256;
+
+const WITH_DAEMON: u64 = 1;
+const WITH_SUPERVISOR: u64 = 2;
+const IS_INFLATED: u64 = 4;
+/// The rest of the state counts the daemon's uses.
+const USE: u64 = 8;
+
+pub fn is_inflated(size: u64) -> bool {
+    size.checked_sub(FAR).is_some_and(|beyond| beyond.is_multiple_of(STRIDE))
+}
+
+#[repr(C)]
+pub struct Latch {
+    state: AtomicU64,
+    /// One more than the lowest size that the kernel may have, or 0 if that must be left alone.
+    floor: AtomicU64,
+    /// When it must be inflated although the daemon is in touch, or 0.
+    due: AtomicU64,
+}
+
+impl Latch {
+    /// Voids any inflation that has not begun. Gives whether there has been one since the last time, or
+    /// `None` during one.
+    pub fn touch(&self) -> Option<bool> {
+        let touched =
+            |state| (state & WITH_SUPERVISOR == 0).then_some((state & !IS_INFLATED) + USE);
+        Some(self.state.fetch_update(SeqCst, SeqCst, touched).ok()? & IS_INFLATED != 0)
+    }
+
+    /// No inflation begins while it is kept.
+    pub fn keep(&self, is_kept: bool) {
+        match is_kept {
+            true => self.state.fetch_or(WITH_DAEMON, SeqCst),
+            false => self.state.fetch_and(!WITH_DAEMON, SeqCst),
+        };
+    }
+
+    /// Sets the terms of any inflation that has not begun.
+    pub fn set_floor(&self, floor: Option<u64>) {
+        self.floor.store(floor.map_or(0, |floor| floor + 1), SeqCst);
+        self.state.fetch_add(USE, SeqCst);
+    }
+
+    /// An earlier time stands.
+    pub fn set_due(&self, due: Time) {
+        let _ = self.due.compare_exchange(0, due.0.max(1), SeqCst, SeqCst);
+    }
+
+    pub fn clear_due(&self) {
+        self.due.store(0, SeqCst);
+    }
+
+    pub fn is_inflated(&self) -> bool {
+        self.state.load(SeqCst) & IS_INFLATED != 0
+    }
+
+    /// Ends the supervisor's turn, if it has one. The daemon does that for a supervisor that has died.
+    pub(super) fn end_inflation(&self) {
+        let ended =
+            |state| (state & WITH_SUPERVISOR != 0).then_some(state ^ WITH_SUPERVISOR | IS_INFLATED);
+        let _ = self.state.fetch_update(SeqCst, SeqCst, ended);
+    }
+}
+
+/// An inflation, which holds if the latch is still in this state.
+struct Job {
+    slot: usize,
+    state: u64,
+    ino: Ino,
+    floor: u64,
+    /// Keeps another job for the slot from starting.
+    _running: Arc<()>,
+}
+
+/// What has been seen of a latch whose time is near.
+#[derive(Default)]
+struct Sighting {
+    state: u64,
+    since: Time,
+    /// When it may be inflated again, after the daemon has touched it.
+    again_at: Time,
+    running: Arc<()>,
+}
+
+pub struct Inflater {
+    table: &'static Table,
+    workers: Pool,
+    jobs: Mutex<Vec<Job>>,
+    is_stopped: RwLock<bool>,
+}
+
+impl Inflater {
+    pub fn start(table: &'static Table, device: Arc<Device>) -> std::io::Result<Arc<Self>> {
+        let (jobs, is_stopped) = Default::default();
+        let workers = Pool::at_most(WORKERS_MAX, "inflate", device);
+        let inflater = Arc::new(Self { table, workers, jobs, is_stopped });
+        let overseer = inflater.clone();
+        thread::Builder::new().name("inflate".into()).spawn(move || overseer.oversee())?;
+        Ok(inflater)
+    }
+
+    /// The daemon has gone, and will send no further reply.
+    pub fn free_latches(&self) {
+        self.table.latches.iter().take(self.table.slots_used()).for_each(|latch| latch.keep(false));
+    }
+
+    /// No size is inflated after this has returned.
+    pub fn stop(&self) {
+        *self.is_stopped.write().unwrap_or_else(PoisonError::into_inner) = true;
+    }
+
+    /// Inflates every size now, since no daemon will set one again.
+    pub fn finish(self: &Arc<Self>) {
+        let jobs = (0..self.table.slots_used()).filter_map(|slot| self.job(slot, Arc::default()));
+        self.jobs.lock().unwrap_or_else(PoisonError::into_inner).extend(jobs);
+        self.hire();
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.workers.is_busy()
+    }
+
+    fn oversee(self: Arc<Self>) {
+        let mut sightings = Map::<usize, Sighting>::default();
+        loop {
+            // No time that is set later is earlier than this.
+            let (now, heard_until) = (now(), Time(self.table.heard_until.load(SeqCst)));
+            let (mut soonest, mut jobs) = (heard_until, Vec::new());
+            for slot in 0..self.table.slots_used() {
+                let own = self.table.latches[slot].due.load(SeqCst);
+                let due = if own == 0 { heard_until } else { heard_until.min(Time(own)) };
+                soonest = soonest.min(due);
+                if due - now > QUIET + LEAD {
+                    sightings.remove(&slot);
+                    continue;
+                }
+                let seen = sightings.entry(slot).or_default();
+                let state = self.table.latches[slot].state.load(SeqCst);
+                if std::mem::replace(&mut seen.state, state) != state {
+                    seen.since = now;
+                }
+                if state & IS_INFLATED != 0 && now >= due {
+                    seen.again_at = now + REPEAT_EVERY;
+                }
+                if now - seen.since >= QUIET
+                    && now >= seen.again_at
+                    && Arc::strong_count(&seen.running) == 1
+                {
+                    jobs.extend(
+                        self.job(slot, seen.running.clone()).filter(|it| it.state == state),
+                    );
+                }
+            }
+            self.jobs.lock().unwrap_or_else(PoisonError::into_inner).extend(jobs);
+            self.hire();
+            thread::sleep((soonest - now).saturating_sub(QUIET + LEAD).clamp(LOOK_EVERY, WINDOW));
+        }
+    }
+
+    fn job(&self, slot: usize, _running: Arc<()>) -> Option<Job> {
+        // The state is read first, so a change to anything else voids the job.
+        let state = self.table.latches[slot].state.load(SeqCst);
+        let floor = self.table.latches[slot].floor.load(SeqCst).checked_sub(1)?;
+        let ino = Ino(self.table.slots[slot].load(SeqCst));
+        state.is_multiple_of(USE).then_some(Job { slot, state, ino, floor, _running })
+    }
+
+    fn hire(self: &Arc<Self>) {
+        let left = self.jobs.lock().unwrap_or_else(PoisonError::into_inner).len();
+        for _ in 0..left.min(HIRED_AT_ONCE) {
+            let inflater = self.clone();
+            drop(self.workers.run(move |device| {
+                let next = || inflater.jobs.lock().unwrap_or_else(PoisonError::into_inner).pop();
+                std::iter::from_fn(next).for_each(|job| inflater.inflate(device, job));
+            }));
+        }
+    }
+
+    fn inflate(&self, device: &Device, job: Job) {
+        device.drop_pages(job.ino, job.floor, 0);
+        let is_stopped = self.is_stopped.read().unwrap_or_else(PoisonError::into_inner);
+        let (latch, taken) = (&self.table.latches[job.slot], job.state | WITH_SUPERVISOR);
+        if !*is_stopped && latch.state.compare_exchange(job.state, taken, SeqCst, SeqCst).is_ok() {
+            // Reads stop at the kernel's size, and the clock takes this page beyond every earlier one.
+            // So it is not locked, and this cannot wait for the daemon.
+            device.raise_size(job.ino, FAR + now().0 / 1_000_000 * STRIDE);
+            latch.end_inflation();
+            self.table.has_inflated.store(true.into(), SeqCst);
+        }
+    }
+}
