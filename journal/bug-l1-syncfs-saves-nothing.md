@@ -20,6 +20,12 @@ The first could be mended by never closing a descriptor of the mount on its own 
 program that closes the last file of a detached mount. Such a mount also needs root, Linux 6.18 and a loop device, and
 changes the type by which `mount.baton`, `umount.fuse.baton` and admins know it. We took it out again.
 
-The other cure is to commit every write before it returns, which `O_DSYNC` does for those who want it. It was not tried for all writes.
+We also tried to make `syncfs` wait for the write-back of a dirty page, which the daemon could keep for that purpose. With such a page and the daemon stopped,
+`syncfs` returned in 2 ms, while `fsync` waited. Linux 7.3 marks every FUSE mount `SB_I_NO_DATA_INTEGRITY`, so `sync_inodes_sb` only wakes the flusher. Before 6.16 a page's
+write-back counted as over once the kernel had copied it. A dirty inode would be written with a request that is waited for, but the kernel dirties one only with
+`FUSE_WRITEBACK_CACHE`, under which it ignores the sizes that other nodes give a file.
+
+The cure that is left is to commit every write before it returns, which `O_DSYNC` does for those who want it. On a busy machine that took 4 KiB writes from 0.15 to
+1.9 ms each. We have not imposed it on all programs.
 
 **Test.** `what_syncfs_has_returned_for_is_saved`, in the `calls` suite, is expected to fail.
