@@ -24,14 +24,13 @@ which must heal. The files can. So a new member that gets no compared list now a
 (`store/src/named.rs`). If it has them all, it is complete. If not, the status is "unavailable" until a holder returns, the file is
 deleted or the trio is written off.
 
-**Still open,** each with a test in `expected-failures.txt`:
+That alone missed a chunk whose commit was held up until after the shards had been asked. So a chunk's `seq` now shows which version of the map
+its attempt began with, and a shard that is asked first logs that it takes no older chunk of that trio. The writer then stores the bytes again.
 
-- *Rot that nothing has read.* No fix is possible. A device does not announce rot, so two runs that differ only in one block's rotting after
-  its last read look the same to every process. A `status` that exits with 0 in one does so in the other. Reading every copy first would only move
-  that last read: it is `fsck`, takes hours on full disks, and says nothing of the blocks that it read first. Reading for a second or two would pass the test, whose
-  cluster has one chunk, and mend nothing.
-- *A late commit.* A chunk is stored, its commit is held up, one holder's disk goes back, the other two die, and a new member asks the shards,
-  all before the commit arrives. A fix needs commits to carry the epoch at which their chunks were stored, and writers to store them again if refused. Not yet attempted.
+**Still open: rot that nothing has read.** Its test is in `expected-failures.txt`. No fix is possible. A device does not announce rot, so two runs that differ only in one block's rotting after
+its last read look the same to every process. A `status` that exits with 0 in one does so in the other. Reading every copy first would only move
+that last read: it is `fsck`, takes hours on full disks, and says nothing of the blocks that it read first. Reading for a second or two would pass the test, whose
+cluster has one chunk, and mend nothing.
 
 **Tests.** `sim/tests/cluster/copies.rs`. Two older tests demanded the old behaviour: that a trio with a ruined chunk completes, and
 that the status is safe in the instant after a write-off. They now demand the wait, and its end. The simulator's attritions wipe two
@@ -41,7 +40,8 @@ disks as soon as the status allows it; with the stores' doubts switched off (`vo
 says degraded or at risk; the command waits that out, for up to 3 s. It also calls every store once. A trio with a ruined chunk
 takes no new member as complete until the file is deleted. Reports and lists have new fields.
 A repair that follows a restart with holders away reads through every shard's list of chunks, once for each new member, and is not complete while
-any shard is down. That call makes the wire version 4.
+any shard is down. A write to that trio that was under way is stored again, or gives `EIO` if it was being written through. Chunks' names are a few bytes
+longer. The wire version and the disk format are now 4; disks in format 3 are read.
 
 **Found in review.** One ruined file makes the status "lost", and a node with damaged metadata waited for that to end before it mended itself, even if it
 held the good copy. It now goes on once its own disk is not needed. Test: `a_ruined_file_does_not_keep_a_node_from_mending_its_metadata`.

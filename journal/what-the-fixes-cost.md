@@ -66,5 +66,6 @@ These are the larger ones that the bugs' own files record. They were not measure
   [`Invite`](bug-p3-unknown-sessions-and-certificates.md) and [one for repair](bug-c1-repair-deletes-good-copies.md).
 - **The wire version then went to 4**, and so did the format of the metadata's state file, for [replicas that have outgrown their disks](bug-r1-filling-the-cluster-stops-it.md).
   Format 3 is read and rewritten, after which the earlier release refuses the disk.
+  The data directory's format went to 4 in the same way, for [a shard's floor under a trio's chunks](bug-c2-status-vouches-for-missing-copies.md).
 - **[The handover's format changed](bug-f2-a-job-went-on-after-losing-its-lock.md)**, so an old mount cannot be reloaded into the new release.
 - Scripts that call `baton join` [must change](bug-p4-token-on-the-command-line.md).

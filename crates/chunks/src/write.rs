@@ -39,7 +39,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(320);
 /// Sequence numbers start at random below this, so that a cache left from another cluster, or from
 /// before a restore of this one, has no chunk of the same name.
-const FIRST_SEQ_MAX: u64 = 1 << 35;
+const FIRST_SEQ_MAX: u64 = 1 << (ChunkId::COUNT_BITS - 1);
 /// How many acknowledgements make a write durable.
 const ACKS_NEEDED: usize = if cfg!(sabotage = "third-sync") { COPIES - 1 } else { COPIES };
 
@@ -120,7 +120,7 @@ impl Writer {
         // Waiting behind writes that succeed is progress. Waiting behind failures is not.
         let deadline = called.max(self.last_success.get()) + PATIENCE;
         let begin = |target: Target| {
-            let id = ChunkId { session, ino, seq: self.next_seq.replace(self.next_seq.get() + 1) };
+            let id = ChunkId { session, ino, seq: self.take_seq() };
             let chunk = ChunkRef { id, trio: target.trio, len: len as u32 };
             let awaited = RefCell::new(target.members.to_vec());
             Rc::new(Attempt { chunk, target, started: self.now(), awaited })
@@ -136,6 +136,14 @@ impl Writer {
             tracing::error!(%ino, "could not store a chunk: {failure}");
             Errno::IO
         })
+    }
+
+    /// There must be no await between this and the choice of the attempt's trio.
+    fn take_seq(&self) -> u64 {
+        let (next, version) = (self.next_seq.get(), self.atlas.with(|map| map.version));
+        let seq = next.max(ChunkId::first_seq(version) + next % (1 << ChunkId::COUNT_BITS));
+        self.next_seq.set(seq + 1);
+        seq
     }
 
     pub fn is_sending_slowly(&self) -> bool {

@@ -240,7 +240,7 @@ impl Client {
         Ok(())
     }
 
-    /// The commit took so long that the stores have taken its chunks for garbage.
+    /// The commit took so long that the stores may no longer have its chunks.
     fn upload_again(&self, file: &Rc<File>, token: WriteToken, batches: usize) {
         let slot = file.buffer.borrow();
         let Some(buffer) = slot.as_ref().filter(|buffer| buffer.token == token) else { return };

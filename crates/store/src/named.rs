@@ -18,10 +18,11 @@ impl Store {
     /// The chunks of the trio that files name, and that neither this store nor any holder in reach
     /// has. It waits for every shard, however long that takes.
     pub async fn find_missing(&self, trio: TrioId) -> Vec<ChunkRef> {
+        let map_version = self.map.get().version;
         let mut shards = Vec::from_iter(self.map.get().shards.keys().copied());
         // Many stores may be doing this, and should not all begin at the same shard.
         shards.sort_by_cached_key(|_| self.host().random());
-        let lists = stream::iter(shards).map(|shard| self.missing_from(shard, trio));
+        let lists = stream::iter(shards).map(|shard| self.missing_from(shard, trio, map_version));
         let mut missing = lists.buffer_unordered(SHARDS_AT_ONCE).concat().await;
         // A holder may have been given some since it gave its list.
         for chunk in &missing {
@@ -37,8 +38,9 @@ impl Store {
         missing.retain(|chunk| self.lacks(*chunk));
     }
 
-    async fn missing_from(&self, shard: ShardId, trio: TrioId) -> Vec<ChunkRef> {
-        let (mut request, mut missing) = (ListNamed { shard, trio, after: None }, Vec::new());
+    async fn missing_from(&self, shard: ShardId, trio: TrioId, map_version: u64) -> Vec<ChunkRef> {
+        let mut request = ListNamed { shard, trio, map_version, after: None };
+        let mut missing = Vec::new();
         loop {
             let Some(page) = self.ask_shard(shard, &request).await else {
                 self.host().sleep(RETRY_AFTER).await;

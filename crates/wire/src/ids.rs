@@ -50,8 +50,25 @@ id! {
     /// starts at 1, so a replica that lost its disk can never be mistaken for its successor (I8).
     ReplicaId { pub node: NodeId, pub serial: u32 }
 
-    /// One attempt to store some bytes. `seq` rises with time within the session.
+    /// One attempt to store some bytes. `seq` rises with time within the session, and shows which
+    /// map the attempt began with: see [`ChunkId::first_seq`].
     ChunkId { pub session: SessionId, pub seq: u64, pub ino: Ino }
+}
+
+impl ChunkId {
+    /// How many low bits of `seq` count attempts.
+    pub const COUNT_BITS: u32 = 36;
+
+    /// The part of `seq` that rises by one with each attempt, whatever happens to the map.
+    pub fn count(self) -> u64 {
+        self.seq % (1 << Self::COUNT_BITS)
+    }
+
+    /// An attempt has a `seq` of at least this if it began with this version of the map, or a
+    /// later one. Versions too large to fit all count as the same, and leave room to count on.
+    pub fn first_seq(map_version: u64) -> u64 {
+        map_version.min(u64::MAX >> (Self::COUNT_BITS + 1)) << Self::COUNT_BITS
+    }
 }
 
 /// The parts of a node. Each runs on its own thread and has its own connections, so bulk data

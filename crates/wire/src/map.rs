@@ -175,7 +175,7 @@ impl TrioInfo {
     /// The one member that keeps a large chunk in memory after writing it, and that readers ask
     /// first. A small chunk has none: every member keeps it.
     pub fn keeper_of(&self, chunk: ChunkRef) -> Option<NodeId> {
-        let place = chunk.id.seq.checked_rem(self.members.len() as u64)?;
+        let place = chunk.id.count().checked_rem(self.members.len() as u64)?;
         (chunk.len >= KEPT_ONCE_MIN).then(|| self.members[place as usize].node)
     }
 }

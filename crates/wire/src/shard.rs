@@ -344,10 +344,15 @@ call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);
 
 /// A store asks for the next page of the trio's chunks that this shard's files name. The shard has
 /// no index by trio, so it reads through all its chunks, and most pages are empty.
+///
+/// First it logs that it takes no new chunk of the trio that was begun with an older map than the
+/// store's. Any other needs the store's own acknowledgement, so no later commit can add to the list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListNamed {
     pub shard: ShardId,
     pub trio: TrioId,
+    /// The store is a member of the trio in this version of the map.
+    pub map_version: u64,
     pub after: Option<ChunkId>,
 }
 call!(423, Shard, ListNamed => Result<Named, Refusal>);

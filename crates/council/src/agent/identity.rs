@@ -16,7 +16,9 @@ const PATH: &str = "identity";
 const SLOT_BYTES: usize = 4096;
 /// Stands for the whole data directory, which no role opens before this file has been read. Raise it
 /// with any change to what any of them stores.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
+/// The formats since this one have only added kinds of record.
+const FORMAT_OLDEST: u32 = 3;
 /// As many peers as fit in a slot, with the longest endpoints.
 pub const PEERS_MAX: usize = 12;
 
@@ -128,12 +130,12 @@ fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {
     let Some((body, _)) = sound else { return Ok(None) };
     // Taking it for an empty disk, or a damaged one, would throw away the node's replicas.
     let format: u32 = decode(body).map_err(io::Error::other)?;
-    if format != FORMAT {
+    if !(FORMAT_OLDEST..=FORMAT).contains(&format) {
         return Err(io::Error::new(
             io::ErrorKind::Unsupported,
             format!(
-                "it is in disk format {format}, and this release reads only {FORMAT}; \
-             install the release that wrote it"
+                "it is in disk format {format}, and this release reads only {FORMAT_OLDEST} to \
+                 {FORMAT}; install the release that wrote it"
             ),
         ));
     }

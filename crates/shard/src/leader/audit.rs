@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
-    Ino,
+    ChunkId, Ino,
     audit::{Busy, Explain, Explanation, GetBusy, Locate, Located, Record, Scan, Scanned},
     fs::{Data, Entry, Name},
     shard::{ListNamed, Named, Refusal},
@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::Leader;
 use crate::state::{
+    Command,
     inode::{Inode, Writer},
     locks::Waiter,
     records::{Key, Space},
@@ -47,6 +48,10 @@ impl Leader {
 
     pub async fn list_named(self: Rc<Self>, ask: ListNamed) -> Result<Named, Refusal> {
         self.confirm().await?;
+        let floor = ChunkId::first_seq(ask.map_version);
+        if self.records().trio_floor(ask.trio) < floor {
+            self.propose(Command::RaiseTrioFloor { trio: ask.trio, floor }).await?;
+        }
         let mut chunks = self.records().named_after(ask.after, PAGE_RECORDS);
         let next = chunks.get(PAGE_RECORDS - 1).map(|last| last.id);
         chunks.retain(|chunk| chunk.trio == ask.trio);

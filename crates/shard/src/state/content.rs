@@ -202,7 +202,9 @@ fn check_extent(draft: &Draft, session: SessionId, ino: Ino, extent: &Extent) ->
     if let Some(named) = draft.records.named(chunk.id) {
         return if named == chunk { Ok(()) } else { Err(Errno::INVAL) };
     }
-    // A store may already have been told to delete a chunk that is below the floor (I7).
-    let is_new = chunk.id.session == session && chunk.id.seq >= draft.records.floors(session).chunk;
+    // A store may already have been told to delete a chunk that is below the floor (I7). One that is
+    // below its trio's may be only on nodes that a repair has since gone on without.
+    let floor = draft.records.floors(session).chunk.max(draft.records.trio_floor(chunk.trio));
+    let is_new = chunk.id.session == session && chunk.id.seq >= floor;
     if is_new { Ok(()) } else { Err(Errno::IO) }
 }

@@ -25,7 +25,7 @@ mod tests;
 
 use baton_consensus::{Machine, Table};
 use baton_wire::{
-    ChunkId, Ino, ShardId,
+    ChunkId, Ino, ShardId, TrioId,
     fs::{Caller, Kind, Timestamp},
     token::WriteToken,
 };
@@ -77,6 +77,8 @@ pub enum Command {
     Lift { inos: Vec<Ino> },
     /// Removes up to `limit` more of the extents that a large change of this file has left.
     Cut { ino: Ino, limit: usize },
+    /// Makes sure that no chunk of this trio with a lower `seq` can be committed, unless it already is.
+    RaiseTrioFloor { trio: TrioId, floor: u64 },
 }
 
 /// What the leader learns from an applied command.
@@ -117,6 +119,7 @@ impl Machine for ShardMachine {
             Command::Reap { through } => reclaim::reap(&mut draft, through),
             Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
+            Command::RaiseTrioFloor { trio, floor } => draft.records.raise_trio_floor(trio, floor),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),

@@ -39,6 +39,14 @@ impl Records<'_> {
         garbage.map(|(key, (chunk, trio))| Garbage { index: key.number(0), chunk, trio }).collect()
     }
 
+    pub fn trio_floor(self, trio: TrioId) -> u64 {
+        self.get(Space::TrioFloor.key().and(trio.0.into())).unwrap_or(0)
+    }
+
+    pub fn raise_trio_floor(self, trio: TrioId, floor: u64) {
+        self.put(Space::TrioFloor.key().and(trio.0.into()), &floor.max(self.trio_floor(trio)));
+    }
+
     /// No extent names the chunk, and none ever can.
     pub fn is_condemned(self, chunk: ChunkId) -> bool {
         !self.is_named(chunk)

@@ -54,6 +54,8 @@ pub enum Space {
     Lifted = 17,
     /// Inode, number: data or a hole that has yet to be laid over the file's extents.
     Cut = 18,
+    /// Trio: the least `seq` that a new chunk of it may have. Few trios have one.
+    TrioFloor = 19,
 }
 
 const NUMBERS_MAX: usize = 4;

@@ -319,7 +319,7 @@ fn a_ruined_file_does_not_keep_a_node_from_mending_its_metadata() {
     });
 }
 
-/// An open bug: only reading every disk could show it.
+/// An open bug: nothing tells a store of rot until it reads the block.
 #[test]
 fn rot_that_nothing_has_read_yet_shows_in_the_status() {
     play(async |scene, cluster| {
@@ -373,7 +373,7 @@ fn a_restart_and_two_deaths_heal_if_the_one_that_is_left_has_all_that_files_name
     });
 }
 
-/// An open bug: the shards are asked before the file names the chunk.
+/// The shards are asked before the file names the chunk.
 #[test]
 fn the_status_is_not_safe_after_a_late_commit_of_a_chunk_that_only_absent_nodes_have() {
     play(async |scene, cluster| {
