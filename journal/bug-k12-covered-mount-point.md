@@ -12,4 +12,4 @@ path in a moved directory give `ESTALE`.
 
 **Left.** A node that is started with `--mount` must allow a plain `umount`, so it behaves as before.
 
-**Tests.** The two in `coherence/places.rs` that cover the mount point.
+**Tests.** The three in `coherence/places.rs` that cover the mount point. The last shows what is left, and is expected to fail.

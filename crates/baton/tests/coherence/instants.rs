@@ -46,14 +46,14 @@ fn a_stat_gives_no_old_size_while_another_threads_reply_is_being_stored() {
 }
 
 /// One mount's remover is slow to wake. Once `look` shows on another that it has been, so must the first.
-fn assert_gone_once_shown<T: PartialEq>(pause: Duration, look: impl Fn(&File) -> T) {
+fn assert_gone_once_shown<T: PartialEq>(pause: Duration, [first, look]: [fn(&File) -> T; 2]) {
     let cluster = Cluster::up();
     for round in 0..3 {
         let [here, there] = directory(&cluster, round);
         fs::write(here.join("claim"), "").unwrap();
         let [dir, other] = [&here, &there].map(|dir| handle(dir));
         let exists = || statat(&dir, "claim", AtFlags::empty()).is_ok();
-        let (before, _) = (look(&other), exists());
+        let (before, _) = (first(&other), exists());
         let remove = || unlinkat(&dir, "claim", AtFlags::empty()).unwrap();
         let has_shown = || {
             thread::sleep(pause);
@@ -74,11 +74,12 @@ fn assert_gone_once_shown<T: PartialEq>(pause: Duration, look: impl Fn(&File) ->
 #[test]
 fn a_name_has_gone_on_its_removers_mount_once_another_has_seen_its_directory_change() {
     let time = |dir: &File| dir.metadata().map(|it| (it.mtime(), it.mtime_nsec())).unwrap();
-    assert_gone_once_shown(Duration::ZERO, time);
+    assert_gone_once_shown(Duration::ZERO, [time; 2]);
 }
 
 #[test]
 fn so_it_has_once_another_has_missed_it_however_late_the_remover_wakes() {
     let exists = |dir: &File| statat(dir, "claim", AtFlags::empty()).is_ok();
-    assert_gone_once_shown(Duration::from_millis(400), exists);
+    // An earlier look from there would leave the name with no lifetime here.
+    assert_gone_once_shown(Duration::from_millis(400), [|_| true, exists]);
 }

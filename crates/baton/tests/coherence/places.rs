@@ -7,7 +7,7 @@ use std::{
         unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     thread,
     time::Duration,
 };
@@ -116,10 +116,11 @@ fn a_working_directorys_path_follows_a_move_by_another_mount() {
          [[ $(readlink /proc/$$/cwd) == */final/shot/sub ]]");
 }
 
-/// A program that does nothing in its working directory.
-struct Idler(Child);
+/// A program that is killed when this is dropped.
+struct Program(Child);
 
-impl Idler {
+impl Program {
+    /// It does nothing in this working directory.
     fn within(dir: &Path) -> Self {
         Self(Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap())
     }
@@ -131,7 +132,7 @@ impl Idler {
     }
 }
 
-impl Drop for Idler {
+impl Drop for Program {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }
@@ -144,7 +145,7 @@ fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
     for dir in ["wip/a/sub", "final"] {
         fs::create_dir_all(there.join(dir)).unwrap();
     }
-    let idlers = ["wip/a", "wip/a/sub"].map(|dir| Idler::within(&here.join(dir)));
+    let idlers = ["wip/a", "wip/a/sub"].map(|dir| Program::within(&here.join(dir)));
     let paths = ["wip/a", "wip/b", "final/b", "final/a", "wip/a"];
     let look = || {
         paths.iter().for_each(|path| _ = fs::metadata(here.join(path).join("sub")));
@@ -166,10 +167,10 @@ fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
 }
 
 /// Has another mount move a working directory while the daemon is stopped, and gives its path just then.
-fn move_while_stopped(cluster: &Cluster) -> (Idler, PathBuf) {
+fn move_while_stopped(cluster: &Cluster) -> (Program, PathBuf) {
     let [here, there] = directory(cluster, 0);
     fs::create_dir(there.join("wip")).unwrap();
-    let idler = Idler::within(&here.join("wip"));
+    let idler = Program::within(&here.join("wip"));
     signal(cluster.pid(0), libc::SIGSTOP);
     let moved = fs::rename(there.join("wip"), there.join("final"));
     let shown = idler.path(&here);
@@ -218,6 +219,25 @@ fn a_moved_directory_can_be_walked_below_a_covered_mount_point() {
     let shot = File::open(cluster.mount(0).join("wip/shot")).unwrap();
     fs::rename(there.join("wip/shot"), there.join("shot")).unwrap();
     cluster.sh("mount -t tmpfs cover mnt/0");
+    let found = statat(&shot, "sub", AtFlags::empty());
+    cluster.sh("umount -l mnt/0");
+    found.unwrap();
+}
+
+/// An open bug: so that it can be unmounted, such a node holds nothing of an idle mount.
+#[test]
+fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    fs::create_dir_all(there.join("wip/shot/sub")).unwrap();
+    cluster.dev("kill", &["0"]);
+    let mut node = Command::new(crate::common::BATON);
+    node.args(["node", "--config"]).arg(cluster.dir().join("conf/0/node.toml"));
+    let _node = Program(node.arg("--mount").arg(&here).stderr(Stdio::null()).spawn().unwrap());
+    let shot = within(Duration::from_secs(40), || File::open(here.join("wip/shot")).ok());
+    fs::rename(there.join("wip/shot"), there.join("shot")).unwrap();
+    cluster.sh("mount -t tmpfs cover mnt/0");
+    thread::sleep(Duration::from_secs(4));
     let found = statat(&shot, "sub", AtFlags::empty());
     cluster.sh("umount -l mnt/0");
     found.unwrap();
