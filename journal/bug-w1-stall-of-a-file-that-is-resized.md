@@ -34,6 +34,9 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
 - A truncation's caller clears the rest of the new last page in place, and a reader that was copying from it got zeros. That page is now dropped before the reply, unless it is dirty.
   The test is `pages::a_reader_that_is_in_the_middle_of_a_page…`, in `coherence`.
 
-**Still open.** Besides the race with `fallocate`: a truncation that no `close` follows [waits for other nodes' refreshes](bug-k3-old-size-and-pages.md). From `fuse_set_nowrite` until its reply the kernel writes no page
+**Still open.** The race with `fallocate` is shown by `sizes::sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewhere`. Holding the write token, as a truncation does, and
+skipping the purge when the kernel's size is not to rise, should close most of it. That has not been attempted.
+
+Also, a truncation that no `close` follows [waits for other nodes' refreshes](bug-k3-old-size-and-pages.md). From `fuse_set_nowrite` until its reply the kernel writes no page
 back, so a node with a dirty page cannot be refreshed meanwhile. Two such nodes wait for each other, and after 4 s one or both give `EIO`, with the truncation made. To answer sooner would show old bytes.
 The test is `sizes::two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name`.

@@ -266,3 +266,18 @@ fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
         thread::scope(|scope| (0..2).for_each(|node| _ = scope.spawn(move || change(node))));
     }
 }
+
+/// An open bug: the kernel takes no size during an `fallocate`, so a read that ends early fails.
+#[test]
+fn sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewhere() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, [1; 60_000]).unwrap();
+    let (reader, near, far) = (File::open(&here).unwrap(), writer(&here), writer(&there));
+    let read = |size| _ = sent(&reader, size, 1 << 16).unwrap();
+    let allocate = |size| rustix::fs::fallocate(&near, FallocateFlags::empty(), 0, size).unwrap();
+    let cut = |size| far.set_len(60_000 - size * 3).unwrap();
+    repeat(&[&read, &read, &allocate, &cut]);
+    // The kernel hides most failures, by reading once more.
+    assert!(!cluster.log(0).contains("a read fails"));
+}
