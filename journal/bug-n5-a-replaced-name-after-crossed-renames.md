@@ -12,7 +12,7 @@ created `0/b`. After all three had returned, node 1 looked up `0/b` and got X. T
 4. The kernel moves a lifetime to the new name. We recorded that only after counting the replaced file's links, and a recall that came meanwhile found nothing to take.
 
 We found the first by running only the names workload of `baton check`, with more hard links, every token and lifetime granted however busy the directory, and 1.5% of requests and replies delayed by up
-to 160 ms. It broke the promise in 2 of 5 runs of 40 s. With only the fourth left, it did so in 2 of 9. The second and third came from reading the kernel.
+to 160 ms. It broke the promise in 2 of 5 runs of 40 s. With only the fourth left it did so in 2 of 11, and with none in 0 of 21 similar runs, three of them under one-way cuts. The second and third came from reading the kernel.
 
 **Fix.** `cache/aliases.rs` knows under which names the kernel may have each file. A file has a lifetime under one name at a time, and a rename's lookup gets a spare id if the file has any other.
 A rename of a name to itself is made only as a second try, when neither entry has a lifetime. For a minute after this mount's rename, only the new name gets one, since a late
