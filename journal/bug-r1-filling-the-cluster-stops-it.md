@@ -26,12 +26,15 @@ at that floor for 10 s, or has no room for a snapshot, drops its table, but only
 it had. It keeps its log and its vote, so the group bears the same failures as with a stale replica. It asks for a snapshot, with pauses, until one fits
 (`consensus/src/node/hollow.rs`). Meanwhile its node counts as silent, and is replaced if there is another to take its place.
 
+At first this also applied when another program had taken a disk's last byte, and three such disks then stopped reads too. With under an eighth of the floor left,
+a node now goes on in the space that its files have, as it did before.
+
 Setting the metadata aside, as for a damaged disk, was the other choice. Such a node forgets its votes, so two of them and one real failure would end a group of five.
 
 **Its tests.** `shortages`: `filled::so_does_one_whose_smallest_disks_the_files_have_outgrown`, and the first test again requires that every node returns. In `baton-consensus`: `room::*`,
 and `chaos::nor_do_they_while_disks_run_out_of_room`.
 
-**Its cost.** Wire version 4, and format 4 of the state file; format 3 is still read. A disk that another program fills for over 10 s gets snapshots afterwards. While the tables
+**Its cost.** Wire version 4, and format 4 of the state file; format 3 is still read. A disk that another program holds just under the floor for 10 s gets snapshots afterwards. While the tables
 do not fit, a node spends up to a quarter of its time trying to fetch them. What a checkpoint will cost is an estimate, not a bound.
 A disk that another program keeps under half of its reserve stays out until it is given room.
 

@@ -15,6 +15,10 @@ const COST_PER_KEY: u64 = 4096;
 /// A store that is not starved may always owe this much, so that it keeps moving.
 const CREDIT_MIN: u64 = 256 * 1024;
 
+/// With less than this share of the floor left, another program has taken it, and there is nothing
+/// to save. The replicas then go on in the space that their files have, for as long as that lasts.
+const LOST_SHARE: u64 = 8;
+
 /// What the role knows of its disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -36,7 +40,7 @@ impl Default for Room {
 impl Store {
     pub fn is_starved(&self) -> bool {
         let Room { free, floor, is_needed, .. } = self.room.get();
-        free < floor && !is_needed
+        (floor / LOST_SHARE..floor).contains(&free) && !is_needed
     }
 
     pub fn starved_for(&self) -> Duration {
@@ -59,7 +63,11 @@ impl Store {
     /// The most debt that the disk can bear.
     pub(super) fn credit(&self) -> u64 {
         let Room { free, floor, is_needed, .. } = self.room.get();
-        free.saturating_sub(if is_needed { 0 } else { floor }).max(CREDIT_MIN)
+        match free < floor {
+            // Hurrying a checkpoint could only make it block.
+            true => u64::MAX,
+            false => (free - if is_needed { 0 } else { floor }).max(CREDIT_MIN),
+        }
     }
 
     /// The role measures only now and then, and a debt that has been paid must show at once.

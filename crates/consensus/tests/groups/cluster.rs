@@ -10,7 +10,7 @@ use std::{
 use baton_consensus::{Config, Error, Group, Groups, Room};
 use baton_rpc::Rpc;
 use baton_wire::{NodeId, ReplicaId, Role};
-use baton_world::World;
+use baton_world::{DiskFaults, World};
 
 use crate::ledger::{Checked, Ledger, Write, count};
 
@@ -123,7 +123,12 @@ impl Cluster {
 
     /// Tells a node that its disk is down to its floor, or is not. A restart ends that too.
     pub fn starve(&self, node: u32, is_starved: bool) {
-        let room = Room { free: 1 << 40, floor: u64::from(is_starved) << 60, ..Room::default() };
+        let free = DiskFaults::default().capacity;
+        let room = Room { free, floor: u64::from(is_starved) * free * 2, ..Room::default() };
+        self.set_room(node, room);
+    }
+
+    pub fn set_room(&self, node: u32, room: Room) {
         self.shared.stores.borrow().get(&node).inspect(|groups| groups.set_room(room));
     }
 

@@ -10,7 +10,7 @@ use baton_world::{DiskFaults, Snapshot};
 use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, others};
 
 const LOG: &str = "groups/log";
-const STATE: &str = "groups/state";
+pub const STATE: &str = "groups/state";
 
 /// A cluster with a stopped follower that has a checkpoint and a log after it.
 fn with_stopped_follower() -> (Cluster, u32, Snapshot) {
@@ -34,7 +34,7 @@ fn size(cluster: &Cluster, node: u32, path: &str) -> u64 {
     cluster.world.files(NodeId(node)).into_iter().find(|(name, _)| name == path).unwrap().1
 }
 
-fn contents(cluster: &Cluster, node: u32, path: &str) -> Vec<u8> {
+pub fn contents(cluster: &Cluster, node: u32, path: &str) -> Vec<u8> {
     let mut bytes = vec![0; size(cluster, node, path) as usize];
     let file = cluster.world.disk(NodeId(node)).open(path, false).unwrap();
     file.read_at(&mut bytes, 0).unwrap();

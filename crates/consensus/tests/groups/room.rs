@@ -1,8 +1,12 @@
 //! Replicas whose disks have no room for their tables.
 
+use baton_consensus::{Config, Room};
 use baton_wire::NodeId;
 
-use crate::cluster::{Cluster, FOUNDERS, SECOND, cramped, others};
+use crate::{
+    cluster::{Cluster, FOUNDERS, SECOND, cramped, others},
+    disks::{STATE, contents},
+};
 
 fn is_hollow(cluster: &Cluster, node: u32) -> bool {
     cluster.group(node, 0).is_some_and(|group| group.is_hollow())
@@ -52,5 +56,20 @@ fn hollow_replicas_elect_the_last_whole_one_after_a_power_cut() {
         whole.iter().for_each(|node| cluster.start(*node));
         assert_eq!(cluster.await_leader(0).1, whole[0]);
         cluster.settle(&FOUNDERS);
+    }
+}
+
+/// A checkpoint would need room, and might block.
+#[test]
+fn a_group_goes_on_in_its_logs_when_another_program_takes_every_disks_last_byte() {
+    for is_needed in [true, false] {
+        let cluster = Cluster::new(3, 1, Config::default());
+        let states = || FOUNDERS.map(|node| contents(&cluster, node, STATE));
+        let (before, room) =
+            (states(), Room { free: 0, floor: 1 << 20, is_needed, is_tight: false });
+        FOUNDERS.into_iter().for_each(|node| cluster.set_room(node, room));
+        cluster.write(0, 200);
+        cluster.world.run_for(SECOND);
+        assert!(states() == before, "there was a checkpoint");
     }
 }
