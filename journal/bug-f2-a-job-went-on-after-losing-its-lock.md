@@ -18,12 +18,13 @@ lock passed on. When the node was back, the first job renamed its old copy over 
   descriptor is open. A hidden ancestor counts if it is the opener or has the mark. If a mark cannot be set, the user's younger processes count
   instead, if they are hidden or may have been adopted (`dead_mounts/claim.rs`).
 
-**Tests.** `fencing`: all of `holders`, but for the five that are expected to fail. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
+**Tests.** `fencing`: all of `holders`, but for those that are expected to fail. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
 of both processes.
 
 **Cost.** A program must close a lost lock before it can go on, so the checker's programs now do. Meanwhile each change on that node costs
 a walk through `/proc`: making a file took 14 ms rather than 1.5, in one run on an overloaded machine.
-A handle's first lock makes an empty file under `/run`, and every lock reads a status in `/proc` for each process up to the opener. A program that locks
+A handle's first lock makes an empty file under `/run`, and every lock reads the taker's status in `/proc`. A lock through an inherited descriptor waits for a
+helper thread to look at the taker's ancestors. A program that locks
 sees an odd `ulimit -x`. The formats of the handover and of the record under `/run` changed.
 
 **What failed.** Refusing whenever any ancestor is unreadable refused everybody, since even root may be denied one. Refusing every
@@ -37,14 +38,15 @@ process that may have been adopted would refuse each new login and service, so t
 - After `umount -l` of the dead mount, the holder went on. The device number alone would not identify it, since it passes to other file systems. The
   mount's unique id was tried, but needs Linux 6.8 and differs for a bind mount. The record now has the inode number of the superblock's entry in
   `/sys/class/bdi`. That has been run only on Linux 7.3. A holder outside the daemon's pid namespace counts until that entry has gone.
+- A reload or a crash forgot who had opened a file, so a hidden opener's job went on. The opener is now in the handover and in the ledger. Counting all hidden
+  ancestors was tried instead: it marked every process up to `init`.
+- The mark reached beyond the job: to an opener that had passed the file on and closed it, such as a farm's agent, whose other jobs' orphans were then refused;
+  and, where the opener had ended, to a hidden parent. The first is now left out, and the second is counted but not marked.
 
 **What it does not reach.** An orphan that has neither the descriptor nor the mark. `an_orphan_that_has_reset_its_limits_is_refused` shows it, and is
 expected to fail. The same goes for one that branched off before the lock was taken, and, where no mark can be set, for one that a subreaper in its own
 session has adopted. Each has such a test. A cgroup cannot be left in that way, but would take jobs away from their service manager. The kernel's feed of `fork` events has a gap
 whenever the daemon is dead, which is when locks are lost. Neither has been attempted.
 
-A reload forgets who opened a file, and of the hidden ancestors only the taker's parent is then counted (`and_though_it_opened_the_file_before_a_reload`,
-expected to fail). Counting them all was tried: it marked every process up to `init`, and so would refuse most of the machine. Carrying the opener
-through the handover would cure it, and has not been attempted.
-
-On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts.
+On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
+not closed it can be refused while another job's lock on that file is lost.

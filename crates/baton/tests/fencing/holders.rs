@@ -294,17 +294,63 @@ fn a_job_is_refused_though_only_a_hidden_process_has_its_descriptor() {
     assert!(other.can(&format!("{BLIND} rm $tree/other")));
 }
 
-/// Open: after a reload nobody knows who opened the file, and here that is the taker's grandparent.
-#[test]
-fn and_though_it_opened_the_file_before_a_reload() {
+/// Only the record of who opened the file leads from the taker to its hidden grandparent.
+fn hidden_opener_is_refused_after(interruption: impl FnOnce(&Farm)) {
     let farm = farm_with_list();
-    farm.run(&format!("{BLIND} baton dev restart . 0"));
+    farm.run(&format!("export BATON_SURVIVE_CRASHES=true; {BLIND} baton dev restart . 0"));
     let mut old = Job::start(&farm, &["bash"]);
     assert!(old.can("exec 9<$tree/lock"));
-    farm.run("baton dev reload . 0");
+    interruption(&farm);
     assert!(old.can(&format!("({BLIND} flock 9; exit)")));
     end_lease(&farm);
     assert!(!old.can(&format!("{BLIND} mv $tree/draft $tree/list 9<&-")));
+}
+
+#[test]
+fn and_though_it_opened_the_file_before_a_reload() {
+    hidden_opener_is_refused_after(|farm| drop(farm.run("baton dev reload . 0")));
+}
+
+#[test]
+fn or_before_a_crash() {
+    hidden_opener_is_refused_after(|farm| {
+        farm.end(0, "KILL");
+        farm.run(&format!("export BATON_SURVIVE_CRASHES=true; {BLIND} baton dev restart . 0"));
+        await_service(farm);
+    });
+}
+
+/// A service opens a job's files for it, as a farm's agent does with a log.
+#[test]
+fn an_opener_that_has_passed_the_file_on_is_not_part_of_the_job() {
+    let farm = farm_with_list();
+    farm.run("mkfifo lock.go lock.taken end.go");
+    let mut agent = Job::start(&farm, &["bash"]);
+    let dir = farm.dir().display();
+    let job = format!("read <{dir}/lock.go; flock 9; echo >{dir}/lock.taken; read <{dir}/end.go");
+    assert!(agent.can(&format!("limit=$(ulimit -x); exec 9<$tree/lock; ({job}) & exec 9<&-")));
+    farm.run("echo >lock.go; read <lock.taken");
+    let is_untouched = agent.can("[ $(ulimit -x) = $limit ]");
+    start_orphan(&farm, &mut agent, "other", "");
+    end_lease(&farm);
+    let list = released(&farm, "other");
+    farm.run("echo >end.go");
+    assert_eq!((list.as_str(), is_untouched), ("stale\n", true));
+}
+
+#[test]
+fn nor_is_a_hidden_parent_marked_on_a_guess() {
+    let farm = farm_with_list();
+    farm.run(&format!("{BLIND} baton dev restart . 0"));
+    let mut parent = Job::start(&farm, &["bash"]);
+    // The thread that opens the file has ended by the time of the lock.
+    let job = "import fcntl, sys, threading, os, time
+files = []; opener = threading.Thread(target=lambda: files.append(open(sys.argv[1])))
+opener.start(); opener.join()
+while len(os.listdir(\"/proc/self/task\")) > 1: time.sleep(0.01)
+fcntl.flock(files[0], fcntl.LOCK_EX)";
+    assert!(parent.can(&format!("limit=$(ulimit -x); {BLIND} python3 -c '{job}' $tree/lock")));
+    assert!(parent.can("[ $(ulimit -x) = $limit ]"));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use crate::kernel::{
 pub struct Claim {
     pub ino: Ino,
     pub handle: u64,
-    /// The process that opened the file, or else the oldest that is known to have had it. It is
+    /// The oldest of the taker's ancestors that has, or may have, the descriptor. It is
     /// [`UNKNOWN_THREAD`] for one outside our pid namespace.
     pub job: u32,
     /// The job's user and the time of the lock, if one of its processes could not be marked.
@@ -23,13 +23,17 @@ pub struct Claim {
 }
 
 impl Claim {
-    /// `line` has the process that took the lock, and then its ancestors up to the job's first. It
-    /// is empty if we cannot see them. Each of them has the descriptor, and is marked.
-    pub fn stake(ino: Ino, handle: u64, line: &[u32]) -> Self {
-        let job = line.last().copied().unwrap_or(UNKNOWN_THREAD);
-        let unmarked: Vec<_> = line.iter().filter(|it| marks::put(**it, job).is_err()).collect();
+    /// Marks the `members`: the process that takes the lock, and its ancestors within the job.
+    pub fn stake(ino: Ino, handle: u64, job: u32, members: &[u32]) -> Self {
+        let unmarked: Vec<_> = members.iter().filter(|it| marks::put(**it, job).is_err()).collect();
         let unmarked = unmarked.into_iter().find_map(|it| Origin::of_children(*it));
         Self { ino, handle, job, unmarked }
+    }
+
+    /// For a job that could not be looked at. Any of the user's processes may belong to it.
+    pub fn blanket(ino: Ino, handle: u64, taker: u32) -> Self {
+        let unmarked = Origin::of_children(taker).map(|origin| Origin { since: 0, ..origin });
+        Self { ino, handle, job: taker, unmarked }
     }
 
     /// Whether the process may be one of the job's. Ask it of those whose descriptors are hidden.

@@ -126,12 +126,17 @@ pub fn lineage(thread: u32) -> io::Result<Vec<u32>> {
     (1..WALK_TRIES).fold(walk(), |walked, _| walked.or_else(|_| walk()))
 }
 
-/// Like [`lineage`], this waits for nobody.
+/// This waits for nobody if the thread is waiting for us.
 pub fn process_of(thread: u32) -> io::Result<u32> {
     if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
         return Err(io::Error::other("the caller is outside this node's pid namespace"));
     }
     status_number(thread, "Tgid:")
+}
+
+/// This waits for nobody.
+pub fn has_thread(process: u32, thread: u32) -> bool {
+    fs::exists(format!("/proc/{process}/task/{thread}")).unwrap_or(false)
 }
 
 pub fn is_refusal(error: &io::Error) -> bool {

@@ -31,6 +31,8 @@ const READ_TRIES: usize = 64;
 const COPIED_APART: usize = 256 * 1024;
 /// The kernel's mark on the open that `execve` makes.
 const FOR_EXEC: i32 = 0x20;
+/// Where the opener is in the ledger's word. A thread's id has at most 22 bits.
+const OPENER_SHIFT: u32 = 34;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct OpenFlags {
@@ -82,6 +84,8 @@ pub struct OpenFile {
     has_written: bool,
     /// A lock has been asked for through it.
     pub has_locked: bool,
+    /// The thread that opened it.
+    pub opener: u32,
     /// Since the last `FLUSH` it has been written through a descriptor, whose `close` will send another.
     #[serde(skip)]
     awaits_flush: bool,
@@ -98,7 +102,8 @@ impl OpenFile {
 
     /// For the ledger. What it leaves out mattered only at the open, or only spares some work.
     pub fn to_word(self) -> u64 {
-        u64::from(self.flags.flags as u32) << 2
+        u64::from(self.opener) << OPENER_SHIFT
+            | u64::from(self.flags.flags as u32) << 2
             | u64::from(self.has_locked) << 1
             | u64::from(self.direct)
     }
@@ -110,6 +115,7 @@ impl OpenFile {
             direct: word & 1 != 0,
             has_written: false,
             has_locked: word & 2 != 0,
+            opener: (word >> OPENER_SHIFT) as u32,
             awaits_flush: false,
         }
     }
@@ -176,10 +182,15 @@ impl Filesystem {
     ) -> abi::OpenOut {
         let direct = self.goes_direct(attr, flags);
         self.caches.door.hold();
-        let file =
-            OpenFile { flags, direct, has_written: false, has_locked: false, awaits_flush: false };
+        let file = OpenFile {
+            flags,
+            direct,
+            has_written: false,
+            has_locked: false,
+            opener: request.pid,
+            awaits_flush: false,
+        };
         self.files.borrow_mut().insert(handle.0, file);
-        self.holders.openers.borrow_mut().insert(handle.0, request.pid);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
@@ -477,7 +488,6 @@ impl Filesystem {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);
         }
-        self.holders.openers.borrow_mut().remove(&handle);
         self.client.release(Handle(handle)).await;
     }
 }

@@ -31,10 +31,10 @@ use crate::{
     kernel::{
         convert,
         device::Device,
-        mount,
+        marks, mount,
         pool::Pool,
         processes::{self, Descriptor, FileId},
-        request::{Op, Request},
+        request::{Op, Request, UNKNOWN_THREAD},
     },
 };
 
@@ -47,8 +47,6 @@ pub struct Holders {
     signature: Option<(u64, u64)>,
     /// What the estate has on record, by handle.
     noted: RefCell<Map<u64, Vec<Claim>>>,
-    /// The thread that opened each handle. Those of an earlier daemon's handles are not known.
-    pub(super) openers: RefCell<Map<u64, u32>>,
     /// The locks of this node's dead mounts, for as long as anyone may believe in them.
     dead: RefCell<Vec<DeadLocks>>,
     /// It gives the mounts of those that nobody does.
@@ -71,7 +69,6 @@ impl Holders {
             connection,
             signature: mount::incarnation(connection).map(|id| (owner, id)),
             noted: noted.into(),
-            openers: Default::default(),
             estate,
             dead: DeadLocks::all(stack, owner).into(),
             search,
@@ -88,7 +85,8 @@ impl Holders {
         self.estate.sign(owner, id)
     }
 
-    fn note(&self, claim: Claim) -> Result {
+    /// Call it before the program is told that it has a lock.
+    pub(super) fn note(&self, claim: Claim) -> Result {
         let mut noted = self.noted.borrow_mut();
         let claims = noted.entry(claim.handle).or_default();
         // An earlier claim without marks reaches further back.
@@ -150,30 +148,30 @@ impl Holders {
 }
 
 impl Filesystem {
-    /// Call it before the program is told that it has a lock.
-    pub(super) async fn note_lock(&self, request: &Request, handle: u64) -> Result {
-        let Holders { connection, openers, inspectors, .. } = &self.holders;
-        let note = |line: &[u32]| self.holders.note(Claim::stake(request.ino, handle, line));
-        let Ok(taker) = processes::process_of(request.pid) else { return note(&[]) };
-        let opener = match openers.borrow().get(&handle) {
-            Some(thread) if *thread == request.pid => Some(taker),
-            thread => thread.and_then(|thread| processes::process_of(*thread).ok()),
+    /// Finds and marks the job that asks for a lock. That comes first, so that the lock is never held
+    /// without a claim.
+    pub(super) async fn stake_claim(&self, request: &Request, handle: u64) -> Result<Claim> {
+        let (ino, Holders { connection, noted, inspectors, .. }) = (request.ino, &self.holders);
+        let opener = self.files.borrow().get(&handle).ok_or(Errno::BADF)?.opener;
+        let Ok(taker) = processes::process_of(request.pid) else {
+            return Ok(Claim::stake(ino, handle, UNKNOWN_THREAD, &[]));
         };
-        if opener == Some(taker) {
-            return note(&[taker]);
+        if opener == request.pid || processes::has_thread(taker, opener) {
+            return Ok(Claim::stake(ino, handle, taker, &[taker]));
         }
-        // An ancestor that is hidden altogether makes every inspection of this job fail.
-        let lineage = processes::lineage(taker).unwrap_or(vec![taker]);
-        if let Some(at) = lineage.iter().position(|it| Some(*it) == opener) {
-            return note(&lineage[..=at]);
+        let is_takers = |claim: &Claim| marks::is_on(taker, claim.job).is_ok_and(|it| it);
+        let claims = noted.borrow().get(&handle).cloned();
+        if let Some(claim) = claims.into_iter().flatten().find(is_takers) {
+            return Ok(claim);
         }
-        // The lock may be lost during the search.
-        note(&[taker])?;
-        let file = FileId { connection: *connection, ino: request.ino };
-        let search = inspectors.run(move |_| sharers(lineage, file));
-        let line = self.host().timeout(PATIENCE, search).await.ok().flatten().ok_or(Errno::IO)?;
-        openers.borrow_mut().extend(line.last().map(|job| (handle, *job)));
-        note(&line)
+        // Only the taker is sure to be waiting for us. A look at any other process can block.
+        let file = FileId { connection: *connection, ino };
+        let search = inspectors.run(move |_| {
+            let (job, members) = find_job(taker, opener, file);
+            Claim::stake(ino, handle, job, &members)
+        });
+        let found = self.host().timeout(PATIENCE, search).await.ok().flatten();
+        Ok(found.unwrap_or_else(|| Claim::blanket(ino, handle, taker)))
     }
 
     /// Fails if the caller has lost a lock, or if that cannot be told. `handle` has passed its check.
@@ -198,6 +196,7 @@ impl Filesystem {
         let files: Set<_> = self.client.lost_locks().values().copied().collect();
         let dead = self.holders.dead.borrow().clone();
         let mut claims: Vec<_> = dead.iter().flat_map(|locks| &locks.claims).copied().collect();
+        // A process's lock passes to whichever handle it last used, which may have no claim of its own.
         for handle in files.iter().flat_map(|ino| self.client.fenced_handles(*ino)) {
             claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
         }
@@ -306,16 +305,32 @@ impl Inspection {
     }
 }
 
-/// The first of the lineage, and its ancestors for as long as they have the file open. A hidden
-/// parent may have, unless it is `init`.
-fn sharers(mut lineage: Vec<u32>, file: FileId) -> Vec<u32> {
-    let has_file = |(at, process): &(usize, &u32)| match processes::descriptors(**process) {
-        Ok(descriptors) => descriptors.iter().any(|it| it.file == file),
-        Err(_) => *at == 1 && **process != 1,
+/// The first process of the taker's job, and those from the taker up that are known to belong to it.
+/// No other may be marked: an ancestor can be a service that starts everybody's jobs.
+fn find_job(taker: u32, opener: u32, file: FileId) -> (u32, Vec<u32>) {
+    // `None` if the process is hidden.
+    let has_file = |process: &u32| {
+        Some(processes::descriptors(*process).ok()?.iter().any(|it| it.file == file))
     };
-    let count = lineage.iter().enumerate().skip(1).take_while(has_file).count();
-    lineage.truncate(1 + count);
-    lineage
+    // An ancestor that is hidden altogether makes every inspection of this job fail.
+    let lineage = || processes::lineage(taker).unwrap_or(vec![taker]);
+    let mut line = lineage();
+    let mut suspect = None;
+    let last = match line.iter().position(|it| processes::has_thread(*it, opener)) {
+        // The opener may have passed the file on and closed it.
+        Some(at) => line[..=at].iter().rposition(|it| has_file(it) != Some(false)).unwrap_or(0),
+        None => {
+            // A hidden parent may have the file, unless it is `init`.
+            suspect = line.get(1).copied().filter(|it| *it != 1 && has_file(it).is_none());
+            line[1..].iter().take_while(|it| has_file(it) == Some(true)).count()
+        }
+    };
+    line.truncate(last + 1);
+    let job = suspect.unwrap_or(line[last]);
+    // The search can take long enough for a number to pass to a stranger.
+    let still_there = lineage();
+    line.retain(|it| still_there.contains(it));
+    (job, line)
 }
 
 fn is_lost(file: &OwnedFd) -> bool {

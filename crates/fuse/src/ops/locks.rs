@@ -56,17 +56,23 @@ impl Filesystem {
         // before the next read. So an interrupt is kept even if the lock is not queued yet.
         let (interrupt, interrupted) = oneshot::channel();
         self.lock_waiters.borrow_mut().insert(request.unique, interrupt);
-        // Whoever is let in by this must find what was stored under the lock.
-        if lock.mode != LockMode::Exclusive && self.client.has_locks(request.ino) {
-            self.caches.save_stores(request.ino).await;
-        }
-        let outcome =
-            self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await;
+        let locking = async {
+            let claim = match lock.mode {
+                LockMode::Unlock => None,
+                _ => Some(self.stake_claim(request, args.handle).await?),
+            };
+            // Whoever is let in by this must find what was stored under the lock.
+            if lock.mode != LockMode::Exclusive && self.client.has_locks(request.ino) {
+                self.caches.save_stores(request.ino).await;
+            }
+            self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await?;
+            Result::Ok(claim)
+        };
+        let outcome = locking.await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
-        outcome?;
-        if lock.mode != LockMode::Unlock {
+        if let Some(claim) = outcome? {
             self.caches.raise_stake(request.ino, Stake::Locks);
-            self.note_lock(request, args.handle).await?;
+            self.holders.note(claim)?;
             // The lock's last holder need not have synced or closed the file.
             self.refresh(request.ino).await?;
         }
