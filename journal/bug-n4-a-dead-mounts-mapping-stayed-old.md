@@ -23,4 +23,4 @@ Linux takes a mapped page away only for the connection, which has gone: `POSIX_F
 `nor_by_a_process_that_is_hidden_from_the_daemon` shows it, and is expected to fail.
 
 **The fault trials had to learn of the kill.** Their recorder maps a file for a moment at a time. On a busy machine a restart once caught it so and killed it, and the trial failed waiting for it.
-The nemesis now runs it again, but only if the node's log names its pid as killed for a mapping. The new recorder must meet the same deadline.
+The nemesis now runs it again, but only after a fault that ends that node's mount, and if it died of `SIGKILL` and the node's log names its pid as killed for a mapping. The new recorder must meet the same deadline.

@@ -77,6 +77,12 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether the victims' mounts end, so that they come back with new ones.
+    pub fn ends_mounts(self) -> bool {
+        use Fault::*;
+        matches!(self, Kill | PowerCut | Wipe | RollBack | Corrupt | Crash | Stop)
+    }
+
     /// Whether the victims are out of action. If not, they are healthy and must keep their leases.
     pub fn disables(self) -> bool {
         use Fault::*;

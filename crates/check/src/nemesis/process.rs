@@ -1,6 +1,7 @@
 //! Child processes that cannot outlive the nemesis or make it wait for ever.
 
 use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
@@ -26,6 +27,10 @@ impl Process {
 
     pub fn id(&self) -> u32 {
         self.child.id()
+    }
+
+    pub fn was_killed(&mut self) -> anyhow::Result<bool> {
+        Ok(self.child.try_wait()?.is_some_and(|status| status.signal() == Some(libc::SIGKILL)))
     }
 
     pub fn output(&self) -> String {

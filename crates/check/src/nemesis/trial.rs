@@ -292,10 +292,13 @@ impl Trial<'_> {
     }
 
     /// A node that finds a mapping of its dead mount kills that program, and a farm would run it again.
-    /// Only the node's own word excuses the death.
-    fn was_killed_for_a_mapping(&self, node: u32) -> anyhow::Result<bool> {
-        let pid = self.recorders()[node as usize].process.id();
-        self.cluster.has_logged(node, &format!("{MAPPER_KILLED} pid={pid}\n"))
+    /// Only the node's own word excuses the death, and only after a fault that ends its mount.
+    fn was_killed_for_a_mapping(&self, blow: &Blow, node: u32) -> anyhow::Result<bool> {
+        let process = &mut self.recorders()[node as usize].process;
+        Ok(blow.fault.ends_mounts()
+            && blow.victims.contains(&node)
+            && process.was_killed()?
+            && self.cluster.has_logged(node, &format!("{MAPPER_KILLED} pid={}\n", process.id()))?)
     }
 
     fn await_letting_go(&self, blow: &Blow, deadline: Instant) -> anyhow::Result<()> {
@@ -306,7 +309,7 @@ impl Trial<'_> {
         let questions: Result<Vec<_>, _> = self.struck_by(blow).map(ask).collect();
         for (node, question) in questions? {
             while question.exists() {
-                if self.was_killed_for_a_mapping(node)? {
+                if self.was_killed_for_a_mapping(blow, node)? {
                     self.cancel_and_rerun(node)?;
                 }
                 ensure!(
