@@ -42,6 +42,7 @@ process that may have been adopted would refuse each new login and service, so t
   ancestors was tried instead: it marked every process up to `init`.
 - The mark reached beyond the job: to an opener that had passed the file on and closed it, such as a farm's agent, whose other jobs' orphans were then refused;
   and, where the opener had ended, to a hidden parent. The first is now left out, and the second is counted but not marked.
+- A program that mapped its locked file and closed the descriptor still had the `flock`, and went on when that was lost. A job's mapping of the file now counts like a descriptor.
 
 **What it does not reach.** An orphan that has neither the descriptor nor the mark. `an_orphan_that_has_reset_its_limits_is_refused` shows it, and is
 expected to fail. The same goes for one that branched off before the lock was taken, and, where no mark can be set, for one that a subreaper in its own

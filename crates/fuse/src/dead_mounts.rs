@@ -28,7 +28,7 @@ use rustix::{
 use crate::kernel::{
     device::Device,
     mount,
-    processes::{self, Descriptor},
+    processes::{self, FileId},
     request::UNKNOWN_THREAD,
 };
 
@@ -114,8 +114,8 @@ impl DeadMount {
         self.detached.is_none_or(|(_, id)| mount::incarnation(self.connection) == Some(id))
     }
 
-    fn has(self, descriptor: &Descriptor) -> bool {
-        descriptor.file.connection == self.connection && self.exists()
+    fn has(self, file: FileId) -> bool {
+        file.connection == self.connection && self.exists()
     }
 }
 
@@ -141,10 +141,9 @@ impl DeadLocks {
         Self { mount, claims, is_complete }
     }
 
-    pub fn include(&self, descriptor: &Descriptor) -> bool {
-        let ino = descriptor.file.ino;
-        (!self.is_complete || self.claims.iter().any(|it| it.ino == ino))
-            && self.mount.has(descriptor)
+    pub fn include(&self, file: FileId) -> bool {
+        (!self.is_complete || self.claims.iter().any(|it| it.ino == file.ino))
+            && self.mount.has(file)
     }
 
     fn may_be_believed_in(self) -> bool {
@@ -164,7 +163,12 @@ impl DeadLocks {
             return true;
         }
         let holds = |process| match processes::descriptors(process) {
-            Ok(descriptors) => descriptors.iter().any(|descriptor| self.include(descriptor)),
+            Ok(descriptors) => {
+                descriptors.iter().any(|it| self.include(it.file))
+                    || Claim::mapped_by(&self.claims, process)
+                        .into_iter()
+                        .any(|it| self.include(it))
+            }
             Err(error) if processes::is_refusal(&error) => {
                 self.claims.iter().any(|claim| claim.may_cover(process).unwrap_or(true))
             }
@@ -232,7 +236,7 @@ fn end_if_mapper(process: u32, dead: DeadMount) -> Option<()> {
     let target = pidfd_open(Pid::from_raw(process as i32)?, PidfdFlags::empty()).ok()?;
     // If `/proc` is another pid namespace's, the number means another process there.
     processes::process_of(process).ok()?;
-    (processes::maps_from(process, dead.connection) && dead.exists()).then_some(())?;
+    processes::mapped_files(process).into_iter().any(|file| dead.has(file)).then_some(())?;
     tracing::warn!(pid = process, "killing a program that would read old pages of the dead mount");
     pidfd_send_signal(&target, Signal::KILL).ok()?;
     // Its pages cannot be dropped while it maps them.
@@ -249,7 +253,7 @@ fn drop_unmapped_pages(dead: DeadMount) -> bool {
     unsafe { processes::forget_descriptors() };
     let all = processes::all().into_iter().flatten().flat_map(processes::descriptors).flatten();
     let mut are_any = false;
-    for copy in all.filter(|it| dead.has(it)).filter_map(|it| it.duplicate().ok()?) {
+    for copy in all.filter(|it| dead.has(it.file)).filter_map(|it| it.duplicate().ok()?) {
         // A dirty page goes only at the second attempt, once its write-back has failed.
         let _ = [(); 2].map(|()| fadvise(&copy, 0, None, Advice::DontNeed));
         are_any = true;

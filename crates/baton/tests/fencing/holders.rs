@@ -369,6 +369,27 @@ fn a_holder_outside_the_nodes_pid_namespace_is_remembered_until_its_dead_mount_i
 }
 
 #[test]
+fn a_lock_that_only_a_mapping_has_kept_is_remembered_until_that_is_unmapped() {
+    let farm = farm_with_list();
+    // Python's own `mmap` keeps a descriptor.
+    let program = "import ctypes, fcntl, os
+c = ctypes.CDLL(None); c.mmap.restype = ctypes.c_void_p
+lock = os.open(os.environ['tree'] + '/lock', os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)
+page = ctypes.c_void_p(c.mmap(None, 4096, 1, 1, lock, ctypes.c_long(0))); os.close(lock)
+for line in open(0):
+    if line.startswith('true unmap'): c.munmap(page, 4096)
+    os.system(line)";
+    let mut old = Job::start(&farm, &["python3", "-c", program]);
+    assert!(old.can("! flock --nonblock $tree/lock true"));
+    end_lease(&farm);
+    assert!(!old.can("rm $tree/list"));
+    farm.end(0, "TERM");
+    farm.run("baton dev restart . 0");
+    assert!(!old.can("rm $tree/list"));
+    assert!(old.can("true unmap; rm $tree/list"));
+}
+
+#[test]
 fn no_call_of_a_process_that_has_lost_a_lock_changes_anything() {
     let farm = farm_with_list();
     farm.run("mkdir mnt/1/dir");

@@ -6,7 +6,7 @@ use baton_wire::Ino;
 
 use crate::kernel::{
     marks,
-    processes::{self, Origin},
+    processes::{self, FileId, Origin},
     request::UNKNOWN_THREAD,
 };
 
@@ -41,6 +41,15 @@ impl Claim {
         Ok(process == self.job
             || marks::is_on(process, self.job)?
             || self.may_have_started(process)?)
+    }
+
+    /// The files that the process has mapped, and that its job may have locked. A mapping keeps an
+    /// `flock` after the descriptor has been closed.
+    pub fn mapped_by<'a>(claims: impl IntoIterator<Item = &'a Self>, process: u32) -> Vec<FileId> {
+        let own = claims.into_iter().filter(|it| it.may_cover(process).unwrap_or(true));
+        let locked: Vec<_> = own.map(|it| it.ino).collect();
+        let mapped = if locked.is_empty() { Vec::new() } else { processes::mapped_files(process) };
+        mapped.into_iter().filter(|file| locked.contains(&file.ino)).collect()
     }
 
     /// Whether the first process of this lineage descends from the job, though the lineage no longer

@@ -171,14 +171,20 @@ pub fn working_directories(connection: u32) -> Vec<Ino> {
     all().unwrap_or_default().into_iter().filter_map(of).collect()
 }
 
-/// Whether the process has mapped any file of this connection.
-pub fn maps_from(process: u32, connection: u32) -> bool {
-    let device = format!("{:02x}:{:02x}", connection >> MINOR_BITS, connection % (1 << MINOR_BITS));
+/// The files that the process has mapped. It seems to have none if it is hidden.
+pub fn mapped_files(process: u32) -> Vec<FileId> {
     let threads = numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
     // A first thread that has ended shows nothing.
     let list = |thread| fs::read(format!("/proc/{process}/task/{thread}/maps")).ok();
     let list = threads.into_iter().filter_map(list).find(|it| !it.is_empty()).unwrap_or_default();
-    String::from_utf8_lossy(&list).lines().any(|line| line.split(' ').nth(3) == Some(&device))
+    let file = |line: &str| {
+        let mut words = line.split(' ').skip(3);
+        let (major, minor) = words.next()?.split_once(':')?;
+        let number = |text| u32::from_str_radix(text, 16).ok();
+        let connection = number(major)? << MINOR_BITS | number(minor)?;
+        Some(FileId { connection, ino: Ino(words.next()?.parse().ok()?) })
+    };
+    String::from_utf8_lossy(&list).lines().filter_map(file).collect()
 }
 
 /// It asks for nothing, so no file system is asked either, and another user's is no error.

@@ -262,10 +262,12 @@ impl Inspection {
         let is_apart = unsafe { processes::forget_descriptors() };
         // They are closed last, for that can need a lock that the caller has in the kernel.
         let mut copies = Vec::new();
+        let is_live =
+            |file: FileId| file.connection == self.connection && self.files.contains(&file.ino);
+        let is_dead = |file| self.dead.iter().any(|locks| locks.include(file));
         let mut has_lost_lock = |descriptor: &Descriptor| {
-            let file = descriptor.file;
-            if file.connection != self.connection || !self.files.contains(&file.ino) {
-                return self.dead.iter().any(|locks| locks.include(descriptor));
+            if !is_live(descriptor.file) {
+                return is_dead(descriptor.file);
             }
             // The file may have been opened since. Only a request on the descriptor names its handle.
             match is_apart.then(|| descriptor.duplicate()) {
@@ -295,7 +297,10 @@ impl Inspection {
                     Err(error) if processes::is_refusal(&error) && is_bystander() => continue,
                     descriptors => descriptors?,
                 };
-                if descriptors.iter().any(&mut has_lost_lock) {
+                let mapped = || Claim::mapped_by(&self.claims, process).into_iter();
+                if descriptors.iter().any(&mut has_lost_lock)
+                    || mapped().any(|file| is_live(file) || is_dead(file))
+                {
                     return Ok(Some(process));
                 }
             }
