@@ -8,6 +8,7 @@ These were found by reading, and are listed in `docs/semantics.md`.
 between gets the previous ones. No request is involved. The first test in `coherence/instants.rs` aims eight threads at that moment. It is expected to fail, and does in some runs.
 
 Only a reply with no lifetime is safe, unless the kernel already has its values. We cannot tell that it has, since it discards replies without saying so.
+We tried giving attributes no lifetime at all. Every step of every path then costs a request, and two tests in `coherence/lifetimes.rs`, which bound those, failed. So it was not kept.
 
 ## X7, a change that shows elsewhere before it does at home (mostly fixed)
 
