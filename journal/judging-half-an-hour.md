@@ -8,3 +8,6 @@ and they are tried after everything else. The search is still complete, so no ve
 
 **Checked.** `crates/check/tests/search.rs` compares it with trying every order, and with the plain search on longer histories. With 640 lost writes it accepts ten returns
 to a value that ten of them had, and finds the eleventh.
+
+A real soak then left about 70 unanswered changes of each attribute. The old search had not ended after 40 s on its first 25 minutes. The new one takes under a second, and the whole
+history is judged in 24 s. With one late `stat` of each attribute changed to the value before, it reports exactly that call.
