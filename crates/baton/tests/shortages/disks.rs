@@ -72,3 +72,25 @@ fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
     cluster.sh("fsfreeze --unfreeze data/1");
     await_safe(&cluster);
 }
+
+/// An open bug. Writes may be refused, but only for want of room.
+#[test]
+fn three_disks_that_another_program_fills_at_once_stop_no_read() {
+    let cluster = Small::up(&[256; 5]);
+    assert_works(&cluster, 3, 3, "scene");
+    let filler = "for node in 0 1 2; do
+            timeout 12 sh -c \"while :; do cat /dev/zero >>data/$node/spill; sleep 0.05; done\" 2>/dev/null &
+        done; wait";
+    let errors = std::thread::scope(|scope| {
+        let (filling, mut errors) = (scope.spawn(|| cluster.sh(filler)), Vec::new());
+        while !filling.is_finished() {
+            let path = cluster.mount(3).join(format!("frame-{}", errors.len() % 50));
+            errors.push(fs::write(path, [1; 15_000]).err().map(|error| error.kind()));
+        }
+        errors
+    });
+    let read = fs::read(cluster.mount(4).join("scene")).map(drop);
+    cluster.sh("rm data/[012]/spill");
+    read.unwrap();
+    assert!(errors.into_iter().flatten().all(|kind| kind == std::io::ErrorKind::StorageFull));
+}
