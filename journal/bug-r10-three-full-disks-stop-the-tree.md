@@ -1,13 +1,12 @@
-# R10: three disks that fill at once stop the whole tree (open)
+# R10: three disks that fill at once stop the whole tree (partly open)
 
 **How it shows.** Another program takes every free byte of three of five disks at once, and any that is freed. Calls on all nodes then wait, reads too, and give `EIO` after 15 s.
 A few seconds after the room is back, all is well. Nothing was lost in any run.
 
-**When it began.** On a885b0b the same script got `ENOSPC` for writes and answers for reads, in six tries of six. On e9546af and 3771307 the tree stalled in eight of nine.
+**What is fixed.** For a while this happened at once, under any load: with [R1's fix](bug-r1-filling-the-cluster-stops-it.md), all three nodes stopped following their groups.
+Now they go on in the space that their files already have. That file has the change.
 
-**Cause.** Not proved. Since [R1's fix](bug-r1-filling-the-cluster-stops-it.md) a node that is nearly out of room stops following its groups unless they need it. Three may decide that at the same moment.
-Their logs show the shard role waiting for the shortage to pass.
-
-**Fix.** Not yet attempted.
+**What is left.** On disks of 256 MB, with a program that keeps saving small files, the tree still stopped in two tries of three. Probably that space runs out, and the groups
+have no majority that can write. The cause is not proved, and no further fix has been attempted.
 
 **Test.** `three_disks_that_another_program_fills_at_once_stop_no_read`, in the `shortages` suite, is expected to fail.
