@@ -40,3 +40,7 @@ A disk that another program keeps under half of its reserve stays out until it i
 
 **Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
 four times. A timed copy of it took 35 s, with no unlink over 54 ms.
+
+**Found in review.** A leader takes a hollow replica's request as proof that the next entry was committed. But a replica that has just started hears heartbeats
+without taking their term. So it could drop its table on a new leader's word, and then ask a deposed one, which committed and acknowledged an entry that only it had.
+Heartbeats now count only once the replica takes their term. Test: `room::a_plea_never_makes_a_deposed_leader_commit`.

@@ -61,7 +61,7 @@ pub(crate) struct Node {
     pub excuses: Excuses,
     /// What the leader had applied, to be compared when this replica gets that far.
     expected: Option<Fingerprint>,
-    /// The most that any leader has said that it has applied.
+    /// The most that any leader, of this replica's term or an earlier one, has said that it has applied.
     leader_applied: u64,
 
     ticks: u64,

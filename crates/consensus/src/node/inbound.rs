@@ -26,7 +26,11 @@ impl Node {
                 return Err(LostEntry(commit.index));
             }
             self.look_for_fork(commit, applied);
-            self.leader_applied = self.leader_applied.max(applied.index);
+            // A mute replica does not take the leader's term. Were it to give its table up on this
+            // word, it might later plead with an earlier leader, which lacks the committed entry.
+            if !self.is_mute() {
+                self.leader_applied = self.leader_applied.max(applied.index);
+            }
         }
         self.inquire_of(from);
         let from = raft_id(from);

@@ -1,10 +1,12 @@
 //! Replicas whose disks have no room for their tables.
 
+use std::{cell::Cell, rc::Rc};
+
 use baton_consensus::{Config, Room};
 use baton_wire::NodeId;
 
 use crate::{
-    cluster::{Cluster, FOUNDERS, SECOND, cramped, others},
+    cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, ids, others},
     disks::{STATE, contents},
 };
 
@@ -72,4 +74,43 @@ fn a_group_goes_on_in_its_logs_when_another_program_takes_every_disks_last_byte(
         cluster.world.run_for(SECOND);
         assert!(states() == before, "there was a checkpoint");
     }
+}
+
+/// A replica that has just started hears heartbeats without taking their term. If it went by them, it
+/// would later plead with a leader that they have deposed, which would commit an entry of its own.
+#[test]
+fn a_plea_never_makes_a_deposed_leader_commit() {
+    let cluster = Cluster::new(3, 1, cramped());
+    let world = &cluster.world;
+    cluster.settle(&FOUNDERS);
+    let old = cluster.await_leader(0).1;
+    let (starved, rest) = (others(old)[0], others(old)[1..].to_vec());
+
+    // Two answers are not enough to end its probation, and it gets no more for now.
+    world.kill(NodeId(starved));
+    world.partition(&ids(&[starved]), &ids(&[old, rest[0]]));
+    cluster.start(starved);
+    world.run_for(SECOND);
+    world.partition_one_way(&ids(&[starved]), &ids(&rest));
+
+    world.isolate(&ids(&[old]));
+    let (writer, is_acknowledged) = (cluster.clone(), Rc::new(Cell::new(false)));
+    let outcome = is_acknowledged.clone();
+    world.spawn(async move { outcome.set(writer.try_write(old, 0, 200).await) });
+    world.run_for(20 * MS);
+    world.pause(NodeId(old));
+
+    world.heal_between(&ids(&[starved]), &ids(&rest));
+    world.partition_one_way(&ids(&[starved]), &ids(&rest));
+    cluster.starve(starved, true);
+    world.run_for(15 * SECOND);
+    cluster.starve(starved, false);
+
+    world.partition(&ids(&[starved]), &ids(&rest));
+    world.heal_between(&ids(&[starved]), &ids(&[old]));
+    world.resume(NodeId(old));
+    world.run_for(5 * SECOND);
+    assert!(!is_acknowledged.get(), "a write was acknowledged that only one disk has");
+    world.heal();
+    cluster.settle(&FOUNDERS);
 }
