@@ -29,7 +29,11 @@ stopped or restarting. A latch in shared memory keeps a padded last page from co
 
 A mount that a leader has revoked may still reach the council, and so keep a window, while that leader goes on after the old one. Each file that has not been refreshed by then is inflated too.
 
-That costs a look at the size of every open file after a reload. And an `RWF_APPEND` that takes its offset from an inflated size gives `ESTALE`, and works when it is made again. The tests are in `lapses`.
+That costs a look at the size of every open file after a reload. And an `RWF_APPEND` that takes its offset from an inflated size gives `ESTALE`, and works when it is made again. So does a write
+after `F_SETFL` has set `O_APPEND`. The tests are in `lapses`.
+
+At first only a write or `ftruncate` at exactly such a size was refused. But a lock from `SEEK_END` takes the kernel's size without asking, so two nodes both locked a file's last byte. And a program that
+had been given the size could reckon from it. Now no write, lock, truncation or `fallocate` is made within 16 TiB of any size that the supervisor can have used (`lapses::nothing_is_locked_or_changed_near_*`).
 
 **Still open.** A file that also has an `O_APPEND` descriptor on that node is not inflated: the kernel would make the next append's position from the size, and no reply can correct it
 (`lapses::nor_through_a_descriptor_that_appends`). Nor is a file whose last page is dirty or being read, or for which the daemon was stopped in the middle of a `GETATTR`. And a seek to the end whose

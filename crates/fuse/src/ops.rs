@@ -34,9 +34,11 @@ use zerocopy::{Immutable, IntoBytes};
 use crate::{
     cache::{Caches, DOOR, Door},
     kernel::{
+        abi,
         pool::Pool,
         request::{Node, Op, Request},
     },
+    supervisor::is_inflated,
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -202,6 +204,20 @@ impl Filesystem {
                 // The kernel looks the names up again.
                 Err(Errno::STALE)
             }
+            Op::SetAttr(args) if args.valid & abi::set::SIZE != 0 && is_inflated(args.size) => {
+                Err(refuse_inflated(request))
+            }
+            Op::Fallocate(args)
+                if is_inflated(args.offset)
+                    || is_inflated(args.offset.saturating_add(args.len)) =>
+            {
+                Err(refuse_inflated(request))
+            }
+            Op::TestLock(args) | Op::Lock { args, .. } if is_inflated(args.lock.start) => {
+                // `SEEK_END` in a lock never asks for the size, so only this mends the next call.
+                Box::pin(self.refresh(request.ino)).await?;
+                Err(refuse_inflated(request))
+            }
             Op::Lookup(name) => self.lookup(request, &name).await,
             Op::GetAttr(args) => self.get_attr(request, &args).await,
             Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,
@@ -249,4 +265,12 @@ impl Filesystem {
     fn done(&self, request: &Request) -> Result {
         self.answer(request, &())
     }
+}
+
+fn refuse_inflated(request: &Request) -> Errno {
+    tracing::warn!(
+        ino = %request.ino,
+        "ESTALE: a call has reckoned from the size that a file was given while this node was out of touch"
+    );
+    Errno::STALE
 }

@@ -2,9 +2,9 @@
 
 use std::{
     fs::{self, File},
-    io::{IoSlice, Seek, SeekFrom},
+    io::{self, IoSlice, Seek, SeekFrom},
     num::NonZero,
-    os::unix::fs::FileExt,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     path::Path,
     sync::mpsc,
     thread,
@@ -12,14 +12,14 @@ use std::{
 };
 
 use rustix::{
-    fs::{Advice, AtFlags, StatxFlags},
+    fs::{Advice, AtFlags, FallocateFlags, StatxFlags},
     io::ReadWriteFlags,
 };
 
 use crate::{
     Mapping, PATIENT,
     common::{Cluster, within},
-    sent, signal, updater, writer,
+    sent, signal, truncate, updater, writer,
 };
 
 const NODE: usize = 4;
@@ -236,6 +236,58 @@ fn an_append_is_not_placed_by_a_size_that_was_inflated() {
     assert!(is_inflated);
     assert_eq!(file.stream_position().unwrap(), 6);
     assert_eq!(fs::read(&there).unwrap(), b"oldnew");
+}
+
+/// A lock takes `SEEK_END` from the kernel's size without asking. And a program can come by that size,
+/// and reckon from it.
+#[test]
+fn nothing_is_locked_or_changed_near_a_size_that_was_inflated() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let file = updater(&here);
+    let lock_last_byte = |file: &File| {
+        let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
+        let lock = libc::flock { l_type, l_whence, l_start: -1, l_len: 1, l_pid: 0 };
+        // SAFETY: the call only reads the structure.
+        match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) } {
+            0 => None,
+            _ => io::Error::last_os_error().raw_os_error(),
+        }
+    };
+    let mut size = 0;
+    let note_size = || size = await_inflation(&file);
+    let refusal = look_after(&[cluster.pid(NODE)], note_size, || lock_last_byte(&file));
+    assert!(size > 3);
+    if refusal.is_some() {
+        assert_eq!((refusal, lock_last_byte(&file)), (Some(libc::ESTALE), None));
+    }
+    assert_eq!(lock_last_byte(&updater(&there)), Some(libc::EAGAIN));
+
+    let allocate = |offset, len| rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, len);
+    assert!(file.write_all_at(b"x", size - 1).is_err());
+    assert!(file.write_all_at(b"x", size.next_multiple_of(4096)).is_err());
+    assert!(file.set_len(size + 100).is_err());
+    assert!(truncate(&here, size).is_err());
+    assert!(allocate(size, 100).is_err() && allocate(0, size + 100).is_err());
+    file.sync_all().unwrap();
+    assert_eq!(fs::metadata(&there).unwrap().len(), 3);
+    for size in [1 << 62, i64::MAX as u64] {
+        file.set_len(size).unwrap();
+    }
+}
+
+/// Gives the kernel's size once that is huge. It does not panic, which would leave the daemon stopped.
+fn await_inflation(file: &File) -> u64 {
+    let (give_up, flags) =
+        (Instant::now() + PATIENT / 4, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
+    loop {
+        let size = rustix::fs::statx(file, "", flags, StatxFlags::SIZE).map_or(0, |it| it.stx_size);
+        if size > 1 << 40 || Instant::now() > give_up {
+            return size;
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
 }
 
 /// Its window stays open, since it reaches the council. But a leader that cannot reach it goes on.

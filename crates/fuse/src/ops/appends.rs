@@ -58,7 +58,7 @@ impl Filesystem {
         if sequel.is_none() {
             self.client.end_call(ino);
         }
-        if self.is_inflated_end(ino, args.offset) {
+        if is_inflated(args.offset) {
             return Box::pin(self.refuse(ino, is_direct)).await;
         }
         let at_offset = async || {
@@ -110,11 +110,6 @@ impl Filesystem {
             return Box::pin(self.refuse(ino, is_direct)).await;
         }
         Ok(placed)
-    }
-
-    /// Whether the kernel has this offset from a size that the supervisor has inflated.
-    pub(super) fn is_inflated_end(&self, ino: Ino, offset: u64) -> bool {
-        is_inflated(offset) && self.caches.with_inode(ino, |it| it.told().size) != Some(offset)
     }
 
     /// Tells the kernel where the file ends now, so that the same call will work next time.

@@ -45,9 +45,6 @@ impl Filesystem {
         if args.valid & abi::set::HANDLE == 0 {
             return Ok(set);
         }
-        if self.is_inflated_end(request.ino, args.size) {
-            return Err(Errno::STALE);
-        }
         let call = Call::of(self.host(), request.pid).await;
         if call.is_some_and(|call| call.is_truncation_to(args.size)) {
             return Ok(set);

@@ -25,10 +25,13 @@ use baton_wire::{Ino, timing::WINDOW};
 use super::{REPEAT_EVERY, now, table::Table};
 use crate::kernel::{device::Device, pool::Pool};
 
-/// An inflated size is this plus a multiple of [`STRIDE`]. No program writes there of its own accord.
-const FAR: u64 = (1 << 62) + 0xBA7;
+/// An inflated size is this plus a [`STRIDE`] for each millisecond since the machine started. It is far
+/// from any round number, so no program goes there of its own accord.
+const FAR: u64 = 0x4BA7_0000_0000_0BA7;
 /// No page is larger.
 const STRIDE: u64 = 2 << 20;
+/// How far from a file's end a program may reckon.
+const REACH: u64 = 1 << 44;
 
 /// How long a file must have had no request. A seek to the end takes the kernel's size as it wakes.
 const QUIET: Duration = Duration::from_millis(40);
@@ -45,8 +48,13 @@ const IS_INFLATED: u64 = 4;
 /// The rest of the state counts the daemon's uses.
 const USE: u64 = 8;
 
-pub fn is_inflated(size: u64) -> bool {
-    size.checked_sub(FAR).is_some_and(|beyond| beyond.is_multiple_of(STRIDE))
+/// Whether this offset may have been reckoned from an inflated size.
+pub fn is_inflated(offset: u64) -> bool {
+    offset >= FAR - REACH && offset <= inflated_size() + REACH
+}
+
+fn inflated_size() -> u64 {
+    FAR + now().0 / 1_000_000 * STRIDE
 }
 
 #[repr(C)]
@@ -223,7 +231,7 @@ impl Inflater {
         if !*is_stopped && latch.state.compare_exchange(job.state, taken, SeqCst, SeqCst).is_ok() {
             // Reads stop at the kernel's size, and the clock takes this page beyond every earlier one.
             // So it is not locked, and this cannot wait for the daemon.
-            device.raise_size(job.ino, FAR + now().0 / 1_000_000 * STRIDE);
+            device.raise_size(job.ino, inflated_size());
             latch.end_inflation();
             self.table.has_inflated.store(true.into(), SeqCst);
         }
