@@ -37,7 +37,8 @@ had been given the size could reckon from it. Now no write, lock, truncation or 
 
 **Still open.** A file that also has an `O_APPEND` descriptor on that node is not inflated: the kernel would make the next append's position from the size, and no reply can correct it
 (`lapses::nor_through_a_descriptor_that_appends`). Nor is a file whose last page is dirty or being read, or for which the daemon was stopped in the middle of a `GETATTR`. And a seek to the end whose
-thread wakes over 40 ms late, just as the window ends, can return the inflated size; a write there is refused.
+thread wakes over 40 ms late, just as the window ends, can return the inflated size (`latecomers::a_late_seek_*`, in `coherence`). `fuse_file_llseek` reads the kernel's size after its
+`GETATTR`, whatever that said. To put the inflation off until such a thread has run would only bring the old end back. Nothing can be written or locked there, but a read finds the end of the file.
 
 **Found in review.** A mount forgot an unsettled change with the file's last handle. After a store into a mapping whose descriptor had been closed, or a truncation by name that could not
 wait, a later `open` and `fsync` returned while other nodes had the old bytes. Such changes are now settled in the background, and remembered until then. The test is

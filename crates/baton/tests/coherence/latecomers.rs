@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::{Seek, SeekFrom},
     path::{Path, PathBuf},
     sync::{
         OnceLock,
@@ -133,4 +134,32 @@ fn nor_while_the_supervisor_is_stopped_too() {
     let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-4.pid")).unwrap();
     let stopped = [cluster.pid(4), supervisor.trim().parse().unwrap()];
     assert_no_old_size(&cluster, &stopped, examination(&plate));
+}
+
+/// An open bug. A seek takes the kernel's size as it wakes, and by then the supervisor has inflated that.
+#[test]
+fn a_late_seek_to_the_end_gives_no_huge_size() {
+    let (cluster, plate) = with_plate();
+    let (daemon, file, mut end) = (cluster.pid(4), File::open(plate).unwrap(), 0);
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let kernels_size = || statx(&file, "", flags, StatxFlags::SIZE).map_or(0, |it| it.stx_size);
+    // The attributes expire, so the seek has to ask.
+    thread::sleep(Duration::from_millis(2200));
+    let (inflated, is_inflated) = mpsc::channel::<()>();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            let _ = is_inflated.recv();
+            thread::sleep(Duration::from_millis(400));
+            signal(daemon, libc::SIGCONT);
+        });
+        let pause = || {
+            let (_inflated, give_up) = (inflated, Instant::now() + Duration::from_secs(5));
+            signal(daemon, libc::SIGSTOP);
+            while kernels_size() <= 1 && Instant::now() < give_up {
+                thread::sleep(Duration::from_millis(10));
+            }
+        };
+        while_asleep(|| end = (&file).seek(SeekFrom::End(0)).unwrap(), pause);
+    });
+    assert_eq!(end, 1);
 }
