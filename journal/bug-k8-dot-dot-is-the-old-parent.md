@@ -26,7 +26,7 @@ An earlier trial moved *every* directory under its real name, and waited without
 
 - If the mount is stopped or cut off. Only a reply to a lookup moves a directory, and no notification does. Waiting for it would break promise 5.
 - If the leader is new, and has not heard from that mount about the directory.
-- If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so the first wait has to run out.
+- If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so one of them gives way, and follows once its own move is over.
 - If a lookup of the old name ends just after the move. The kernel then drops the directory's new name. We look that up again 100 ms later.
 
 It does not follow at all for a daemon that is not root, a process that is hidden from `/proc` or chrooted, or a thread with a working directory of its own. Nor for a program that entered
@@ -38,3 +38,8 @@ and until then `..` is not checked there.
 **Found in review.** The kernel only *tries* the old parent's lock and the lock for renames. With three programs making directories in the old parent it never got them, and every
 relative path in the moved directory gave `ESTALE` after 10 s. So did a new path beyond `PATH_MAX`. After one failure, the old parent and the sources of renames are now barred until
 the move is made, for 4 s at most, and the path is walked a step at a time. The tests are the two `places::*_can_be_walked_*`. A daemon that is not root bars nothing.
+
+Two nodes that moved each other's working directories both waited out the 2 s, with the lock for all moves. So such moves queued up: with four on each node, the last took 6 s, and so did relative
+paths in its directory. Now a mount whose own push has waited for 100 ms stops holding up pushes of directories with lower numbers, which breaks every ring. The same moves take 0.7 s.
+The cost is that it also gives way if its own push is merely slow. `places::two_mounts_that_move_each_others_*` failed before.
+If both nodes make such moves without pause, some pushes still run out, and a relative path has waited 5.2 s. None has failed, but one would get `ESTALE` after 10 s.

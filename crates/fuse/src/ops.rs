@@ -23,7 +23,7 @@ use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
 
 pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
-use baton_host::{Host, Map, Task};
+use baton_host::{Host, Map, Task, Time};
 use baton_wire::{Errno, Ino, activity::Activity};
 pub use files::{OpenFile, OpenFlags};
 pub use holders::Holders;
@@ -59,6 +59,8 @@ pub struct Filesystem {
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
     page_reads: locks::PageReads,
+    /// The directories whose moves are waiting for other mounts to follow, and since when.
+    announcing: RefCell<Map<Ino, Time>>,
     orphans: orphans::Orphans,
     pub births: births::Births,
     pub holders: Holders,
@@ -87,6 +89,7 @@ impl Filesystem {
             sequels,
             lock_waiters,
             page_reads,
+            announcing: RefCell::default(),
             orphans,
             births,
             holders,

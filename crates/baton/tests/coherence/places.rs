@@ -2,16 +2,22 @@
 
 use std::{
     fs::{self, File},
+    mem,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::{
+        Barrier, Mutex,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use baton_wire::timing::PUSH_LIMIT;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, statat};
 
 use crate::{
@@ -164,6 +170,42 @@ fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
     };
     move_around(true);
     while_checking(&[&look], || move_around(false));
+}
+
+/// Each kernel makes one move at a time, and needs that turn to follow the other's.
+#[test]
+fn two_mounts_that_move_each_others_working_directories_do_not_wait_each_other_out() {
+    const EACH: usize = 12;
+    let cluster = Cluster::up();
+    let tops = directory(&cluster, 0);
+    let enter = |shot: usize| {
+        for dir in [format!("wip{shot}/shot"), format!("final{shot}")] {
+            fs::create_dir_all(tops[0].join(dir)).unwrap();
+        }
+        Program::within(&tops[shot % 2].join(format!("wip{shot}/shot")))
+    };
+    let idlers: Vec<_> = (0..2 * EACH).map(enter).collect();
+    let (start, waited_out) = (Barrier::new(2 * EACH), AtomicUsize::new(0));
+    let last_done = [0, 1].map(|_| Mutex::new(Instant::now()));
+    thread::scope(|scope| {
+        for shot in 0..2 * EACH {
+            let (top, last_done) = (&tops[1 - shot % 2], &last_done[shot % 2]);
+            let (start, waited_out) = (&start, &waited_out);
+            scope.spawn(move || {
+                let [from, to] = ["wip", "final"].map(|dir| top.join(format!("{dir}{shot}/shot")));
+                start.wait();
+                fs::rename(from, to).unwrap();
+                let before = mem::replace(&mut *last_done.lock().unwrap(), Instant::now());
+                waited_out.fetch_add(usize::from(before.elapsed() > PUSH_LIMIT * 9 / 10), SeqCst);
+            });
+        }
+    });
+    let waited_out = waited_out.into_inner();
+    assert!(waited_out < EACH / 2, "{waited_out} moves waited for as long as they may");
+    for (shot, idler) in idlers.iter().enumerate() {
+        let right = PathBuf::from(format!("final{shot}/shot"));
+        within(Duration::from_secs(60), || (idler.path(&tops[shot % 2]) == right).then_some(()));
+    }
 }
 
 /// Has another mount move a working directory while the daemon is stopped, and gives its path just then.

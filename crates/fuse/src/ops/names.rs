@@ -7,7 +7,6 @@ use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, Name, NewInode, RenameMode},
     shard::SMALL_DIRECTORY,
-    token::Lasting,
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
@@ -262,7 +261,7 @@ impl Filesystem {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
             let moved = dirs.clone().map(|it| self.caches.own_node(it.ino));
             let _closure = self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir])));
-            self.client.push(dir.ino, Lasting::Place).await;
+            self.announce_move(dir.ino).await;
         }
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;

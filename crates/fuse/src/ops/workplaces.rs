@@ -6,13 +6,14 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, rc::Rc, time::Duration};
 
-use baton_host::Task;
+use baton_host::{Task, race};
 use baton_wire::{
     Ino,
     fs::{Attr, Name},
     timing::SURVEY_EVERY,
+    token::Lasting,
 };
-use futures::future::join_all;
+use futures::{channel::oneshot, future::join_all};
 
 use super::{
     Filesystem, Result,
@@ -25,6 +26,7 @@ const SURVEY_LASTS: Duration = Duration::from_millis(100);
 /// How long a lookup may be held up. It shares its directory's lock, which the move may be waiting for.
 const LOOKUP_LIMIT: Duration = Duration::from_secs(1);
 const REVISIT_AFTER: Duration = Duration::from_millis(100);
+const STALEMATE_AFTER: Duration = Duration::from_millis(100);
 
 impl Filesystem {
     /// This makes up for pushes that were missed, and has the leaders remember to send the next.
@@ -40,17 +42,39 @@ impl Filesystem {
         })
     }
 
+    /// Has other mounts follow our own move of this directory, while the kernel holds its locks for that.
+    pub(super) async fn announce_move(&self, ino: Ino) {
+        self.announcing.borrow_mut().insert(ino, self.host().now());
+        self.client.push(ino, Lasting::Place).await;
+        self.announcing.borrow_mut().remove(&ino);
+    }
+
+    /// Ends once following this directory seems to need the locks of a move of ours that is itself
+    /// waiting for other mounts. In any ring of such waits, one is for a lower number than the waiter's
+    /// own. So only that one is given up, and the other working directories are still moved in time.
+    async fn stalemate(&self, ino: Ino) {
+        loop {
+            let began = self.host().now();
+            self.host().sleep(STALEMATE_AFTER).await;
+            if self.announcing.borrow().iter().any(|(own, since)| ino < *own && *since <= began) {
+                return;
+            }
+        }
+    }
+
     /// Another mount has moved this directory.
     pub async fn push_place(self: &Rc<Self>, ino: Ino) {
         if self.caches.with_inode(ino, |_| ()).is_some() {
             self.caches.survey(Duration::ZERO).await;
             if self.caches.is_workplace(ino) {
-                self.follow(ino).await;
-                let filesystem = self.clone();
+                let (filesystem, (done, is_done)) = (self.clone(), oneshot::channel());
                 self.host().spawn(async move {
+                    filesystem.follow(ino).await;
+                    let _ = done.send(());
                     filesystem.host().sleep(REVISIT_AFTER).await;
                     filesystem.follow(ino).await;
                 });
+                race(is_done, self.stalemate(ino)).await;
             }
         }
     }
