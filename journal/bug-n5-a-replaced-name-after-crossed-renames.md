@@ -21,6 +21,13 @@ lookup of the old name would give its lifetime to the entry that was moved. We h
 **Cost.** Of a file's hard links, a node caches one at a time. Each lookup of a file that it has seen under two names reads the caller's stack. If such a file is renamed while it is open,
 `/proc` may show it as deleted.
 
-**Left.** The second way stays open, in principle, to a caller outside the daemon's pid namespace, whose stack we cannot see, and for a name that the kernel learnt from an earlier daemon.
+A new daemon does not know the names that the kernel learnt before a reload, which let the second way back in. So it takes every inherited file to have others, at the same cost.
 
-**Tests.** The four in `coherence/aliases.rs`, in that order. Without its fix the second failed in 2 runs of 3, and each of the others in all 3.
+**Left.** Callers outside the daemon's pid namespace have no stack that we can see, and all have the id 0. We go by the last two lookups of that id, so other programs' lookups
+can hide that a rename has found one file twice. With two nodes exchanging the same names, and another program looking files up, a third of all rounds of 20 exchanges lost one.
+
+We tried giving such callers a spare id whenever the file has another name. No exchange was lost, but nine in ten `open`s of a file with two links gave `ESTALE`, since the second try cannot be told from
+other programs' lookups either ([N2](bug-n2-n3-open-gives-estale.md)). The rename itself cannot be refused, because the kernel does not send it.
+
+**Tests.** Those in `coherence/aliases.rs`, in that order, with the second once more across a reload, which also failed before. Without its fix the second failed in 2 runs of 3, and each of the others in all 3.
+`opens::a_hidden_callers_exchange_*`, in the `calls` suite, is expected to fail.

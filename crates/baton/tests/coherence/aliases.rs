@@ -107,6 +107,15 @@ fn an_exchange_that_waits_for_a_lock_is_made_although_another_mount_has_moved_th
 
 #[test]
 fn an_exchange_that_wakes_late_is_made_although_the_file_has_gone_back_to_its_old_name() {
+    exchange_late(|_| {});
+}
+
+#[test]
+fn and_although_the_kernel_learnt_that_name_before_a_reload() {
+    exchange_late(|cluster| _ = cluster.dev("reload", &["0"]));
+}
+
+fn exchange_late(once_named: impl FnOnce(&Cluster)) {
     let cluster = Cluster::up();
     let shot = |round: u64| {
         let [[from_here, from], [to_here, to]] = [0, 1].map(|n| directory(&cluster, 2 * round + n));
@@ -116,6 +125,7 @@ fn an_exchange_that_wakes_late_is_made_although_the_file_has_gone_back_to_its_ol
         (file, [from_here, from, to_here, to])
     };
     let shots: Vec<_> = (0..8).map(shot).collect();
+    once_named(&cluster);
     // The kernel keeps the old name, and no recall has a lifetime to take from it.
     thread::sleep(2 * LIFETIME);
     for (file, [from_here, from, to_here, to]) in shots {

@@ -40,6 +40,11 @@ pub struct Aliases {
 }
 
 impl Aliases {
+    /// For an inode that the kernel had from an earlier daemon.
+    pub fn unknown() -> Self {
+        Self { has_more: true, ..Self::default() }
+    }
+
     pub fn add(&mut self, place: (Node, &Name)) {
         let name = Some(hash(place));
         if !self.known.contains(&name) {

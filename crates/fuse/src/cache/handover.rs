@@ -7,7 +7,9 @@ use baton_wire::Ino;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Caches, Inode, nodes::Nodes, retries::Retries, twins::Twins, victims::Victims};
+use super::{
+    Caches, Inode, aliases::Aliases, nodes::Nodes, retries::Retries, twins::Twins, victims::Victims,
+};
 use crate::crash::Entry;
 
 /// A purge sticks at a page whose read will now never be answered.
@@ -93,6 +95,7 @@ impl Caches {
         self.door.rename(door);
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
+            inode.aliases = Aliases::unknown();
             // No token covers whatever list the kernel may have.
             if std::mem::take(&mut inode.has_acl) {
                 self.device.drop_attr(nodes.own(*ino));
