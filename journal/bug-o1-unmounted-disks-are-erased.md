@@ -24,3 +24,9 @@ space until it is deleted. The map and the status have a new field each.
 **Found in review.** The three other voters were counted in the group's last report, which [may be a swap behind](bug-o4-safe-during-a-swap.md). Three unmounted
 disks, one of them the new voter's, were all voided, and the shard never returned. A disk is now also needed while more than two of the nodes that the map names
 for a group are out. Test: `unmounted_disks_lose_nothing_when_a_swap_of_voters_is_yet_to_be_reported`.
+
+**A holder in doubt was counted too.** One holder of a trio restarted on a disk that was a moment old, and the other two without their disks. Both disks were voided,
+which left nobody to contradict the first. `status` said safe, even after it had said unavailable, and `fsck` called the file lost, although it came back with the disks.
+A disk is now needed until some holder in touch vouches for each of its trios. One that cannot compare lists with the missing disks
+[asks the files](bug-c2-status-vouches-for-missing-copies.md) instead, so two lost disks still mend themselves. That costs a pass over every shard's list of chunks, and the new disks wait for it.
+Tests: `copies::unmounted_disks_stay_needed_while_…` and `copies::a_restart_and_two_new_disks_heal_at_once_…`.

@@ -13,6 +13,8 @@
 //! A new member's completion takes the silent holders out of the map, and after that nobody waits
 //! for their lists. So it too must have compared first. If only silent holders' lists are lacking,
 //! it compares with what the files name instead (`named`): a repair must go on when two have died.
+//! A complete holder does the same when a fellow is back with an empty disk, since the council gives
+//! up on the old disk only once some holder vouches for the trio.
 //!
 //! No timer ends a wait for a list, and a chunk that cannot be copied never counts as copied. The
 //! ways out are a holder's return, the deletion of the file, and `baton write-off`.
@@ -32,7 +34,7 @@ use baton_wire::{
     NodeId, TrioId,
     council::ReportComplete,
     fs::ChunkRef,
-    map::ClusterMap,
+    map::{ClusterMap, DiskState},
     store::{Coverage, Stored},
 };
 use futures::{StreamExt, stream};
@@ -195,9 +197,16 @@ impl Store {
             }
             let news = || self.map.changed().until(|| self.roll_call(trio) != roll_call);
             let mut proof = self.weigh(trio, &heard);
-            if proof == Proof::Unopposed
-                && reason != Reason::Uncompared
+            let asks_files = match reason {
+                Reason::Incomplete(_) => proof == Proof::Unopposed,
+                Reason::Uncompared => {
+                    proof < Proof::Compared && self.awaits_lost_disk(trio, &heard)
+                }
+            };
+            if asks_files
                 && let Either::Left(tested) = race(self.ask_files(trio, &mut missing), news()).await
+                // A complete holder that falls short just stays in doubt.
+                && (tested == Proof::Compared || reason != Reason::Uncompared)
             {
                 proof = tested;
             }
@@ -213,13 +222,14 @@ impl Store {
 
     /// `missing` carries the outcome from one call to the next, so that the shards are read once.
     async fn ask_files(&self, trio: TrioId, missing: &mut Option<Vec<ChunkRef>>) -> Proof {
+        let is_first = missing.is_none();
         let missing = match missing {
             Some(missing) => missing,
             None => missing.insert(self.find_missing(trio).await),
         };
         self.review_missing(trio, missing).await;
         let Some(chunk) = missing.first() else { return Proof::Compared };
-        if self.progress.proof(trio) != Proof::Refuted {
+        if is_first {
             tracing::error!(?chunk, "a file names a chunk that only silent nodes can have");
         }
         Proof::Refuted
@@ -231,6 +241,15 @@ impl Store {
             let complete = holders(info).filter(|(_, complete)| *complete);
             complete.map(|(node, _)| (node, self.is_silent(node))).collect()
         })
+    }
+
+    /// Whether only silent holders' lists are lacking, and one of those nodes is back without its disk.
+    fn awaits_lost_disk(&self, trio: TrioId, heard: &Heard) -> bool {
+        let (map, mut unheard) = (self.map.get(), self.roll_call(trio));
+        unheard.retain(|(node, _)| !heard.contains_key(node));
+        let lacks_disk = |node| map.nodes.get(node).is_some_and(|it| it.disk == DiskState::Missing);
+        unheard.iter().all(|(_, silent)| *silent)
+            && unheard.iter().any(|(node, _)| lacks_disk(node))
     }
 
     /// Only a complete holder's list shows what was written at earlier epochs.

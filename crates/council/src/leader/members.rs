@@ -54,7 +54,9 @@ impl Leader {
     fn may_need_disk(&self, node: NodeId) -> bool {
         let mut roster = self.roster.borrow_mut();
         roster.note_asking(node);
-        self.council.state().needs_disk(node, |other| roster.has_heard_since_asking(node, other))
+        let state = self.council.state();
+        state.needs_disk(node, |other| roster.has_heard_since_asking(node, other))
+            || plan::may_hold_last_copy(&state, &roster, node)
     }
 
     pub async fn report(

@@ -13,7 +13,7 @@ use baton_wire::{
 };
 
 use crate::{
-    plan::stranded_trios,
+    plan::{may_hold_last_copy, stranded_trios},
     roster::Roster,
     state::{GroupId, QUORUM, State, holders},
 };
@@ -69,7 +69,9 @@ pub fn status(
     let map = state.map();
     let in_touch = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
     let lacks_disk = |node| state.disk_state(node) != DiskState::Present;
-    let is_needed = |node: &NodeId| lacks_disk(*node) && state.needs_disk(*node, |_| true);
+    let is_needed = |node: &NodeId| {
+        state.needs_disk(*node, |_| true) || may_hold_last_copy(state, roster, *node)
+    };
 
     let (mut groups_by_voters, mut awaited) = ([0; VOTERS + 1], BTreeSet::new());
     for (group, _) in state.groups() {

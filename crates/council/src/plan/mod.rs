@@ -13,7 +13,11 @@ mod trios;
 use std::time::Duration;
 
 use baton_consensus::{Machine, Table};
-use baton_wire::{NodeId, TrioId, council::Soundness, map::TrioInfo};
+use baton_wire::{
+    NodeId, TrioId,
+    council::Soundness,
+    map::{DiskState, TrioInfo},
+};
 use layout::Layout;
 use spread::Evening;
 
@@ -89,6 +93,24 @@ pub fn stranded_trios(state: &State, roster: &Roster) -> Vec<TrioId> {
     };
     let trios = state.map().trios.iter();
     trios.filter(|(trio, info)| is_stranded(**trio, info)).map(|(&trio, _)| trio).collect()
+}
+
+/// Whether the node's disk is missing, and has a trio that no holder in touch can answer for. One in
+/// doubt cannot: its own disk may be a moment old, and voiding the others would end the doubt.
+pub fn may_hold_last_copy(state: &State, roster: &Roster, node: NodeId) -> bool {
+    let is_accounted_for = |trio, info: &TrioInfo| {
+        holders(info).any(|other| {
+            state.map().nodes.get(&other).is_some_and(|it| !it.silent)
+                && matches!(
+                    roster.soundness(other, trio, info),
+                    Soundness::Vouched | Soundness::Ruined
+                )
+        })
+    };
+    let mut held = state.map().trios.iter().filter(|(_, info)| holders(info).any(|it| it == node));
+    state.disk_state(node) == DiskState::Missing
+        && !cfg!(sabotage = "needed-disk")
+        && held.any(|(trio, info)| !is_accounted_for(*trio, info))
 }
 
 /// Puts those of these trios that are stranded back to work, without the chunks that they lack.

@@ -1,5 +1,5 @@
 //! A cluster of agents. Each node also has a mount that only renews, and a shard role that only
-//! follows the map.
+//! follows the map, and stands in for a sound store while a missing disk waits for one's word.
 
 use std::{
     cell::{Cell, RefCell},
@@ -12,10 +12,10 @@ use baton_council::{Config, Error, Founder};
 use baton_host::{Signal, race};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
-    Call, NodeId, Role, SessionId,
+    Address, Call, NodeId, Role, SessionId,
     admin::{GetMap, GetStatus, Status},
-    council::{Join, Joined, Led, Nudge, Renew},
-    map::ClusterMap,
+    council::{Copies, Join, Joined, Led, Nudge, Renew, Soundness, StoreLoad},
+    map::{ClusterMap, DiskState, NodeInfo},
     timing::{RENEW_EVERY, WINDOW},
 };
 use baton_world::World;
@@ -95,8 +95,17 @@ impl Cluster {
         });
         let (host, followers) = (self.world.host(node, Role::Shard), self.followers.clone());
         host.clone().spawn(async move {
-            let watch = MapWatch::follow_agent(Rpc::new(host)).await;
-            followers.borrow_mut().insert(node, watch);
+            let rpc = Rpc::new(host);
+            let watch = MapWatch::follow_agent(rpc.clone()).await;
+            followers.borrow_mut().insert(node, watch.clone());
+            let is_missing = |info: &NodeInfo| info.disk == DiskState::Missing;
+            loop {
+                watch.changed().until(|| watch.get().nodes.values().any(is_missing)).await;
+                let trios = watch.get().trios.keys().map(|it| (*it, Soundness::Vouched)).collect();
+                let load = StoreLoad { copies: Copies { trios, known: 0 }, ..StoreLoad::default() };
+                rpc.cast(Address { node, role: Role::Council }, &load);
+                rpc.host().sleep(secs(1.0)).await;
+            }
         });
         self.mount(node);
     }

@@ -7,7 +7,7 @@ use baton_fsck::{Options, Problem};
 use baton_sim::{Cluster, Mount, name};
 use baton_wire::{
     Call, Ino, NodeId, Role,
-    admin::{Safety, SetStanding, WriteOff},
+    admin::{Safety, SetStanding, WriteOff, WriteOffDisks},
     block::BLOCK,
     fs::{Name, RenameMode},
     map::{Seats, Standing},
@@ -82,6 +82,13 @@ impl Scene {
         away.into_iter().for_each(|node| self.cluster.world.kill(node));
         self.cluster.world.clear_filter();
         away
+    }
+
+    fn start_empty(&self, nodes: [NodeId; 2]) {
+        for node in nodes {
+            self.cluster.world.wipe(node);
+            self.cluster.start(node);
+        }
     }
 
     fn drop_packets(&self, method: u16) {
@@ -362,6 +369,41 @@ fn a_chunk_that_only_absent_nodes_have_is_waited_for_until_there_is_a_way_out() 
             cluster.until(|status| status.safety == Safety::Safe).await;
         });
     }
+}
+
+#[test]
+fn unmounted_disks_stay_needed_while_the_holder_that_is_left_lacks_a_chunk() {
+    for (lost, is_written_off) in [(FILES_AND_ROLL, false), (FILES_AND_ROLL, true), (FILES, false)]
+    {
+        play(async |scene, cluster| {
+            let away = scene.restart_one_and_lose_two(lost).await;
+            let disks = away.map(|node| (node, cluster.world.snapshot(node)));
+            scene.start_empty(away);
+            assert_eq!(scene.safety_after(180).await, Safety::Unavailable);
+            assert_eq!(cluster.status().await.needed_disks, away);
+            let problems = scene.problems(false).await;
+            assert!(!problems.iter().any(|it| matches!(it, Problem::LostData { .. })));
+            if is_written_off {
+                cluster.ask(WriteOffDisks { nodes: away.into() }).await;
+                return cluster.until(|status| status.safety == Safety::Safe).await;
+            }
+            for (node, disk) in &disks {
+                cluster.world.kill(*node);
+                cluster.world.roll_back(*node, disk);
+                cluster.start(*node);
+            }
+            scene.await_safe().await;
+        });
+    }
+}
+
+#[test]
+fn a_restart_and_two_new_disks_heal_at_once_if_the_one_that_is_left_has_all_that_files_name() {
+    play(async |scene, _| {
+        scene.start_empty(scene.restart_one_and_lose_two(&[]).await);
+        assert_eq!(scene.safety_after(40).await, Safety::Safe);
+        scene.await_safe().await;
+    });
 }
 
 #[test]
