@@ -33,6 +33,8 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
   It now waits only if it raises the kernel's size.
 - A truncation's caller clears the rest of the new last page in place, and a reader that was copying from it got zeros. That page is now dropped before the reply, unless it is dirty.
   The test is `pages::a_reader_that_is_in_the_middle_of_a_page…`, in `coherence`.
+- A truncation that stands in for a refresh purges once more if a page is [cropped](bug-k2-pages-written-back-whole.md). A store just before that blocked the purge, and a single truncation gave `EIO` after 4 s
+  although nothing else held it up. It now answers as soon as the other nodes are refreshed. The test is `a_truncation_does_not_fail_for_a_store_that_meets_another_nodes_write`.
 
 **Still open.** The race with `fallocate` is shown by `sizes::sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewhere`. Holding the write token, as a truncation does, and
 skipping the purge when the kernel's size is not to rise, should close most of it. That has not been attempted.

@@ -22,7 +22,7 @@ use rustix::{
 use crate::{
     Mapping, PATIENT,
     common::{Cluster, within},
-    finishes, sent, truncate, updater, writer,
+    finishes, sent, signal, truncate, updater, writer,
 };
 
 #[test]
@@ -280,4 +280,46 @@ fn sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewher
     repeat(&[&read, &read, &allocate, &cut]);
     // The kernel hides most failures, by reading once more.
     assert!(!cluster.log(0).contains("a read fails"));
+}
+
+/// While one node's truncation waits for a watcher that is stopped, another lengthens the file. The first
+/// has a thread that keeps bringing the page in, and dirties it once the new bytes show.
+#[test]
+fn a_truncation_does_not_fail_for_a_store_that_meets_another_nodes_write() {
+    const FILES: usize = 24;
+    let cluster = Cluster::up();
+    let path = |node, name: usize| cluster.mount(node).join(name.to_string());
+    let open = |name| {
+        fs::write(path(1, name), [1; 64]).unwrap();
+        let mapping = Mapping::to_write(&updater(&path(0, name)), 4096);
+        (name, mapping, writer(&path(1, name)), File::open(path(4, name)).unwrap())
+    };
+    let files: Vec<_> = (0..FILES).map(open).collect();
+    let meet = |(name, mapping, far, _): &(usize, Mapping, File, File)| {
+        let outcome = thread::scope(|scope| {
+            let truncation = scope.spawn(|| truncate(&path(0, *name), 32));
+            within(PATIENT, || (far.metadata().unwrap().len() == 32).then_some(()));
+            // Nobody is told of this write, so the page is read with bytes beyond the kernel's size.
+            far.write_all_at(&[2; 8], 64).unwrap();
+            mapping.load(0);
+            scope.spawn(|| far.write_all_at(&[2; 8], 40).unwrap());
+            while !truncation.is_finished() && mapping.load(40) != u64::from_le_bytes([2; 8]) {
+                thread::sleep(Duration::from_micros(20));
+            }
+            mapping.store(0, 0);
+            truncation.join().unwrap()
+        });
+        mapping.sync();
+        (outcome.is_ok(), fs::read(path(2, *name)).unwrap())
+    };
+    // This takes the watcher's tokens, which the truncations would wait for before they commit.
+    files.iter().for_each(|(_, _, far, _)| far.write_all_at(&[1; 8], 0).unwrap());
+    signal(cluster.pid(4), libc::SIGSTOP);
+    let outcomes: Vec<_> = thread::scope(|scope| {
+        let meetings: Vec<_> = files.iter().map(|file| scope.spawn(|| meet(file))).collect();
+        meetings.into_iter().map(|meeting| meeting.join().ok()).collect()
+    });
+    signal(cluster.pid(4), libc::SIGCONT);
+    let bytes = [0, 1, 1, 1, 0, 2, 0, 0, 2].map(|byte| [byte; 8]).concat();
+    outcomes.into_iter().for_each(|outcome| assert_eq!(outcome, Some((true, bytes.clone()))));
 }

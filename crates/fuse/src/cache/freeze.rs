@@ -37,7 +37,7 @@ pub struct Refreshes {
     wanted: Tick,
     done: Tick,
     is_frozen: bool,
-    /// The newest attributes that a refresh has vouched for during this freeze.
+    /// The newest attributes that the kernel has been given during this freeze.
     shown: Option<Box<Attr>>,
     /// The pages of each held read, and whether a purge has gone round them.
     held: Vec<(Range<u64>, Rc<Cell<bool>>)>,
@@ -116,8 +116,14 @@ impl Freeze<'_> {
             // This is never abandoned, or it could land after the reply.
             if let Some(size) = size {
                 self.raise(size).await?;
+                caches.show(&attr);
+                // A page may have become dirty again, and only our reply lets that be written back. The
+                // refresh is then not done, and purges the page itself.
                 if caches.twins.borrow().cropped_below(*ino, size).is_some() {
-                    self.purge_all().await?;
+                    match race(&mut others, self.purge_all()).await {
+                        Either::Left(settled) => return settled,
+                        Either::Right(purged) => purged?,
+                    }
                 }
             }
             caches.refreshed(&attr, began);
@@ -249,13 +255,18 @@ impl Caches {
 
     /// The kernel can serve nothing older than these attributes, which were fetched after `began`.
     pub fn refreshed(&self, attr: &Attr, began: Tick) {
+        self.with_refreshes(attr.ino, |it| it.done = it.done.max(began));
+        self.show(attr);
+        self.announce(attr.ino);
+    }
+
+    /// Keeps the reply to a call that has frozen the file from taking these attributes back.
+    fn show(&self, attr: &Attr) {
         self.with_refreshes(attr.ino, |it| {
-            it.done = it.done.max(began);
             if it.is_frozen && it.shown.as_ref().is_none_or(|shown| shown.version < attr.version) {
                 it.shown = Some(Box::new(*attr));
             }
         });
-        self.announce(attr.ino);
     }
 
     /// As [`Self::may_grow`]. No knock has set a size below the frozen one, so up to that there is
