@@ -99,7 +99,9 @@ impl Caches {
             return Err(size_refused(ino));
         }
         self.purge_cropped(ino, attr.size).await;
-        Ok(!superseded())
+        // The supervisor may have inflated the size during that wait, and a seek would return it.
+        let is_inflated = self.with_inode(ino, |inode| inode.largest_size() == u64::MAX);
+        Ok(!(superseded() || needs_size == Some(true) && is_inflated == Some(true)))
     }
 
     /// The kernel clears the rest of the last page in place as the size falls, perhaps under the
