@@ -39,6 +39,22 @@ The tests are `stores::records_outlast_*`, `zeros_that_are_stored_*` and `sizes:
 
 **Still open.** The mixing happens if two nodes really race for the same bytes: the other's write has yet to return, or is itself a store that has not been synced. The kernel sends only the
 page, and tells us nothing at a store, so nothing distinguishes such a byte from one that was left alone. Saving it too is the first bug above. The test is `two_nodes_unsynced_stores_to_one_word_are_not_mixed`.
-What would mend it is to let one node at a time have a page. Loads look the same to us as stores, so nodes that only read through a descriptor that can write would take pages from each other too. That has not been attempted.
+
+It needs no fault. In 150 rounds of one `msync` beside another node's synced write of the same 20,000 bytes, 13 left a mixture. In each, the mixed pages had the write's bytes
+exactly where the store equalled the twin.
+
+**Tried: one node at a time has pages.** A mount claimed the file from its leader before it read pages with twins. The leader had the claimant purge, and so write back, before it
+granted another claim or a write token, or applied another node's change. That ended the mixing where nothing else went wrong: the test above passed, and none of the 150 rounds
+was mixed. The `mappings`, `coherence` and `sharing` suites had no new failure in one run. It was not kept, for these reasons:
+
+- Loads look the same to us as stores, so nodes that only read, through descriptors that can write, take the pages from each other. Three nodes that scanned one mapped MiB made
+  20 to 287 passes each in 2 s, down from 35,000 or more. Storing into their own bytes they made 1 or 2, down from 27,000 or more. `records_outlast_writes_*` took about
+  five minutes instead of 79 s. The machine was heavily loaded for all of these.
+- It was not complete. A truncation holds dirty pages back while it waits for other nodes, whose reads may be waiting for the claim. So a purge was given up after a second,
+  and the mixing was possible again. A new leader also granted claims before it had heard of the old ones.
+- Every purge is a chance for [K4](bug-k4-read-into-a-mapping.md), and another node's mere load would now cause one. That follows from the design, and was not run.
+- It was not run under faults beyond those of these suites.
+
+So a fix is not shown to be impossible. Claims on ranges of pages would spare nodes that use different pages, but not those that read the same ones.
 
 The kernel writes no page back during a truncation. So if two nodes that both have dirty pages truncate at once, one stops waiting after half a second, and a store just after that can be mixed with its zeros.
