@@ -30,3 +30,7 @@ which left nobody to contradict the first. `status` said safe, even after it had
 A disk is now needed until some holder in touch vouches for each of its trios. One that cannot compare lists with the missing disks
 [asks the files](bug-c2-status-vouches-for-missing-copies.md) instead, so two lost disks still mend themselves. That costs a pass over every shard's list of chunks, and the new disks wait for it.
 Tests: `copies::unmounted_disks_stay_needed_while_…` and `copies::a_restart_and_two_new_disks_heal_at_once_…`.
+
+**So was a holder with a damaged chunk.** With one flipped byte on the disk that was left, two unmounted disks were voided although they had the only good copies.
+Only a holder that vouches counts now. So while a trio has a chunk that nobody in reach can mend, a new disk for one of its holders waits for `write-off`, or for the file's deletion.
+Test: `copies::unmounted_disks_stay_needed_while_the_holder_that_is_left_has_a_damaged_chunk`.

@@ -7,10 +7,10 @@ use baton_fsck::{Options, Problem};
 use baton_sim::{Cluster, Mount, name};
 use baton_wire::{
     Call, Ino, NodeId, Role,
-    admin::{Safety, SetStanding, WriteOff, WriteOffDisks},
+    admin::{NodeStatus, Safety, SetStanding, WriteOff, WriteOffDisks},
     block::BLOCK,
     fs::{Name, RenameMode},
-    map::{Seats, Standing},
+    map::{DiskState, Seats, Standing},
     shard::{Detour, Submit},
     store::{ListChunks, PutChunk, ReadBlocks},
     timing::ORPHAN_GRACE,
@@ -395,6 +395,49 @@ fn unmounted_disks_stay_needed_while_the_holder_that_is_left_lacks_a_chunk() {
             scene.await_safe().await;
         });
     }
+}
+
+#[test]
+fn unmounted_disks_stay_needed_while_the_holder_that_is_left_has_a_damaged_chunk() {
+    for is_written_off in [false, true] {
+        play(async |scene, cluster| {
+            let [damaged, away @ ..] = scene.holders;
+            away.into_iter().for_each(|node| cluster.world.kill(node));
+            scene.flip(damaged);
+            scene.problems(false).await;
+            cluster.world.sleep(10 * SECOND).await;
+            let disks = away.map(|node| (node, cluster.world.snapshot(node)));
+            scene.start_empty(away);
+            assert_ne!(scene.safety_after(120).await, Safety::Safe);
+            assert_eq!(cluster.status().await.needed_disks, away);
+            let problems = scene.problems(false).await;
+            assert!(!problems.iter().any(|it| matches!(it, Problem::LostData { .. })));
+            if is_written_off {
+                cluster.ask(WriteOffDisks { nodes: away.into() }).await;
+                let is_present = |row: &NodeStatus| row.info.disk == DiskState::Present;
+                return cluster.until(|status| status.nodes.iter().all(is_present)).await;
+            }
+            for (node, disk) in &disks {
+                cluster.world.kill(*node);
+                cluster.world.roll_back(*node, disk);
+                cluster.start(*node);
+            }
+            scene.await_safe().await;
+        });
+    }
+}
+
+#[test]
+fn a_blackout_that_takes_two_disks_of_a_trio_mends_itself() {
+    play(async |scene, cluster| {
+        let map = cluster.map().await;
+        let nodes = || map.nodes.iter().filter(|(_, info)| info.stores).map(|(node, _)| *node);
+        nodes().for_each(|node| cluster.world.power_cut(node));
+        scene.holders[1..].iter().for_each(|node| cluster.world.wipe(*node));
+        nodes().for_each(|node| cluster.start(node));
+        assert_eq!(scene.safety_after(60).await, Safety::Safe);
+        scene.await_safe().await;
+    });
 }
 
 #[test]
