@@ -25,6 +25,7 @@ An earlier trial moved *every* directory under its real name, and waited without
 **Left.** `getcwd` gives the old path, or `ENOENT`, until the next of those checks:
 
 - If the mount is stopped or cut off. Only a reply to a lookup moves a directory, and no notification does. Waiting for it would break promise 5.
+- If its node's disk is full or frozen. On a full one the path was up to 4 s late. The cause has not been traced.
 - If the leader is new, and has not heard from that mount about the directory.
 - If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so one of them gives way, and follows once its own move is over.
 - If a lookup of the old name ends just after the move. The kernel then drops the directory's new name. We look that up again 100 ms later.

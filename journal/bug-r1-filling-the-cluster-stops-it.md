@@ -41,6 +41,11 @@ A disk that another program keeps under half of its reserve stays out until it i
 **Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
 four times. A timed copy of it took 35 s, with no unlink over 54 ms.
 
+**Left.** In one of six later runs of that script, on disks of 512, 512, 512, 1,024 and 1,024 MiB, one small disk went from 7 MiB free to none during the deletions. It still had none after every node
+had restarted, and 80 s after half the files were gone. Its node counted as silent, and each group had four voters. Reads and saves worked. No other program used that disk.
+The cause has not been traced. `Store::is_starved` takes a disk with under an eighth of its floor for another program's doing, so a node that overshoots by itself would never drop its tables.
+No fix has been attempted, and no test shows it.
+
 **Found in review.** A leader takes a hollow replica's request as proof that the next entry was committed. But a replica that has just started hears heartbeats
 without taking their term. So it could drop its table on a new leader's word, and then ask a deposed one, which committed and acknowledged an entry that only it had.
 Heartbeats now count only once the replica takes their term. Test: `room::a_plea_never_makes_a_deposed_leader_commit`.

@@ -96,7 +96,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 **Shortages**
 
-- [R1](bug-r1-filling-the-cluster-stops-it.md): filling the cluster through the mount stopped it for good
+- [R1](bug-r1-filling-the-cluster-stops-it.md): filling the cluster through the mount stopped it for good (partly open)
 - [R2](bug-r2-a-hung-disk-counts-as-sound.md): a disk that took no writes counted as sound for ever
 - [R3](bug-r3-no-new-threads.md): a few seconds with no new threads left a mapping stale and commits stalled
 - [R4](bug-r4-a-shortage-stops-storage-for-good.md): a passing shortage stopped a node's storage for good
