@@ -44,7 +44,7 @@ four times. A timed copy of it took 35 s, with no unlink over 54 ms.
 **Left.** In one of six later runs of that script, on disks of 512, 512, 512, 1,024 and 1,024 MiB, one small disk went from 7 MiB free to none during the deletions. It still had none after every node
 had restarted, and 80 s after half the files were gone. Its node counted as silent, and each group had four voters. Reads and saves worked. No other program used that disk.
 The cause has not been traced. `Store::is_starved` takes a disk with under an eighth of its floor for another program's doing, so a node that overshoots by itself would never drop its tables.
-No fix has been attempted, and no test shows it.
+`room::a_replica_that_has_used_its_disks_last_byte_drops_its_table_too` shows that rule, though not the overshoot, and is expected to fail. No fix has been attempted: dropping a table itself takes room.
 
 **Found in review.** A leader takes a hollow replica's request as proof that the next entry was committed. But a replica that has just started hears heartbeats
 without taking their term. So it could drop its table on a new leader's word, and then ask a deposed one, which committed and acknowledged an entry that only it had.

@@ -114,3 +114,14 @@ fn a_plea_never_makes_a_deposed_leader_commit() {
     world.heal();
     cluster.settle(&FOUNDERS);
 }
+
+/// Open: a node that has overshot its floor is taken for another program's victim, and keeps its table.
+#[test]
+fn a_replica_that_has_used_its_disks_last_byte_drops_its_table_too() {
+    let cluster = Cluster::new(1, 1, cramped());
+    let follower = others(cluster.await_leader(0).1)[0];
+    cluster.write(0, 200);
+    cluster.set_room(follower, Room { free: 0, floor: 1 << 20, is_needed: false, is_tight: true });
+    cluster.write(0, 1);
+    cluster.await_that("a hollow replica", || is_hollow(&cluster, follower));
+}
