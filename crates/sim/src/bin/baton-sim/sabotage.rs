@@ -5,7 +5,7 @@
 use std::{env, process::Command};
 
 use anyhow::{Context, ensure};
-use baton_sim::ATTRITIONS;
+use baton_sim::{ATTRITIONS, MISHAPS};
 
 /// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
@@ -57,13 +57,14 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
 
 fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
     let mut soak = cargo(switch)?;
-    let from = if ["hand-over", "vouch"].contains(&switch) { ATTRITIONS.start } else { 0 };
+    let from = match switch {
+        "hand-over" | "vouch" => ATTRITIONS.start,
+        _ if NEED_MISHAPS.contains(&switch) => MISHAPS.start,
+        _ => 0,
+    };
     soak.args(["run", "--release", "--", "soak", "--failures=1"])
         .arg(format!("--from={from}"))
         .arg(format!("--seeds={}", args.seeds))
-        .args(
-            NEED_MISHAPS.contains(&switch).then(|| format!("--from={}", baton_sim::MISHAPS.start)),
-        )
         .args(args.jobs.map(|jobs| format!("--jobs={jobs}")));
     let output = output_of(soak, "seeds passed")?;
     Ok(output.lines().find(|line| line.starts_with("seed ")).map(str::to_owned))
