@@ -29,16 +29,29 @@ stopped or restarting. A latch in shared memory keeps a padded last page from co
 
 A mount that a leader has revoked may still reach the council, and so keep a window, while that leader goes on after the old one. Each file that has not been refreshed by then is inflated too.
 
-That costs a look at the size of every open file after a reload. And an `RWF_APPEND` that takes its offset from an inflated size gives `ESTALE`, and works when it is made again. So does a write
-after `F_SETFL` has set `O_APPEND`. The tests are in `lapses`.
+That costs a look at the size of every open file after a reload. And an `RWF_APPEND` that takes its offset from an inflated size gives `ESTALE`, and works when it is made again.
+The tests are in `lapses`.
 
 At first only a write or `ftruncate` at exactly such a size was refused. But a lock from `SEEK_END` takes the kernel's size without asking, so two nodes both locked a file's last byte. And a program that
 had been given the size could reckon from it. Now no write, lock, truncation or `fallocate` is made within 16 TiB of any size that the supervisor can have used (`lapses::nothing_is_locked_or_changed_near_*`).
 
-**Still open.** A file that also has an `O_APPEND` descriptor on that node is not inflated: the kernel would make the next append's position from the size, and no reply can correct it
-(`lapses::nor_through_a_descriptor_that_appends`). Nor is a file whose last page is dirty or being read, or for which the daemon was stopped in the middle of a `GETATTR`. And a seek to the end whose
-thread wakes over 40 ms late, just as the window ends, can return the inflated size (`latecomers::a_late_seek_*`, in `coherence`). `fuse_file_llseek` reads the kernel's size after its
-`GETATTR`, whatever that said. To put the inflation off until such a thread has run would only bring the old end back. Nothing can be written or locked there, but a read finds the end of the file.
+At first a file that also had an `O_APPEND` descriptor was not inflated, because the kernel makes the next append's position from the size, and no reply can correct it. Now it is
+(`lapses::nor_through_a_descriptor_that_appends`). That costs availability: an append that begins at such a size gives `EINTR`, with no effect, if its node has the file open for reading too.
+Python, Go and Rust make the call again by themselves. C's `stdio` reports an error.
+
+Inflation also caused a bug. `fuse_file_llseek` reads the kernel's size after its `GETATTR`, whatever that said, so a seek to the end whose thread woke over 40 ms late returned the
+inflated size. The latch now names the last seek's thread, and the supervisor inflates nothing while that thread's stack shows it in the seek. For a caller that `/proc` does not show, it waits until the
+daemon has had the file's lock, which a seek holds throughout. The test is `latecomers::a_late_seek_*`, in `coherence`. It failed in two runs of four before. The cost is a look at the caller's stack for each `GETATTR`
+that has a handle, or two more requests if the caller is hidden. In return, a daemon that is stopped in any other `GETATTR` no longer keeps the file from being inflated.
+
+**Still open.** `filemap_splice_read` returns 0 at the kernel's size before it looks at any page or sends any request. So only a larger size helps, and in these cases that would give another wrong answer:
+
+- The last page is dirty. `fuse_launder_folio` keeps it until the daemon has answered its write-back, and it stays up to date meanwhile. Within a larger size its padding would pass for data.
+  The test is `lapses::nor_while_its_last_page_is_dirty`.
+- The last page is being read. The supervisor's attempt to drop it waits for the daemon.
+- A seek to the end has been answered, or is being, and its thread has not run since. The kernel has one size for both calls.
+
+A `fanotify` permission event could hold every read instead. It was not built: it needs `CAP_SYS_ADMIN`, a mark on the file from before it is opened, and an `open` of the file to refuse a call.
 
 **Found in review.** A mount forgot an unsettled change with the file's last handle. After a store into a mapping whose descriptor had been closed, or a truncation by name that could not
 wait, a later `open` and `fsync` returned while other nodes had the old bytes. Such changes are now settled in the background, and remembered until then. The test is

@@ -121,7 +121,7 @@ impl Filesystem {
         for (handle, file) in &from.files {
             if let Some(ino) = self.client.ino_of(Handle(*handle)) {
                 self.caches.enter_handle(*handle, ino, *file, true);
-                self.caches.count_appender(ino, file.flags());
+                self.caches.publish_floor(ino);
             }
         }
         self.caches.review_stakes(&self.client);
@@ -166,9 +166,12 @@ impl Filesystem {
         self.end_call_before(&request, &op);
         let file = match &op {
             Op::Lookup(name) if request.ino == DOOR => {
-                (Door::file_named(name).unwrap_or(DOOR), false)
+                (Door::file_named(name).unwrap_or(DOOR), None)
             }
-            op => (request.ino, matches!(op, Op::GetAttr(_))),
+            Op::GetAttr(args) if args.flags & abi::flag::GETATTR_HANDLE != 0 => {
+                (request.ino, Box::pin(self.caches.as_seeker(request.pid)).await)
+            }
+            _ => (request.ino, None),
         };
         if let Err(error) = self.caches.latched(file, pin!(self.within_fence(&request, op))).await {
             self.caches.device.fail(request.unique, error);

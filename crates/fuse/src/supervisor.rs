@@ -35,7 +35,7 @@ use rustix::{
     process::{Pid, PidfdFlags, Signal, pidfd_open},
     time::{ClockId, clock_gettime},
 };
-pub use sizes::{Latch, is_inflated};
+pub use sizes::{Latch, Seeker, is_inflated};
 pub use succession::inherit;
 pub use watch::Watch;
 

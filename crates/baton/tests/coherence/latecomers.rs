@@ -136,7 +136,7 @@ fn nor_while_the_supervisor_is_stopped_too() {
     assert_no_old_size(&cluster, &stopped, examination(&plate));
 }
 
-/// An open bug. A seek takes the kernel's size as it wakes, and by then the supervisor has inflated that.
+/// A seek takes the kernel's size as it wakes, so the supervisor must not have inflated that by then.
 #[test]
 fn a_late_seek_to_the_end_gives_no_huge_size() {
     let (cluster, plate) = with_plate();

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, IoSlice, Seek, SeekFrom},
+    io::{self, IoSlice, Seek, SeekFrom, Write},
     num::NonZero,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::Path,
@@ -203,11 +203,42 @@ fn nor_while_the_daemon_is_restarting() {
     assert!(found.is_none_or(|bytes| bytes == b"new"));
 }
 
-/// An open bug: the kernel would make the next append's position from an inflated size.
 #[test]
 fn nor_through_a_descriptor_that_appends() {
     let open = |path: &Path| File::options().read(true).append(true).open(path).unwrap();
     assert!(sent_after_a_stop(open).is_none_or(|bytes| bytes == b"new"));
+}
+
+/// An open bug: the page cannot be dropped, and a larger size would make data of the zeros at its end.
+#[test]
+fn nor_while_its_last_page_is_dirty() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old word").unwrap();
+    let (file, writer) = (updater(&here), writer(&there));
+    let mapping = Mapping::to_write(&file, 8);
+    mapping.store(0, 1);
+    let change = || {
+        writer.write_all_at(b"new", 8).unwrap();
+        writer.sync_data().unwrap();
+    };
+    let found = look_after(&[cluster.pid(NODE)], change, || sent(&file, 8, 3));
+    assert!(found.ok().is_none_or(|bytes| bytes == b"new"));
+}
+
+#[test]
+fn an_append_that_begins_at_an_inflated_size_is_made_once_and_leaves_the_right_position() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (reader, mut log) =
+        (File::open(&here).unwrap(), File::options().append(true).open(&here).unwrap());
+    let mut size = 0;
+    let note_size = || size = await_inflation(&reader);
+    look_after(&[cluster.pid(NODE)], note_size, || log.write_all(b"new")).unwrap();
+    assert!(size > 3);
+    assert_eq!(log.stream_position().unwrap(), 6);
+    assert_eq!(fs::read(&there).unwrap(), b"oldnew");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{aliases::Aliases, ends::Ends, freeze::Refreshes};
+use super::{aliases::Aliases, ends::Ends, freeze::Refreshes, lapse::Seeks};
 use crate::kernel::request::{Node, UNKNOWN_THREAD};
 
 /// A place in the order of this mount's own changes.
@@ -111,9 +111,8 @@ pub struct Inode {
     pub readers: u32,
     /// Those among them that can write too, and so store into a mapping.
     pub storers: u32,
-    /// Open handles that append. They are counted anew after a handover.
     #[serde(skip)]
-    pub appenders: u32,
+    pub seeks: Seeks,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
     #[serde(skip)]
@@ -198,7 +197,7 @@ impl Inode {
             handles: 0,
             readers: 0,
             storers: 0,
-            appenders: 0,
+            seeks: Seeks::default(),
             has_stray_appends: false,
             watch_slot: None,
             purging: 0,

@@ -1,44 +1,90 @@
 //! The daemon's part in the supervisor's inflation of sizes, which `supervisor/sizes.rs` explains.
-//!
-//! The kernel makes an append's offset, and then the descriptor's position, from its size. So a file that
-//! has a descriptor for appending is left alone.
 
-use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
+use std::{future::poll_fn, pin::Pin, rc::Rc, task::Poll, time::Duration};
 
 use baton_wire::Ino;
 
 use super::{Caches, Inode, Tick};
-use crate::supervisor::Latch;
+use crate::{
+    kernel::stack::Stack,
+    supervisor::{Latch, Seeker},
+};
 
 const RETRY_EVERY: Duration = Duration::from_millis(1);
 
+/// The seeks to a file's end that have been answered, and may have yet to take the kernel's size.
+#[derive(Clone, Debug, Default)]
+pub struct Seeks {
+    thread: Option<u32>,
+    /// How many hidden callers have been answered since we last passed the file's lock.
+    hidden: u64,
+}
+
 impl Caches {
+    /// Whether a `GETATTR` that has a handle may come from a seek to the end, rather than from a read.
+    pub async fn as_seeker(&self, thread: u32) -> Option<Seeker> {
+        match Stack::of_caller(&self.host, thread).await {
+            Some(stack) => stack.is_in_seek().then_some(Seeker::Thread(thread)),
+            None => Some(Seeker::Hidden),
+        }
+    }
+
     /// Runs the work on a request for the file, so that each step knows whether its size has been inflated.
     ///
-    /// A seek to the end takes the kernel's size once its `GETATTR` is answered. So if the request
-    /// `may_seek`, nothing is inflated in the middle of a step.
+    /// A seek to the end takes the kernel's size once its `GETATTR` is answered. So if the request has a
+    /// `seeker`, nothing is inflated in the middle of a step, nor after the last until the seek has ended.
     pub async fn latched<T>(
-        &self,
-        (ino, may_seek): (Ino, bool),
+        self: &Rc<Self>,
+        (ino, seeker): (Ino, Option<Seeker>),
         mut work: Pin<&mut impl Future<Output = T>>,
     ) -> T {
-        let keep = |is_kept| {
-            if may_seek {
-                self.with_latch(ino, |_, latch| latch.keep(is_kept));
-            }
-        };
         loop {
             let step = poll_fn(|context| {
-                keep(true);
+                if seeker.is_some() {
+                    self.with_latch(ino, |_, latch| {
+                        latch.keep(true);
+                        // In case we die just after the reply.
+                        latch.set_seeker(seeker);
+                    });
+                }
                 let outcome = self.touch_latch(ino).then(|| work.as_mut().poll(context));
+                if let (Some(seeker), Some(Poll::Ready(_))) = (seeker, &outcome) {
+                    self.answered_seeker(ino, seeker);
+                }
                 self.publish_floor(ino);
-                keep(false);
+                if seeker.is_some() {
+                    self.with_latch(ino, |_, latch| latch.keep(false));
+                }
                 outcome.map_or(Poll::Ready(None), |outcome| outcome.map(Some))
             });
             match step.await {
                 Some(outcome) => return outcome,
                 None => self.host.sleep(RETRY_EVERY).await,
             }
+        }
+    }
+
+    fn answered_seeker(self: &Rc<Self>, ino: Ino, seeker: Seeker) {
+        let must_follow = self.with_inode(ino, |Inode { seeks, .. }| {
+            match seeker {
+                Seeker::Thread(thread) => seeks.thread = Some(thread),
+                Seeker::Hidden => seeks.hidden += 1,
+            }
+            seeker == Seeker::Hidden && seeks.hidden == 1
+        });
+        if must_follow == Some(true) {
+            self.host.spawn(self.clone().follow_hidden_seekers(ino));
+        }
+    }
+
+    /// Whoever gets the file's lock after a seek knows that it has ended.
+    async fn follow_hidden_seekers(self: Rc<Self>, ino: Ino) {
+        while let Some(count @ 1..) = self.with_inode(ino, |inode| inode.seeks.hidden) {
+            if let Some(seen) = self.door.peek(ino).await {
+                self.door.pass_lock(seen).await;
+            }
+            self.with_inode(ino, |it| it.seeks.hidden = it.seeks.hidden.saturating_sub(count));
+            self.publish_floor(ino);
         }
     }
 
@@ -55,9 +101,11 @@ impl Caches {
         touched.is_some()
     }
 
-    pub(super) fn publish_floor(&self, ino: Ino) {
+    pub fn publish_floor(&self, ino: Ino) {
         self.with_latch(ino, |inode, latch| {
-            latch.set_floor((inode.appenders == 0).then(|| inode.least_size()))
+            let Seeks { thread, hidden } = inode.seeks;
+            latch.set_seeker((hidden > 0).then_some(Seeker::Hidden).or(thread.map(Seeker::Thread)));
+            latch.set_floor(Some(inode.least_size()))
         });
     }
 

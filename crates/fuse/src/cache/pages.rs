@@ -449,13 +449,7 @@ impl Caches {
                     inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
             }
         });
-        self.count_appender(attr.ino, flags);
-    }
-
-    /// Counts the handle if it appends, and tells the supervisor what it may do to the file's size.
-    pub fn count_appender(&self, ino: Ino, flags: OpenFlags) {
-        self.with_inode(ino, |inode| inode.appenders += u32::from(flags.appends()));
-        self.publish_floor(ino);
+        self.publish_floor(attr.ino);
     }
 
     pub fn remove_handle(&self, ino: Ino, flags: OpenFlags) {
@@ -463,7 +457,6 @@ impl Caches {
         let is_free = self.touch_latch(ino);
         self.with_inode(ino, |inode| {
             inode.handles = inode.handles.saturating_sub(1);
-            inode.appenders = inode.appenders.saturating_sub(flags.appends().into());
             inode.readers = inode.readers.saturating_sub(flags.reads().into());
             inode.storers = inode.storers.saturating_sub(flags.may_store().into());
             if inode.storers == 0 {

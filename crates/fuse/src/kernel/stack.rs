@@ -43,6 +43,11 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
+    /// The kernel calls this function through a table, so it is never inlined.
+    pub fn is_in_seek(&self) -> bool {
+        self.0.contains(" fuse_file_llseek+")
+    }
+
     pub fn is_in_unlink(&self) -> bool {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }
@@ -87,6 +92,17 @@ pub fn progress(thread: u32) -> Progress {
         None if has_ended(thread) => Progress::MovedOn,
         None => Progress::MayBeWaking,
     }
+}
+
+/// Whether the thread may be in a seek that has been answered. One that is on a processor shows nothing.
+pub fn may_be_ending_seek(thread: u32) -> bool {
+    let Some(state) = state(thread) else { return !has_ended(thread) };
+    let is_there = |stack: Stack| {
+        // One that sleeps for a reply, or for the file's lock, is in a later seek.
+        let is_later = stack.0.contains(" request_wait_answer") || stack.0.contains(" rwsem_");
+        stack.is_in_seek() && (state == 'R' || !is_later)
+    };
+    matches!(state, 'R' | 'D') && caller::read(thread, "stack").map(Stack).is_none_or(is_there)
 }
 
 /// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.

@@ -59,6 +59,12 @@ impl Filesystem {
             self.client.end_call(ino);
         }
         if is_inflated(args.offset) {
+            // The kernel would make the descriptor's position from that offset, and no reply can correct
+            // it. Most programs make a call again that has been interrupted.
+            if by_descriptor && is_direct {
+                tracing::warn!(%ino, "EINTR: an append began while this node was out of touch");
+                return Box::pin(self.tell_end(ino)).await.and(Err(Errno::INTR));
+            }
             return Box::pin(self.refuse(ino, is_direct)).await;
         }
         let at_offset = async || {
@@ -121,11 +127,16 @@ impl Filesystem {
         );
         // A write through the page cache may hold the lock of a page that would have to go.
         if is_direct {
-            let since = self.caches.now();
-            self.tellable(self.client.stat(ino).await?, since, Need::End).await?;
-            self.lock_ends(ino);
+            self.tell_end(ino).await?;
         }
         Err(Errno::STALE)
+    }
+
+    async fn tell_end(&self, ino: Ino) -> Result {
+        let since = self.caches.now();
+        self.tellable(self.client.stat(ino).await?, since, Need::End).await?;
+        self.lock_ends(ino);
+        Ok(())
     }
 
     /// A file has been opened for writing. If the kernel's size for it is in doubt, a write that we

@@ -58,10 +58,6 @@ impl OpenFlags {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY
     }
 
-    pub fn appends(self) -> bool {
-        self.writes() && self.has(libc::O_APPEND)
-    }
-
     /// A shared mapping can be written only through a handle that can also read.
     pub fn may_store(self) -> bool {
         self.reads() && self.writes()

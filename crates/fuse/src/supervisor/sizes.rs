@@ -9,6 +9,9 @@
 //! a request for the file, and so learns of an inflation. The supervisor drops the last page, and inflates
 //! only if the latch has not been touched since. A read that was seen before has that page locked, so the
 //! supervisor waits for its reply, and drops that too.
+//!
+//! A seek to the end returns whatever size the kernel has when its thread wakes, however late that is. So
+//! the latch names the file's last [`Seeker`], and nothing is inflated until that has left its call.
 
 use std::{
     sync::{
@@ -23,7 +26,7 @@ use baton_host::{Map, Time};
 use baton_wire::{Ino, timing::WINDOW};
 
 use super::{REPEAT_EVERY, now, table::Table};
-use crate::kernel::{device::Device, pool::Pool};
+use crate::kernel::{device::Device, pool::Pool, stack};
 
 /// An inflated size is this plus a [`STRIDE`] for each millisecond since the machine started. It is far
 /// from any round number, so no program goes there of its own accord.
@@ -33,7 +36,8 @@ const STRIDE: u64 = 2 << 20;
 /// How far from a file's end a program may reckon.
 const REACH: u64 = 1 << 44;
 
-/// How long a file must have had no request. A seek to the end takes the kernel's size as it wakes.
+/// How long a file must have had no request, and no sign of its seeker. One look would miss a thread
+/// that has just been put on a processor.
 const QUIET: Duration = Duration::from_millis(40);
 /// How long before its time a quiet file is inflated. The kernel's lifetimes have ended by then.
 const LEAD: Duration = Duration::from_millis(40);
@@ -57,11 +61,23 @@ fn inflated_size() -> u64 {
     FAR + now().0 / 1_000_000 * STRIDE
 }
 
+/// The caller of a seek to the end. It has the file's lock throughout, so only the last can be under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seeker {
+    Thread(u32),
+    /// `/proc` does not show it, nor whether it seeks at all. The daemon says when it has finished.
+    Hidden,
+}
+
+const HIDDEN: u64 = u64::MAX;
+
 #[repr(C)]
 pub struct Latch {
     state: AtomicU64,
-    /// One more than the lowest size that the kernel may have, or 0 if that must be left alone.
+    /// One more than the lowest size that the kernel may have, or 0 if the slot is free.
     floor: AtomicU64,
+    /// A thread, [`HIDDEN`] or 0.
+    seeker: AtomicU64,
     /// When it must be inflated although the daemon is in touch, or 0.
     due: AtomicU64,
 }
@@ -87,6 +103,24 @@ impl Latch {
     pub fn set_floor(&self, floor: Option<u64>) {
         self.floor.store(floor.map_or(0, |floor| floor + 1), SeqCst);
         self.state.fetch_add(USE, SeqCst);
+    }
+
+    /// Call it while the latch is kept, or before [`Self::set_floor`].
+    pub fn set_seeker(&self, seeker: Option<Seeker>) {
+        let word = seeker.map_or(0, |seeker| match seeker {
+            Seeker::Thread(thread) => thread.into(),
+            Seeker::Hidden => HIDDEN,
+        });
+        self.seeker.store(word, SeqCst);
+    }
+
+    /// Call it after reading the state. `seen` spares a second look at one thread.
+    fn may_have_seeker(&self, seen: &mut Map<u64, bool>) -> bool {
+        match self.seeker.load(SeqCst) {
+            0 => false,
+            HIDDEN => true,
+            word => *seen.entry(word).or_insert_with(|| stack::may_be_ending_seek(word as u32)),
+        }
     }
 
     /// An earlier time stands.
@@ -159,7 +193,10 @@ impl Inflater {
 
     /// Inflates every size now, since no daemon will set one again.
     pub fn finish(self: &Arc<Self>) {
-        let jobs = (0..self.table.slots_used()).filter_map(|slot| self.job(slot, Arc::default()));
+        let mut seekers = Map::default();
+        let jobs = (0..self.table.slots_used())
+            .filter(|slot| !self.table.latches[*slot].may_have_seeker(&mut seekers))
+            .filter_map(|slot| self.job(slot, Arc::default()));
         self.jobs.lock().unwrap_or_else(PoisonError::into_inner).extend(jobs);
         self.hire();
     }
@@ -173,7 +210,7 @@ impl Inflater {
         loop {
             // No time that is set later is earlier than this.
             let (now, heard_until) = (now(), Time(self.table.heard_until.load(SeqCst)));
-            let (mut soonest, mut jobs) = (heard_until, Vec::new());
+            let (mut soonest, mut jobs, mut seekers) = (heard_until, Vec::new(), Map::default());
             for slot in 0..self.table.slots_used() {
                 let own = self.table.latches[slot].due.load(SeqCst);
                 let due = if own == 0 { heard_until } else { heard_until.min(Time(own)) };
@@ -184,7 +221,10 @@ impl Inflater {
                 }
                 let seen = sightings.entry(slot).or_default();
                 let state = self.table.latches[slot].state.load(SeqCst);
-                if std::mem::replace(&mut seen.state, state) != state {
+                if std::mem::replace(&mut seen.state, state) != state
+                    || state & IS_INFLATED == 0
+                        && self.table.latches[slot].may_have_seeker(&mut seekers)
+                {
                     seen.since = now;
                 }
                 if state & IS_INFLATED != 0 && now >= due {
