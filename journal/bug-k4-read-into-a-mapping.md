@@ -13,11 +13,19 @@ A purge that is needed can still fall within such a `read`: for another node's w
 buffer is and whether all of it is still mapped (`fuse/src/ops/orphans.rs`). For `readv` and `io_submit` the addresses are read from the caller's memory (`kernel/buffer.rs`). A page that
 has been read anew since the request came is not the one that was pinned. In either case the call gives `EINTR`, or a short count.
 
+The buffer of an `io_uring`, or of a caller hidden from `/proc`, cannot be found. But a pin dirties its page, so the page cannot be purged without a write-back. Such a read gives `EINTR` if, since
+that thread's last read through the descriptor, we have purged pages and a file that it may have mapped has been written back.
+
 **Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache. While a node has one, each of its reads past the page cache takes a look at `/proc`, on another thread.
+The last rule also refuses, or cuts short, reads into ordinary memory: once for each such purge, in a process that uses `io_uring` and stores into a mapping, and in any process that is wholly hidden.
 
-**Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_*`, `so_does_a_vectored_read`, `so_does_an_asynchronous_read` and `so_does_a_slow_read_whose_page_another_thread_maps_again`.
+**Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_*`, `so_does_a_vectored_read`, `so_does_an_asynchronous_read` and `so_does_a_slow_read_whose_page_another_thread_maps_again`. `calls`: `pins`.
 
-**Still open.** FUSE does not show pins, and `invalidate_inode_pages2` drops a page whatever refers to it. So the bytes can still be lost to a needed purge when the look cannot see them: with `io_uring`, a source
-on another file system that pins its buffer, or a caller hidden from `/proc`. They can also be lost if another thread maps the dropped pages again before the request has reached us, or if the kernel drops them
-itself at the instant of our reply. The test is `stores::so_does_a_read_from_another_file_system`. There we hear nothing of the call. Writing other nodes' changes into the pages, rather than purging them,
-would need no look, but would overwrite stores that are made meanwhile. It has not been attempted.
+**Still open.** FUSE does not show pins, and `invalidate_inode_pages2` drops a page whatever refers to it. So bytes can still be lost:
+- if the source is on another file system that pins its buffer, since we then hear nothing of the call. The test is `stores::so_does_a_read_from_another_file_system`;
+- if the buffer cannot be found and the kernel drops the pages unasked, as `fuse_file_mmap` does at each new mapping;
+- if the kernel drops them at the instant of our reply, or another thread maps them again, or has a hidden read answered, before the request has reached us.
+
+**What failed.** Writing other nodes' changes into the pages, rather than purging them, would need no look. We tried it on Linux 7.3 with two small FUSE servers, one holding a read into a mapping of the other's file.
+The bytes outlasted a `FUSE_NOTIFY_STORE` into their page. But they were lost, and `msync` gave 0, after an `ftruncate` that lengthened the file, a `stat` that brought a new size, and a `write` to other bytes of the page.
+In those the kernel purges by itself (`fuse_do_setattr`, `fuse_change_attributes`, `fuse_direct_io`). All that the server sees of the page is a write-back like any other, and `fuse_launder_folio` ignores an error in the reply.

@@ -8,19 +8,21 @@ idea of the file's end, and we believed it.
 
 **Fix** (`ops/appends.rs`). A write below any size that the kernel may have (`cache/ends.rs`) is what it seems. So is one at
 the true end while this node has the write token, since every reading of it gives the same bytes. For any other we read the
-call's flags from `/proc/TID/syscall`.
+call's flags from `/proc/TID/syscall`. For `io_submit` they are read from the caller's memory, and all the writes of the batch that could have sent the request must agree.
 
-AIO and `io_uring` hide their flags, and `/proc` may show nothing at all. Such a write at the kernel's end of file is made under
+`io_uring` hides its flags, and `/proc` may show nothing at all. Such a write at the kernel's end of file is made under
 the write token, and only if the file really ends there. Otherwise it fails with `ESTALE`, and the kernel is told the new size, so
 that the same call works next time. To keep that rare, an `open` for writing settles the kernel's size if it is in doubt.
 
 **Tests.** `appends`, in the `calls` suite.
 
-**Cost.** A read of `/proc` for each append that goes through the leader, and a knock at such an `open`. A hidden write at the end
+**Cost.** A read of `/proc` for each append that goes through the leader, on another thread for AIO, and a knock at such an `open`. A hidden write at the end
 takes the write token even of a contended file. An honest hidden write at exactly the old end is refused once.
 
 **What is left.** A hidden `RWF_NOAPPEND` on an `O_APPEND` descriptor is refused, except at exactly the kernel's end of file. There
 it is the very request of an ordinary append, and is served as one: if another node has appended meanwhile, the bytes land
-after that node's rather than over them. `fuse_write_flags` adds only `O_SYNC` and `O_DSYNC` to the descriptor's flags, so nothing in the request tells the two apart. Refusing it would
-refuse every contended asynchronous append, which the first two tests forbid. For Linux AIO alone the flags could be read from the caller's memory; that was not attempted.
-`a_hidden_call_that_declines_to_append_lands_at_its_offset` shows this, and is expected to fail.
+after that node's rather than over them. `fuse_write_flags` adds only `O_SYNC` and `O_DSYNC` to the descriptor's flags, so nothing in the request tells the two apart.
+`a_hidden_call_that_declines_to_append_lands_at_its_offset` shows this with `io_uring`, and is expected to fail. Before Linux 6.9 there is no such flag.
+
+**What failed.** We refused that request unless the file really ends there. The test passed, but every ordinary append that the daemon cannot see into then gives `ESTALE` whenever another node has appended,
+and `they_stay_whole_where_the_daemon_cannot_see_its_callers` failed. Shared manifests would be unusable from such programs, which is worse, so we took it out.

@@ -53,6 +53,8 @@ pub struct Filesystem {
     activity: Rc<RefCell<Activity>>,
     /// These copy large replies, so that several callers' reads go on side by side.
     copiers: Pool,
+    /// These look at callers' memory.
+    lookers: Pool,
     files: RefCell<Map<u64, OpenFile>>,
     listings: RefCell<Listings>,
     sequels: RefCell<Map<Ino, appends::Sequel>>,
@@ -78,19 +80,20 @@ impl Filesystem {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
-        let orphans = orphans::Orphans::new(Pool::new("fuse-pins", caches.device.clone()));
+        let lookers = Pool::new("fuse-look", caches.device.clone());
         Rc::new(Self {
             client,
             caches,
             activity,
             copiers,
+            lookers,
             files,
             listings,
             sequels,
             lock_waiters,
             page_reads,
             announcing: RefCell::default(),
-            orphans,
+            orphans: orphans::Orphans::default(),
             births,
             holders,
         })

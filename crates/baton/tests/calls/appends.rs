@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use crate::{Blind, Cluster, aio_write, appender, save};
+use crate::{Blind, Cluster, aio_write, appender, rings::Ring, save};
 
 const RECORDS: usize = 8;
 const LARGE: usize = 5 << 19;
@@ -116,15 +116,49 @@ fn a_hidden_flag_never_overwrites_a_record() {
     assert_eq!(fs::read(&there).unwrap(), b"theirs\nmine\n");
 }
 
-/// An open bug: this is the very request of an ordinary append. An error would do as well.
-#[test]
-fn a_hidden_call_that_declines_to_append_lands_at_its_offset() {
+/// An error would do as well.
+fn decline_to_append(write: impl Fn(&File, &[u8], i32) -> io::Result<usize>) {
     let cluster = Cluster::up();
     let [mine, mut theirs] = [1, 2].map(|node| appender(&cluster.mount(node).join("f")));
     theirs.write_all(b"theirs\n").unwrap();
-    if aio_write(&mine, b"MINE", 0, libc::RWF_NOAPPEND).is_ok() {
+    if write(&mine, b"MINE", libc::RWF_NOAPPEND).is_ok() {
         assert_eq!(fs::read_to_string(cluster.mount(0).join("f")).unwrap(), "MINErs\n");
     }
+}
+
+#[test]
+fn an_asynchronous_call_that_declines_to_append_lands_at_its_offset() {
+    decline_to_append(|file, bytes, flags| aio_write(file, bytes, 0, flags));
+}
+
+/// An open bug: this is the very request of an ordinary append.
+#[test]
+fn a_hidden_call_that_declines_to_append_lands_at_its_offset() {
+    decline_to_append(|file, bytes, flags| Ring::holding(file)?.write(bytes, 0, flags));
+}
+
+#[test]
+fn an_asynchronous_write_at_the_old_end_is_not_refused() {
+    let cluster = Cluster::up();
+    for (flags, expected) in [(0, "MINErs\n"), (libc::RWF_APPEND, "theirs\nMINE")] {
+        let [here, there] = [1, 2].map(|node| cluster.mount(node).join(flags.to_string()));
+        let (file, mut other) = (File::create(&here).unwrap(), appender(&there));
+        other.write_all(b"theirs\n").unwrap();
+        aio_write(&file, b"MINE", 0, flags).unwrap();
+        assert_eq!(fs::read_to_string(&there).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_rings_flag_never_overwrites_a_record() {
+    let cluster = Cluster::up();
+    let [here, there] = [1, 2].map(|node| cluster.mount(node).join("f"));
+    let (file, mut other) = (File::create(&here).unwrap(), appender(&there));
+    let Ok(ring) = Ring::holding(&file) else { return };
+    other.write_all(b"theirs\n").unwrap();
+    let append = || ring.write(b"mine\n", 0, libc::RWF_APPEND);
+    append().or_else(|_| append()).unwrap();
+    assert_eq!(fs::read(&there).unwrap(), b"theirs\nmine\n");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod common;
 mod dead_writers;
 mod locked_writes;
 mod opens;
+mod pins;
 mod rings;
 mod rollbacks;
 mod syncfs;

@@ -16,18 +16,19 @@ use rustix::{
 use crate::Cluster;
 
 const CLOSE: u64 = 19;
+const READ: u64 = 22;
 const WRITE: u64 = 23;
 const FIXED_FILE: u64 = 1 << 8;
 
 /// A ring with one entry, and one file in its table of direct descriptors.
-struct Ring {
+pub struct Ring {
     fd: OwnedFd,
     /// `struct io_uring_params`.
     params: [u32; 30],
 }
 
 impl Ring {
-    fn holding(file: &File) -> io::Result<Self> {
+    pub fn holding(file: &File) -> io::Result<Self> {
         const REGISTER_FILES: u32 = 2;
         let (mut params, files) = ([0; 30], [file.as_raw_fd()]);
         // SAFETY: both arrays are as long as the kernel takes them to be, and the descriptor is new.
@@ -40,6 +41,22 @@ impl Ring {
             assert_eq!(libc::syscall(libc::SYS_io_uring_register, fd, REGISTER_FILES, files, 1), 0);
             Ok(Self { fd: OwnedFd::from_raw_fd(fd), params })
         }
+    }
+
+    pub fn read(&self, buffer: *mut [u8], offset: u64) -> io::Result<usize> {
+        self.transfer(READ, buffer, offset, 0)
+    }
+
+    /// With the flags of `pwritev2`.
+    pub fn write(&self, bytes: &[u8], offset: u64, flags: i32) -> io::Result<usize> {
+        self.transfer(WRITE, bytes, offset, flags)
+    }
+
+    fn transfer(&self, kind: u64, bytes: *const [u8], at: u64, flags: i32) -> io::Result<usize> {
+        let (place, len) =
+            (bytes.expose_provenance() as u64, bytes.len() as u64 | (flags as u64) << 32);
+        let result = self.call([kind | FIXED_FILE, at, place, len, 0, 0, 0, 0]);
+        usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
     }
 
     /// Makes one call, given as a `struct io_uring_sqe` on a little-endian machine, and waits for it.

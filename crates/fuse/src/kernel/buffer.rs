@@ -1,19 +1,24 @@
-//! Looking at the memory into which a thread is reading.
+//! Looking at a calling thread's memory: where it is reading to, and what it has submitted.
 //!
 //! These files take the lock on the thread's address space, whose holder may be waiting for one of
 //! our replies. So never read them on the mount's thread.
 
-use std::{fs::File, ops::Range, os::unix::fs::FileExt};
+use std::{fs::File, ops::Range, os::unix::fs::FileExt, time::Duration};
 
 use baton_wire::Ino;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::caller;
 
 /// In an entry of `pagemap`.
 const IS_PRESENT: u64 = 1 << 63;
 const WORD: u64 = size_of::<u64>() as u64;
-/// The most reads in one `io_submit` that are looked at.
+/// The most calls in one `io_submit` that are looked at.
 const SUBMITTED_MAX: u64 = 1 << 16;
 const AIO_READ: u16 = 0;
+const AIO_WRITE: u16 = 1;
 const AIO_READ_VECTOR: u16 = 7;
+const AIO_WRITE_VECTOR: u16 = 8;
 
 /// What a call's arguments say of the memory that it fills.
 #[derive(Clone, Copy)]
@@ -27,12 +32,60 @@ pub enum Target {
         address: u64,
         count: u64,
     },
-    /// An array of pointers to `struct iocb`. The kernel makes each of those reads within the call,
-    /// since we do not ask for asynchronous direct I/O.
-    Submitted {
-        address: u64,
-        count: u64,
-    },
+    Submitted(Batch),
+}
+
+/// The array of pointers to `struct iocb` that `io_submit` takes. The kernel makes each of those
+/// calls within that one, since we do not ask for asynchronous direct I/O.
+#[derive(Clone, Copy)]
+pub struct Batch {
+    pub address: u64,
+    pub count: u64,
+}
+
+/// One read or write of a batch.
+pub struct Submitted {
+    thread: u32,
+    descriptor: u32,
+    target: Target,
+    offset: u64,
+    pub is_write: bool,
+    /// Those of `pwritev2`.
+    pub flags: i32,
+}
+
+impl Batch {
+    /// One that cannot be read is not under way: it has ended, or will fail.
+    pub fn calls(self, thread: u32) -> Option<Vec<Submitted>> {
+        let memory = Memory::of(thread)?;
+        let call = |pointer| {
+            let [_, flags, kind, address, count, offset] = memory.words(pointer, 6)?[..] else {
+                return None;
+            };
+            let target = match kind as u16 {
+                AIO_READ | AIO_WRITE => Target::One { address, len: count },
+                AIO_READ_VECTOR | AIO_WRITE_VECTOR => Target::Vector { address, count },
+                _ => return None,
+            };
+            let is_write = matches!(kind as u16, AIO_WRITE | AIO_WRITE_VECTOR);
+            let (descriptor, flags) = ((kind >> 32) as u32, (flags >> 32) as i32);
+            Some(Submitted { thread, descriptor, target, offset, is_write, flags })
+        };
+        let pointers = memory.words(self.address, self.count.min(SUBMITTED_MAX))?;
+        Some(pointers.into_iter().filter_map(call).collect())
+    }
+}
+
+impl Submitted {
+    /// The addresses that it has for these bytes of the file.
+    pub fn parts_for(&self, offset: u64, len: u64) -> Vec<Range<u64>> {
+        let Some(before) = offset.checked_sub(self.offset) else { return Vec::new() };
+        within(&parts_of(self.thread, self.target).unwrap_or_default(), before..before + len)
+    }
+
+    pub fn may_be_for(&self, ino: Ino) -> bool {
+        file_of(self.thread, self.descriptor).is_none_or(|it| it == ino)
+    }
 }
 
 /// The part of a call that one request asks for.
@@ -54,29 +107,16 @@ pub struct Buffer {
 
 impl Buffer {
     pub fn of(thread: u32, target: Target, piece: Piece) -> Option<Self> {
-        let whole = |target| parts_of(thread, target);
-        let Target::Submitted { address, count } = target else {
-            let (whole, end) = (whole(target)?, piece.filled + piece.len);
+        let Target::Submitted(batch) = target else {
+            let (whole, end) = (parts_of(thread, target)?, piece.filled + piece.len);
             let has_sequel = !within(&whole, end..end + 1).is_empty();
             return Some(Self { thread, parts: within(&whole, piece.filled..end), has_sequel });
         };
         // Nothing says which of the reads this is, so it is all those that it could be.
-        let (memory, mut parts) = (Memory::of(thread)?, Vec::new());
-        for pointer in memory.words(address, count.min(SUBMITTED_MAX))? {
-            let Some(&[_, _, kind, address, count, offset]) = memory.words(pointer, 6).as_deref()
-            else {
-                continue;
-            };
-            let target = match kind as u16 {
-                AIO_READ => Target::One { address, len: count },
-                AIO_READ_VECTOR => Target::Vector { address, count },
-                _ => continue,
-            };
-            let Some(filled) = piece.offset.checked_sub(offset) else { continue };
-            let own = within(&whole(target).unwrap_or_default(), filled..filled + piece.len);
-            if !own.is_empty()
-                && file_of(thread, (kind >> 32) as u32).is_none_or(|it| it == piece.ino)
-            {
+        let mut parts = Vec::new();
+        for read in batch.calls(thread)?.iter().filter(|call| !call.is_write) {
+            let own = read.parts_for(piece.offset, piece.len);
+            if !own.is_empty() && read.may_be_for(piece.ino) {
                 parts.extend(own);
             }
         }
@@ -98,11 +138,8 @@ impl Buffer {
 
     /// The files whose shared mappings it lies in, and where in each.
     pub fn places(&self) -> Option<Vec<(Ino, Range<u64>)>> {
-        let maps = std::fs::read(format!("/proc/{}/maps", self.thread)).ok()?;
         let mut places = Vec::new();
-        for (mapping, offset, ino) in
-            String::from_utf8_lossy(&maps).lines().filter_map(shared_mapping)
-        {
+        for (mapping, offset, ino) in shared_mappings(self.thread)? {
             let at =
                 |address: u64| offset + (address.clamp(mapping.start, mapping.end) - mapping.start);
             let parts = self.parts.iter().map(|part| at(part.start)..at(part.end));
@@ -110,6 +147,36 @@ impl Buffer {
         }
         Some(places)
     }
+}
+
+/// What a thread whose buffer we cannot find could have pinned.
+pub struct Reach {
+    /// Those of which it has shared mappings.
+    pub files: Vec<Ino>,
+    /// It did not exist before this [`uptime`].
+    pub since: Duration,
+}
+
+impl Reach {
+    pub fn of(thread: u32) -> Option<Self> {
+        // Counting from the field after the command's name, and in hundredths of a second.
+        const START_TIME_FIELD: usize = 19;
+        let status = caller::read(thread, "stat")?;
+        let start: u64 =
+            status.rsplit_once(") ")?.1.split(' ').nth(START_TIME_FIELD)?.parse().ok()?;
+        let files = shared_mappings(thread)?.into_iter().map(|(_, _, ino)| ino).collect();
+        Some(Self { files, since: Duration::from_millis(10 * start) })
+    }
+}
+
+pub fn uptime() -> Duration {
+    let time = clock_gettime(ClockId::Boottime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn shared_mappings(thread: u32) -> Option<Vec<(Range<u64>, u64, Ino)>> {
+    let maps = std::fs::read(format!("/proc/{thread}/maps")).ok()?;
+    Some(String::from_utf8_lossy(&maps).lines().filter_map(shared_mapping).collect())
 }
 
 struct Memory(File);

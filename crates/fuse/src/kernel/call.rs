@@ -1,7 +1,7 @@
 //! The system call behind a `WRITE` or a `SETATTR`, which says things that the request does not.
 //!
 //! `/proc` shows it, but not for a thread outside our pid namespace, and perhaps not to a daemon that
-//! is not root. Asynchronous I/O keeps its arguments elsewhere. All those calls count as hidden.
+//! is not root. `io_uring` keeps its arguments elsewhere. All those calls count as hidden.
 //!
 //! Reading these files waits for an `execve` in the caller's process. That is safe here: an `execve`
 //! takes that lock only once all other threads have ended, and this one is waiting for our reply.
@@ -10,7 +10,10 @@ use std::time::Duration;
 
 use baton_host::Host;
 
-use super::{buffer::Target, caller};
+use super::{
+    buffer::{Batch, Target},
+    caller,
+};
 
 /// How long to wait for a caller to fall asleep. The call counts as hidden after that.
 const LOOKS_MAX: usize = 10_000;
@@ -25,7 +28,7 @@ pub struct Call(libc::c_long, [u64; 6]);
 #[derive(Clone, Copy)]
 pub struct Write {
     /// Those of `pwritev2`.
-    flags: i32,
+    pub flags: i32,
     pub length: Length,
 }
 
@@ -92,9 +95,13 @@ impl Call {
             libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
                 Some(Target::Vector { address: second, count: third })
             }
-            libc::SYS_io_submit => Some(Target::Submitted { address: third, count: second }),
-            _ => None,
+            _ => self.as_batch().map(Target::Submitted),
         }
+    }
+
+    pub fn as_batch(self) -> Option<Batch> {
+        let Self(number, [_, count, address, ..]) = self;
+        (number == libc::SYS_io_submit).then_some(Batch { address, count })
     }
 
     /// The flags, if the call opens a file.

@@ -16,7 +16,8 @@ use crate::{
     cache::{Ends, Need},
     kernel::{
         abi::{self, flag},
-        call::{Call, Length},
+        buffer::{Batch, Submitted},
+        call::{Call, Length, Write},
         init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
         request::{Node, Op, Request, UNKNOWN_THREAD},
     },
@@ -38,6 +39,15 @@ pub struct Sequel {
     /// The offset that the kernel would give it, and the one that it must get.
     offset: u64,
     at: u64,
+}
+
+/// Where the caller wants its bytes.
+enum Intent {
+    Offset,
+    End,
+    Either,
+    /// The descriptor appends, and the call is hidden.
+    ProbablyEnd,
 }
 
 impl Filesystem {
@@ -94,18 +104,17 @@ impl Filesystem {
         {
             return Ok(None);
         }
-        let write = Call::of(self.host(), request.pid).await.and_then(Call::as_write);
-        let length = write.map(|write| write.length);
+        let (intent, length) = self.intent(request, args.offset, by_descriptor).await;
         let is_whole = length == Some(Length::Bytes(args.size.into()));
         let follows = sequel.filter(|_| !is_whole).map(|sequel| sequel.at);
         let may_be_append = sequel.is_some() || ends.include(args.offset);
-        let placed = match (write.map(|write| write.appends(by_descriptor)), by_descriptor) {
-            (Some(false), _) => return at_offset().await,
-            (None, false) if !may_be_append => return at_offset().await,
-            // Either `RWF_APPEND` or not. Only at the file's true end are both served.
-            (None, false) => at_end(Some(args.offset), None).await?,
+        let placed = match intent {
+            Intent::Offset => return at_offset().await,
+            Intent::Either if !may_be_append => return at_offset().await,
+            // Only at the file's true end are both served.
+            Intent::Either => at_end(Some(args.offset), None).await?,
             // Probably `RWF_NOAPPEND`, but that is too little on which to overwrite bytes.
-            (None, true) if !may_be_append => None,
+            Intent::ProbablyEnd if !may_be_append => None,
             _ if follows.is_none() && is_last(args, length, is_direct) => {
                 self.client.end_call(ino);
                 Some(self.client.append(handle, data.clone()).await?)
@@ -116,6 +125,27 @@ impl Filesystem {
             return Box::pin(self.refuse(ino, is_direct)).await;
         }
         Ok(placed)
+    }
+
+    async fn intent(
+        &self,
+        request: &Request,
+        offset: u64,
+        by_descriptor: bool,
+    ) -> (Intent, Option<Length>) {
+        let (thread, ino) = (request.pid, request.ino);
+        let call = Call::of(self.host(), thread).await;
+        if let Some(write) = call.and_then(Call::as_write) {
+            let intent = if write.appends(by_descriptor) { Intent::End } else { Intent::Offset };
+            return (intent, Some(write.length));
+        }
+        let look = |batch| move |_: &_| intent_of(batch, thread, (ino, offset), by_descriptor);
+        if let Some(batch) = call.and_then(Call::as_batch)
+            && let Some(intent) = self.lookers.run(look(batch)).await.flatten()
+        {
+            return (intent, None);
+        }
+        (if by_descriptor { Intent::ProbablyEnd } else { Intent::Either }, None)
     }
 
     /// Tells the kernel where the file ends now, so that the same call will work next time.
@@ -182,6 +212,30 @@ impl Filesystem {
         let sequel = self.sequels.borrow().get(&Ino(request.node.0)).copied();
         args.io_flags & flag::WRITE_CACHE == 0
             && sequel.is_some_and(|it| (it.handle, it.offset) == (args.handle, args.offset))
+    }
+}
+
+/// Nothing says which write of a batch a request is for, so all that could have sent it must agree.
+fn intent_of(
+    batch: Batch,
+    thread: u32,
+    (ino, offset): (Ino, u64),
+    by_descriptor: bool,
+) -> Option<Intent> {
+    let appends =
+        |it: &Submitted| Write { flags: it.flags, length: Length::Unknown }.appends(by_descriptor);
+    let writes = batch.calls(thread)?.into_iter().filter(|call| call.is_write);
+    let (mut at_end, mut in_place): (Vec<_>, Vec<_>) = writes.partition(appends);
+    in_place.retain(|write| !write.parts_for(offset, 1).is_empty());
+    if !at_end.is_empty() && !in_place.is_empty() {
+        at_end.retain(|write| write.may_be_for(ino));
+        in_place.retain(|write| write.may_be_for(ino));
+    }
+    match (at_end.is_empty(), in_place.is_empty()) {
+        (true, true) => None,
+        (true, false) => Some(Intent::Offset),
+        (false, true) => Some(Intent::End),
+        (false, false) => Some(Intent::Either),
     }
 }
 

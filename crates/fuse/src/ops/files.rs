@@ -189,6 +189,7 @@ impl Filesystem {
         self.files.borrow_mut().insert(handle.0, file);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
+        self.note_open(handle.0);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
         abi::OpenOut { handle: handle.0, flags, padding: 0 }
@@ -212,7 +213,7 @@ impl Filesystem {
         // Only a read that goes past the page cache names a lock owner.
         let is_paged = args.io_flags & flag::READ_LOCK_OWNER == 0;
         let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
-        let arrival = self.arrival();
+        let arrival = self.arrival(request, args);
         let parts = match is_paged {
             true => self.read_pages(request.ino, args).await?,
             false => self.client.read(Handle(args.handle), args.offset, args.size).await?,
@@ -483,6 +484,7 @@ impl Filesystem {
         if let Some(file) = self.files.borrow_mut().remove(&handle) {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);
+            self.note_close(ino, handle);
         }
         self.client.release(Handle(handle)).await;
     }

@@ -23,6 +23,7 @@ impl Filesystem {
         data: Bytes,
     ) -> Result {
         let ino = request.ino;
+        self.note_write_back(ino);
         let Some(twins) = self.caches.writing_pages(ino, args, &data) else {
             tracing::warn!(%ino, "EIO: a crash has lost track of what was stored into a mapped page");
             return Err(Errno::IO);
