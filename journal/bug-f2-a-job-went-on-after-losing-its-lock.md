@@ -13,22 +13,24 @@ lock passed on. When the node was back, the first job renamed its old copy over 
   such a file is copied with `pidfd_getfd`, and a lock query on the copy tells the daemon its handle. So the next holder, on the same node, goes on.
 - The change is bound to the session in which it was checked, so a lock that is lost meanwhile fails it.
 - A mount that ends with locks stays beneath the next one, and `/run/baton/mounts` says which files they were on (`fuse/src/dead_mounts.rs`).
-- Linux overwrites an orphan's parent, so the processes from the lock's taker up to the file's opener get a mark that children inherit: a few cleared
-  bits in the unused `RLIMIT_LOCKS` (`fuse/src/kernel/marks.rs`). A marked caller whose ancestors no longer lead to the job is refused while the job's
-  descriptor is open. A hidden ancestor counts if it is the opener or has the mark. If a mark cannot be set, the user's younger processes count
-  instead, if they are hidden or may have been adopted (`dead_mounts/claim.rs`).
+- Linux overwrites an orphan's parent. So the daemon notes each birth on the machine from the kernel's process events connector, and leaves that record
+  to its successor under `/run` (`fuse/src/descent.rs`). A caller's true forebears are looked at like its present ones, and an orphan of the job that took
+  the lock is refused while the job's descriptor is open.
+- Births are missed while no daemon runs, when the queue overflows, and where the connector is denied. Such a process counts as the job's unless it is older
+  than the job, or its parent cannot have adopted it: only a forebear of the job or the first process of a pid namespace can. Linux does not show who is a subreaper.
 
-**Tests.** `fencing`: all of `holders`, but for those that are expected to fail. They cover an eviction, a pause, a reload, a crash, a stop, and a kill
-of both processes.
+**Tests.** `fencing`: all of `holders`, but for F10's. They cover an eviction, a pause, a reload, a crash, a stop, and a kill of both processes.
 
 **Cost.** A program must close a lost lock before it can go on, so the checker's programs now do. Meanwhile each change on that node costs
-a walk through `/proc`: making a file took 14 ms rather than 1.5, in one run on an overloaded machine.
+a walk through `/proc`: making a file took 14 ms rather than 1.5, in one run on an overloaded machine. Meanwhile, too, programs in doubt are refused although
+innocent: a few that began in a gap, or, on a node in a container or (on Linux 7.3) without root, nearly all that began after the job.
 A handle's first lock makes an empty file under `/run`, and every lock reads the taker's status in `/proc`. A lock through an inherited descriptor waits for a
-helper thread to look at the taker's ancestors. A program that locks
-sees an odd `ulimit -x`. The formats of the handover and of the record under `/run` changed.
+helper thread to look at the taker's ancestors, and gives `EIO` if that fails. Each daemon has a thread that wakes up to 20 times a second while processes are being born, and
+reads all of `/proc` when it starts. The formats of the handover and of the record under `/run` changed.
 
 **What failed.** Refusing whenever any ancestor is unreadable refused everybody, since even root may be denied one. Refusing every
-process that may have been adopted would refuse each new login and service, so that is only the fallback.
+process that may have been adopted would refuse each new login and service, so that is only the fallback. A mark in the job's unused `RLIMIT_LOCKS`, which
+children inherit, missed orphans that had reset it or were older than the lock, and jobs that could not be marked.
 
 **Found in review.** Each has a test in `holders` that failed before.
 
@@ -39,15 +41,11 @@ process that may have been adopted would refuse each new login and service, so t
   mount's unique id was tried, but needs Linux 6.8 and differs for a bind mount. The record now has the inode number of the superblock's entry in
   `/sys/class/bdi`. That has been run only on Linux 7.3. A holder outside the daemon's pid namespace counts until that entry has gone.
 - A reload or a crash forgot who had opened a file, so a hidden opener's job went on. The opener is now in the handover and in the ledger. Counting all hidden
-  ancestors was tried instead: it marked every process up to `init`.
-- The mark reached beyond the job: to an opener that had passed the file on and closed it, such as a farm's agent, whose other jobs' orphans were then refused;
-  and, where the opener had ended, to a hidden parent. The first is now left out, and the second is counted but not marked.
+  ancestors was tried instead: it took in every process up to `init`.
+- An opener that had passed the file on and closed it, such as a farm's agent, counted as the job, and its other jobs' orphans were refused.
 - A program that mapped its locked file and closed the descriptor still had the `flock`, and went on when that was lost. A job's mapping of the file now counts like a descriptor.
 
-**What it does not reach.** An orphan that has neither the descriptor nor the mark. `an_orphan_that_has_reset_its_limits_is_refused` shows it, and is
-expected to fail. The same goes for one that branched off before the lock was taken, and, where no mark can be set, for one that a subreaper in its own
-session has adopted. Each has such a test. A cgroup cannot be left in that way, but would take jobs away from their service manager. The kernel's feed of `fork` events has a gap
-whenever the daemon is dead, which is when locks are lost. Neither has been attempted.
+**Who is not a child.** A process that the job asks a service to start, or makes its sibling with `CLONE_PARENT`, counts only if it has the descriptor.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
 not closed it can be refused while another job's lock on that file is lost.

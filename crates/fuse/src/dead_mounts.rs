@@ -25,11 +25,13 @@ use rustix::{
     process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
 };
 
-use crate::kernel::{
-    device::Device,
-    mount,
-    processes::{self, FileId},
-    request::UNKNOWN_THREAD,
+use crate::{
+    descent,
+    kernel::{
+        device::Device,
+        mount,
+        processes::{self, FileId},
+    },
 };
 
 /// How long a new mount waits for `/proc`, where a process can be stuck on any file system.
@@ -146,12 +148,20 @@ impl DeadLocks {
             && self.mount.has(file)
     }
 
+    /// Just the one lock.
+    pub fn only(&self, claim: Claim) -> Self {
+        Self { mount: self.mount, claims: Set::from_iter([claim]), is_complete: true }
+    }
+
     fn may_be_believed_in(self) -> bool {
-        within_limit(move || self.are_believed_in()) != Some(false)
+        within_limit(move || {
+            descent::catch_up();
+            self.are_believed_in()
+        }) != Some(false)
     }
 
     fn has_unseen_holder(&self) -> bool {
-        self.claims.iter().any(|claim| claim.job == UNKNOWN_THREAD)
+        self.claims.iter().any(|claim| claim.job.is_none())
     }
 
     /// Whether any process still has one of the files open. Nothing can open them again.
@@ -170,7 +180,7 @@ impl DeadLocks {
                         .any(|it| self.include(it))
             }
             Err(error) if processes::is_refusal(&error) => {
-                self.claims.iter().any(|claim| claim.may_cover(process).unwrap_or(true))
+                self.claims.iter().any(|claim| claim.may_be_kept_by(process))
             }
             Err(_) => true,
         };

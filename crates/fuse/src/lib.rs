@@ -16,6 +16,7 @@
 mod cache;
 mod crash;
 mod dead_mounts;
+mod descent;
 mod follow;
 mod handover;
 mod kernel;

@@ -13,7 +13,8 @@ use rustix::process::{getegid, geteuid};
 
 use crate::{
     cache::{Caches, Link},
-    dead_mounts,
+    dead_mounts::{self, Estate},
+    descent,
     handover::Handover,
     kernel::{connection::Connection, device::Device, init::Features, mount},
     ops::{Filesystem, Holders},
@@ -26,6 +27,7 @@ const FIRST_VERSION: u64 = 1;
 /// How long a successor lets calls wait for the first renewal. Beyond that, each has its own limit.
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
+const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
 const UNMOUNT_POLL: Duration = Duration::from_millis(20);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
@@ -67,6 +69,8 @@ pub async fn serve(
     mut orders: Receiver<Order>,
 ) -> io::Result<()> {
     let mountpoint = mount::resolve(&options.mountpoint)?;
+    let estate = Estate::last_of(dead_mounts::owner(options.supervisor.owner, &mountpoint));
+    descent::watch(estate.and_then(|it| it.births()).as_deref());
     let only_inherit = options.only_inherit;
     let inherited = supervisor::inherit(&options.supervisor, &mountpoint)?;
     let link = Rc::new(Link::default());
@@ -238,6 +242,7 @@ impl Mount {
 
     async fn hand_over(&mut self) -> io::Result<()> {
         self.await_supervisor().await?;
+        self.save_births().await;
         self.session.wind_down(HANDOVER_LIMIT).await?;
         // Nothing is awaited from here on.
         let handover = Handover {
@@ -249,6 +254,12 @@ impl Mount {
             is_after_crash: false,
         };
         self.caches.watch.borrow_mut().leave_behind(&handover.encode())
+    }
+
+    /// The successor can then tell all the programs that were started before this order.
+    async fn save_births(&mut self) {
+        let saved = self.caches.host.timeout(BIRTHS_LIMIT, self.filesystem.holders.save_births());
+        race(self.session.run(), saved).await;
     }
 
     /// It may be new, or have been killed. If it does not come, the handover will say so.
@@ -267,6 +278,7 @@ impl Mount {
     /// The locks go last: until the unmount, programs may believe that they hold them. If any
     /// does, the dead mount is left in place, so that the next daemon knows whom to refuse.
     async fn stop(&mut self) {
+        self.save_births().await;
         let wound_down = self.session.wind_down(PATIENCE).await;
         if let Err(error) = &wound_down {
             tracing::warn!(%error, "stopping all the same; writes that were not synced may be lost");

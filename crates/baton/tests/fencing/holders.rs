@@ -20,6 +20,10 @@ use crate::{
     rig::{BLIND, Confined, SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
 };
 
+/// Runs a shell, and adopts its orphans. 36 is `PR_SET_CHILD_SUBREAPER`.
+const REAPER: &str =
+    "import ctypes, os; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.system('bash')";
+
 /// A shell on node 0. It finds the tree by its path, `$tree`.
 struct Job(Child);
 
@@ -245,7 +249,6 @@ fn so_is_one_whose_job_opened_the_file_before_a_reload_or_cannot_be_marked() {
     assert_eq!(released(&farm, "limited"), "saved\n");
 }
 
-/// Open: nothing else that a process inherits can be set from outside and stay harmless.
 #[test]
 fn an_orphan_that_has_reset_its_limits_is_refused() {
     let farm = farm_with_list();
@@ -255,7 +258,6 @@ fn an_orphan_that_has_reset_its_limits_is_refused() {
     assert_eq!(released(&farm, "worker"), "saved\n");
 }
 
-/// Open: the mark comes too late for it.
 #[test]
 fn an_orphan_from_before_the_lock_is_refused() {
     let farm = farm_with_list();
@@ -266,17 +268,47 @@ fn an_orphan_from_before_the_lock_is_refused() {
     assert_eq!(released(&farm, "worker"), "saved\n");
 }
 
-/// Open: with no mark, it looks like any other child of the process that has adopted it.
+/// In `/proc` it looks like any other child of the process that has adopted it.
 #[test]
 fn an_unmarked_orphan_that_is_adopted_within_its_session_is_refused() {
     let farm = farm_with_list();
-    // 36 is `PR_SET_CHILD_SUBREAPER`.
-    let reaper = "import ctypes, os; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.system('bash')";
-    let mut old = Job::start(&farm, &["python3", "-c", reaper]);
+    let mut old = Job::start(&farm, &["python3", "-c", REAPER]);
     assert!(old.can("setsid() { \"$@\"; }; ulimit -x 100; exec 9<$tree/lock && flock 9"));
     start_orphan(&farm, &mut old, "worker", "");
     end_lease(&farm);
     assert_eq!(released(&farm, "worker"), "saved\n");
+}
+
+#[test]
+fn an_orphan_that_was_born_while_no_daemon_ran_is_refused_and_another_programs_child_is_not() {
+    let farm = farm_with_list();
+    let mut service = Job::start(&farm, &["bash"]);
+    let mut old = Job::start(&farm, &["python3", "-c", REAPER]);
+    assert!(service.can("true"));
+    assert!(old.can("setsid() { \"$@\"; }; exec 9<$tree/lock && flock 9"));
+    farm.end(0, "TERM");
+    start_orphan(&farm, &mut old, "worker", "ulimit -x unlimited;");
+    // This shell reads the later commands.
+    assert!(service.can("bash <(echo 'echo 0; exec bash'); exit"));
+    farm.run("baton dev restart . 0");
+    assert_eq!(released(&farm, "worker"), "saved\n");
+    assert!(service.can("touch $tree/login"));
+}
+
+#[test]
+fn so_is_the_orphan_of_a_worker_that_shares_the_lock_but_does_not_descend_from_its_taker() {
+    let farm = farm_with_list();
+    farm.run("mkfifo lock.go lock.taken");
+    let mut worker = Job::start(&farm, &["bash"]);
+    let dir = farm.dir().display();
+    let taker = format!("read <{dir}/lock.go; flock 9; echo >{dir}/lock.taken");
+    // The opener starts both, and closes the file. The second shell reads the later commands.
+    let start = format!("exec 9<$tree/lock; ({taker}) & bash <&0 & exec 9<&-; echo 0; wait; exit");
+    assert!(worker.can(&start));
+    farm.run("echo >lock.go; read <lock.taken");
+    start_orphan(&farm, &mut worker, "orphan", "");
+    end_lease(&farm);
+    assert_eq!(released(&farm, "orphan"), "saved\n");
 }
 
 /// The daemon sees only processes that have no capability which it lacks.
@@ -339,7 +371,7 @@ fn an_opener_that_has_passed_the_file_on_is_not_part_of_the_job() {
 }
 
 #[test]
-fn nor_is_a_hidden_parent_marked_on_a_guess() {
+fn a_lock_leaves_a_hidden_parents_limits_alone() {
     let farm = farm_with_list();
     farm.run(&format!("{BLIND} baton dev restart . 0"));
     let mut parent = Job::start(&farm, &["bash"]);

@@ -1,8 +1,8 @@
 //! What must be known about a mount even if its daemon and its supervisor die together.
 //!
 //! It matters only while the mount's programs live, so it is kept under `/run`, or by another user than
-//! root under `/dev/shm`: a directory for each connection, with an empty file for each fact. With no
-//! directory, the worst is assumed.
+//! root under `/dev/shm`: a directory for each connection, with an empty file for each fact, and the
+//! record of births. With no directory, the worst is assumed.
 
 use std::{
     fs::{self, DirBuilder},
@@ -19,6 +19,7 @@ use super::Claim;
 const PURGED: &str = "purged";
 /// The record was lost while the mount lived, so it may lack some claims.
 const INCOMPLETE: &str = "incomplete";
+const BIRTHS: &str = "births";
 const SIGNATURE: &str = "of-";
 
 pub struct Estate(PathBuf);
@@ -87,9 +88,9 @@ impl Estate {
         let entries = fs::read_dir(&self.0).and_then(Iterator::collect::<io::Result<Vec<_>>>);
         let Some(entries) = entries.ok().filter(|_| are_ours()) else { return Default::default() };
         let names = entries.iter().map(|entry| entry.file_name().to_string_lossy().into_owned());
-        let claims: Vec<_> = (names.filter(|it| it != PURGED && !it.starts_with(SIGNATURE)))
-            .map(|name| Claim::named(&name))
-            .collect();
+        let is_claim =
+            |name: &String| ![PURGED, SIGNATURE, BIRTHS].iter().any(|it| name.starts_with(it));
+        let claims: Vec<_> = names.filter(is_claim).map(|name| Claim::named(&name)).collect();
         (claims.iter().flatten().copied().collect(), !claims.contains(&None))
     }
 
@@ -104,6 +105,16 @@ impl Estate {
 
     pub fn forget(&self, claim: Claim) {
         let _at_worst_it_overstates = fs::remove_file(self.0.join(claim.name()));
+    }
+
+    /// The file for the machine's record of births.
+    pub fn births(&self) -> Option<PathBuf> {
+        are_ours().then(|| self.0.join(BIRTHS))
+    }
+
+    /// That of the node's latest mount.
+    pub fn last_of(owner: u64) -> Option<Self> {
+        Self::signed_by(owner).into_iter().max_by_key(|it| it.1).map(|it| Self::of(it.0))
     }
 
     /// No mapping of the mount has a page left, and no read will be answered again.

@@ -12,7 +12,6 @@ use rustix::{
     fs::{AtFlags, CWD, FileType, StatxFlags},
     io::Errno as OsError,
     process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
-    time::{ClockId, clock_gettime},
 };
 
 use super::{
@@ -27,9 +26,8 @@ const ANCESTORS_MAX: usize = 4096;
 const MINOR_BITS: u32 = 20;
 /// `KCMP_FILES`.
 const SAME_TABLE: libc::c_int = 2;
-/// `/proc` counts time in hundredths of a second.
-const TICKS_PER_SECOND: u64 = 100;
 /// Counting from the field after the command's name in `/proc/PID/stat`.
+const PARENT_FIELD: usize = 1;
 const START_TIME_FIELD: usize = 19;
 
 /// A regular file, and the mount that it is on. A connection has the number of its mount's device.
@@ -70,41 +68,45 @@ pub unsafe fn forget_descriptors() -> bool {
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) == 0 }
 }
 
-/// What all the children that some process starts from now on have in common.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Origin {
-    pub user: u32,
-    /// In ticks since the machine started.
-    pub since: u64,
+/// One process, even after its number has passed to another.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Process {
+    pub pid: u32,
+    /// In hundredths of a second since the machine started.
+    pub start: u64,
 }
 
-impl Origin {
-    /// `None` if the process has ended.
-    pub fn of_children(process: u32) -> Option<Self> {
-        let now = clock_gettime(ClockId::Boottime);
-        let ticks = now.tv_nsec as u64 * TICKS_PER_SECOND / 1_000_000_000;
-        let since = now.tv_sec as u64 * TICKS_PER_SECOND + ticks;
-        Some(Self { user: status_number(process, "Uid:").ok()?, since })
+impl Process {
+    /// This waits for nobody if one of its threads is waiting for our answer to a lock. An `execve`
+    /// lets that thread end before it bars readers.
+    pub fn find(pid: u32) -> io::Result<Self> {
+        Ok(Self::and_parent(pid)?.0)
     }
 
-    pub fn fits(self, process: u32) -> io::Result<bool> {
-        let fits = || {
-            let stat = fs::read(format!("/proc/{process}/stat"))?;
-            let stat = String::from_utf8_lossy(&stat);
-            let start = stat.rsplit_once(") ").and_then(|it| it.1.split(' ').nth(START_TIME_FIELD));
-            let is_older =
-                start.and_then(|it| it.parse().ok()).is_some_and(|it: u64| it < self.since);
-            Ok(!is_older && status_number(process, "Uid:")? == self.user)
-        };
-        Ok(unless_gone(fits())? == Some(true))
+    /// The parent is 0 if it is outside our pid namespace.
+    pub fn and_parent(pid: u32) -> io::Result<(Self, u32)> {
+        let stat = fs::read(format!("/proc/{pid}/task/{pid}/stat"))?;
+        let stat = String::from_utf8_lossy(&stat);
+        let field = |at| stat.rsplit_once(") ")?.1.split(' ').nth(at)?.parse::<u64>().ok();
+        let (start, parent) =
+            field(START_TIME_FIELD).zip(field(PARENT_FIELD)).ok_or(io::ErrorKind::InvalidData)?;
+        Ok((Self { pid, start }, parent as u32))
+    }
+
+    /// False also if that cannot be told.
+    pub fn is_alive(self) -> bool {
+        Self::find(self.pid).is_ok_and(|it| it == self)
     }
 }
 
-/// Whether the parent is the first process of a pid namespace, or is in another session than its
-/// child. Linux does not show who else adopts orphans.
-pub fn may_have_adopted(parent: u32, child: u32) -> io::Result<bool> {
-    Ok(status_numbers(parent, "NSpid:")?.last() == Some(&1)
-        || status_number(parent, "NSsid:")? != status_number(child, "NSsid:")?)
+/// Whether it is the first process of a pid namespace.
+pub fn is_first(process: u32) -> io::Result<bool> {
+    let numbers = unless_gone(status_numbers(process, "NSpid:"))?;
+    Ok(numbers.is_some_and(|it| it.last() == Some(&1)))
+}
+
+pub fn user_of(process: u32) -> io::Result<u32> {
+    status_number(process, "Uid:")
 }
 
 pub fn all() -> io::Result<Vec<u32>> {
@@ -126,9 +128,14 @@ pub fn lineage(thread: u32) -> io::Result<Vec<u32>> {
     (1..WALK_TRIES).fold(walk(), |walked, _| walked.or_else(|_| walk()))
 }
 
+/// Whether `/proc` has a request's caller under that number.
+pub fn is_visible(thread: u32) -> bool {
+    thread != UNKNOWN_THREAD && *IS_OUR_PROC
+}
+
 /// This waits for nobody if the thread is waiting for us.
 pub fn process_of(thread: u32) -> io::Result<u32> {
-    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
+    if !is_visible(thread) {
         return Err(io::Error::other("the caller is outside this node's pid namespace"));
     }
     status_number(thread, "Tgid:")
@@ -218,7 +225,7 @@ fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
     Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
 }
 
-pub(super) fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)) => Ok(None),
         outcome => outcome.map(Some),

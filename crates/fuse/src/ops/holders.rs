@@ -5,8 +5,8 @@
 //! caller has lost a lock if it, or an ancestor, has a descriptor through which a lost lock was
 //! taken. `/proc` is asked only while some such descriptor exists.
 //!
-//! An orphan has lost its ancestors, so a job's processes are marked as they take a lock, and one that
-//! has inherited the mark is refused for as long as the job's descriptor is open.
+//! An orphan has lost its ancestors, so each lock is noted with the job that takes it. An orphan that
+//! may descend from that job (see `descent`) is refused for as long as the job's descriptor is open.
 //!
 //! `/proc` may hide a process from us, as it hides `init` from a daemon that is not root. A hidden
 //! caller is refused. So are the descendants of a hidden process that may belong to such a job.
@@ -28,13 +28,14 @@ use rustix::process::geteuid;
 use super::{Filesystem, Result};
 use crate::{
     dead_mounts::{Claim, DeadLocks, DeadMount, Estate},
+    descent::{self, Pedigree},
     kernel::{
         convert,
         device::Device,
-        marks, mount,
+        mount,
         pool::Pool,
-        processes::{self, Descriptor, FileId},
-        request::{Op, Request, UNKNOWN_THREAD},
+        processes::{self, Descriptor, FileId, Process},
+        request::{Op, Request},
     },
 };
 
@@ -53,6 +54,8 @@ pub struct Holders {
     search: RefCell<Option<LocalBoxFuture<'static, Option<Vec<DeadMount>>>>>,
     /// Threads that have been found blameless with a handle. The next loss fences that handle.
     cleared: RefCell<Set<(Handle, u32)>>,
+    /// The jobs of the processes that have locked through a handle which they did not open.
+    jobs: RefCell<Map<(u64, Process), Process>>,
     inspectors: Pool,
     searchers: Pool,
 }
@@ -60,7 +63,7 @@ pub struct Holders {
 impl Holders {
     /// `stack` has the connections at the mount point, from this mount's down.
     pub fn new(stack: &[u32], owner: u64, device: Arc<Device>) -> Self {
-        let (connection, (search, cleared)) =
+        let (connection, (search, cleared, jobs)) =
             (stack.first().map_or(0, |it| *it), Default::default());
         let estate = Estate::of(connection);
         let mut noted = Map::<_, Vec<_>>::default();
@@ -73,11 +76,18 @@ impl Holders {
             dead: DeadLocks::all(stack, owner).into(),
             search,
             cleared,
+            jobs,
             inspectors: Pool::new("fuse-inspect", device.clone()),
             searchers: Pool::at_most(1, "fuse-search", device),
         };
         let _a_lock_will_report_it = holders.sign();
+        holders.estate.births().into_iter().for_each(descent::keep_in);
+        drop(holders.save_births());
         holders
+    }
+
+    pub fn save_births(&self) -> impl Future {
+        self.searchers.run(|_| descent::catch_up())
     }
 
     fn sign(&self) -> io::Result<()> {
@@ -89,8 +99,7 @@ impl Holders {
     pub(super) fn note(&self, claim: Claim) -> Result {
         let mut noted = self.noted.borrow_mut();
         let claims = noted.entry(claim.handle).or_default();
-        // An earlier claim without marks reaches further back.
-        if claims.iter().any(|it| it.job == claim.job && it.unmarked.is_some() || *it == claim) {
+        if claims.contains(&claim) {
             return Ok(());
         }
         // Root's dead mount stays in place, and so is found even with no record.
@@ -118,6 +127,7 @@ impl Holders {
         if search.is_none() && !dead.is_empty() {
             let dead = dead.clone();
             *search = Some(Box::pin(self.searchers.run(move |_| {
+                descent::catch_up();
                 let forsaken = dead.iter().filter(|it| !it.are_believed_in()).map(|it| it.mount);
                 forsaken.inspect(|mount| mount.forget()).collect()
             })));
@@ -148,30 +158,36 @@ impl Holders {
 }
 
 impl Filesystem {
-    /// Finds and marks the job that asks for a lock. That comes first, so that the lock is never held
-    /// without a claim.
+    /// Finds the job that asks for a lock. That comes first, so that the lock is never held without
+    /// a claim.
     pub(super) async fn stake_claim(&self, request: &Request, handle: u64) -> Result<Claim> {
-        let (ino, Holders { connection, noted, inspectors, .. }) = (request.ino, &self.holders);
+        let (ino, Holders { connection, jobs, inspectors, .. }) = (request.ino, &self.holders);
         let opener = self.files.borrow().get(&handle).ok_or(Errno::BADF)?.opener;
-        let Ok(taker) = processes::process_of(request.pid) else {
-            return Ok(Claim::stake(ino, handle, UNKNOWN_THREAD, &[]));
-        };
-        if opener == request.pid || processes::has_thread(taker, opener) {
-            return Ok(Claim::stake(ino, handle, taker, &[taker]));
+        if !processes::is_visible(request.pid) {
+            return Ok(Claim { ino, handle, job: None });
         }
-        let is_takers = |claim: &Claim| marks::is_on(taker, claim.job).is_ok_and(|it| it);
-        let claims = noted.borrow().get(&handle).cloned();
-        if let Some(claim) = claims.into_iter().flatten().find(is_takers) {
-            return Ok(claim);
+        let unknown = |error: io::Error| {
+            tracing::warn!(%error, pid = request.pid, "EIO: cannot tell whose lock this would be");
+            Errno::IO
+        };
+        let taker = processes::process_of(request.pid).and_then(Process::find).map_err(unknown)?;
+        if opener == request.pid || processes::has_thread(taker.pid, opener) {
+            return Ok(Claim { ino, handle, job: Some(taker) });
+        }
+        if let Some(job) = jobs.borrow().get(&(handle, taker)) {
+            return Ok(Claim { ino, handle, job: Some(*job) });
         }
         // Only the taker is sure to be waiting for us. A look at any other process can block.
         let file = FileId { connection: *connection, ino };
-        let search = inspectors.run(move |_| {
-            let (job, members) = find_job(taker, opener, file);
-            Claim::stake(ino, handle, job, &members)
-        });
-        let found = self.host().timeout(PATIENCE, search).await.ok().flatten();
-        Ok(found.unwrap_or_else(|| Claim::blanket(ino, handle, taker)))
+        let search = inspectors.run(move |_| find_job(taker, opener, file));
+        let job = self.host().timeout(PATIENCE, search).await.ok().flatten();
+        let job = job.ok_or(io::ErrorKind::TimedOut.into()).map_err(unknown)?;
+        let mut jobs = jobs.borrow_mut();
+        if jobs.len() >= CLEARED_MAX {
+            jobs.clear();
+        }
+        jobs.insert((handle, taker), job);
+        Ok(Claim { ino, handle, job: Some(job) })
     }
 
     /// Fails if the caller has lost a lock, or if that cannot be told. `handle` has passed its check.
@@ -195,7 +211,7 @@ impl Filesystem {
     async fn inspect(&self, caller: u32) -> Result {
         let files: Set<_> = self.client.lost_locks().values().copied().collect();
         let dead = self.holders.dead.borrow().clone();
-        let mut claims: Vec<_> = dead.iter().flat_map(|locks| &locks.claims).copied().collect();
+        let mut claims = Vec::new();
         // A process's lock passes to whichever handle it last used, which may have no claim of its own.
         for handle in files.iter().flat_map(|ino| self.client.fenced_handles(*ino)) {
             claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
@@ -204,6 +220,7 @@ impl Filesystem {
         let inspection = Inspection { connection, files, dead, claims };
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
+            descent::catch_up();
             // Waking a task takes one of our descriptors, so that is left to this thread.
             let (found, finding) = mpsc::channel();
             let thread =
@@ -248,11 +265,15 @@ struct Inspection {
     /// The files of this mount whose locks were lost.
     files: Set<Ino>,
     dead: Vec<DeadLocks>,
-    /// The jobs that took the lost locks, on this mount and on the dead ones.
+    /// The jobs that took the lost locks of this mount.
     claims: Vec<Claim>,
 }
 
 impl Inspection {
+    fn all_claims(&self) -> impl Iterator<Item = &Claim> {
+        self.claims.iter().chain(self.dead.iter().flat_map(|locks| &locks.claims))
+    }
+
     /// Sends the process that has lost a lock, among the caller's and its ancestors. It needs a
     /// thread of its own, which it leaves with no descriptors.
     fn run(&self, caller: u32, verdict: mpsc::Sender<io::Result<Option<u32>>>) {
@@ -282,60 +303,64 @@ impl Inspection {
         };
         let mut find = || {
             let lineage = processes::lineage(caller)?;
-            for claim in &self.claims {
-                // We too may have been started by a job.
-                if lineage[0] != std::process::id() && claim.has_stray_in(&lineage)? {
-                    return Ok(Some(claim.job));
-                }
+            // We too may have been started by a job.
+            if lineage[0] == std::process::id() {
+                return Ok(None);
             }
-            for (generation, process) in lineage.into_iter().enumerate() {
-                let is_bystander = || {
-                    generation > 0
-                        && self.claims.iter().all(|it| it.may_cover(process).is_ok_and(|it| !it))
-                };
+            let pedigree = Pedigree::of(lineage[0])?.ok_or(io::ErrorKind::NotFound)?;
+            let mut estranged = pedigree.living_forebears()?;
+            estranged.retain(|it| !lineage.contains(it));
+            for (generation, process) in lineage.iter().copied().chain(estranged).enumerate() {
+                let is_bystander =
+                    || generation > 0 && !self.all_claims().any(|it| it.may_cover(process));
                 let descriptors = match processes::descriptors(process) {
                     Err(error) if processes::is_refusal(&error) && is_bystander() => continue,
                     descriptors => descriptors?,
                 };
-                let mapped = || Claim::mapped_by(&self.claims, process).into_iter();
+                let mapped = || Claim::mapped_by(self.all_claims(), process).into_iter();
                 if descriptors.iter().any(&mut has_lost_lock)
                     || mapped().any(|file| is_live(file) || is_dead(file))
                 {
                     return Ok(Some(process));
                 }
             }
-            Ok(None)
+            let has_stray = |claim: &&Claim| claim.has_stray(&pedigree, &lineage);
+            let of_dead = self.dead.iter().flat_map(|locks| {
+                locks
+                    .claims
+                    .iter()
+                    .filter(has_stray)
+                    .filter(|it| locks.only(**it).are_believed_in())
+            });
+            let Some(claim) = self.claims.iter().filter(has_stray).chain(of_dead).next() else {
+                return Ok(None);
+            };
+            let job = claim.job.ok_or(io::Error::other("a holder is in another pid namespace"))?;
+            Ok(Some(job.pid))
         };
         let _ = verdict.send(find());
     }
 }
 
-/// The first process of the taker's job, and those from the taker up that are known to belong to it.
-/// No other may be marked: an ancestor can be a service that starts everybody's jobs.
-fn find_job(taker: u32, opener: u32, file: FileId) -> (u32, Vec<u32>) {
+/// The first process of the taker's job. It is not simply the oldest ancestor, which can be a
+/// service that starts everybody's jobs.
+fn find_job(taker: Process, opener: u32, file: FileId) -> Process {
     // `None` if the process is hidden.
     let has_file = |process: &u32| {
         Some(processes::descriptors(*process).ok()?.iter().any(|it| it.file == file))
     };
     // An ancestor that is hidden altogether makes every inspection of this job fail.
-    let lineage = || processes::lineage(taker).unwrap_or(vec![taker]);
-    let mut line = lineage();
-    let mut suspect = None;
+    let line = processes::lineage(taker.pid).unwrap_or(vec![taker.pid]);
     let last = match line.iter().position(|it| processes::has_thread(*it, opener)) {
         // The opener may have passed the file on and closed it.
         Some(at) => line[..=at].iter().rposition(|it| has_file(it) != Some(false)).unwrap_or(0),
-        None => {
-            // A hidden parent may have the file, unless it is `init`.
-            suspect = line.get(1).copied().filter(|it| *it != 1 && has_file(it).is_none());
-            line[1..].iter().take_while(|it| has_file(it) == Some(true)).count()
-        }
+        // A hidden parent may have the file, unless it is `init`.
+        None if line.get(1).is_some_and(|it| *it != 1 && has_file(it).is_none()) => 1,
+        None => line[1..].iter().take_while(|it| has_file(it) == Some(true)).count(),
     };
-    line.truncate(last + 1);
-    let job = suspect.unwrap_or(line[last]);
-    // The search can take long enough for a number to pass to a stranger.
-    let still_there = lineage();
-    line.retain(|it| still_there.contains(it));
-    (job, line)
+    // One of them may have ended meanwhile, and its number have passed to a younger process.
+    let ancestors = line[..=last].iter().rev().flat_map(|it| Process::find(*it));
+    ancestors.into_iter().find(|it| it.start <= taker.start).unwrap_or(taker)
 }
 
 fn is_lost(file: &OwnedFd) -> bool {
