@@ -15,7 +15,10 @@ bare directory be closed for the gap: the helper demands that its user can enter
 logs an error, goes on storing, and mounts once its owner has unmounted. Its record of locks has moved from `/run/user`, which many users lack, to `/dev/shm`,
 so holders of lost locks are refused afterwards. The test is `a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_locks`.
 
-**Cost.** None for root. Another user's mount stays dead after a crash until somebody acts, and its locks give `EIO` if it can keep no record.
+`baton dev` still unmounted as the owner would, so that a trial cluster could be restarted with one command. But although a mount point cannot be renamed, its parent can.
+If a mount point is alone in a directory named `*.baton-mount`, the node mounts in a spare one and exchanges the two with `RENAME_EXCHANGE` (`fuse/src/kernel/sleeve.rs`).
+The directory beneath gets mode 0, for a call that is already past the parent. `baton dev` lays a cluster out in that way, and unmounts no dead mount any more.
+The tests are `no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root` and `a_node_that_is_not_root_remembers_its_locks_as_it_replaces_a_dead_mount`.
 
-**Still open for `baton dev` without root,** which unmounts as the owner would, so that a trial cluster can be restarted with one command.
-`no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root` shows it, and is expected to fail.
+**Cost.** None for root. Another user's mount on a plain directory, as in a trial cluster from an earlier release, stays dead after a crash until somebody acts. Its locks give `EIO`
+if it can keep no record. In such a user's new trial cluster `mnt/N` is a symbolic link, and a restart needs a file system that has `RENAME_EXCHANGE`.

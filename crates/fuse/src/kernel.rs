@@ -16,4 +16,5 @@ pub mod pool;
 pub mod processes;
 pub mod remains;
 pub mod request;
+pub mod sleeve;
 pub mod stack;

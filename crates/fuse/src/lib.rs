@@ -29,7 +29,8 @@ pub use handover::format as handover_format;
 pub use kernel::{
     mount::{abort, unmount},
     remains::abort_remains,
+    sleeve::SLEEVE_EXTENSION,
 };
-pub use life::{Options, Order, serve};
+pub use life::{IN_THE_WAY, Options, Order, serve};
 pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 pub use supervisor::{Supervisor, supervise};

@@ -22,6 +22,9 @@ use crate::{
     supervisor::{self, Supervisor, Watch},
 };
 
+/// What a node logs when it waits for its owner.
+pub const IN_THE_WAY: &str = "a dead mount is in the way";
+
 /// The version of an inode that has never changed.
 const FIRST_VERSION: u64 = 1;
 /// How long a successor lets calls wait for the first renewal. Beyond that, each has its own limit.
@@ -133,7 +136,7 @@ impl Makings {
         if mount::is_in_the_way(&self.mountpoint)? {
             dead_mounts::end(&self.mountpoint)?;
             tracing::error!(
-                "a dead mount is in the way, and only root can replace it without showing programs \
+                "{IN_THE_WAY}, and only root can replace it without showing programs \
                  the directory beneath. Stop those that use it and run `fusermount3 -uz {}`; this \
                  node will then mount",
                 self.mountpoint.display()

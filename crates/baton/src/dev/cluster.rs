@@ -148,7 +148,7 @@ impl Cluster {
             authority.issue(identity)?.save(&dir)?;
         }
         if mounts {
-            create_public_dir(&self.mountpoint(node))?;
+            self.make_mountpoint(node)?;
         }
         let (address, data_dir) = (self.address(node), format!("../../data/{node}").into());
         let config = Config {
@@ -158,6 +158,19 @@ impl Cluster {
             ..Config::new(address.into(), address, data_dir, self.seeds())
         };
         Ok(fs::write(self.config_file(node), config.to_text())?)
+    }
+
+    /// Without root, a node can replace a dead mount only if its mount point has a parent of its own.
+    fn make_mountpoint(&self, node: usize) -> Result<()> {
+        let name = self.dir.join(format!("mnt/{node}"));
+        let is_new =
+            fs::symlink_metadata(&name).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+        if rustix::process::geteuid().is_root() || !is_new {
+            return create_public_dir(&self.mountpoint(node));
+        }
+        let target = format!(".{node}.{}/tree", baton_fuse::SLEEVE_EXTENSION);
+        create_public_dir(&name.with_file_name(&target))?;
+        Ok(std::os::unix::fs::symlink(target, name)?)
     }
 
     pub fn save(&self) -> Result<()> {
@@ -218,7 +231,8 @@ impl Cluster {
     }
 
     pub fn mountpoint(&self, node: usize) -> PathBuf {
-        self.dir.join(format!("mnt/{node}"))
+        let name = self.dir.join(format!("mnt/{node}"));
+        fs::read_link(&name).map_or(name, |target| self.dir.join("mnt").join(target))
     }
 
     pub fn log_file(&self, node: usize) -> PathBuf {

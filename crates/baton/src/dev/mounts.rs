@@ -8,11 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use rustix::{
-    fs::{major, minor, statfs},
-    io::Errno,
-    process::geteuid,
-};
+use rustix::fs::{major, minor, statfs};
 
 /// Where something is mounted. It asks no daemon, so it cannot hang.
 pub fn table() -> io::Result<HashSet<PathBuf>> {
@@ -48,14 +44,6 @@ fn unescape(field: &[u8]) -> PathBuf {
 /// It waits for as long as the daemon is paused.
 pub fn answers(path: &Path) -> bool {
     statfs(path).is_ok_and(|stats| stats.f_type == libc::FUSE_SUPER_MAGIC)
-}
-
-/// A node that is not root waits for its owner to remove a dead mount, and here that is us.
-pub fn clear_if_dead(path: &Path) {
-    if !geteuid().is_root() && statfs(path).err() == Some(Errno::NOTCONN) {
-        eprintln!("unmounting {}, which is a bare directory until its node mounts", path.display());
-        let _the_wait_goes_on = baton_fuse::unmount(path);
-    }
 }
 
 #[cfg(test)]

@@ -48,7 +48,7 @@ fn a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_
         cat >job <<'END'
             await() { for _ in $(seq 600); do "$@" && return; sleep 0.1; done; false; }
             trap 'kill $(jobs -p); ./baton dev down home; wait' EXIT
-            ./baton dev up home; echo saved >home/mnt/0/list; mkfifo home/go
+            mkdir -p home/mnt/0; ./baton dev up home; echo saved >home/mnt/0/list; mkfifo home/go
             bash -c 'exec 9<home/mnt/0/list; flock 9; : >home/locked; read <home/go; rm home/mnt/0/list' &
             holder=$!; await test -e home/locked
             ./baton dev kill home 0; ./baton node --config home/conf/0/node.toml 2>home/out &
@@ -65,7 +65,6 @@ END
     "#);
 }
 
-/// Open: `fusermount3` cannot mount on a dead mount, so `baton dev` removes that first.
 #[test]
 fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
     Cluster::empty().sh(r#"
@@ -79,6 +78,30 @@ fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
             LC_ALL=C $user bash -c "while [ -e watching ]; do true < home/mnt/0/saved; done" 2>errors &
             for _ in 1 2 3; do $user ./baton dev restart home 0; done
             ! grep -m 1 "No such file" errors'
+    "#);
+}
+
+#[test]
+fn a_node_that_is_not_root_remembers_its_locks_as_it_replaces_a_dead_mount() {
+    Cluster::empty().sh(r#"
+        install $(command -v baton) baton; mkdir private; install -d -o nobody home
+        cat >job <<'END'
+            trap 'kill $(jobs -p) || true; ./baton dev down home; wait' EXIT
+            ./baton dev up home; echo saved >home/mnt/0/list; mkfifo home/locked home/go
+            bash -c 'exec 9<home/mnt/0/list; flock 9; : >home/locked; read <home/go; rm home/mnt/0/list' &
+            holder=$!; : <home/locked
+            ./baton dev restart home 0; ./baton dev restart home 0
+            echo >home/go; wait $holder || true
+            grep saved home/mnt/0/list; touch home/mnt/0/frame
+            [ $(grep -c $PWD/home /proc/self/mounts) = 5 ]
+            ./baton dev down home; [ $(grep -c $PWD/home /proc/self/mounts) = 0 ]
+            [[ $(LC_ALL=C touch home/mnt/0/frame 2>&1) = *denied* ]]
+            ./baton dev up home; test -e home/mnt/0/frame
+END
+        unshare --mount bash -euc '
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse
+            setpriv --reuid nobody --regid nogroup --clear-groups bash -eux job'
     "#);
 }
 

@@ -26,7 +26,7 @@ use rustix::{
     process::geteuid,
 };
 
-use super::device::Device;
+use super::{device::Device, sleeve::Sleeve};
 
 const TYPE: &str = "fuse.baton";
 const HELPER: &str = "fusermount3";
@@ -43,10 +43,14 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 }
 
 /// Mounts in place of the dead mounts of ours that are there, but leaves one that `must_stay`, with
-/// those below it, beneath the new mount. Only root can: see [`is_in_the_way`].
+/// those below it, beneath the new mount. Only root can do that, and others
+/// need a [`Sleeve`] to replace one at all.
 pub fn mount(path: &Path, must_stay: impl Fn(u32) -> bool) -> io::Result<Device> {
-    let is_root = geteuid().is_root();
-    let fd = if is_root { mount_directly(path, must_stay)? } else { mount_by_helper(path)? };
+    let fd = match Sleeve::of(path) {
+        _ if geteuid().is_root() => mount_directly(path, must_stay)?,
+        Some(sleeve) => sleeve.mount(mount_by_helper)?,
+        None => mount_by_helper(path)?,
+    };
     rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
     Ok(Device::new(fd))
 }
@@ -102,7 +106,7 @@ fn detach(path: &Path) -> io::Result<()> {
 /// Whether a mount is there that we cannot replace without baring the directory beneath. The helper
 /// looks at the mount point first, and so cannot mount on a dead mount.
 pub fn is_in_the_way(path: &Path) -> io::Result<bool> {
-    Ok(!geteuid().is_root() && connection_at(path)?.is_some())
+    Ok(!geteuid().is_root() && Sleeve::of(path).is_none() && connection_at(path)?.is_some())
 }
 
 fn mount_by_helper(path: &Path) -> io::Result<OwnedFd> {
@@ -132,6 +136,8 @@ fn ask_helper(path: &Path, options: &str) -> io::Result<OwnedFd> {
 /// programs still use it. It is no error if there is none.
 pub fn unmount(path: &Path) -> io::Result<()> {
     let Ok(path) = resolve(path) else { return Ok(()) };
+    // A daemon may have died in the middle of an exchange.
+    Sleeve::of(&path).map_or(Ok(()), |sleeve| sleeve.remove_spare())?;
     for _ in 0..STACKED_MAX {
         let Some(connection) = connection_at(&path)? else { break };
         if geteuid().is_root() {
