@@ -19,7 +19,7 @@ fn a_stat_gives_no_old_size_while_another_threads_reply_is_being_stored() {
     const FILES: usize = 500;
     const THREADS: usize = 8;
     let cluster = Cluster::up();
-    let give_up = Instant::now() + Duration::from_secs(15);
+    let give_up = Instant::now() + Duration::from_secs(30);
     for round in (0..).take_while(|_| Instant::now() < give_up) {
         let [here, there] = directory(&cluster, round);
         let made = (0..FILES).map(|n| File::create(there.join(n.to_string())).unwrap());

@@ -48,11 +48,7 @@ pub fn while_asleep<T>(call: impl FnOnce() + Send, change: impl FnOnce() -> T) -
             calling.send(()).unwrap();
             call();
         });
-        // If it was put off all the same, this try is lost, and need not take long.
-        if called.recv_timeout(Duration::from_secs(1)).is_err() {
-            done.store(true, SeqCst);
-            called.recv().unwrap();
-        }
+        called.recv().unwrap();
         thread::sleep(Duration::from_millis(30));
         let outcome = change();
         done.store(true, SeqCst);
