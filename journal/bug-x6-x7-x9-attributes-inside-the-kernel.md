@@ -19,13 +19,14 @@ node could find a name that other nodes knew to be gone.
 **Fix.** A change leaves *traces* on its names and their directories, and whoever else looks at one first has all that the change kept recalled (`leader/tokens.rs`). The mount reports
 that it has caught up only once its callers [have acted on their replies](bug-n1-late-lookup-revives-a-name.md).
 
-**Cost.** More recalls in a busy directory. If a mount dies in the midst of a change, a look at that directory waits for its revocation.
+Traces end with the leader's term. So they also count against the [promise](the-mount-that-died-with-the-leader.md) that lets the next leader go on without the
+mount on this one's node. Before that, such a mount could show a renamed file's old `ctime` for 2 s if it was cut off with the leader. By itself this rule made the next leader wait in
+every busy directory, and two tests in `cluster/succession.rs` failed. So in a contended directory the leader first recalls the renamed file's token from its own node's mount, which then keeps nothing.
 
-**Left.** Traces end with the leader's term. If the mount is on the leader's own node and is cut off with it, it can show a renamed file's old `ctime`, or the old link count of a file
-whose directory has a new time, until its window ends. We tried counting traces against the promise that lets the next leader go on without that mount. Two tests in `cluster/succession.rs`
-then failed, because the next leader waited in every busy directory. And a caller that is hidden from `/proc` is still taken to wake within 100 ms.
+**Cost.** More recalls in a busy directory. If a mount dies in the midst of a change, a look at that directory waits for its revocation. If a leader dies and its own
+node made the last rename in a quiet directory, that directory waits 2 s.
 
-**Tests.** The last two in `coherence/instants.rs`, and the last four in the simulator's `cluster/link_counts.rs`. The one with a leader that is cut off is expected to fail.
+**Tests.** Those in `coherence/instants.rs` but the first, and the last five in the simulator's `cluster/link_counts.rs`.
 
 ## X9, `AT_STATX_DONT_SYNC` (open)
 

@@ -15,7 +15,7 @@ case costs no message, and the sender patches its cached listing from the answer
 **A name betrays a link count.** One simulated run in about 90,000 found a hole. A mount's `link` was applied and its answer lost. Another node listed
 the directory and saw the name, and a second thread on the first node then got the old link count from its kernel. A look at the inode recalled all that the
 change had kept, but a look at the name recalled only the name. Now, if a mount keeps an inode whose link count it changes, the names stand for all of it
-too, and so does the removal of their directory. Doing the same for a plain rename's `ctime` kept a dead leader's successor waiting for its mount, so that has [a weaker mark](bug-x6-x7-x9-attributes-inside-the-kernel.md).
+too, and so does the removal of their directory. A plain rename's `ctime` has [a mark of its own](bug-x6-x7-x9-attributes-inside-the-kernel.md).
 
 **What it does not solve.** Two mounts can each wait in a change for the other's kernel to drop a name, in a directory that
 each has locked. That ends when the names' lifetimes do, within the window. It is kept rare by giving no lifetime to a name

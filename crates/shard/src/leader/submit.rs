@@ -15,7 +15,7 @@ use super::{
     Leader, Phase,
     coordinator::Coordinator,
     facts::Report,
-    tokens::{Moves, Sender},
+    tokens::{Keeps, Moves, Sender},
 };
 use crate::state::{
     Command,
@@ -75,6 +75,13 @@ impl Leader {
                 let waited_for = self.clear(sender, &footprint, &mut pins).await;
                 if !waited_for.is_empty() {
                     recalled.extend(waited_for);
+                    continue;
+                }
+            }
+            // These recalls are no sign of contention, so they are not counted.
+            if stall.is_none() && self.is_dear_to_keep(order.session, &footprint) {
+                let sender = Sender { keeps: Keeps::Nothing, ..sender };
+                if !self.clear(sender, &footprint, &mut pins).await.is_empty() {
                     continue;
                 }
             }

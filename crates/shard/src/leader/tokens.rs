@@ -69,7 +69,7 @@ struct Ahead {
     /// The change comes after this index in the log.
     after: u64,
     tokens: Vec<Token>,
-    /// Its marks among the telltales, recounts and traces.
+    /// Its marks among the telltales and traces.
     telltales: Vec<Token>,
 }
 
@@ -93,11 +93,8 @@ pub struct TokenTable {
     /// The inodes that such a change linked, unlinked or moved, and their names if it kept a link count.
     /// They show that it has happened, so they stand for all that it kept, held or not.
     telltales: Marks,
-    /// The same for directories whose link counts it changed, but only towards those who ask for
-    /// them: other changes in the directory need not wait.
-    recounts: Marks,
-    /// All the names that it changed, and their directories, whose times show that. Unlike the marks
-    /// above these keep no promise from being made, or the next leader would wait in every busy directory.
+    /// The same for all the names that it changed, and for their directories, whose times and link
+    /// counts show that. But other changes in those directories need not wait.
     traces: Marks,
     sessions: Map<SessionId, SessionState>,
     /// The sweep goes on below this. It runs backwards, since a removal moves the last token down.
@@ -108,7 +105,7 @@ pub struct TokenTable {
 
 impl TokenTable {
     pub fn new(node: NodeId, capacity: usize) -> Self {
-        let (holders, pins, ahead, telltales, recounts, sessions, swept) = Default::default();
+        let (holders, pins, ahead, telltales, sessions, swept) = Default::default();
         Self {
             node,
             names_here: BTreeSet::new(),
@@ -121,7 +118,6 @@ impl TokenTable {
             pins,
             ahead,
             telltales,
-            recounts,
             sessions,
             swept,
         }
@@ -144,7 +140,6 @@ impl TokenTable {
             for token in telltales {
                 let mark = (token, header.session, seq);
                 self.telltales.remove(&mark);
-                self.recounts.remove(&mark);
                 self.traces.remove(&mark);
             }
             for token in tokens {
@@ -285,8 +280,6 @@ impl TokenTable {
         let telltales: Vec<_> = changed.iter().filter(is_telltale).cloned().collect();
         self.ahead.extend(held.iter().map(|token| (token.clone(), session, seq)));
         self.telltales.extend(telltales.iter().map(|token| (token.clone(), session, seq)));
-        let recounts = footprint.recounted.iter().map(|dir| Token::Inode(*dir));
-        self.recounts.extend(recounts.map(|token| (token, session, seq)));
         let traces = changed.iter().filter(|token| !is_child(token));
         self.traces.extend(traces.clone().map(|token| (token.clone(), session, seq)));
         let ahead = self.sessions.entry(session).or_default().ahead.entry(seq);
@@ -366,7 +359,7 @@ impl TokenTable {
     /// something that the inode's attributes or names would betray.
     pub fn is_held_here(&self, ino: Ino) -> bool {
         let token = Token::Inode(ino);
-        let mut marks = marks_on(&self.telltales, &token).chain(marks_on(&self.recounts, &token));
+        let mut marks = marks_on(&self.telltales, &token).chain(marks_on(&self.traces, &token));
         self.holders_of(&token).any(|session| session.node == self.node)
             || self.names_held_here(ino).next().is_some()
             || self.telltale_names(ino).any(|(_, by, _)| by.node == self.node)
@@ -448,7 +441,6 @@ impl TokenTable {
             let sessions = &self.sessions;
             self.ahead.retain(|(_, session, _)| sessions.contains_key(session));
             self.telltales.retain(|(_, session, _)| sessions.contains_key(session));
-            self.recounts.retain(|(_, session, _)| sessions.contains_key(session));
             self.traces.retain(|(_, session, _)| sessions.contains_key(session));
         }
     }

@@ -86,6 +86,19 @@ impl Leader {
         }
     }
 
+    /// Whether this node's mount would cost a contended directory its promise by keeping the token of
+    /// what it renames there, and nothing else. The new name would betray that inode's new time.
+    pub(super) fn is_dear_to_keep(&self, session: SessionId, footprint: &Footprint) -> bool {
+        let (table, heat, now) = (self.tokens.borrow(), self.heat.borrow(), self.host().now());
+        let names = || footprint.changed.iter().filter(|token| matches!(token, Token::Name(..)));
+        let is_only_moved =
+            |ino| !footprint.relinked.contains(&ino) && names().all(|name| name.ino() != ino);
+        let mut held = footprint.changed.iter().filter(|token| table.holds(token, session));
+        session.node == self.host().node()
+            && names().any(|name| heat.has_rivals(name.ino(), now))
+            && held.all(|token| is_only_moved(token.ino()))
+    }
+
     /// What to promise with a change that is about to be proposed. The token table must already
     /// show what its sender keeps.
     pub(super) fn promises_for(

@@ -27,10 +27,7 @@ pub struct Footprint {
     pub changed: Vec<Token>,
     /// These are only read. Nobody else may be ahead on them.
     pub seen: Vec<Token>,
-    /// The directories whose link counts change. That is the leader's concern, not the log's.
-    #[serde(skip)]
-    pub recounted: Vec<Ino>,
-    /// The inodes that gain or lose a name, likewise.
+    /// The inodes that gain or lose a name. That is the leader's concern, not the log's.
     #[serde(skip)]
     pub relinked: Vec<Ino>,
 }

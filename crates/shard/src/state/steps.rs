@@ -172,9 +172,6 @@ fn bind(
     let inode = draft.modify_content(dir, draft.now)?;
     inode.parts = (inode.parts + u64::from(to.is_some())).saturating_sub(was.is_some().into());
     inode.attr.nlink = inode.attr.nlink.saturating_add(is_dir(to)) - is_dir(was);
-    if is_dir(to) != is_dir(was) {
-        draft.footprint.recounted.push(dir);
-    }
     let key = Space::Entry.of(dir).and(name.cookie());
     match to {
         Some(entry) => draft.put(key, &(name, entry)),

@@ -142,14 +142,17 @@ fn a_rename_that_another_mount_has_looked_up_shows_in_the_files_time() {
     });
 }
 
-/// An open bug. The rename reaches the other replicas, but their leader never hears of that.
-#[test]
-fn so_does_one_whose_mount_was_cut_off_with_the_leader() {
+/// The rename reaches the other replicas, but their leader never hears of that.
+fn rename_while_cut_off(is_contended: bool) {
     play(async |s| {
         let [f, g] = ["f", "g"].map(name);
         let ino = s.quiet_file("f", text("f")).await;
         let leader = s.leader_of(ROOT).await;
         let mover = s.mount(leader);
+        for (round, mount) in [&s.a, &s.b].repeat(3 * usize::from(is_contended)).iter().enumerate()
+        {
+            mount.make(ROOT, &name(&round.to_string()), Kind::File, 0).await.unwrap();
+        }
         let before = mover.stat(ino).await.unwrap().ctime;
         s.intercept(Verdict::Hold, move |it| {
             it.to.node == leader && it.from.role == Role::Shard && it.from.node != leader
@@ -163,6 +166,16 @@ fn so_does_one_whose_mount_was_cut_off_with_the_leader() {
         };
         baton_host::race(mover.rename((ROOT, &f), (ROOT, &g), RenameMode::Replace), looking).await;
     });
+}
+
+#[test]
+fn so_does_one_whose_mount_was_cut_off_with_the_leader() {
+    rename_while_cut_off(false);
+}
+
+#[test]
+fn and_one_in_a_contended_directory_where_the_next_leader_does_not_wait() {
+    rename_while_cut_off(true);
 }
 
 #[test]
