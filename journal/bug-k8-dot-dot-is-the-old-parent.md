@@ -15,18 +15,18 @@ Rejected: `ESTALE` at once, which fails every relative path of a running task.
 **`getcwd`** sends no request (`fs/d_path.c`), so the kernel has to be told. After a directory's rename is committed, its mount asks the leader to *push* that to every mount that has had
 the directory lately (`leader/pushes.rs`), and waits for at most 2 s. Each looks in `/proc` for programs that work in or below it (`cache/workplaces.rs`). If there are any, the directory keeps
 its id: it is moved to the new parent as above, and the next lookup of its new name, by whichever thread, is given the old id, which makes the kernel rename it (`ops/workplaces.rs`).
-Every 10 s a mount also checks the paths of all its working directories, which makes up for a push that it missed.
+Every 10 s, and as soon as it is back in touch, a mount also checks the paths of all its working directories, which makes up for a push that it missed.
+A leader in its first 30 s does not know who has had the directory, so it pushes to every mount. A node whose disk is full or frozen counts as silent, and used to be left out. Now it is told,
+and waited for if its mount answers within 100 ms.
 
 That costs a directory's rename one more round trip, with walks through both parents held up on its own node, and a scan of `/proc` on each mount that has the directory. With a dead mount
-among those it waits until that is found silent, or 2 s. There are two new messages.
+among those it waits until that is found silent, or 2 s, and then 100 ms until its lease ends. There are two new messages.
 
 An earlier trial moved *every* directory under its real name, and waited without limit. Lookups of the new name took it a fresh id first, and `baton check run calm` hung on two nodes' exchanges.
 
 **Left.** `getcwd` gives the old path, or `ENOENT`, until the next of those checks:
 
 - If the mount is stopped or cut off. Only a reply to a lookup moves a directory, and no notification does. Waiting for it would break promise 5.
-- If its node's disk is full or frozen. On a full one the path was up to 4 s late. The cause has not been traced.
-- If the leader is new, and has not heard from that mount about the directory.
 - If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so one of them gives way, and follows once its own move is over.
 - If a lookup of the old name ends just after the move. The kernel then drops the directory's new name. We look that up again 100 ms later.
 
@@ -34,7 +34,7 @@ It does not follow at all for a daemon that is not root, a process that is hidde
 the directory by its new name during a move that was held up for over a second. After a daemon's crash we do not know where the kernel has a directory until its name is next looked up,
 and until then `..` is not checked there.
 
-**Tests.** `coherence/places.rs`. `it_is_not_old_while_the_daemon_is_stopped` is expected to fail.
+**Tests.** `coherence/places.rs`, and the simulator's `cluster/pushes.rs`. `it_is_not_old_while_the_daemon_is_stopped` is expected to fail.
 
 **Found in review.** The kernel only *tries* the old parent's lock and the lock for renames. With three programs making directories in the old parent it never got them, and every
 relative path in the moved directory gave `ESTALE` after 10 s. So did a new path beyond `PATH_MAX`. After one failure, the old parent and the sources of renames are now barred until

@@ -14,6 +14,6 @@ so whether its test passed depended on where the shards had put the file. It has
 **Cost.** A `chown` that may change the owner takes one more round trip.
 
 **Left.** A mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5. And a leader forgets a mount that only holds an
-`O_PATH` descriptor, or an open directory, without a token, after 30 s or when its term ends.
+`O_PATH` descriptor, or an open directory, without a token, after 30 s.
 
 **Tests.** The first four in `coherence/owners.rs`. The one with a stopped daemon is expected to fail.

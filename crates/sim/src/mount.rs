@@ -322,6 +322,15 @@ impl Mount {
         .await
     }
 
+    /// What follows a directory's rename. The modelled kernel has no working directories to move.
+    pub async fn announce_move(&self, ino: Ino) -> Outcome<()> {
+        self.modify("announce a move", ino, (), async move |client| {
+            client.push(ino, baton_wire::token::Lasting::Place).await;
+            Ok(())
+        })
+        .await
+    }
+
     /// Sets the inode's one extended attribute.
     pub async fn set_xattr(&self, ino: Ino, value: Bytes) -> Outcome<()> {
         self.modify("set xattr", ino, value.clone(), async move |client| {

@@ -17,11 +17,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_wire::timing::PUSH_LIMIT;
+use baton_wire::timing::{PUSH_LIMIT, SURVEY_EVERY};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, statat};
 
 use crate::{
-    common::{Cluster, within},
+    common::{Cluster, load, within},
     names::directory,
     rounds,
     stopped::signal,
@@ -226,6 +226,29 @@ fn it_catches_up_with_a_move_that_a_stopped_daemon_has_missed() {
     let (idler, _) = move_while_stopped(&cluster);
     let has_followed = || idler.path(&cluster.mount(0)) == Path::new("0/final");
     within(Duration::from_secs(60), || has_followed().then_some(()));
+}
+
+/// A new daemon's first regular check is a whole period away. A try that takes longer shows nothing.
+#[test]
+fn and_with_one_that_it_was_cut_off_from_as_soon_as_it_is_back_in_touch() {
+    let cluster = Cluster::up();
+    let is_prompt = |round: u64| {
+        let [_, there] = directory(&cluster, round);
+        let here = cluster.mount(4).join(round.to_string());
+        fs::create_dir(there.join("wip")).unwrap();
+        let next_check = Instant::now() + SURVEY_EVERY;
+        cluster.dev("reload", &["4"]);
+        let idler = Program::within(&here.join("wip"));
+        cluster.dev("isolate", &["4"]);
+        // Before that, the news might only be held up in a socket.
+        let is_silent = || !load::status(&cluster)["nodes"][4]["silent_seconds"].is_null();
+        within(Duration::from_secs(60), || is_silent().then_some(()));
+        fs::rename(there.join("wip"), there.join("final")).unwrap();
+        cluster.dev("heal", &[]);
+        within(Duration::from_secs(60), || (idler.path(&here) == Path::new("final")).then_some(()));
+        Instant::now() < next_check
+    };
+    assert!((0..8).any(is_prompt));
 }
 
 /// An open bug: `getcwd` asks nobody.

@@ -149,8 +149,11 @@ impl Kernel for Link {
     }
 
     fn renewed(&self, until: Time) {
-        self.heard_until.set(until);
+        let before = self.heard_until.replace(until);
         let Some(caches) = self.caches() else { return };
+        if before < caches.host.now() {
+            caches.doubt_workplaces();
+        }
         caches.watch.borrow().renewed(until);
         // If a refresh fails, the next read that ends early sets the size.
         let inflated = if until > caches.host.now() { caches.take_inflated() } else { Vec::new() };

@@ -17,6 +17,8 @@ pub struct Workplaces {
     inos: Set<Ino>,
     /// When the survey that found them began.
     as_of: Time,
+    /// This mount has been out of touch, and so may have missed a move.
+    is_in_doubt: bool,
 }
 
 impl Caches {
@@ -38,8 +40,19 @@ impl Caches {
         }
         inos.remove(&Ino::ROOT);
         if known.as_of <= began {
-            *known = Workplaces { inos, as_of: began };
+            (known.inos, known.as_of) = (inos, began);
         }
+    }
+
+    pub(super) fn doubt_workplaces(&self) {
+        self.workplaces.borrow_mut().is_in_doubt = true;
+        self.progress.notify();
+    }
+
+    /// Ends once the workplaces must be checked out of turn.
+    pub async fn workplaces_doubted(&self) {
+        self.progress.until(|| self.workplaces.borrow().is_in_doubt).await;
+        self.workplaces.borrow_mut().is_in_doubt = false;
     }
 
     pub fn workplaces(&self) -> Vec<Ino> {

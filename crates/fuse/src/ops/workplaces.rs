@@ -34,7 +34,8 @@ impl Filesystem {
         let filesystem = self.clone();
         self.host().spawn_owned(async move {
             loop {
-                filesystem.host().sleep(SURVEY_EVERY).await;
+                let doubted = filesystem.caches.workplaces_doubted();
+                race(doubted, filesystem.host().sleep(SURVEY_EVERY)).await;
                 filesystem.caches.survey(Duration::ZERO).await;
                 let inos = filesystem.caches.workplaces();
                 join_all(inos.into_iter().map(|ino| filesystem.follow(ino))).await;

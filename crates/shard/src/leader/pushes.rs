@@ -3,13 +3,16 @@
 //! A recall is no help. It comes before the change, and only marks what the kernel has as old. So
 //! after the change its author has the news pushed to every mount that may be using the inode: those
 //! that have it open or hold its token, and its *acquaintances*, which have had it lately without one.
+//! A new leader has yet to meet those, so it tells every mount.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::pending,
     rc::Rc,
+    time::Duration,
 };
 
-use baton_host::Time;
+use baton_host::{Time, race};
 use baton_wire::{
     Ino, NodeId, SessionId,
     shard::Detail,
@@ -18,10 +21,10 @@ use baton_wire::{
 };
 use futures::{channel::oneshot, future::join_all};
 
-use super::Leader;
+use super::{Leader, recall::SILENT_MAY_ANSWER_WITHIN};
 
-/// A mount whose programs work in a directory asks about it well within this many surveys.
-const SURVEYS_REMEMBERED: u32 = 3;
+/// A mount whose programs work in a directory asks about it well within this time.
+const MEMORY: Duration = SURVEY_EVERY.saturating_mul(3);
 /// The second goes round a cut link.
 const SILENT_ATTEMPTS: usize = 2;
 
@@ -30,6 +33,8 @@ pub struct Acquaintances {
     /// When each mount last lost the inode's token, or was shown the inode without it.
     met_at: BTreeMap<(Ino, NodeId), Time>,
     swept_at: Time,
+    /// The first sweep of this term.
+    since: Option<Time>,
 }
 
 impl Leader {
@@ -46,9 +51,10 @@ impl Leader {
     /// Call it regularly.
     pub(super) fn forget_acquaintances(&self) {
         let (mut known, now) = (self.acquaintances.borrow_mut(), self.host().now());
+        known.since.get_or_insert(now);
         if now - known.swept_at >= SURVEY_EVERY {
             known.swept_at = now;
-            known.met_at.retain(|_, at| now - *at < SURVEY_EVERY * SURVEYS_REMEMBERED);
+            known.met_at.retain(|_, at| now - *at < MEMORY);
         }
     }
 
@@ -60,7 +66,7 @@ impl Leader {
                 let _ = leader.host().timeout(PUSH_LIMIT, leader.push_to(node, &push)).await;
                 done.send(())
             });
-            is_done
+            race(is_done, self.until_unresponsive(node))
         };
         join_all(self.audience(&push).into_iter().filter(|it| *it != asker.node).map(start)).await;
         Detail::Done
@@ -74,8 +80,23 @@ impl Leader {
         let watchers = (what == Lasting::Owner).then(|| self.watchers_of(ino));
         let sessions = holders.chain(watchers.into_iter().flatten());
         let map = self.map.get();
-        let answers = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
-        met.chain(sessions.map(|session| session.node)).filter(answers).collect()
+        let is_new = known.since.is_none_or(|since| self.host().now() - since < MEMORY);
+        let strangers = map.sessions.keys().copied().filter(|_| is_new);
+        let is_alive = |node: &NodeId| {
+            map.sessions.get(node).is_some_and(|it| it.incarnation > it.expired_through)
+        };
+        met.chain(sessions.map(|session| session.node)).chain(strangers).filter(is_alive).collect()
+    }
+
+    /// Ends once a node counts as silent, unless its mount answers: only its disk may be of no use.
+    async fn until_unresponsive(&self, node: NodeId) {
+        let is_silent = || self.map.get().nodes.get(&node).is_none_or(|info| info.silent);
+        self.map.changed().until(is_silent).await;
+        let nothing = Push { ino: Ino::default(), what: Lasting::Owner };
+        let asked = self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
+        if let Ok(Some(_)) = asked.await {
+            pending().await
+        }
     }
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.

@@ -21,7 +21,7 @@ use crate::state::{Command, draft::Footprint, inode::Writer};
 /// How long a mount may work on a recall before the council is asked to void its tokens.
 const WORKING_MAX: Duration = Duration::from_secs(3);
 /// A node also counts as silent when only its disk is of no use. Its mount answers as soon as ever.
-const SILENT_MAY_ANSWER_WITHIN: Duration = Duration::from_millis(100);
+pub(super) const SILENT_MAY_ANSWER_WITHIN: Duration = Duration::from_millis(100);
 /// The pause before asking again, after an answer that came early or not at all.
 pub(super) const RETRY: Duration = Duration::from_millis(50);
 /// With more holders in its way than this, a request waits for the last of them to answer before it

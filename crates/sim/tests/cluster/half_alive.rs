@@ -69,7 +69,7 @@ fn a_node_that_restarts_every_second_stalls_its_shard_once_and_starves_nobody() 
 }
 
 /// Gives the mount of a node that counts as silent because its disk hangs.
-async fn mount_on_a_hung_disk(s: &Stage) -> (NodeId, Mount) {
+pub async fn mount_on_a_hung_disk(s: &Stage) -> (NodeId, Mount) {
     let (node, latency) = (NodeId(3), 60 * MINUTE..60 * MINUTE);
     s.world.set_disk_faults(node, DiskFaults { latency, ..DiskFaults::default() });
     s.until(|status| status.nodes[3].info.silent).await;

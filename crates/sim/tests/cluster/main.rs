@@ -14,6 +14,7 @@ mod leases;
 mod link_counts;
 mod metadata;
 mod pieces;
+mod pushes;
 mod reads;
 mod restarts;
 mod rollbacks;

@@ -1,0 +1,46 @@
+//! Which mounts hear of a directory's move before it returns.
+
+use std::{cell::Cell, rc::Rc};
+
+use baton_sim::name;
+use baton_wire::{Ino, NodeId, fs::Kind, token::Push};
+use baton_world::Verdict;
+
+use crate::{half_alive::mount_on_a_hung_disk, script::*};
+
+async fn is_told(s: &Stage, node: NodeId, dir: Ino) -> bool {
+    let is_told = Rc::new(Cell::new(false));
+    let note = is_told.clone();
+    s.world.set_filter(move |packet| {
+        if packet.to.node == node && packet.request::<Push>().is_some_and(|it| it.ino == dir) {
+            note.set(true);
+        }
+        Verdict::Pass
+    });
+    s.b.announce_move(dir).await.unwrap();
+    is_told.get()
+}
+
+#[test]
+fn a_mount_whose_nodes_disk_hangs_is_told() {
+    play(async |s| {
+        let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        let (node, mount) = mount_on_a_hung_disk(s).await;
+        s.world.sleep(MINUTE).await;
+        mount.stat(dir).await.unwrap();
+        assert!(is_told(s, node, dir).await);
+        assert!(!is_told(s, A, dir).await, "it has never had the directory");
+    });
+}
+
+#[test]
+fn so_is_one_that_only_the_last_leader_had_met() {
+    play(async |s| {
+        let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        s.world.sleep(MINUTE).await;
+        s.a.stat(dir).await.unwrap();
+        s.world.kill(s.leader_of(dir).await);
+        s.world.sleep(5 * SECOND).await;
+        assert!(s.within(500 * MILLI, is_told(s, A, dir)).await);
+    });
+}
