@@ -14,8 +14,10 @@ a mapping would still give one file two page caches.
 
 **Cost.** Two reads of `/proc` for such a lookup.
 
-**Left.** A daemon that is not root, or a caller outside its pid namespace, shows no stack. That caller still gets a spare, and may get
-`ESTALE`. The alternative is to let two nodes win one rename.
+A daemon that is not root, or a caller outside its pid namespace, shows no stack. There [the directory's lock](bug-n5-a-replaced-name-after-crossed-renames.md) shows that a lookup is for no rename.
+
+**Left.** It shows nothing while another call has that lock or is waiting for it. Such a caller then gets a spare. An `open` by name succeeds at its second try, unless another name of the file
+is opened in the same way at once. An `O_PATH` descriptor that it has got cannot be reopened. The alternative is to let two nodes win one rename.
 
 **Tests.** `coherence/ids.rs`: the first for N3, the second for N2. That one is a race: the old code passed 5 s of it, and failed a run with `BATON_RACE_SECONDS=40`.
-`calls/opens.rs` shows what is left, and is expected to fail.
+`calls/opens.rs` has those for hidden callers. The last shows what is left, and is expected to fail.

@@ -23,11 +23,13 @@ lookup of the old name would give its lifetime to the entry that was moved. We h
 
 A new daemon does not know the names that the kernel learnt before a reload, which let the second way back in. So it takes every inherited file to have others, at the same cost.
 
-**Left.** Callers outside the daemon's pid namespace have no stack that we can see, and all have the id 0. We go by the last two lookups of that id, so other programs' lookups
-can hide that a rename has found one file twice. With two nodes exchanging the same names, and another program looking files up, a third of all rounds of 20 exchanges lost one.
+**Hidden callers.** Those outside the daemon's pid namespace have no stack that we can see, and all have the id 0. We went by the last two lookups of that id, so other programs' lookups
+could hide that a rename had found one file twice: with two nodes exchanging the same names, a third of all rounds of 20 exchanges lost one. The rename itself cannot be refused, because the kernel does not send it.
+Giving such callers a spare id whenever the file has another name lost no exchange, but nine in ten `open`s of a file with two links gave `ESTALE`.
 
-We tried giving such callers a spare id whenever the file has another name. No exchange was lost, but nine in ten `open`s of a file with two links gave `ESTALE`, since the second try cannot be told from
-other programs' lookups either ([N2](bug-n2-n3-open-gives-estale.md)). The rename itself cannot be refused, because the kernel does not send it.
+Now they get that spare unless the lookup is *shown* to be for no rename (`cache/unseen.rs`). A rename has its directory's lock to itself, so a thread of ours tries to share it. An `open` with `O_CREAT` has it to itself too.
+That is refused once, after any rename in the directory has ended, and its second try gets the file's own id. If we cannot tell, the outcome is a spare, and so at worst [an error](bug-n2-n3-open-gives-estale.md).
+For a file that has been seen under two names, this costs a hidden caller a walk by our thread for each lookup, and some 5 ms for each lookup of a rename or an unlink.
 
 **Tests.** Those in `coherence/aliases.rs`, in that order, with the second once more across a reload, which also failed before. Without its fix the second failed in 2 runs of 3, and each of the others in all 3.
-`opens::a_hidden_callers_exchange_*`, in the `calls` suite, is expected to fail.
+`calls/opens.rs` has those for hidden callers.

@@ -54,7 +54,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [N1](bug-n1-late-lookup-revives-a-name.md): a directory that another node had replaced was found under its name for 2 s more
 - [N2 and N3](bug-n2-n3-open-gives-estale.md): `open` gave `ESTALE` because of the id that the kernel had for the file
 - [N4](bug-n4-a-dead-mounts-mapping-stayed-old.md): a mapping of a dead mount stayed old after the node was back
-- [N5](bug-n5-a-replaced-name-after-crossed-renames.md): a name showed a file that had been replaced, after two nodes' renames crossed (partly fixed)
+- [N5](bug-n5-a-replaced-name-after-crossed-renames.md): a name showed a file that had been replaced, after two nodes' renames crossed
 
 **The write buffer and reads**
 

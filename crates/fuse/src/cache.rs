@@ -31,6 +31,7 @@ mod renewer;
 mod retries;
 mod twins;
 mod unrest;
+mod unseen;
 mod victims;
 mod workplaces;
 

@@ -36,7 +36,7 @@ use crate::{
     kernel::{
         abi,
         pool::Pool,
-        request::{Node, Op, Request},
+        request::{Node, Op, Request, UNKNOWN_THREAD},
     },
     supervisor::is_inflated,
 };
@@ -200,6 +200,12 @@ impl Filesystem {
             && !self.client.excludes_writers(request.ino)
         {
             self.caches.expire_name_of(request.ino);
+        }
+        if request.pid == UNKNOWN_THREAD
+            && matches!(op, Op::Open(_) | Op::SetAttr(_))
+            && self.caches.is_spare(request.node)
+        {
+            Box::pin(self.caches.clear_name(request.ino)).await;
         }
         match op {
             Op::Forget(list) => {

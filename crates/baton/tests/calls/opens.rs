@@ -12,7 +12,7 @@ use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat_with};
 
 use crate::{Blind, Cluster};
 
-/// An open bug: the second name gets a spare id, in case it is a rename's target.
+/// A spare id, such as a rename's target must get, could not be opened.
 #[test]
 fn a_hidden_caller_can_reopen_a_file_that_it_has_found_under_two_names() {
     let cluster = Cluster::up();
@@ -26,7 +26,7 @@ fn a_hidden_caller_can_reopen_a_file_that_it_has_found_under_two_names() {
     assert_eq!(fs::read(format!("/proc/self/fd/{}", handle.as_raw_fd())).unwrap(), b"plate");
 }
 
-/// An open bug: all hidden callers have one id, so others' lookups hide that one has found a file twice.
+/// All hidden callers have one id, so others' lookups hide that one has found a file twice.
 #[test]
 fn a_hidden_callers_exchange_is_made_although_another_mount_makes_one_too() {
     let cluster = Cluster::up();
@@ -55,4 +55,42 @@ fn a_hidden_callers_exchange_is_made_although_another_mount_makes_one_too() {
         });
         assert_eq!(ino(there.join("shots/a")), first, "an exchange did nothing");
     }
+}
+
+/// With `O_CREAT` a lookup has the directory to itself, as a rename's does.
+#[test]
+fn hidden_callers_can_open_a_files_two_names_at_once_and_with_o_creat() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    let [here, there] = [1, 2].map(|node| cluster.mount(node));
+    fs::write(there.join("a"), "plate").unwrap();
+    fs::hard_link(there.join("a"), there.join("b")).unwrap();
+    let (here, names) = (&here, ["a", "b"]);
+    thread::scope(|scope| {
+        for name in names {
+            scope.spawn(move || (0..100).for_each(|_| drop(fs::read(here.join(name)).unwrap())));
+        }
+    });
+    for name in names.repeat(10) {
+        fs::File::options().append(true).create(true).open(here.join(name)).unwrap();
+    }
+}
+
+/// An open bug: while others are waiting for the directory's lock, any lookup could be a rename's.
+#[test]
+fn a_hidden_caller_can_reopen_such_a_file_while_its_directory_is_being_changed() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    let [here, there] = [1, 2].map(|node| cluster.mount(node));
+    fs::write(there.join("a"), "plate").unwrap();
+    fs::hard_link(there.join("a"), there.join("b")).unwrap();
+    let (here, flags) = (&here, OFlags::PATH | OFlags::CLOEXEC);
+    thread::scope(|scope| {
+        let maker =
+            scope.spawn(|| (0..500).try_for_each(|n| fs::create_dir(here.join(n.to_string()))));
+        for name in ["a", "b"].iter().cycle().take_while(|_| !maker.is_finished()) {
+            let handle = rustix::fs::open(here.join(name), flags, Mode::empty()).unwrap();
+            fs::read(format!("/proc/self/fd/{}", handle.as_raw_fd())).unwrap();
+        }
+    });
 }

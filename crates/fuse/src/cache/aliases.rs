@@ -17,7 +17,7 @@ use baton_host::Time;
 use baton_wire::{Ino, fs::Name};
 
 use super::{
-    Caches,
+    Caches, Inode, Tick,
     eviction::Batch,
     nodes::{self, Place},
 };
@@ -37,6 +37,24 @@ pub struct Aliases {
     leased: Option<Place>,
     /// When our own rename last moved it, and the one name that may get a lifetime, if any may.
     moved: Option<(Time, Option<Hash>)>,
+    for_hidden: Option<Box<ForHidden>>,
+}
+
+/// What lets a caller that is hidden from us open the file. See `unseen`.
+#[derive(Clone, Debug)]
+struct ForHidden {
+    /// The name under which such a caller was last given a spare id.
+    spared: Place,
+    clearing: Option<Clearing>,
+}
+
+/// While this lasts, no other name gets a lifetime, nor the own id for what may be a hidden rename.
+#[derive(Clone, Copy, Debug)]
+struct Clearing {
+    name: Hash,
+    since: Tick,
+    /// Earlier lifetimes are over, and so are earlier renames in the name's directory.
+    is_done: bool,
 }
 
 impl Aliases {
@@ -63,10 +81,42 @@ impl Aliases {
         self.leased = Some((dir, name.clone()));
     }
 
+    pub fn spared_for_hidden(&mut self, (dir, name): (Node, &Name)) {
+        let clearing = self.clearing();
+        self.for_hidden = Some(Box::new(ForHidden { spared: (dir, name.clone()), clearing }));
+    }
+
+    /// Gives the name, and what to end its clearing with.
+    pub fn begin_clearing(&mut self, now: Tick) -> Option<(Place, Tick)> {
+        let it = self.for_hidden.as_mut()?;
+        let (dir, name) = it.spared.clone();
+        let fresh = Clearing { name: hash((dir, &name)), since: now, is_done: false };
+        let clearing = it.clearing.filter(|it| it.name == fresh.name).unwrap_or(fresh);
+        it.clearing = Some(clearing);
+        // So that a lookup of any other name is in doubt.
+        self.add((dir, &name));
+        Some(((dir, name), clearing.since))
+    }
+
+    pub fn end_clearing(&mut self, since: Tick) {
+        if let Some(clearing) = self.for_hidden.as_mut().and_then(|it| it.clearing.as_mut()) {
+            clearing.is_done |= clearing.since == since;
+        }
+    }
+
+    pub fn is_cleared(&self, place: (Node, &Name)) -> bool {
+        self.clearing().is_some_and(|it| it.is_done && it.name == hash(place))
+    }
+
+    fn clearing(&self) -> Option<Clearing> {
+        self.for_hidden.as_ref()?.clearing
+    }
+
     /// The kernel is about to lose this name, and holds its directory's lock until it has.
     pub fn remove(&mut self, place: (Node, &Name)) {
         self.known.iter_mut().for_each(|slot| _ = slot.take_if(|name| *name == hash(place)));
         self.leased.take_if(|(dir, name)| (*dir, &*name) == place);
+        self.for_hidden = None;
     }
 
     fn rename(&mut self, [from, to]: [(Node, &Name); 2], exchanges: bool, now: Time) {
@@ -96,13 +146,18 @@ impl Caches {
 
     /// Whether the inode's other names leave this one free to get a lifetime.
     pub(super) fn may_lease(&self, ino: Ino, place: (Node, &Name)) -> bool {
+        let is_taken = |Inode { aliases, .. }: &mut Inode| {
+            aliases.has_just_left(place, self.host.now())
+                || aliases.clearing().is_some_and(|it| it.name != hash(place))
+        };
+        self.with_inode(ino, is_taken) != Some(true) && !self.is_leased_elsewhere(ino, place)
+    }
+
+    pub(super) fn is_leased_elsewhere(&self, ino: Ino, place: (Node, &Name)) -> bool {
         let may_run = |(dir, name): &Place| {
             (*dir, name) != place && self.cached_meaning((*dir, name)) == Some(ino)
         };
-        let is_taken = |it: &Aliases| {
-            it.has_just_left(place, self.host.now()) || it.leased.as_ref().is_some_and(may_run)
-        };
-        self.with_inode(ino, |inode| is_taken(&inode.aliases)) != Some(true)
+        self.with_inode(ino, |it| it.aliases.leased.as_ref().is_some_and(may_run)) == Some(true)
     }
 
     fn take_lease_of(&self, ino: Ino) -> Option<(Node, Batch)> {

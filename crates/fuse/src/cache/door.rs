@@ -10,9 +10,10 @@
 
 use std::{
     cell::Cell,
+    fs::File,
     os::fd::{AsRawFd, OwnedFd},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
 use baton_host::{Host, Set};
@@ -172,6 +173,33 @@ impl Door {
             })
         });
         async move { found.await.is_some() }
+    }
+
+    /// Looks for a hidden name in the directory at `path`, which takes a share of its lock. True if that
+    /// was `dir`. The thread first leaves its status file in `status`, which shows whether it is held up.
+    pub fn share_lock(
+        &self,
+        dir: Node,
+        path: PathBuf,
+        status: Arc<OnceLock<File>>,
+    ) -> impl Future<Output = bool> + 'static {
+        let name = self.name_to_try(dir);
+        let outcome = self.run(move |held, way| {
+            let _ = File::open("/proc/thread-self/status").map(|file| status.set(file));
+            as_visitor(way, || {
+                rustix::fs::openat(held.walk(&path)?, name, HANDLE, Mode::empty()).err()
+            })
+        });
+        async move { outcome.await == Some(rustix::io::Errno::EXIST) }
+    }
+
+    /// Whether this lookup is that of [`Self::share_lock`]. It is to be refused with `EEXIST`.
+    pub fn is_trying(&self, dir: Node, name: &Name) -> bool {
+        name.0.starts_with(self.name.as_bytes()) && name.0 == self.name_to_try(dir).as_bytes()
+    }
+
+    fn name_to_try(&self, dir: Node) -> String {
+        format!("{}-{}", self.name, dir.0)
     }
 
     /// Starts the job on one of our threads, which first opens the door if it is not held.

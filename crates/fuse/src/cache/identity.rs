@@ -9,7 +9,7 @@ use baton_wire::{
 };
 
 use super::{Caches, Inode};
-use crate::kernel::request::{Node, Request};
+use crate::kernel::request::{Node, Request, UNKNOWN_THREAD};
 
 impl Caches {
     pub fn ino_of(&self, node: Node) -> Ino {
@@ -31,8 +31,8 @@ impl Caches {
                 || self.may_have_twice(request, name, attr))
     }
 
-    /// Whether a thread whose call we cannot see is to be taken for renaming.
-    pub fn may_have_twice(&self, request: &Request, name: &Name, attr: &Attr) -> bool {
+    /// Whether the thread may have just got the file under another name.
+    pub(super) fn may_have_twice(&self, request: &Request, name: &Name, attr: &Attr) -> bool {
         self.nodes.borrow().may_have_twice(attr.ino, (request.node, name), request.pid)
     }
 
@@ -71,6 +71,8 @@ impl Caches {
                 inode.named_in = Some((place.0, self.host.now()));
                 inode.aliases.add(place);
             });
+        } else if seeker == Some((UNKNOWN_THREAD, true)) {
+            self.with_inode(attr.ino, |inode| inode.aliases.spared_for_hidden(place));
         }
         node
     }
@@ -122,9 +124,11 @@ impl Caches {
     }
 
     /// Call it before refusing a request on a file's spare id with `ESTALE`, which makes the kernel
-    /// walk the path again.
+    /// walk the path again. A hidden caller's second try could not be told from another's rename.
     pub fn send_back(&self, request: &Request) {
-        self.nodes.borrow_mut().send_back(request.pid, request.ino, self.host.now());
+        if request.pid != UNKNOWN_THREAD {
+            self.nodes.borrow_mut().send_back(request.pid, request.ino, self.host.now());
+        }
     }
 
     /// Call it before answering any change to a name. The kernel updates only the id that it used.

@@ -54,6 +54,9 @@ impl Filesystem {
                 (convert::attr(&self.caches.show_moved(request, dir)?), Duration::ZERO);
             return self.answer(request, &convert::entry_out(dir.0, attr, never, never));
         }
+        if self.caches.door.is_trying(request.node, name) {
+            return Err(Errno::EXIST);
+        }
         self.births.await_name(request.ino, name).await;
         if self.is_about_to_create(request, name) {
             let occasion = Occasion::Found { needs_spare: false };
@@ -76,10 +79,14 @@ impl Filesystem {
             |it: &Attr| may_wait || self.caches.id_depends_on_call(request, name, it);
         if let Some(found) = attr.filter(depends_on_call) {
             let stack = Box::pin(Stack::of_caller(self.host(), request.pid)).await;
+            let is_in_doubt = || self.caches.may_find_twice(request, name, &found);
+            let is_no_rename = stack.is_none()
+                && is_in_doubt()
+                && Box::pin(self.caches.is_lock_shared(request.node)).await;
             attr = Some(self.tellable(found, since, Need::Reply).await?);
             needs_spare = match stack {
                 Some(stack) => stack.is_in_rename() || may_wait && stack.is_in_unlink(),
-                None => self.caches.may_have_twice(request, name, &found),
+                None => is_in_doubt() && !is_no_rename,
             };
         }
         self.answer_entry(request, name, attr.as_ref(), Occasion::Found { needs_spare }, &[])?;
