@@ -10,6 +10,7 @@ path in a moved directory give `ESTALE`.
 
 **Cost.** A plain `umount` always finds a node's mount busy. An idle daemon reads the mount table once a second.
 
-**Left.** A node that is started with `--mount` must allow a plain `umount`, so it behaves as before.
+A node that is started with `--mount` must allow a plain `umount`. So it holds both through a copy of the mount that is attached nowhere (`open_tree`), and lets go
+a few seconds after the real one has gone. Only root can make such a copy. Any other user's node with `--mount` holds them only while a file is open, as before.
 
-**Tests.** The three in `coherence/places.rs` that cover the mount point. The last shows what is left, and is expected to fail.
+**Tests.** The three in `coherence/places.rs` that cover the mount point.

@@ -195,6 +195,9 @@ impl Makings {
             Watch::start(self.options.supervisor.clone(), device.clone(), &self.mountpoint)?;
         let mut caches = Caches::new(self.host.clone(), device, features, &self.mountpoint, watch)?;
         caches.renewer.keeps_open = !self.options.expects_umount;
+        if self.options.expects_umount {
+            caches.door.allow_umount();
+        }
         Ok(caches)
     }
 

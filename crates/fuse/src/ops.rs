@@ -144,8 +144,8 @@ impl Filesystem {
         self.host().spawn_owned(async move {
             loop {
                 caches.host.sleep(TIDY_EVERY).await;
-                let may_stay_busy = || caches.renewer.keeps_open && caches.door.is_attached();
-                if !filesystem.files.borrow().is_empty() || may_stay_busy() {
+                let may_stay = caches.renewer.keeps_open || caches.door.is_held_aside();
+                if !filesystem.files.borrow().is_empty() || may_stay && caches.door.is_attached() {
                     caches.door.hold();
                 }
                 caches.tidy();

@@ -8,7 +8,7 @@ use std::{
         unix::fs::{FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
-    process::{Child, Command, Stdio},
+    process::{Child, Command},
     sync::{
         Barrier, Mutex,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -289,7 +289,7 @@ fn a_moved_directory_can_be_walked_below_a_covered_mount_point() {
     found.unwrap();
 }
 
-/// An open bug: so that it can be unmounted, such a node holds nothing of an idle mount.
+/// Such a node must not keep its mount busy.
 #[test]
 fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
     let cluster = Cluster::up();
@@ -298,7 +298,8 @@ fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
     cluster.dev("kill", &["0"]);
     let mut node = Command::new(crate::common::BATON);
     node.args(["node", "--config"]).arg(cluster.dir().join("conf/0/node.toml"));
-    let _node = Program(node.arg("--mount").arg(&here).stderr(Stdio::null()).spawn().unwrap());
+    let log = File::options().append(true).open(cluster.dir().join("log/0.log")).unwrap();
+    let _node = Program(node.arg("--mount").arg(&here).stderr(log).spawn().unwrap());
     let shot = within(Duration::from_secs(40), || File::open(here.join("wip/shot")).ok());
     fs::rename(there.join("wip/shot"), there.join("shot")).unwrap();
     cluster.sh("mount -t tmpfs cover mnt/0");
@@ -306,4 +307,8 @@ fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
     let found = statat(&shot, "sub", AtFlags::empty());
     cluster.sh("umount -l mnt/0");
     found.unwrap();
+    drop(shot);
+    let unmount = || Command::new("umount").arg(&here).output().unwrap().status.success();
+    within(Duration::from_secs(40), || unmount().then_some(()));
+    within(Duration::from_secs(40), || cluster.log(0).contains("was unmounted").then_some(()));
 }

@@ -5,8 +5,9 @@
 //! believes. The directory is in no listing, has a random name, and admits only our own user.
 //!
 //! The way to it leads through the mount point, which may be moved or covered, and through the root,
-//! whose shard may be out of reach. So it is held open for good, and so is the root. That makes the mount busy, so if it is
-//! to be unmounted, or has been detached, the door is held only while some file is open.
+//! whose shard may be out of reach. So it is held open for good, and so is the root. That makes the mount busy, so
+//! one that is to be unmounted is held through a copy that is attached nowhere. Only root can make that. Without it,
+//! or once the mount has been detached, the door is held only while some file is open.
 
 use std::{
     cell::Cell,
@@ -21,7 +22,10 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::{
+    fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags},
+    mount::{OpenTreeFlags, open_tree},
+};
 
 use super::inode::{Permissions, blank};
 use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
@@ -47,11 +51,13 @@ struct Way {
     /// The threads that are walking to the door, or to a directory.
     visitors: Set<u32>,
     held: Option<Arc<Held>>,
+    wants_copy: bool,
 }
 
 struct Held {
     root: OwnedFd,
     door: OwnedFd,
+    is_copy: bool,
 }
 
 /// What the kernel believes of a file.
@@ -82,6 +88,16 @@ impl Door {
         if !self.is_wanted.replace(true) {
             drop(self.knock(Ino::default()));
         }
+    }
+
+    /// Call it before the door is first opened.
+    pub fn allow_umount(&self) {
+        lock(&self.way).wants_copy = true;
+    }
+
+    /// Whether the door is held in a way that does not make the mount busy.
+    pub fn is_held_aside(&self) -> bool {
+        lock(&self.way).held.as_ref().is_some_and(|held| held.is_copy)
     }
 
     /// Whether the door is held, on a mount that is still attached somewhere.
@@ -261,8 +277,14 @@ fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
     as_visitor(way, || {
         let root =
             rustix::fs::open(door.parent()?, HANDLE - OFlags::NOFOLLOW, Mode::empty()).ok()?;
+        let flags = OpenTreeFlags::OPEN_TREE_CLONE
+            | OpenTreeFlags::OPEN_TREE_CLOEXEC
+            | OpenTreeFlags::AT_EMPTY_PATH;
+        let wants_copy = lock(way).wants_copy;
+        let copy = wants_copy.then(|| open_tree(&root, "", flags).ok()).flatten();
+        let (is_copy, root) = (copy.is_some(), copy.unwrap_or(root));
         let door = rustix::fs::openat(&root, door.file_name()?, HANDLE, Mode::empty()).ok()?;
-        Some(lock(way).held.insert(Arc::new(Held { root, door })).clone())
+        Some(lock(way).held.insert(Arc::new(Held { root, door, is_copy })).clone())
     })
 }
 
