@@ -10,7 +10,7 @@ between gets the previous ones. No request is involved. The first test in `coher
 Only a reply with no lifetime is safe, unless the kernel already has its values. We cannot tell that it has, since it discards replies without saying so.
 We tried giving attributes no lifetime at all. Every step of every path then costs a request, and two tests in `coherence/lifetimes.rs`, which bound those, failed. So it was not kept.
 
-## X7, a change that shows elsewhere before it does at home (mostly fixed)
+## X7, a change that shows elsewhere before it does at home (fixed)
 
 **Cause.** A mount keeps its tokens [through its own change](tokens-through-own-changes.md). Another node's look at the name recalled them, but a look at only the directory's
 times did not, nor did a failed `rmdir`. And the mount said that its kernel had caught up 100 ms after the answer, whether or not the caller had woken. So other threads of its
@@ -18,6 +18,8 @@ node could find a name that other nodes knew to be gone.
 
 **Fix.** A change leaves *traces* on its names and their directories, and whoever else looks at one first has all that the change kept recalled (`leader/tokens.rs`). The mount reports
 that it has caught up only once its callers [have acted on their replies](bug-n1-late-lookup-revives-a-name.md).
+
+A caller that is hidden from `/proc` cannot be followed, so for that the mount waits until it has let go of the directory's lock.
 
 Traces end with the leader's term. So they also count against the [promise](the-mount-that-died-with-the-leader.md) that lets the next leader go on without the
 mount on this one's node. Before that, such a mount could show a renamed file's old `ctime` for 2 s if it was cut off with the leader. By itself this rule made the next leader wait in

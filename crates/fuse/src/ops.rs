@@ -201,11 +201,21 @@ impl Filesystem {
         {
             self.caches.expire_name_of(request.ino);
         }
-        if request.pid == UNKNOWN_THREAD
-            && matches!(op, Op::Open(_) | Op::SetAttr(_))
-            && self.caches.is_spare(request.node)
-        {
-            Box::pin(self.caches.clear_name(request.ino)).await;
+        if request.pid == UNKNOWN_THREAD {
+            match op {
+                Op::Open(_) | Op::SetAttr(_) if self.caches.is_spare(request.node) => {
+                    Box::pin(self.caches.clear_name(request.ino)).await;
+                }
+                Op::Remove { .. }
+                | Op::Rename(..)
+                | Op::Link(..)
+                | Op::Create(..)
+                | Op::Mknod(..)
+                | Op::Symlink { .. } => {
+                    self.caches.note_unseen_change(request.node);
+                }
+                _ => {}
+            }
         }
         match op {
             Op::Forget(list) => {

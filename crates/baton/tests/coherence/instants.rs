@@ -3,6 +3,8 @@
 use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
+    path::PathBuf,
+    process::{Command, Stdio},
     sync::atomic::{AtomicUsize, Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
@@ -10,7 +12,13 @@ use std::{
 
 use rustix::fs::{AtFlags, statat, unlinkat};
 
-use crate::{common::Cluster, ids::handle, latecomers::while_asleep, names::directory};
+use crate::{
+    common::{BATON, Cluster, within},
+    ids::handle,
+    latecomers::while_asleep,
+    names::directory,
+    places::Program,
+};
 
 /// An open bug: the kernel marks new attributes valid just before it stores them. So many threads
 /// examine each changed file, at moments that are spread over the first one's request.
@@ -82,4 +90,39 @@ fn so_it_has_once_another_has_missed_it_however_late_the_remover_wakes() {
     let exists = |dir: &File| statat(dir, "claim", AtFlags::empty()).is_ok();
     // An earlier look from there would leave the name with no lifetime here.
     assert_gone_once_shown(Duration::from_millis(400), [|_| true, exists]);
+}
+
+/// The daemon is in a container. Only a program in there is given a lifetime, which then serves all.
+#[test]
+fn and_even_if_the_remover_is_hidden_from_its_daemon() {
+    let cluster = Cluster::up();
+    fs::write(cluster.mount(1).join("mark"), "").unwrap();
+    cluster.dev("kill", &["0"]);
+    let mut node = Command::new("unshare");
+    node.args(["--pid", "--kill-child", "--mount-proc", BATON, "node", "--config"]);
+    node.arg(cluster.dir().join("conf/0/node.toml")).stdout(Stdio::null()).stderr(Stdio::null());
+    let node = Program(node.spawn().unwrap());
+    let process = format!("/proc/{}", node.0.id());
+    let top = PathBuf::from(format!("{process}/root{}", cluster.mount(0).display()));
+    within(Duration::from_secs(60), || File::open(top.join("mark")).ok());
+    for round in ["0", "1", "2"] {
+        let [here, there] = [&top, &cluster.mount(1)].map(|top| top.join(round));
+        fs::create_dir(&here).unwrap();
+        fs::write(here.join("claim"), "").unwrap();
+        let [dir, other] = [&here, &there].map(|dir| handle(dir));
+        let claim = here.join("claim");
+        let look = format!("stat {}", claim.display());
+        cluster.sh(&format!("nsenter --pid={process}/ns/pid_for_children sh -c '{look}; {look}'"));
+        let exists = |dir: &File| statat(dir, "claim", AtFlags::empty()).is_ok();
+        let remove = || unlinkat(&dir, "claim", AtFlags::empty()).unwrap();
+        thread::scope(|scope| {
+            let found = while_asleep(remove, || {
+                thread::sleep(Duration::from_millis(400));
+                let found = (!exists(&other)).then(|| scope.spawn(|| exists(&dir)));
+                thread::sleep(Duration::from_millis(50));
+                found
+            });
+            assert!(!found.is_some_and(|found| found.join().unwrap()), "in round {round}");
+        });
+    }
 }

@@ -123,7 +123,7 @@ fn a_working_directorys_path_follows_a_move_by_another_mount() {
 }
 
 /// A program that is killed when this is dropped.
-struct Program(Child);
+pub struct Program(pub Child);
 
 impl Program {
     /// It does nothing in this working directory.

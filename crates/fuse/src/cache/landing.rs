@@ -48,6 +48,8 @@ pub struct Ticket(u32, u64);
 pub struct InHand {
     replies: Map<u32, Reply>,
     issued: u64,
+    /// The directories in which hidden callers have begun changes, each with the number of the last.
+    changed_unseen: Map<Node, u64>,
 }
 
 impl InHand {
@@ -86,6 +88,27 @@ impl Caches {
     pub fn await_landing(&self, thread: u32) {
         if self.features.drop_names && thread != UNKNOWN_THREAD {
             self.in_hand.borrow_mut().give(thread, Gifts::default(), self.host.now());
+        }
+    }
+
+    /// A caller that we cannot follow is changing a name. It has the directory locked until it has finished.
+    pub fn note_unseen_change(&self, dir: Node) {
+        if self.features.drop_names {
+            let InHand { issued, changed_unseen, .. } = &mut *self.in_hand.borrow_mut();
+            *issued += 1;
+            changed_unseen.insert(dir, *issued);
+        }
+    }
+
+    /// Ends once the kernel's names show every such change that has begun by now.
+    pub(super) async fn unseen_changes_ended(&self) {
+        let begun = self.in_hand.borrow().changed_unseen.clone();
+        for (dir, number) in begun {
+            self.pass_lock(dir).await;
+            let changed = &mut self.in_hand.borrow_mut().changed_unseen;
+            if changed.get(&dir) == Some(&number) {
+                changed.remove(&dir);
+            }
         }
     }
 

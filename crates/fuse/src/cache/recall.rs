@@ -112,6 +112,7 @@ impl Kernel for Link {
             if let Some(caches) = caches {
                 caches.progress.until(|| !caches.names.borrow().has_closures()).await;
                 caches.all_landed().await;
+                caches.unseen_changes_ended().await;
             }
         })
     }
