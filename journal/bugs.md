@@ -117,7 +117,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [W6](bug-w6-a-long-lock-queue-stalls-its-shard.md): a long queue for one lock failed its waiters, and stalled the shard
 - [W7](bug-w7-a-deep-move-holds-up-all-moves.md): one move in a very deep tree held up every move of a directory
 - [W8](bug-w8-waiting-for-a-dead-nodes-file.md): calls that waited for a dead node's file held up other files (partly open)
-- [Long waits](bug-long-waits.md): calls on a healthy node's files took about 5 s (open)
+- [Long waits](bug-long-waits.md): calls on a healthy node's files took about 5 s (partly open)
 
 **Limits in the kernel**
 

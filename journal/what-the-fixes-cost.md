@@ -90,6 +90,7 @@ These are the larger ones that the bugs' own files record. They were not measure
 - Programs that have mapped a dead mount's files, or were run from it, [are killed](bug-n4-a-dead-mounts-mapping-stayed-old.md).
 - A disk that stalls for 70 s [costs a rebuild](bug-r2-a-hung-disk-counts-as-sound.md), and on slow disks or links a rebuild [no longer gives way](bug-m7-any-traffic-slows-a-rebuild.md) to programs.
 - Renaming a directory, or changing an owner, [waits for the other mounts that have it](bug-k8-dot-dot-is-the-old-parent.md): a round trip, or up to 2 s if one has just died.
+- Just after a node has fallen silent, reloading or stopping the council's leader [takes up to 3.5 s longer](bug-long-waits.md).
 - `baton join` [needs a council with a quorum](bug-p3-unknown-sessions-and-certificates.md).
 - A directory [cannot be moved](bug-w7-a-deep-move-holds-up-all-moves.md) to or from a parent that is more than 2,048 levels down.
 

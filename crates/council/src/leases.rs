@@ -13,11 +13,14 @@ use baton_host::Time;
 use baton_wire::{
     NodeId, SessionId,
     map::{ClusterMap, Standing},
-    timing::{DRIFT_MARGIN, LEASE, WINDOW},
+    timing::{DRIFT_MARGIN, LEASE, RENEW_EVERY, WINDOW},
 };
 
 /// How long after a renewal's arrival its sender may still trust its caches.
 const TRUST: Duration = WINDOW.saturating_add(DRIFT_MARGIN);
+
+/// A session whose last renewal is older than this has missed one.
+const MISSED_AFTER: Duration = RENEW_EVERY.saturating_mul(2);
 
 /// The map names only a node's latest expiry, but a node can start twice within one window. So to a
 /// new leader this incarnation, which no session has, stands for all those before the latest.
@@ -162,6 +165,13 @@ impl Leases {
 
     pub fn longest_silence(&self) -> Duration {
         self.sessions.values().map(|lease| lease.silence).max().unwrap_or_default()
+    }
+
+    /// Whether some mount has stopped renewing and may still trust its caches, so that changes wait.
+    pub fn is_any_window_running_out(&self, now: Time) -> bool {
+        let unpurged = self.sessions.values().filter(|lease| lease.acknowledged != u64::MAX);
+        let mut ends = unpurged.filter_map(|lease| Some(lease.windows.back()?.closes));
+        ends.any(|closes| now < closes && closes + MISSED_AFTER < now + TRUST)
     }
 
     /// Whether a notice that the map already shows has settled for this session.

@@ -11,6 +11,7 @@ use baton_wire::{
     council::{Led, ResignCouncil},
     map::ClusterMap,
     shard::ResignShards,
+    timing::RESIGN_DELAY_MAX,
 };
 use baton_world::World;
 use futures::{
@@ -150,7 +151,7 @@ impl Cluster {
             let rpc = Rpc::new(self.world.host(node, Role::Admin));
             let resigning = self.world.run_on(&rpc.host().clone(), async move {
                 let shards = rpc.call(node, &ResignShards, RESIGN_LIMIT);
-                join(shards, rpc.call(node, &ResignCouncil, RESIGN_LIMIT)).await
+                join(shards, rpc.call(node, &ResignCouncil, RESIGN_DELAY_MAX + RESIGN_LIMIT)).await
             });
             resigning.await;
         }

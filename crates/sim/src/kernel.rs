@@ -43,6 +43,7 @@ struct State {
     locks: BTreeMap<Ino, Gate>,
     /// If this is there, refreshes never end, and it counts them.
     stuck_refreshes: Option<Rc<Cell<usize>>>,
+    are_recalls_stuck: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +59,10 @@ impl KernelCache {
 
     pub fn stall_refreshes(&self) -> Rc<Cell<usize>> {
         self.state.borrow_mut().stuck_refreshes.get_or_insert_default().clone()
+    }
+
+    pub fn stall_recalls(&self) {
+        self.state.borrow_mut().are_recalls_stuck = true;
     }
 
     /// The same kernel, for the daemon that has taken its mount over.
@@ -136,6 +141,9 @@ impl KernelCache {
         name: impl Fn(&Key, bool) -> bool,
     ) -> LocalBoxFuture<'static, ()> {
         let (state, now) = (self.state.borrow(), self.host.now());
+        if state.are_recalls_stuck {
+            return Box::pin(std::future::pending());
+        }
         let names = state.names.iter().map(|(key, d)| (key, d.ino.is_none(), d.until));
         let incoming = state.incoming.iter().map(|(key, until)| (key, false, *until));
         let doomed: Vec<_> = names

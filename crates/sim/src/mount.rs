@@ -114,6 +114,11 @@ impl Mount {
         self.kernel.stall_refreshes()
     }
 
+    /// From now on the kernel gives back no name or attribute before its lifetime has run out.
+    pub fn stall_recalls(&self) {
+        self.kernel.stall_recalls();
+    }
+
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Outcome<Option<Ino>> {
         let key = (dir, name.clone());
         if let Some(ino) = self.kernel.name(&key) {

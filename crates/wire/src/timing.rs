@@ -32,6 +32,9 @@ pub const SEIZE_AFTER: Duration = Duration::from_secs(12);
 /// An unlinked file goes once this long has passed without a keep-alive.
 pub const ORPHAN_GRACE: Duration = Duration::from_secs(600);
 
+/// How long a council leader that is asked to resign may stay on, for calls that wait for a window.
+pub const RESIGN_DELAY_MAX: Duration = Duration::from_millis(3500);
+
 /// How often a mount sends keep-alives for its open files.
 pub const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(120);
 

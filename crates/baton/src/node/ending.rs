@@ -15,7 +15,7 @@ use baton_rpc::Rpc;
 use baton_wire::{
     council::{ResignCouncil, WatchMap},
     shard::ResignShards,
-    timing::HOLD,
+    timing::{HOLD, RESIGN_DELAY_MAX},
 };
 use futures::{
     FutureExt, SinkExt, StreamExt,
@@ -166,7 +166,8 @@ impl Node {
         if self.stores {
             let node = self.rpc.host().node();
             let shards = self.rpc.call(node, &ResignShards, RESIGN_LIMIT).map(drop);
-            join(shards, self.rpc.call(node, &ResignCouncil, RESIGN_LIMIT).map(drop)).await;
+            let council = self.rpc.call(node, &ResignCouncil, RESIGN_DELAY_MAX + RESIGN_LIMIT);
+            join(shards, council.map(drop)).await;
         }
     }
 

@@ -9,7 +9,7 @@ use baton_wire::{
     council::{Join, Led, Redirect, Relay, Renew, ResignCouncil},
     decode, encode,
     map::{ClusterMap, Standing},
-    timing::HOLD,
+    timing::{HOLD, RESIGN_DELAY_MAX},
 };
 use bytes::Bytes;
 use futures::{FutureExt, future::LocalBoxFuture};
@@ -101,6 +101,9 @@ impl Agent {
         if from == (Address { node: self.host().node(), role: Role::Admin })
             && let Some(group) = group.filter(|group| group.leading().is_some())
         {
+            if let Some(leader) = self.leader() {
+                let _ = self.host().timeout(RESIGN_DELAY_MAX, leader.await_lull()).await;
+            }
             group.transfer(None);
             let is_over = || group.leading().is_none() && group.leader().is_some();
             let _ = self.host().timeout(HOLD, group.changed().until(is_over)).await;

@@ -35,6 +35,8 @@ const LOG_STAMPS_EVERY: Duration = Duration::from_secs(2);
 const MISSED_AFTER: Duration = Duration::from_millis(1200);
 /// Balancing waits until nobody has been missed for this long.
 const CALM_AFTER: Duration = Duration::from_secs(5);
+/// Calls that have waited for a window are given this long for their remaining steps.
+const LULL_AFTER: Duration = Duration::from_secs(1);
 /// A leader hands over once this many commits in a row have each held up renewals.
 const SLOW_COMMITS_MAX: u32 = 3;
 /// If every disk is slow, handovers must still leave time for a lease to run out.
@@ -76,6 +78,16 @@ impl Leader {
         .await;
     }
 
+    /// Waits for a good moment to hand over. A successor must assume that every mount has just been
+    /// renewed, so calls that are waiting out a silent one's window would begin their wait again.
+    pub async fn await_lull(&self) {
+        while self.window_awaited_at.get().is_some_and(|at| self.host().now() < at + LULL_AFTER)
+            && self.group.leading() == Some(self.term)
+        {
+            self.host().sleep(TICK).await;
+        }
+    }
+
     async fn keep_time(&self) {
         loop {
             let before = self.host().now();
@@ -85,6 +97,9 @@ impl Leader {
             let state = self.council.state();
             let (mut leases, mut roster) = (self.leases.borrow_mut(), self.roster.borrow_mut());
             leases.tick(state.map(), now, listened);
+            if leases.is_any_window_running_out(now) {
+                self.window_awaited_at.set(Some(now));
+            }
             roster.tick(state.map(), listened);
             self.revocations.borrow_mut().forget_old(now);
             self.usage.set(roster.usage(state.map()));

@@ -62,6 +62,8 @@ pub struct Leader {
     settling: Signal,
     /// How long it has been since anyone was missed.
     calm_for: Cell<Duration>,
+    /// When a mount that had stopped renewing was last seen to have an open window.
+    window_awaited_at: Cell<Option<Time>>,
     /// When the latest of the regular commits was proposed, until it is done.
     committing_since: Cell<Option<Time>>,
 }
@@ -89,6 +91,7 @@ impl Leader {
             awaited,
             settling,
             calm_for,
+            window_awaited_at: Cell::new(None),
             committing_since: Cell::new(None),
         }
     }

@@ -25,4 +25,5 @@ mod space;
 mod succession;
 mod tokens;
 mod trust;
+mod waits;
 mod watchers;

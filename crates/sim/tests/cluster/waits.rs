@@ -1,0 +1,80 @@
+//! How long a change waits for names and attributes that a troubled mount has cached.
+
+use std::{cell::Cell, time::Duration};
+
+use baton_sim::name;
+use baton_wire::{
+    NodeId,
+    fs::{Kind, RenameMode},
+};
+use futures::future::join;
+
+use crate::script::*;
+
+/// What a call on files that no failed node was writing may take.
+const TARGET: Duration = Duration::from_secs(4);
+
+/// The longest that an exchange of two directories takes, when a node that has them cached is struck
+/// as it begins, and the council's leader at any moment while it waits.
+fn longest_wait(first: impl Fn(&Stage, NodeId), second: impl AsyncFn(&Stage, NodeId)) -> Duration {
+    let longest = Cell::new(Duration::ZERO);
+    for (seed, delay) in (0..2400).step_by(100).enumerate() {
+        play_once(seed as u64, async |s| {
+            let names = ["latest", "next"].map(name);
+            for name in &names {
+                s.c.make(ROOT, name, Kind::Dir, 0).await.unwrap();
+            }
+            s.world.sleep(8 * SECOND).await;
+            let leaders = [s.status().await.council_leader, s.leader_of(ROOT).await];
+            let victim = (0..5).map(NodeId).find(|node| !leaders.contains(node)).unwrap();
+            for name in &names {
+                let dir = s.mount(victim).lookup(ROOT, name).await.unwrap().unwrap();
+                s.mount(victim).stat(dir).await.unwrap();
+            }
+            first(s, victim);
+            let exchange = async {
+                let began = s.world.now();
+                let places = names.each_ref().map(|name| (ROOT, name));
+                s.a.rename(places[0], places[1], RenameMode::Exchange).await.unwrap();
+                longest.update(|it| it.max(s.world.now() - began));
+            };
+            let strike = async {
+                s.world.sleep(delay * MILLI).await;
+                second(s, leaders[0]).await;
+            };
+            join(exchange, strike).await;
+        });
+    }
+    longest.get()
+}
+
+fn kill(s: &Stage, node: NodeId) {
+    s.world.kill(node);
+}
+
+fn isolate(s: &Stage, node: NodeId) {
+    s.world.isolate(&[node]);
+}
+
+fn restart(s: &Stage, node: NodeId) {
+    s.restart(node);
+}
+
+#[test]
+fn a_reload_of_the_councils_leader_does_not_start_the_wait_for_a_window_again() {
+    let waits = [kill, isolate, restart]
+        .map(|fault| longest_wait(fault, async |s, node| s.reload(node, 300 * MILLI).await));
+    assert!(waits.iter().all(|wait| *wait < TARGET), "{waits:?}");
+}
+
+#[test]
+fn nor_does_its_death() {
+    let wait = longest_wait(isolate, async |s, node| kill(s, node));
+    assert!(wait < TARGET, "{wait:?}");
+}
+
+#[test]
+fn a_mount_that_cannot_finish_a_recall_holds_a_change_up_no_longer_than_the_target() {
+    let wait = longest_wait(|s, node| s.mount(node).stall_recalls(), async |_, _| {});
+    assert!(wait < TARGET, "{wait:?}");
+}
