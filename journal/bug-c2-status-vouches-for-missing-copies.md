@@ -27,10 +27,17 @@ deleted or the trio is written off.
 That alone missed a chunk whose commit was held up until after the shards had been asked. So a chunk's `seq` now shows which version of the map
 its attempt began with, and a shard that is asked first logs that it takes no older chunk of that trio. The writer then stores the bytes again.
 
+**A list outlived its store.** The last holder gave its list to two new members, and restarted on a disk that was a moment old while they waited their turn to copy. They took its "not here" for a deletion,
+and became complete on the strength of the list. `status` said safe, with the chunk on two dead nodes only. A listed chunk that did not arrive now counts only if its shard says that nothing names it. Otherwise the list is fetched again.
+That costs a question to a shard when a rebuild meets a deletion. Test: `a_chunk_that_its_source_lists_and_then_loses_does_not_count_as_copied`.
+
 **Still open: rot that nothing has read.** Its test is in `expected-failures.txt`. No fix is possible. A device does not announce rot, so two runs that differ only in one block's rotting after
 its last read look the same to every process. A `status` that exits with 0 in one does so in the other. Reading every copy first would only move
 that last read: it is `fsck`, takes hours on full disks, and says nothing of the blocks that it read first. Reading for a second or two would pass the test, whose
 cluster has one chunk, and mend nothing.
+
+The scrub bounds how long it lasts (`the_scrubs_find_rot`). A pass reads 8 MiB/s, which is 35 hours for each terabyte on a node, and longer for chunks under 64 KiB. Each pass takes the trios in a new order, so rot is found within two.
+A restart begins a new pass, so a node that never stays up for a whole one has no firm bound.
 
 **Tests.** `sim/tests/cluster/copies.rs`. Two older tests demanded the old behaviour: that a trio with a ruined chunk completes, and
 that the status is safe in the instant after a write-off. They now demand the wait, and its end. The simulator's attritions wipe two

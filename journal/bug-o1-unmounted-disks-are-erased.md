@@ -34,3 +34,12 @@ Tests: `copies::unmounted_disks_stay_needed_while_…` and `copies::a_restart_an
 **So was a holder with a damaged chunk.** With one flipped byte on the disk that was left, two unmounted disks were voided although they had the only good copies.
 Only a holder that vouches counts now. So while a trio has a chunk that nobody in reach can mend, a new disk for one of its holders waits for `write-off`, or for the file's deletion.
 Test: `copies::unmounted_disks_stay_needed_while_the_holder_that_is_left_has_a_damaged_chunk`.
+
+**So was a holder that had just died.** Its last report counted for the two seconds until it was marked silent. With the third holder in doubt, an unmounted disk was voided on the dead one's word,
+and `status` no longer asked for it. The holder that vouches must now have reported since the node first asked, as voters must.
+Test: `copies::an_unmounted_disk_stays_needed_if_the_holder_that_vouched_has_just_died`.
+
+**A voided disk's good copies were never fetched.** No vouch covers rot that nothing has read, or what befalls the holder next, and an operator may write a disk off. So voiding must lose nothing if the disk returns.
+It did, once the trio had moved to other nodes. The returned store waited for three complete members before it offered its chunks, and they could not become complete without its copy. `status` said lost for good,
+and advised deleting the file. Such a store now offers its chunks to the complete holders meanwhile, and drops none (`store/src/hand_over.rs`). That has them read again and again, for at most a fifth of the time, until the trio is whole.
+`status` and the runbook now say to put old disks back before any file is deleted. An absence seed found it. Tests: `copies::a_disk_that_was_voided_…`.

@@ -207,8 +207,11 @@ fn advice(status: &Status) -> Vec<String> {
              `baton write-off`."
                 .into()
         }),
-        (status.stranded_trios.is_empty() && !status.lost_trios.is_empty())
-            .then(|| "`baton fsck --lost` lists the damaged files. Restore or delete them.".into()),
+        (status.stranded_trios.is_empty() && !status.lost_trios.is_empty()).then(|| {
+            "If a node has lately started on an empty disk, its old one may have good copies: put \
+             that back. Otherwise `baton fsck --lost` lists the damaged files. Restore or delete them."
+                .into()
+        }),
         about(
             is_in_doubt,
             "some copies do not count yet: the store is comparing or mending them, or does not answer.",

@@ -27,7 +27,7 @@ pub struct Suspects {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mended {
-    /// A good copy is here, or the chunk has been deleted.
+    /// A good copy is here, or the chunk has been deleted, or a complete holder has not got it.
     Done,
     /// Some block is bad on every holder that is not silent.
     Ruined,

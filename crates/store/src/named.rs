@@ -54,7 +54,7 @@ impl Store {
         }
     }
 
-    fn lacks(&self, chunk: ChunkRef) -> bool {
+    pub fn lacks(&self, chunk: ChunkRef) -> bool {
         !self.shelf.has(chunk) && !self.shelf.is_buried(chunk)
     }
 }

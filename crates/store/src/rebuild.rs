@@ -275,11 +275,18 @@ impl Store {
         let (mut listing, mut has_all) = (Listing::new(source, trio, epoch), true);
         while let Some(page) = listing.next_page(self).await {
             let wanted = stream::iter(page.into_iter().filter(is_wanted));
-            let copies = wanted.map(|it| self.mend(it.chunk, Some(source), self.urgency(trio)));
-            let mut outcomes = copies.buffer_unordered(CHUNKS_AHEAD);
-            while let Some(outcome) = outcomes.next().await {
+            let copies = wanted.map(async |Stored { chunk, .. }| {
+                (chunk, self.mend(chunk, Some(source), self.urgency(trio)).await)
+            });
+            let (mut outcomes, mut denied) = (copies.buffer_unordered(CHUNKS_AHEAD), Vec::new());
+            while let Some((chunk, outcome)) = outcomes.next().await {
                 has_all &= outcome == Mended::Done;
+                denied.extend((outcome == Mended::Done && self.lacks(chunk)).then_some(chunk));
             }
+            // "Not here" mostly means deleted. But the source may have restarted on an older disk since
+            // it gave its list, which then no longer shows what it is worth. Only a shard can tell.
+            self.review_missing(trio, &mut denied).await;
+            has_all &= denied.is_empty();
         }
         if has_all { listing.coverage() } else { Coverage::Some }
     }

@@ -55,8 +55,8 @@ impl Leader {
         let mut roster = self.roster.borrow_mut();
         roster.note_asking(node);
         let state = self.council.state();
-        state.needs_disk(node, |other| roster.has_heard_since_asking(node, other))
-            || plan::may_hold_last_copy(&state, &roster, node)
+        let counts = |other| roster.has_heard_since_asking(node, other);
+        state.needs_disk(node, counts) || plan::may_hold_last_copy(&state, &roster, node, counts)
     }
 
     pub async fn report(

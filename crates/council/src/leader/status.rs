@@ -70,7 +70,7 @@ pub fn status(
     let in_touch = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
     let lacks_disk = |node| state.disk_state(node) != DiskState::Present;
     let is_needed = |node: &NodeId| {
-        state.needs_disk(*node, |_| true) || may_hold_last_copy(state, roster, *node)
+        state.needs_disk(*node, |_| true) || may_hold_last_copy(state, roster, *node, |_| true)
     };
 
     let (mut groups_by_voters, mut awaited) = ([0; VOTERS + 1], BTreeSet::new());

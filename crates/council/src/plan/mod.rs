@@ -97,12 +97,18 @@ pub fn stranded_trios(state: &State, roster: &Roster) -> Vec<TrioId> {
 
 /// Whether the node's disk is missing, and has a trio that no holder in touch can answer for. One in
 /// doubt cannot: its own disk may be a moment old, and voiding the others would end the doubt. Nor can
-/// one with a ruined chunk, since the missing disk may have the good copy.
-pub fn may_hold_last_copy(state: &State, roster: &Roster, node: NodeId) -> bool {
+/// one with a ruined chunk, since the missing disk may have the good copy. Nor one that fails `counts`.
+pub fn may_hold_last_copy(
+    state: &State,
+    roster: &Roster,
+    node: NodeId,
+    counts: impl Fn(NodeId) -> bool,
+) -> bool {
     let is_accounted_for = |trio, info: &TrioInfo| {
         holders(info).any(|other| {
             state.map().nodes.get(&other).is_some_and(|it| !it.silent)
                 && roster.soundness(other, trio, info) == Soundness::Vouched
+                && counts(other)
         })
     };
     let mut held = state.map().trios.iter().filter(|(_, info)| holders(info).any(|it| it == node));

@@ -15,7 +15,7 @@ use baton_wire::{
     store::{ListChunks, PutChunk, ReadBlocks},
     timing::ORPHAN_GRACE,
 };
-use baton_world::{Envelope, Verdict};
+use baton_world::{Envelope, Snapshot, Verdict};
 use futures::future::join;
 
 use crate::script::{MILLI, MINUTE, ROOT, SECOND, big};
@@ -88,6 +88,26 @@ impl Scene {
         for node in nodes {
             self.cluster.world.wipe(node);
             self.cluster.start(node);
+        }
+    }
+
+    /// Starts the nodes on empty directories, and gives the disks that they should have had.
+    fn start_unmounted(&self, nodes: &[NodeId]) -> Vec<(NodeId, Snapshot)> {
+        let unmount = |&node| {
+            self.cluster.world.kill(node);
+            let disk = self.cluster.world.snapshot(node);
+            self.cluster.world.wipe(node);
+            self.cluster.start(node);
+            (node, disk)
+        };
+        nodes.iter().map(unmount).collect()
+    }
+
+    fn put_back(&self, disks: &[(NodeId, Snapshot)]) {
+        for (node, disk) in disks {
+            self.cluster.world.kill(*node);
+            self.cluster.world.roll_back(*node, disk);
+            self.cluster.start(*node);
         }
     }
 
@@ -425,6 +445,146 @@ fn unmounted_disks_stay_needed_while_the_holder_that_is_left_has_a_damaged_chunk
             scene.await_safe().await;
         });
     }
+}
+
+/// The council takes two seconds to call a node silent, and still has its last report meanwhile.
+#[test]
+fn an_unmounted_disk_stays_needed_if_the_holder_that_vouched_has_just_died() {
+    play(async |scene, cluster| {
+        let (leader, mut holders) = (cluster.status().await.council_leader, scene.holders);
+        holders.sort_by_key(|node| *node != leader);
+        let [old, dead, unmounted] = holders;
+        scene.drop_packets(ListChunks::METHOD);
+        scene.restart_without(old, FILES_AND_ROLL);
+        cluster.world.sleep(10 * SECOND).await;
+        cluster.world.power_cut(dead);
+        let disks = scene.start_unmounted(&[unmounted]);
+        cluster.world.sleep(MILLI).await;
+        cluster.world.clear_filter();
+        assert_eq!(scene.safety_after(30).await, Safety::Unavailable);
+        assert_eq!(cluster.status().await.needed_disks, [unmounted]);
+        scene.put_back(&disks);
+        scene.await_safe().await;
+    });
+}
+
+/// No vouch covers rot that nothing has read, or what befalls its holder next. So voiding a disk
+/// must destroy nothing.
+#[test]
+fn a_disk_that_was_voided_brings_back_what_the_holder_that_vouched_turns_out_to_lack() {
+    for is_rot in [true, false] {
+        play(async |scene, cluster| {
+            let [left, away @ ..] = scene.holders;
+            scene.drop_packets(ReadBlocks::METHOD);
+            if is_rot {
+                scene.flip(left);
+            }
+            let disks = scene.start_unmounted(&away);
+            cluster.world.sleep(10 * SECOND).await;
+            let nodes = cluster.map().await.nodes;
+            assert!(away.iter().all(|node| nodes[node].first_serial > 0));
+            if !is_rot {
+                scene.restart_without(left, FILES);
+            }
+            cluster.world.clear_filter();
+            cluster.world.sleep(10 * MINUTE).await;
+            assert!(matches!(scene.problems(false).await[..], [Problem::LostData { .. }]));
+            scene.put_back(&disks[..1]);
+            cluster.heal_and_check(10 * MINUTE).await.unwrap();
+            scene.await_safe().await;
+        });
+    }
+}
+
+/// The trio's new members cannot become complete without the chunk, and the map has forgotten the disks.
+#[test]
+fn a_disk_that_was_voided_mends_a_trio_that_has_moved_elsewhere() {
+    for is_leaving in [false, true] {
+        play(async |scene, cluster| {
+            let [damaged, away @ ..] = scene.holders;
+            away.into_iter().for_each(|node| cluster.world.kill(node));
+            scene.flip(damaged);
+            cluster.world.sleep(20 * SECOND).await;
+            if is_leaving {
+                let drain = SetStanding { node: damaged, standing: Standing::Draining };
+                cluster.ask(drain).await.unwrap();
+            }
+            let disks = scene.start_unmounted(&away);
+            cluster.world.sleep(10 * SECOND).await;
+            cluster.ask(WriteOffDisks { nodes: away.into() }).await;
+            assert_eq!(scene.safety_after(60).await, Safety::Lost);
+            scene.put_back(&disks[..1]);
+            assert_eq!(scene.safety_after(120).await, Safety::Safe);
+            scene.await_safe().await;
+        });
+    }
+}
+
+#[test]
+fn a_write_off_lets_in_an_older_disk_that_has_the_only_good_copy() {
+    play(async |scene, cluster| {
+        let [older, damaged @ ..] = scene.holders;
+        let disk = cluster.world.snapshot(older);
+        cluster.world.sleep(20 * SECOND).await;
+        cluster.world.kill(older);
+        damaged.into_iter().for_each(|node| scene.flip(node));
+        cluster.world.sleep(5 * SECOND).await;
+        scene.problems(false).await;
+        scene.put_back(&[(older, disk)]);
+        assert_ne!(scene.safety_after(30).await, Safety::Safe);
+        assert_eq!(cluster.status().await.needed_disks, [older]);
+        cluster.ask(WriteOffDisks { nodes: vec![older] }).await;
+        scene.await_safe().await;
+    });
+}
+
+#[test]
+fn a_new_disk_waits_while_a_trio_has_a_chunk_that_nobody_can_mend_and_no_longer() {
+    play(async |scene, cluster| {
+        let replaced = scene.holders[0];
+        scene.holders.into_iter().for_each(|node| scene.flip(node));
+        scene.problems(false).await;
+        cluster.world.sleep(5 * SECOND).await;
+        scene.start_unmounted(&[replaced]);
+        assert_eq!(scene.safety_after(120).await, Safety::Lost);
+        assert_eq!(cluster.status().await.needed_disks, [replaced]);
+        scene.mount.remove(ROOT, &name("f"), false).await.unwrap();
+        cluster.heal_and_check(MINUTE).await.unwrap();
+        assert!(cluster.map().await.nodes[&replaced].is_serving());
+    });
+}
+
+/// The list is worth all that its store had, and by the time of the read the store has less.
+#[test]
+fn a_chunk_that_its_source_lists_and_then_loses_does_not_count_as_copied() {
+    play(async |scene, cluster| {
+        let ([source, away @ ..], world) = (scene.holders, &cluster.world);
+        let copiers = Rc::new(RefCell::new(BTreeSet::new()));
+        let noted = copiers.clone();
+        world.set_filter(move |packet| {
+            let list = packet.reply::<ListChunks>().flatten();
+            if list.is_some_and(|list| !list.chunks.is_empty()) {
+                noted.borrow_mut().insert(packet.to.node);
+                return Verdict::Hold;
+            }
+            Verdict::Pass
+        });
+        away.into_iter().for_each(|node| world.kill(node));
+        while copiers.borrow().len() < 2 {
+            world.sleep(10 * MILLI).await;
+        }
+        // This stands for the wait for a turn to copy, which can take minutes.
+        copiers.borrow().iter().for_each(|node| world.pause_role(*node, Role::Store));
+        world.clear_filter();
+        world.release_held();
+        world.sleep(100 * MILLI).await;
+        scene.restart_without(source, FILES_AND_ROLL);
+        world.sleep(1500 * MILLI).await;
+        copiers.borrow().iter().for_each(|node| world.resume_role(*node, Role::Store));
+        assert_eq!(scene.safety_after(180).await, Safety::Unavailable);
+        cluster.start(away[0]);
+        scene.await_safe().await;
+    });
 }
 
 #[test]
