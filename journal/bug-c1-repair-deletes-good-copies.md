@@ -20,7 +20,8 @@ Three smaller holes of the same kind were closed with it:
 **Tests.** `store/tests/data_path/hand_over.rs`, and `a_shortage_of_descriptors_is_not_taken_for_damage`.
 
 The simulator now looks at the other disks whenever a store drops a copy (`sim/src/custody.rs`). With the members' proof switched off
-(`hand-over`), 3 of the first 42 attrition seeds failed that check. After later fixes [only scripts do](../docs/testing.md#sabotage).
+(`hand-over`), 3 of the first 42 attrition seeds failed that check. Then 20,000 passed. Since [C2](bug-c2-status-vouches-for-missing-copies.md) no member becomes complete without a chunk that a file names,
+so the proof matters only if a copy is spoiled afterwards, and attritions spoil it before, or within the 40 s for which the check excuses a disk. *Absences* were added for that.
 
 **Cost.** Three more reads of each chunk that moves, and a new message. A node that missed deletions may hand garbage back, if the
 members have forgotten them, and the sweep then removes it.

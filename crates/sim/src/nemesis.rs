@@ -3,6 +3,7 @@
 //! A fault at a random moment rarely meets an operation in flight. So before each, the nemesis
 //! makes the programs rush, waits for a packet of some kind, and strikes its sender or receiver.
 
+mod absence;
 mod attrition;
 mod chaos;
 mod churn;
@@ -169,6 +170,10 @@ impl Nemesis {
             }
             Trouble::Attrition => {
                 self.attrition().await?;
+                None
+            }
+            Trouble::Absence => {
+                self.absence().await?;
                 None
             }
             Trouble::Mishap => {

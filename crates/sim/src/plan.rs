@@ -44,6 +44,8 @@ pub enum Trouble {
     Mishap,
     /// Stores lose or cannot read chunks while others are away or lost. Nothing may be lost.
     Attrition,
+    /// Holders stay away until they have been replaced, while other copies rot. Nothing may be lost.
+    Absence,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -56,6 +58,8 @@ pub const UPGRADES: Range<u64> = 3_000_000_000..4_000_000_000;
 pub const MISHAPS: Range<u64> = 7_000_000_000..8_000_000_000;
 /// The seeds that stand for [`Trouble::Attrition`].
 pub const ATTRITIONS: Range<u64> = 8_000_000_000..9_000_000_000;
+/// The seeds that stand for [`Trouble::Absence`].
+pub const ABSENCES: Range<u64> = 9_000_000_000..10_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -69,6 +73,7 @@ impl Plan {
             _ if UPGRADES.contains(&seed) => Trouble::Upgrade,
             _ if MISHAPS.contains(&seed) => Trouble::Mishap,
             _ if ATTRITIONS.contains(&seed) => Trouble::Attrition,
+            _ if ABSENCES.contains(&seed) => Trouble::Absence,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -77,7 +82,7 @@ impl Plan {
         };
         let may_fail = matches!(trouble, Trouble::Chaos | Trouble::Upheaval | Trouble::Turmoil);
         let slowness = match trouble {
-            Trouble::Churn => 8,
+            Trouble::Churn | Trouble::Absence => 8,
             Trouble::Attrition => 3,
             _ => 1,
         };
@@ -87,7 +92,7 @@ impl Plan {
                 // Seats move only where there are nodes to spare.
                 Trouble::Upheaval | Trouble::Turmoil => &[5, 6, 6, 7, 7, 8],
                 Trouble::Mishap => &[5, 5, 6, 8],
-                Trouble::Attrition => &[5, 6, 7, 8],
+                Trouble::Attrition | Trouble::Absence => &[5, 6, 7, 8],
                 _ => &[5, 5, 5, 5, 6, 7],
             }),
             workstations: rng.pick(&[0, 0, 1, 2]),

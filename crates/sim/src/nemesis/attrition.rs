@@ -50,7 +50,7 @@ impl Nemesis {
     }
 
     /// The members of a trio, in any order. It has this node in it if any has.
-    async fn trio_around(&self, node: NodeId) -> [NodeId; 3] {
+    pub(super) async fn trio_around(&self, node: NodeId) -> [NodeId; 3] {
         let trios = self.cluster.map().await.trios.into_values();
         let mut trios: Vec<_> =
             trios.map(|trio| [0, 1, 2].map(|at| trio.members[at].node)).collect();
@@ -82,7 +82,7 @@ impl Nemesis {
         self.lookout.snares.borrow_mut().retain(|other| other != snare);
     }
 
-    fn rot_chunks(&self, node: NodeId) {
+    pub(super) fn rot_chunks(&self, node: NodeId) {
         let files = self.world.files(node).into_iter();
         for (path, size) in
             files.filter(|(path, size)| path.starts_with(CHUNK_FILES) && *size > IMAGES)

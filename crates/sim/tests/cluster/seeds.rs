@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use baton_sim::{ATTRITIONS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run};
+use baton_sim::{ABSENCES, ATTRITIONS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run};
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -33,6 +33,11 @@ fn some_turmoils_pass() {
 #[test]
 fn some_attritions_pass() {
     pass(ATTRITIONS.take(16));
+}
+
+#[test]
+fn some_absences_pass() {
+    pass(ABSENCES.take(8));
 }
 
 #[test]

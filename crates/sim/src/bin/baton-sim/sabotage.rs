@@ -5,12 +5,14 @@
 use std::{env, process::Command};
 
 use anyhow::{Context, ensure};
-use baton_sim::{ATTRITIONS, MISHAPS};
+use baton_sim::{ABSENCES, ATTRITIONS, MISHAPS};
 
 /// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
 /// No other seeds have the faults that these guard against.
 const NEED_MISHAPS: [&str; 3] = ["needed-disk", "probation", "swap-report"];
+
+const EXPECTED_FAILURES: &str = include_str!("../../../../../expected-failures.txt");
 
 /// Each switch, and what it removes.
 const SWITCHES: [(&str, &str); 11] = [
@@ -58,7 +60,8 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
 fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
     let mut soak = cargo(switch)?;
     let from = match switch {
-        "hand-over" | "vouch" => ATTRITIONS.start,
+        "hand-over" => ABSENCES.start,
+        "vouch" => ATTRITIONS.start,
         _ if NEED_MISHAPS.contains(&switch) => MISHAPS.start,
         _ => 0,
     };
@@ -73,6 +76,11 @@ fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
 fn failed_test() -> anyhow::Result<Option<String>> {
     let mut tests = cargo(NEEDS_MOUNTS)?;
     tests.args(["test", "--release", "--package=baton", "--test=coherence"]);
+    // The tests of open bugs fail anyway, and so would catch nothing.
+    tests.args(["--", "--exact"]);
+    for line in EXPECTED_FAILURES.lines().filter(|line| !line.starts_with('#')) {
+        tests.args(line.split_whitespace().nth(2).map(|name| format!("--skip={name}")));
+    }
     let output = output_of(tests, "test result:")?;
     let failed = output.lines().filter_map(|line| line.strip_suffix(" ... FAILED"));
     let failed: Vec<_> = failed.collect();
