@@ -118,6 +118,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [W7](bug-w7-a-deep-move-holds-up-all-moves.md): one move in a very deep tree held up every move of a directory
 - [W8](bug-w8-waiting-for-a-dead-nodes-file.md): calls that waited for a dead node's file held up other files (partly open)
 - [Long waits](bug-long-waits.md): calls on a healthy node's files took about 5 s (partly open)
+- [Shared fetches](bug-a-read-inherits-a-failed-fetch.md): a read gave `EIO` for an outage that was over before it began
 
 **Limits in the kernel**
 

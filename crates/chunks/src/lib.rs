@@ -19,12 +19,15 @@ mod write;
 
 use std::{
     cell::{Cell, RefCell},
+    ops::Range,
     rc::Rc,
 };
 
 use baton_host::{Gate, Host, Permit, Signal, Time};
 use baton_rpc::{MapWatch, Rpc};
-use baton_wire::{Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks};
+use baton_wire::{
+    Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks, timing::PATIENCE,
+};
 use bytes::Bytes;
 use futures::future::join;
 pub use pauses::Recipient;
@@ -146,17 +149,37 @@ impl Chunks {
         offset: u32,
         len: u32,
     ) -> Result<Vec<Bytes>, ReadError> {
-        let mut pieces = Vec::new();
         if len == 0 {
-            return Ok(pieces);
+            return Ok(Vec::new());
         }
         let Some(blocks) = Blocks::covering(chunk, offset, len) else {
             tracing::error!(?chunk, offset, len, "an extent reaches beyond its chunk");
             return Err(ReadError::Unavailable);
         };
         self.note_use();
-        for run in self.0.cache.cover(blocks, |run| self.load(run, None)) {
-            pieces.extend(run.blocks.bytes(&run.image().await?, offset..offset + len));
+        let (give_up, wanted) = (self.0.host.now() + PATIENCE, offset..offset + len);
+        let mut begun = 0;
+        let runs = self.0.cache.cover(blocks, |run| {
+            begun += 1;
+            self.load(run, None)
+        });
+        let is_shared = begun < runs.len();
+        match Self::gather(runs, &wanted).await {
+            // A fetch that we joined may have failed for an outage that was over before we came.
+            Err(ReadError::Unavailable) if is_shared && self.0.host.now() < give_up => {
+                let runs = self.0.cache.cover(blocks, |run| self.load(run, None));
+                let again = Box::pin(Self::gather(runs, &wanted));
+                let left = give_up - self.0.host.now();
+                self.0.host.timeout(left, again).await.unwrap_or(Err(ReadError::Unavailable))
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn gather(runs: Vec<Rc<Run>>, wanted: &Range<u32>) -> Result<Vec<Bytes>, ReadError> {
+        let mut pieces = Vec::new();
+        for run in runs {
+            pieces.extend(run.blocks.bytes(&run.image().await?, wanted.clone()));
         }
         Ok(pieces)
     }

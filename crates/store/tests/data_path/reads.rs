@@ -4,8 +4,10 @@ use baton_chunks::ReadError;
 use baton_wire::{
     Call, NodeId, TrioId,
     store::{DeleteChunks, ReadBlocks},
+    timing::PATIENCE,
 };
-use futures::future::join_all;
+use baton_world::Verdict;
+use futures::future::{join, join_all};
 
 use crate::farm::*;
 
@@ -61,6 +63,25 @@ fn a_deleted_chunk_is_missing_even_with_a_holder_dead() {
     (0..2).for_each(|node| farm.call(node, &DeleteChunks { chunks: vec![(chunk.trio, chunk.id)] }));
     let times = mount.times(1, |_| assert_eq!(mount.read(chunk), Err(ReadError::Missing)));
     assert!(times[0] < ms(200), "{times:?}");
+}
+
+/// The first read's last round of requests is lost, and the second read begins after that.
+#[test]
+fn a_read_does_not_fail_for_an_outage_that_ended_before_it_began() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let mount = farm.mount(HEAD);
+    let (chunk, data) = mount.write(1, KIB).remove(0);
+    farm.world.set_filter(|it| match it.request::<ReadBlocks>() {
+        Some(_) => Verdict::Drop,
+        None => Verdict::Pass,
+    });
+    let second = async {
+        farm.world.sleep(PATIENCE).await;
+        farm.world.clear_filter();
+        mount.chunks.get(chunk, 0, chunk.len).await
+    };
+    let (_, second) = farm.world.block_on(join(mount.chunks.get(chunk, 0, chunk.len), second));
+    assert!(second.unwrap().concat() == data);
 }
 
 #[test]
