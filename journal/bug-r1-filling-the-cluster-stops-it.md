@@ -26,25 +26,26 @@ at that floor for 10 s, or has no room for a snapshot, drops its table, but only
 it had. It keeps its log and its vote, so the group bears the same failures as with a stale replica. It asks for a snapshot, with pauses, until one fits
 (`consensus/src/node/hollow.rs`). Meanwhile its node counts as silent, and is replaced if there is another to take its place.
 
-At first this also applied when another program had taken a disk's last byte, and three such disks then stopped reads too. With under an eighth of the floor left,
-a node now goes on in the space that its files have, as it did before.
-
 Setting the metadata aside, as for a damaged disk, was the other choice. Such a node forgets its votes, so two of them and one real failure would end a group of five.
 
 **Its tests.** `shortages`: `filled::so_does_one_whose_smallest_disks_the_files_have_outgrown`, and the first test again requires that every node returns. In `baton-consensus`: `room::*`,
 and `chaos::nor_do_they_while_disks_run_out_of_room`.
 
-**Its cost.** Wire version 4, and format 4 of the state file; format 3 is still read. A disk that another program holds just under the floor for 10 s gets snapshots afterwards. While the tables
+**Its cost.** Wire version 4, and format 4 of the state file; format 3 is still read. While the tables
 do not fit, a node spends up to a quarter of its time trying to fetch them. What a checkpoint will cost is an estimate, not a bound.
 A disk that another program keeps under half of its reserve stays out until it is given room.
 
 **Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
 four times. A timed copy of it took 35 s, with no unlink over 54 ms.
 
-**Left.** In one of six later runs of that script, on disks of 512, 512, 512, 1,024 and 1,024 MiB, one small disk went from 7 MiB free to none during the deletions. It still had none after every node
-had restarted, and 80 s after half the files were gone. Its node counted as silent, and each group had four voters. Reads and saves worked. No other program used that disk.
-The cause has not been traced. `Store::is_starved` takes a disk with under an eighth of its floor for another program's doing, so a node that overshoots by itself would never drop its tables.
-`room::a_replica_that_has_used_its_disks_last_byte_drops_its_table_too` shows that rule, though not the overshoot, and is expected to fail. No fix has been attempted: dropping a table itself takes room.
+**A third cause: a node at its last byte stayed out.** In one of six runs of that script, a small disk went from 7 MiB free to none during the deletions, and still had none
+after a restart. That run was not traced, but the code had three faults that give just this. Below its floor a node could owe any amount to its next checkpoint, and a deletion copies
+whole pages. With under an eighth of its floor it took itself for another program's victim, and kept its tables. And dropping a table takes room.
+
+**Its fix.** The debt always has a bound. Every node below its floor that is not needed drops its tables, whoever took the room. The [ballast](bug-r10-three-full-disks-stop-the-tree.md) pays for that.
+A disk that another program fills for over 10 s now costs its node snapshots afterwards.
+
+**Its tests.** `shortages`: `filled::a_node_with_no_byte_left_comes_back_once_files_are_deleted`. In `baton-consensus`: `room::a_replica_that_has_used_its_disks_last_byte_drops_its_table_too`.
 
 **Found in review.** A leader takes a hollow replica's request as proof that the next entry was committed. But a replica that has just started hears heartbeats
 without taking their term. So it could drop its table on a new leader's word, and then ask a deposed one, which committed and acknowledged an entry that only it had.

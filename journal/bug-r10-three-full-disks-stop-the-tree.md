@@ -1,20 +1,25 @@
-# R10: three disks that fill at once stop the whole tree (partly open)
+# R10: three disks that filled at once stopped the whole tree
 
-**How it shows.** Another program takes every free byte of three of five disks at once, and any that is freed. Calls on all nodes then wait, reads too, and give `EIO` after 15 s.
-A few seconds after the room is back, all is well. Nothing was lost in any run.
+**How it showed.** Another program took every free byte of three of five disks at once, and any that was freed. Calls on all nodes then waited, reads too, and gave `EIO` after 15 s,
+until the room was back. Nothing was lost.
 
-**What is fixed.** For a while this happened at once, under any load: with [R1's fix](bug-r1-filling-the-cluster-stops-it.md), all three nodes stopped following their groups.
-Now they go on in the space that their files already have. That file has the change.
-On ext4 disks of 3 GB under mixed load, three such episodes then gave `ENOSPC` and no other error, and no call took over 5 s.
+**Cause.** A shard's log reuses its space only after a checkpoint, and a checkpoint needs new pages in the state file, so on a disk with no byte left it waited. The log then filled, and
+waited to grow. With three such voters, a group had no majority that could write. Refusing to grow does not spare the log: refusals, truncations and write tokens are entries too.
+The reserve was only free space that the node left alone, so it was any program's to take.
 
-**What is left.** On disks of 256 MB, with a program that keeps saving small files, the tree still stops. That is older than R1's fix: a885b0b stopped in three tries of three.
+**Fix.** Each storage node holds a *ballast*: allocated space in a file with no name (`os/src/disk/ballast.rs`). When a write to a log or a state file is refused for want of room,
+a slice is let go and the write is made again. Free space goes back to the ballast first. Checkpoints come often enough for the ballast to pay for one
+(`consensus/src/store/space.rs`). The shards refuse to grow meanwhile, so after a few checkpoints they reuse their own pages, and need no more.
 
-**Cause.** A shard's log reuses its space only after a checkpoint, and a checkpoint needs new pages in the state file, so on a disk with no byte left it waits. The log then fills, and
-waits to grow. With three such voters, a group has no majority that can write. Refusing to grow does not spare the log: a refusal is an entry too, for the sake of its receipt, and it
-carries the refused bytes. A new cluster's log is only a few MB long. With the log files lengthened by hand to 8 and to 32 MB, the stall came when they had been written to the end.
+On ext4 disks of 256 MiB, with three filled for 50 s and then all five for 20 s, ten programs got `ENOSPC` and no other error, and no call took over 0.6 s. The nodes used
+2 MiB of their 5.7 in the first 10 s, and under 0.1 MiB after that.
 
-**What was tried.** Leaving the refused bytes out of the entry. Alone it did not help, as the log had no room to spare. With logs of 8 MB as well, the test's 12 s passed twice,
-but in a run of 40 s the logs filled and the tree stopped again: truncations, write tokens and refusals still make entries. That only puts the stall off, so it was not kept.
-A fix needs checkpoints that can finish in space that the state file has set aside, or reads that need no group to write.
+**Tests.** `shortages`: `disks::three_disks_that_another_program_fills_at_once_stop_no_read`. In `baton-consensus`: `room::a_group_goes_on_when_another_program_takes_every_disks_last_byte`.
+That replaces a test which required that a full disk put its checkpoints off, and that a node follow its groups although they can do without it: the causes of this bug and of [R1](bug-r1-filling-the-cluster-stops-it.md)'s last.
 
-**Test.** `three_disks_that_another_program_fills_at_once_stop_no_read`, in the `shortages` suite, is expected to fail. It checks only one read at the end, which sometimes succeeds although the writer has stalled.
+**Cost.** A fortieth of each storage disk, 32 MiB at most. Disks under 2 GiB have more checkpoints.
+
+**Limits.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, was started on a disk with nothing free, or has a file system
+without `fallocate` and `O_TMPFILE`, waits for room as before.
+
+**What failed.** Leaving the refused bytes out of a refusal's entry, with longer logs. That only put the stall off.

@@ -96,7 +96,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 **Shortages**
 
-- [R1](bug-r1-filling-the-cluster-stops-it.md): filling the cluster through the mount stopped it for good (partly open)
+- [R1](bug-r1-filling-the-cluster-stops-it.md): filling the cluster through the mount stopped it for good
 - [R2](bug-r2-a-hung-disk-counts-as-sound.md): a disk that took no writes counted as sound for ever
 - [R3](bug-r3-no-new-threads.md): a few seconds with no new threads left a mapping stale and commits stalled
 - [R4](bug-r4-a-shortage-stops-storage-for-good.md): a passing shortage stopped a node's storage for good
@@ -105,7 +105,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [R7](bug-r7-one-full-disk-gives-enospc.md): one full disk gave `ENOSPC` on healthy nodes
 - [R8](bug-r8-reload-on-a-hung-disk.md): a reload while the disk hung ended a working mount
 - [R9](bug-r9-a-sick-nodes-mount-was-taken-for-dead.md): the mount of a node with a full or hung disk was taken for dead
-- [R10](bug-r10-three-full-disks-stop-the-tree.md): three disks that fill at once stop the whole tree (partly open)
+- [R10](bug-r10-three-full-disks-stop-the-tree.md): three disks that fill at once stopped the whole tree
 
 **Stalls**
 

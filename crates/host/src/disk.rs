@@ -25,6 +25,12 @@ pub trait Disk: Send + Sync {
     fn is_short(&self) -> bool {
         false
     }
+    /// Holds some of the free space back from other programs, unless enough is held already.
+    fn restore_ballast(&self) {}
+    /// Frees a little of that space. False if there is none left.
+    fn release_ballast(&self) -> bool {
+        false
+    }
 }
 
 pub trait File: Send + Sync {

@@ -1,5 +1,6 @@
 //! A directory on a local file system as a node's [`Disk`].
 
+mod ballast;
 mod patient;
 mod tenure;
 
@@ -19,11 +20,12 @@ use rustix::{
 };
 
 pub(crate) use self::patient::{Patience, Shortages};
-use self::tenure::Tenure;
+use self::{ballast::Ballast, tenure::Tenure};
 
 /// A data directory that no other process is using. Only its owner can read what is put there.
 pub struct DataDir {
     root: PathBuf,
+    ballast: Ballast,
     _tenure: Tenure,
 }
 
@@ -32,7 +34,7 @@ impl DataDir {
     pub fn lock(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         create_dirs(&root)?;
-        Ok(Self { _tenure: Tenure::take(&root)?, root })
+        Ok(Self { _tenure: Tenure::take(&root)?, ballast: Ballast::default(), root })
     }
 
     /// Changes nothing, and fails if [`Self::lock`] would refuse the directory for its owner or mode.
@@ -105,6 +107,14 @@ impl Disk for DataDir {
     fn space(&self) -> io::Result<Space> {
         let stats = statvfs(&self.root)?;
         Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
+    }
+
+    fn restore_ballast(&self) {
+        let _a_node_runs_without = self.space().and_then(|it| self.ballast.restore(&self.root, it));
+    }
+
+    fn release_ballast(&self) -> bool {
+        self.ballast.release()
     }
 }
 

@@ -7,6 +7,9 @@
 //!
 //! A node that is not needed stops following its groups when half of the reserve has gone. It uses
 //! the rest to drop the replicas that have fallen behind, and fetches them again once they fit.
+//!
+//! Another program can take the reserve, and an estimate can fall short. So the node also holds a
+//! *ballast* of allocated space, which pays for the logs and checkpoints once nothing is free.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -66,7 +69,11 @@ impl Room {
         let (host, mut told_at, mut has_warned) = (self.rpc.host(), Time::default(), false);
         loop {
             let disk = host.disk();
-            let Ok(Space { total, free }) = host.blocking(move || disk.space()).await else {
+            let measuring = host.blocking(move || {
+                disk.restore_ballast();
+                disk.space()
+            });
+            let Ok(Space { total, free }) = measuring.await else {
                 host.sleep(MEASURE_EVERY).await;
                 continue;
             };

@@ -73,7 +73,7 @@ fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
     await_safe(&cluster);
 }
 
-/// An open bug. Writes may be refused, but only for want of room.
+/// Writes may be refused, but only for want of room.
 #[test]
 fn three_disks_that_another_program_fills_at_once_stop_no_read() {
     let cluster = Small::up(&[256; 5]);

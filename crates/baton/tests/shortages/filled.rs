@@ -86,6 +86,27 @@ fn fill_restart_and_empty(free_mib: [usize; 3]) {
     await_safe(&cluster);
 }
 
+/// Nothing gives this disk room but the node itself, and that takes room.
+#[test]
+fn a_node_with_no_byte_left_comes_back_once_files_are_deleted() {
+    let cluster = Small::up(&[256; 5]);
+    make_directories(&cluster);
+    let save_all = |numbers: std::ops::Range<usize>| {
+        numbers.for_each(|number| save(&cluster, &name(number), &content(number)).unwrap());
+    };
+    save_all(0..2000);
+    cluster.sh("cat /dev/zero >data/0/spill 2>&1 || true");
+    save_all(2000..3000);
+    await_status(&cluster, |status| status["safety"] == "degraded");
+    (100..3000).for_each(|number| fs::remove_file(cluster.mount(4).join(name(number))).unwrap());
+    await_safe(&cluster);
+
+    cluster.dev("kill", &["3", "4"]);
+    for number in 0..100 {
+        assert!(fs::read(cluster.mount(0).join(name(number))).unwrap() == content(number));
+    }
+}
+
 #[test]
 fn one_disk_that_is_down_to_its_reserve_costs_the_others_no_error() {
     let cluster = Small::up(&[512; 5]);

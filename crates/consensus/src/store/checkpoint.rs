@@ -50,7 +50,8 @@ impl Store {
         let haste = if self.room.get().is_tight { TIGHT_HASTE } else { 1 };
         let is_full = self.backlog() * 100 * u64::from(haste)
             > self.config.checkpoint_bytes * percent
-            || self.debt() > self.credit() / 2;
+            || self.debt() > self.credit() / 2
+            || self.outgrows_ballast();
         let age = self.host.now() - self.checkpointed_at.get();
         let is_old = age * 100 * haste > self.config.checkpoint_every * percent as u32
             && (self.recorded.get() > self.saved.get() || self.wants_trim());

@@ -95,7 +95,9 @@ impl Directory {
         Ok(recovered)
     }
 
+    /// What a trim has just given back goes to the ballast first, before another program takes it.
     pub fn free(&self) -> Option<u64> {
+        self.disk.restore_ballast();
         self.disk.space().ok().map(|space| space.free)
     }
 

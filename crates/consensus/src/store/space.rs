@@ -14,10 +14,8 @@ pub(super) const COST_PER_BYTE: u64 = 3;
 const COST_PER_KEY: u64 = 4096;
 /// A store that is not starved may always owe this much, so that it keeps moving.
 const CREDIT_MIN: u64 = 256 * 1024;
-
-/// With less than this share of the floor left, another program has taken it, and there is nothing
-/// to save. The replicas then go on in the space that their files have, for as long as that lasts.
-const LOST_SHARE: u64 = 8;
+/// The disk's ballast is counted on for as much as the floor, up to this. It is twice that or more.
+const BALLAST_CREDIT_MAX: u64 = 16 << 20;
 
 /// What the role knows of its disk.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +38,7 @@ impl Default for Room {
 impl Store {
     pub fn is_starved(&self) -> bool {
         let Room { free, floor, is_needed, .. } = self.room.get();
-        (floor / LOST_SHARE..floor).contains(&free) && !is_needed
+        free < floor && !is_needed
     }
 
     pub fn starved_for(&self) -> Duration {
@@ -63,15 +61,25 @@ impl Store {
     /// The most debt that the disk can bear.
     pub(super) fn credit(&self) -> u64 {
         let Room { free, floor, is_needed, .. } = self.room.get();
-        match free < floor {
-            // Hurrying a checkpoint could only make it block.
-            true => u64::MAX,
-            false => (free - if is_needed { 0 } else { floor }).max(CREDIT_MIN),
+        match is_needed {
+            true => free.max(floor.min(BALLAST_CREDIT_MAX)),
+            false => free.saturating_sub(floor),
         }
+        .max(CREDIT_MIN)
     }
 
-    /// The role measures only now and then, and a debt that has been paid must show at once.
+    /// Whether the ballast could soon not pay for the backlog, were the free space to go at once.
+    /// Only on a small disk is that less than the usual checkpoint.
+    pub(super) fn outgrows_ballast(&self) -> bool {
+        let floor = self.room.get().floor;
+        floor > 0 && self.backlog() * COST_PER_BYTE > floor
+    }
+
+    /// The role measures only now and then, and a debt that has been paid must show at once. Space that
+    /// has come back is left for the role to find, if it measures at all.
     pub(super) fn note_free(&self, free: Option<u64>) {
-        self.room.update(|room| Room { free: free.unwrap_or(room.free), ..room });
+        let room = self.room.get();
+        let free = free.filter(|free| *free < room.free || room.floor == 0);
+        self.room.set(Room { free: free.unwrap_or(room.free), ..room });
     }
 }

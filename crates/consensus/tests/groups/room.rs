@@ -61,18 +61,29 @@ fn hollow_replicas_elect_the_last_whole_one_after_a_power_cut() {
     }
 }
 
-/// A checkpoint would need room, and might block.
+/// The nodes take a moment to learn that they are needed. Checkpoints must then be small, since only
+/// the ballast pays for them.
 #[test]
-fn a_group_goes_on_in_its_logs_when_another_program_takes_every_disks_last_byte() {
-    for is_needed in [true, false] {
+fn a_group_goes_on_when_another_program_takes_every_disks_last_byte() {
+    for is_needed_at_once in [true, false] {
         let cluster = Cluster::new(3, 1, Config::default());
-        let states = || FOUNDERS.map(|node| contents(&cluster, node, STATE));
-        let (before, room) =
-            (states(), Room { free: 0, floor: 1 << 20, is_needed, is_tight: false });
-        FOUNDERS.into_iter().for_each(|node| cluster.set_room(node, room));
-        cluster.write(0, 200);
+        let fill = |is_needed| {
+            let room = Room { free: 0, floor: 1 << 20, is_needed, is_tight: false };
+            FOUNDERS.into_iter().for_each(|node| cluster.set_room(node, room));
+        };
+        cluster.write(0, 1);
+        fill(is_needed_at_once);
+        cluster.world.run_for(3 * SECOND);
+        fill(true);
+        let before = FOUNDERS.map(|node| contents(&cluster, node, STATE));
+        assert!(cluster.write(0, 200) < SECOND);
         cluster.world.run_for(SECOND);
-        assert!(states() == before, "there was a checkpoint");
+        for (node, before) in FOUNDERS.into_iter().zip(before) {
+            assert!(contents(&cluster, node, STATE) != before, "the debt was left to grow");
+        }
+        cluster.world.run_for(30 * SECOND);
+        assert!(FOUNDERS.into_iter().all(|node| !is_hollow(&cluster, node)));
+        cluster.settle(&FOUNDERS);
     }
 }
 
@@ -115,7 +126,6 @@ fn a_plea_never_makes_a_deposed_leader_commit() {
     cluster.settle(&FOUNDERS);
 }
 
-/// Open: a node that has overshot its floor is taken for another program's victim, and keeps its table.
 #[test]
 fn a_replica_that_has_used_its_disks_last_byte_drops_its_table_too() {
     let cluster = Cluster::new(1, 1, cramped());

@@ -35,6 +35,7 @@ pub(crate) struct Patience {
 
 struct Patient<T: ?Sized> {
     inner: Arc<T>,
+    disk: Arc<dyn Disk>,
     patience: Arc<Patience>,
 }
 
@@ -44,7 +45,7 @@ impl Patience {
     }
 
     pub(crate) fn wrap(self: &Arc<Self>, inner: Arc<dyn Disk>) -> Arc<dyn Disk> {
-        Arc::new(Patient { inner, patience: self.clone() })
+        Arc::new(Patient { disk: inner.clone(), inner, patience: self.clone() })
     }
 
     /// The role has stopped. Its waiting calls fail, so that none lands in a later life's files.
@@ -83,39 +84,62 @@ impl Patience {
     }
 }
 
+impl<T: ?Sized> Patient<T> {
+    /// A role that would wait for room uses up the ballast first.
+    fn persist<R>(&self, mut call: impl FnMut() -> io::Result<R>) -> io::Result<R> {
+        let wants_room = |error: &io::Error| {
+            self.patience.waits_for(error)
+                && Errno::from_io_error(error).is_some_and(|it| OF_ROOM.contains(&it))
+                && !self.patience.has_ended.load(SeqCst)
+        };
+        self.patience.persist(|| {
+            loop {
+                let outcome = call();
+                if !(outcome.as_ref().is_err_and(wants_room) && self.disk.release_ballast()) {
+                    return outcome;
+                }
+            }
+        })
+    }
+}
+
 impl Disk for Patient<dyn Disk> {
     fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
-        let inner = self.patience.persist(|| self.inner.open(path, create))?;
-        Ok(Arc::new(Patient { inner, patience: self.patience.clone() }))
+        let inner = self.persist(|| self.inner.open(path, create))?;
+        Ok(Arc::new(Patient { inner, disk: self.disk.clone(), patience: self.patience.clone() }))
     }
 
     fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.patience.persist(|| self.inner.read_device(path, buffer, offset))
+        self.persist(|| self.inner.read_device(path, buffer, offset))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        self.patience.persist(|| self.inner.remove(path))
+        self.persist(|| self.inner.remove(path))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.patience.persist(|| self.inner.rename(from, to))
+        self.persist(|| self.inner.rename(from, to))
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        self.patience.persist(|| self.inner.create_dir(path))
+        self.persist(|| self.inner.create_dir(path))
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        self.patience.persist(|| self.inner.list(dir))
+        self.persist(|| self.inner.list(dir))
     }
 
     /// Only opening the directory can be put off: see [`super::failed_sync`].
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
-        self.patience.persist(|| self.inner.sync_dir(dir))
+        self.persist(|| self.inner.sync_dir(dir))
     }
 
     fn space(&self) -> io::Result<Space> {
-        self.patience.persist(|| self.inner.space())
+        self.persist(|| self.inner.space())
+    }
+
+    fn restore_ballast(&self) {
+        self.inner.restore_ballast();
     }
 
     fn is_short(&self) -> bool {
@@ -125,7 +149,7 @@ impl Disk for Patient<dyn Disk> {
 
 impl File for Patient<dyn File> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.patience.persist(|| self.inner.read_at(buffer, offset))
+        self.persist(|| self.inner.read_at(buffer, offset))
     }
 
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
@@ -133,7 +157,7 @@ impl File for Patient<dyn File> {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.patience.persist(|| self.inner.write_at(bytes, offset))
+        self.persist(|| self.inner.write_at(bytes, offset))
     }
 
     fn drop_cached(&self, offset: u64, len: u64) {
@@ -141,11 +165,11 @@ impl File for Patient<dyn File> {
     }
 
     fn size(&self) -> io::Result<u64> {
-        self.patience.persist(|| self.inner.size())
+        self.persist(|| self.inner.size())
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.patience.persist(|| self.inner.set_size(size))
+        self.persist(|| self.inner.set_size(size))
     }
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
