@@ -11,15 +11,18 @@
 - The same, through a descriptor that was open before the dead node took the token. `vfs_unlink` and `vfs_rename` wait for the file's lock
   before they send anything, but it is the lock of the inode that they have found. So while a file is open for writing here, or being truncated, and no token
   rules out another node's writer, its name has no lifetime and their lookups get a spare id. The shard itself does not wait for a writer.
+- `link` waits for the file's lock with its new directory's too. But it confirms the old name first, with no lock, so that lookup now waits for the other writer.
+- `O_CREAT | O_TRUNC` of a name that the kernel took to be free waited in `CREATE`, with the directory's lock. After 1 s it now gets `ESTALE`, so the kernel
+  walks again and waits in `OPEN`. The kernel does that only once, so a thread that has had `ESTALE` in the last minute waits as before, as does a hidden one.
 
 **Tests.** `dead_writers`, in the `calls` suite.
 
-**Cost.** An `open` for writing recalls another node's write token even if nothing is then written. Each lookup of a file that is open for writing here
+**Cost.** An `open` for writing recalls another node's write token even if nothing is then written, and so does a `link` to a file that is open for writing here. Each lookup of a file that is open for writing here
 without a token is a request, and reads the caller's stack. If it is renamed or removed then, `/proc` shows it as deleted under its old name, and a watch on the
 file itself, rather than on its directory, is not told.
 
 **What is left.**
-- `link` also waits for the file's lock with a directory's. A spare id would not help one made through a descriptor, and our reply to `LINK` relies on
-  that lock to order sizes, so we did not try it. `a_link_to_its_file_leaves_the_directory_free` shows it, and is expected to fail.
-- `O_CREAT | O_TRUNC` of a name that the kernel took to be absent waits with the directory's lock.
-- A caller whose stack we cannot see gets no spare id, and neither does one that found the name just before a `truncate` by name began.
+- A `link` through a descriptor. `linkat` takes the directory's lock in `filename_create` and then the file's in `vfs_link`, and has sent nothing about the file by then.
+  The write took the file's lock before it sent anything either. So only failing that write would free the directory. `so_does_a_link_through_a_descriptor` shows it, and is expected to fail.
+  The same holds for an old name that the kernel has to look up afresh, since it then holds that name's directory.
+- A caller whose stack we cannot see gets no spare id and no such wait, and neither does one that found the name just before a `truncate` by name began.

@@ -342,6 +342,11 @@ impl Client {
         self.open_by(ino, access, Some(len)).await
     }
 
+    /// Waits until another node's write token, if there is one, has been given back or has lapsed.
+    pub async fn await_writer(&self, ino: Ino) -> Result<()> {
+        self.attr_by(ino, Query::Read { ino, offset: 0, len: 1 }).await.map(drop)
+    }
+
     /// `len` is how much of the extent map to ask for, if any.
     async fn open_by(&self, ino: Ino, access: Access, len: Option<u64>) -> Result<(Attr, Handle)> {
         let query = match len {

@@ -63,6 +63,7 @@ pub struct Filesystem {
     page_reads: locks::PageReads,
     /// The directories whose moves are waiting for other mounts to follow, and since when.
     announcing: RefCell<Map<Ino, Time>>,
+    refusals: create::Refusals,
     orphans: orphans::Orphans,
     pub births: births::Births,
     pub holders: Holders,
@@ -93,6 +94,7 @@ impl Filesystem {
             lock_waiters,
             page_reads,
             announcing: RefCell::default(),
+            refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
             births,
             holders,
@@ -149,6 +151,7 @@ impl Filesystem {
                     caches.door.hold();
                 }
                 caches.tidy();
+                filesystem.refusals.sweep(caches.host.now());
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
@@ -178,6 +181,9 @@ impl Filesystem {
         };
         if let Err(error) = self.caches.latched(file, pin!(self.within_fence(&request, op))).await {
             self.caches.device.fail(request.unique, error);
+            if error == Errno::STALE {
+                self.refusals.note(request.pid, self.host().now());
+            }
             if error == Errno::IO {
                 // Whatever decided on it has just logged why.
                 tracing::warn!(pid = request.pid, ino = %request.ino, ?work, "a program was given EIO");

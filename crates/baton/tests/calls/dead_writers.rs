@@ -12,6 +12,8 @@ use std::{
     time::Duration,
 };
 
+use rustix::fs::{AtFlags, CWD};
+
 use crate::{Cluster, appender, save};
 
 /// A workstation, so that its death disturbs no shard.
@@ -101,7 +103,7 @@ fn a_move_of_its_file_holds_up_no_other_move() {
     change_beside(&cluster, held, &[vec![&write], vec![&put_away]], other);
 }
 
-/// An open bug: the kernel's `link` waits for the file's lock with the directory's.
+/// The kernel's `link` waits for the file's lock with the directory's.
 #[test]
 fn a_link_to_its_file_leaves_the_directory_free() {
     let cluster = cluster();
@@ -110,6 +112,39 @@ fn a_link_to_its_file_leaves_the_directory_free() {
     let write = || file.write_all_at(b"again", 0).unwrap();
     let link = || fs::hard_link(&paths[0], paths[0].with_extension("link")).unwrap();
     save_beside(&cluster, held, &[vec![&write], vec![&link]]);
+}
+
+/// An open bug: no request about the file comes before the kernel takes the directory's lock.
+#[test]
+fn so_does_a_link_through_a_descriptor() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let file = open_to_write(&paths[0]);
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let name = paths[0].with_extension("link");
+    let link = || rustix::fs::linkat(&file, "", CWD, &name, AtFlags::EMPTY_PATH).unwrap();
+    save_beside(&cluster, held, &[vec![&write], vec![&link]]);
+}
+
+/// The name is free when the kernel looks, and a rename takes it before the file can be created.
+#[test]
+fn so_does_an_overwrite_that_meets_its_file_by_surprise() {
+    let cluster = Cluster::up_with(&["--mounts", "7"]);
+    let (_, held) = held(&cluster, 1);
+    let name = |node: usize, name| cluster.mount(node).join(name);
+    // Both changes wait for this mount, which has been told that the name is free.
+    let hold_up = || {
+        assert!(!name(6, "latest").exists());
+        cluster.dev("pause", &["6"]);
+        thread::scope(|scope| {
+            scope.spawn(|| fs::rename(name(2, "held0"), name(2, "latest")).unwrap());
+            thread::sleep(Duration::from_millis(200));
+            scope.spawn(|| fs::write(name(1, "latest"), "again").unwrap());
+            thread::sleep(Duration::from_millis(200));
+            cluster.dev("resume", &["6"]);
+        });
+    };
+    save_beside(&cluster, held, &[vec![&hold_up], vec![]]);
 }
 
 #[test]

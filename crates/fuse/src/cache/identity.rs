@@ -123,11 +123,11 @@ impl Caches {
         self.bar(node);
     }
 
-    /// Call it before refusing a request on a file's spare id with `ESTALE`, which makes the kernel
+    /// Call it before refusing a request about a file with `ESTALE`, which makes the kernel
     /// walk the path again. A hidden caller's second try could not be told from another's rename.
-    pub fn send_back(&self, request: &Request) {
+    pub fn send_back(&self, request: &Request, ino: Ino) {
         if request.pid != UNKNOWN_THREAD {
-            self.nodes.borrow_mut().send_back(request.pid, request.ino, self.host.now());
+            self.nodes.borrow_mut().send_back(request.pid, ino, self.host.now());
         }
     }
 

@@ -52,6 +52,15 @@ impl Stack {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }
 
+    /// Whether a `link` is confirming its old name. It holds no lock yet.
+    pub fn confirms_name_to_link(&self) -> bool {
+        let has = |function| self.0.contains(function);
+        (has(" do_linkat+") || has(" filename_linkat+"))
+            && has(" filename_lookup+")
+            && !has(" fuse_lookup+")
+            && !has(" ovl_")
+    }
+
     /// Whether the thread is passing through a directory, to a name in it or to its parent. The walk
     /// has several callers and is large, so it is never inlined.
     pub fn is_walking(&self) -> bool {

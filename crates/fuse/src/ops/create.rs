@@ -1,5 +1,8 @@
 //! `open` with `O_CREAT` of a name that the kernel found absent, and another node may have taken.
 
+use std::{cell::RefCell, time::Duration};
+
+use baton_host::{Map, Time};
 use baton_wire::{
     Errno,
     fs::{Attr, Kind, Name},
@@ -11,12 +14,38 @@ use super::{
     files::OpenFlags,
     names::{Occasion, new_inode},
 };
-use crate::kernel::{abi, caller, request::Request};
+use crate::kernel::{
+    abi, caller,
+    request::{Request, UNKNOWN_THREAD},
+};
 
 /// How often the name may come and go between our attempts to create it and to open it.
 const CREATE_TRIES: usize = 64;
 const READ: u16 = 4;
 const WRITE: u16 = 2;
+/// A live writer gives its token back sooner, and then the caller need not be sent back.
+const WRITER_LIMIT: Duration = Duration::from_secs(1);
+/// Longer than any request may keep a thread between its two tries.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
+
+/// The threads that have lately been given `ESTALE`. The kernel may not hide another from them.
+#[derive(Default)]
+pub(super) struct Refusals(RefCell<Map<u32, Time>>);
+
+impl Refusals {
+    pub fn note(&self, thread: u32, now: Time) {
+        self.0.borrow_mut().insert(thread, now);
+    }
+
+    pub fn sweep(&self, now: Time) {
+        self.0.borrow_mut().retain(|_, at| now - *at < REFUSAL_MEMORY);
+    }
+
+    /// A hidden caller's second try could be given a spare id, and refused for that.
+    fn may_be_last_try(&self, thread: u32) -> bool {
+        thread == UNKNOWN_THREAD || self.0.borrow().contains_key(&thread)
+    }
+}
 
 impl Filesystem {
     pub(super) async fn create(
@@ -79,6 +108,16 @@ impl Filesystem {
         let Some(found) = self.client.lookup(request.ino, name).await? else { return Ok(None) };
         if found.kind != Kind::File || !plainly_allowed(&found, request, rights_to_open(flags)) {
             return Err(Errno::STALE);
+        }
+        // The directory is locked now. The second try waits in `OPEN`, with no lock.
+        if (flags.has(libc::O_TRUNC) || !flags.writes())
+            && !self.refusals.may_be_last_try(request.pid)
+        {
+            let waiting = self.client.await_writer(found.ino);
+            if self.host().timeout(WRITER_LIMIT, waiting).await.is_err() {
+                self.caches.send_back(request, found.ino);
+                return Err(Errno::STALE);
+            }
         }
         self.caches.looked_up(found.ino.into(), &found);
         let opened = self.open_file(request, found.ino, flags).await;

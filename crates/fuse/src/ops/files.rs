@@ -128,7 +128,7 @@ impl Filesystem {
     /// A file's pages and size are kept under its own id alone.
     pub(super) fn own_file(&self, request: &Request) -> Result<Ino> {
         if self.caches.is_spare(request.node) {
-            self.caches.send_back(request);
+            self.caches.send_back(request, request.ino);
             return Err(Errno::STALE);
         }
         Ok(request.ino)

@@ -62,6 +62,10 @@ impl Filesystem {
             let occasion = Occasion::Found { needs_spare: false };
             return self.answer_entry(request, name, None, occasion, &[]);
         }
+        self.find(request, name, true).await
+    }
+
+    async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result {
         let since = self.caches.now();
         let mut found = self.client.lookup(request.ino, name).await?;
         if let Some(dir) = found.filter(|it| it.kind == Kind::Dir)
@@ -79,6 +83,12 @@ impl Filesystem {
             |it: &Attr| may_wait || self.caches.id_depends_on_call(request, name, it);
         if let Some(found) = attr.filter(depends_on_call) {
             let stack = Box::pin(Stack::of_caller(self.host(), request.pid)).await;
+            if may_pause && may_wait && stack.as_ref().is_some_and(Stack::confirms_name_to_link) {
+                // Later it would wait for the file's lock with a directory's, behind a write that
+                // waits for a dead node. The name may mean another file afterwards.
+                let _the_link_need_not_fail = Box::pin(self.client.await_writer(found.ino)).await;
+                return Box::pin(self.find(request, name, false)).await;
+            }
             let is_in_doubt = || self.caches.may_find_twice(request, name, &found);
             let is_no_rename = stack.is_none()
                 && is_in_doubt()
