@@ -16,4 +16,11 @@ The service has `MemoryMin=` and `MemorySwapMax=0`.
 untested**. With the code locked and nothing else, `memory::and_one_that_writes_through_a_mapping` deadlocked in 3 runs of 11, now on other allocations.
 A watchdog could only end the mount, and the supervisor was stuck in the same way.
 
+**What else was tried.** Giving the daemon its memory beforehand: 160 MiB of heap, touched, locked and never returned. It deadlocked at once, in `brk`, since the daemon keeps what
+a mapping has written, and so needs more the more is mapped. No amount would be proof, as the kernel also charges the daemon for its own allocations.
+
+`shrink_folio_list` waits, and cannot be interrupted, if four things hold. The limit is of cgroup v1. The page is already marked for reclaim. The thread may enter a file system.
+And the mapping lacks the flag above. The first two are not the daemon's to change, the third takes the capability, and the fourth takes the kernel's write-back cache,
+with which the kernel ignores the sizes that other nodes give a file. The daemon does not leave its control group, since that limit is the administrator's.
+
 **Cost.** The binary's and its libraries' loaded pages stay in memory.

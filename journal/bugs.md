@@ -65,7 +65,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 **The mount**
 
-- [M2](bug-m2-memory-pressure-hangs-a-mount.md): memory pressure hung a mount and cost its lease
+- [M2](bug-m2-memory-pressure-hangs-a-mount.md): memory pressure hung a mount and cost its lease (partly open)
 - [M6](bug-m6-running-program-shows-as-deleted.md): a running program showed as deleted
 - [M7](bug-m7-any-traffic-slows-a-rebuild.md): any traffic slowed a rebuild without limit
 - [M8](bug-m8-changes-wait-out-a-lifetime.md): unlinks and renames waited 2 s in a directory that others list
