@@ -18,9 +18,21 @@ of a mapped one. A crash of the daemon loses the twins, so stores that had not b
 **Tests.** `mappings`: `stores::two_nodes_that_store_into_one_page_keep_each_others_bytes`, `an_unlock_saves_what_was_stored` and
 `a_write_back_leaves_the_writes_and_holes_around_its_stores`.
 
-**What the fix broke.** A store of the byte that the twin has already cannot be seen. That is harmless while the page is current, but another node's unsynced write left it old, and the
-two were mixed: `AAAAZZZZ`, stored after `bbbbbbbb` was written over `AAAAAAAA`, gave `bbbbZZZZ`. Now a mount tells the leader before it first reads pages with twins, and other nodes then commit
-and [settle](bug-k3-old-size-and-pages.md) each write to that file before it returns. That costs a commit and a refresh for each. The test is `a_store_after_another_nodes_unsynced_write_is_saved_whole`.
+**What the fix broke.** A store of the byte that the twin has already cannot be seen. That is harmless while the page is current, but another node's write or store left it old, and the
+two were mixed: `AAAAZZZZ`, stored while `bbbbbbbb` was written over `AAAAAAAA`, gave `bbbbZZZZ`. It needed no fault. In 150 rounds of one `msync` beside another node's write of the same 20,000 bytes, 13 left a mixture.
+
+**So one node at a time has such pages.** A mount *claims* the file before it reads pages with twins (`client/src/claim.rs`). Before the leader grants another claim or the write token, or applies another
+node's change, it has the claimant *yield*: purge, and so write back (`shard/src/leader/pages.rs`). What differs from a twin is therefore laid over the twin's own bytes.
+
+- A yield goes round reads that are unanswered, and they start again. The changes of a mount that is yielding never queue, since its write-backs wait behind them.
+- Claims live in the leader's memory. A mount names its claims to a new leader with its open files, and none is granted before that. A silent claimant is revoked.
+- A write still [settles](bug-k3-old-size-and-pages.md) before it returns if another node has had such pages, for the sake of rule 2 below. Holes and truncations no longer need to.
+
+The tests are `stores::two_nodes_unsynced_stores_to_one_word_are_not_mixed`, `a_store_that_races_*`, `a_store_after_*`, `nor_are_stores_on_either_side_of_a_reload_of_every_node` and `stores_that_straddle_*`.
+
+That has costs. Loads look the same to us as stores, so nodes take the pages from each other even if they only read, as long as they have the file open for reading and writing. Three nodes that scanned one
+mapped MiB made a sixth as many passes, and storing into their own bytes a few hundredths of that. Three that wrote records below a mapped header took three times as long. The machine was heavily
+loaded. Such a load on another node is also one more cause of a purge, and so of [K4](bug-k4-read-into-a-mapping.md). The protocol has a new query and a new call, and is version 5.
 
 **Zeros in a growing file's last page.** Three nodes wrote their own records at the end of one file, and each kept storing into a header in the same page. One synced record in a thousand
 became zeros. A page can be read with bytes that lie beyond the kernel's size. The kernel clears those in place at a write-back, an `ftruncate` or an `fallocate`, and if its size rose before the
@@ -34,27 +46,12 @@ Raising the size from within the read was tried first, and hung: on Linux 7.3 a 
 It costs a look at the kernel's size for a read near the end, and a purge for a write that meets a cropped page. Before Linux 6.6 writes go through the page cache, and neither wait nor purge; that has not been run.
 The tests are `stores::records_outlast_*`, `zeros_that_are_stored_*` and `sizes::lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes`.
 
-**Holes and truncations** were not settled as writes are, so a later store was mixed with their zeros. Now they are, at the same cost. The tests are
-`stores::a_store_after_another_nodes_unsynced_hole_is_saved_whole` and `so_is_one_after_its_unsynced_truncation`.
+**Rejected: letting a write win** over every store that is written back before the write has returned. A program may have read the write by then, and its later store would be lost. Nor can two
+nodes' stores to one word be told from stores to neighbouring bytes.
 
-**Still open.** The mixing happens if two nodes really race for the same bytes: the other's write has yet to return, or is itself a store that has not been synced. The kernel sends only the
-page, and tells us nothing at a store, so nothing distinguishes such a byte from one that was left alone. Saving it too is the first bug above. The test is `two_nodes_unsynced_stores_to_one_word_are_not_mixed`.
+**Still open.** A claim can end with dirty pages left, and their stores can then be mixed with another node's change to the same bytes.
 
-It needs no fault. In 150 rounds of one `msync` beside another node's synced write of the same 20,000 bytes, 13 left a mixture. In each, the mixed pages had the write's bytes
-exactly where the store equalled the twin.
-
-**Tried: one node at a time has pages.** A mount claimed the file from its leader before it read pages with twins. The leader had the claimant purge, and so write back, before it
-granted another claim or a write token, or applied another node's change. That ended the mixing where nothing else went wrong: the test above passed, and none of the 150 rounds
-was mixed. The `mappings`, `coherence` and `sharing` suites had no new failure in one run. It was not kept, for these reasons:
-
-- Loads look the same to us as stores, so nodes that only read, through descriptors that can write, take the pages from each other. Three nodes that scanned one mapped MiB made
-  20 to 287 passes each in 2 s, down from 35,000 or more. Storing into their own bytes they made 1 or 2, down from 27,000 or more. `records_outlast_writes_*` took about
-  five minutes instead of 79 s. The machine was heavily loaded for all of these.
-- It was not complete. A truncation holds dirty pages back while it waits for other nodes, whose reads may be waiting for the claim. So a purge was given up after a second,
-  and the mixing was possible again. A new leader also granted claims before it had heard of the old ones.
-- Every purge is a chance for [K4](bug-k4-read-into-a-mapping.md), and another node's mere load would now cause one. That follows from the design, and was not run.
-- It was not run under faults beyond those of these suites.
-
-So a fix is not shown to be impossible. Claims on ranges of pages would spare nodes that use different pages, but not those that read the same ones.
-
-The kernel writes no page back during a truncation. So if two nodes that both have dirty pages truncate at once, one stops waiting after half a second, and a store just after that can be mixed with its zeros.
+- From `fuse_set_nowrite` until its reply, a truncation lets no page be written back. One by name, or through a synchronous descriptor, waits for other nodes' refreshes, and those can be waiting for a
+  read that needs the claim. So after half a second of that the yield is given up. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`.
+- A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. This follows from the design, and has no test.
+- Before Linux 6.6 a `write` of a whole page leaves it cached with no read, and so with no claim. That has not been run.

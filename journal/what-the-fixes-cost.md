@@ -111,4 +111,5 @@ These are the larger ones that the bugs' own files record. They were not measure
 - A program that takes a lock, and its job's processes, can get [a mark in `RLIMIT_LOCKS`](bug-f2-a-job-went-on-after-losing-its-lock.md). Children inherit it, and `ulimit -x` shows an odd number.
 - `/proc` can show an open file as deleted after a rename, if it [has several names](bug-n5-a-replaced-name-after-crossed-renames.md) or
   [is open for writing without a token](bug-w8-waiting-for-a-dead-nodes-file.md).
+- Nodes that map one file through descriptors that can write [take turns at its pages](bug-k2-pages-written-back-whole.md), even to read them. The wire version is now 5, so there is no rolling upgrade.
 - Scripts that call `baton join` [must change](bug-p4-token-on-the-command-line.md).

@@ -68,6 +68,7 @@ pub(crate) struct File {
     /// See [`Client::strip_with_writes`].
     pub(crate) strip: Cell<Strip>,
     pub(crate) freshness: Cell<Freshness>,
+    pub(crate) claims: Cell<crate::claim::Claims>,
     pub(crate) locks: RefCell<HeldLocks>,
     /// How many closed descriptors have yet to drop their locks.
     pub(crate) releasing: Cell<usize>,
@@ -274,6 +275,7 @@ impl Client {
             call: RefCell::default(),
             strip: Cell::default(),
             freshness: Cell::default(),
+            claims: Cell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
             late_unlocks: Cell::default(),

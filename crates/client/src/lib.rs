@@ -10,12 +10,13 @@
 //! | a request to a shard, and its retries | `request`, `detour`, `doubt`, `patience` |
 //! | what is cached, and how it is taken back | `cache`, `recall` |
 //! | a write, from the call to three disks | `write`, `buffer`, `commit` |
-//! | mapped files, here and on other mounts | `patch`, `watch` |
+//! | mapped files, here and on other mounts | `claim`, `patch`, `watch` |
 //! | a restart of the daemon under open files | `handover` |
 
 mod attrs;
 mod buffer;
 mod cache;
+mod claim;
 mod commit;
 mod create;
 mod detour;
@@ -54,6 +55,7 @@ use baton_wire::{
     Errno, Ino, NodeId, SessionId, ShardId, activity::ShardTraffic, council::Usage, token::Token,
 };
 
+pub use claim::Claim;
 pub use create::Reservation;
 pub use files::{Access, Handle};
 pub use handover::{Handover, OpenHandle, Stake};

@@ -13,7 +13,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 
-use crate::{Client, Handle, Hold, Result, files::Open, runs::Runs};
+use crate::{Client, Handle, Hold, Result, claim::WriteBack, files::Open, runs::Runs};
 
 /// The most runs that are committed as they are.
 const RUNS_MAX: usize = 16;
@@ -48,10 +48,12 @@ impl Client {
         let runs: Vec<_> = differences(before, &after).take(RUNS_MAX + 1).collect();
 
         let file = &open.file;
+        let _write_back = WriteBack::begin(file);
         let _turn = file.turn.enter(1).await;
         let is_through = open.must_write_through(Some(span.clone()));
-        // As with other writes, the first may be the only one, and then needs no token.
-        let may_acquire = open.has_written.replace(true);
+        // As with other writes, the first may be the only one, and then needs no token. A yield would
+        // only give it back.
+        let may_acquire = open.has_written.replace(true) && !file.is_yielding();
         let is_small = runs.iter().map(Range::len).sum::<usize>() <= SMALL;
         if runs.len() <= RUNS_MAX
             && (is_through || is_small)

@@ -6,7 +6,7 @@ use baton_wire::{
     Call, Role, ShardId,
     shard::Query,
     timing::HOLD,
-    token::{Census, Progress, Push, Recall, RecallWrite, Refresh, Stamp, Token},
+    token::{Census, Progress, Push, Recall, RecallWrite, Refresh, Stamp, Token, YieldPages},
 };
 
 use crate::Client;
@@ -38,9 +38,16 @@ impl Client {
         self.0.rpc.serve(move |_, refresh| client.clone().on_refresh(refresh));
         let client = self.clone();
         self.0.rpc.serve(move |_, push| client.clone().on_push(push));
-        for method in
-            [Recall::METHOD, RecallWrite::METHOD, Refresh::METHOD, Census::METHOD, Push::METHOD]
-        {
+        let client = self.clone();
+        self.0.rpc.serve(move |_, request| client.clone().on_yield(request));
+        for method in [
+            Recall::METHOD,
+            RecallWrite::METHOD,
+            Refresh::METHOD,
+            Census::METHOD,
+            Push::METHOD,
+            YieldPages::METHOD,
+        ] {
             self.0.rpc.restrict(method, &[Role::Shard]);
         }
     }

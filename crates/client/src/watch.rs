@@ -56,6 +56,10 @@ impl File {
         self.freshness.set(freshness);
     }
 
+    pub(crate) fn note_mapped_here(&self) {
+        self.with_freshness(|it| it.is_mapped_here = true);
+    }
+
     /// The node's last process may have left any change unsettled.
     pub(crate) fn inherit_unsettled(&self) {
         self.with_freshness(|it| it.unsettled = Some(u64::MAX));
@@ -109,19 +113,8 @@ impl Client {
         }
     }
 
-    /// Call it before reading pages that programs may store into. Whoever gets the write token or
-    /// commits after this hears of them, and one who has the token already loses it to the read.
-    pub async fn announce_mapping(&self, ino: Ino) -> Result<()> {
-        let file = self.file(ino);
-        if !file.freshness.get().is_mapped_here {
-            self.ask(ino.shard(), Query::Watch { inos: vec![ino], mapped: vec![ino] }).await?;
-            file.with_freshness(|it| it.is_mapped_here = true);
-        }
-        Ok(())
-    }
-
-    /// If so, a write must be settled before it returns. Otherwise a later store there, of a byte
-    /// that the old page has already, would pass for no store at all.
+    /// If so, a write must be settled before it returns. Otherwise its bytes could lie beyond that
+    /// kernel's size, where a later store of zeros over them would pass for no store at all.
     pub fn is_mapped_elsewhere(&self, ino: Ino) -> bool {
         self.file_if_open(ino).is_some_and(|file| file.freshness.get().is_mapped_elsewhere)
     }
@@ -194,6 +187,7 @@ impl Client {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for file in self.0.files.borrow().all() {
             if shard.is_none_or(|shard| file.ino.shard() == shard) {
+                self.doubt_claim(&file, why);
                 by_shard.entry(file.ino.shard()).or_default().push(file.ino);
             }
         }
@@ -214,9 +208,15 @@ impl Client {
             let is_mapped = |ino: &Ino| {
                 client.file_if_open(*ino).is_some_and(|file| file.freshness.get().is_mapped_here)
             };
+            // A leader that has revoked us may have granted another mount's claim since.
+            let is_claimed = |ino: &Ino| {
+                why == Unknown::NotYet
+                    && client.file_if_open(*ino).is_some_and(|file| client.has_claim(&file))
+            };
             let query = |inos: &[Ino]| Query::Watch {
                 inos: inos.to_vec(),
                 mapped: inos.iter().copied().filter(is_mapped).collect(),
+                claimed: inos.iter().copied().filter(is_claimed).collect(),
             };
             while client.ask(shard, query(&inos)).await.is_err() {
                 client.0.host.sleep(RETRY_PAUSE).await;

@@ -150,7 +150,8 @@ impl Client {
         let file = &open.file;
         let _turn = file.turn.enter(1).await;
         let session = self.session().await?;
-        let may_acquire = is_worth_a_token(&open, offset, data.len());
+        let may_acquire =
+            is_worth_a_token(&open, offset, data.len()) && !self.is_mapped_elsewhere(file.ino);
         if !open.must_write_through(offset.map(|offset| offset..end))
             && let Some(memory) = self.admit(&open, data.len(), may_acquire).await?
         {

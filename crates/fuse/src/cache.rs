@@ -7,6 +7,7 @@
 //! check nothing, so after a change the leader has us refresh each open file.
 
 mod aliases;
+mod claims;
 mod door;
 mod ends;
 mod eviction;

@@ -12,7 +12,7 @@ use baton_wire::{
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
     timing::{HOLD, PULSE_EVERY},
-    token::{Push, Recall, RecallWrite, Refresh},
+    token::{Push, Recall, RecallWrite, Refresh, YieldPages},
 };
 use futures::future::join_all;
 
@@ -174,6 +174,7 @@ impl ShardRole {
         relay::serve::<Recall>(&rpc);
         relay::serve::<RecallWrite>(&rpc);
         relay::serve::<Refresh>(&rpc);
+        relay::serve::<YieldPages>(&rpc);
         relay::serve::<Push>(&rpc);
 
         self.around.rpc.serve(move |from, detour: Detour| {

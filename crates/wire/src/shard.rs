@@ -85,8 +85,8 @@ pub enum Query {
     /// Restarts the grace period of those that are orphans, and gives them.
     KeepAlive { inos: Vec<Ino> },
     /// Names the sender's open files to a leader that has not heard of them, or has revoked it.
-    /// Those that are `mapped` have pages that programs may store into, or are about to.
-    Watch { inos: Vec<Ino>, mapped: Vec<Ino> },
+    /// Those that are `mapped` have had pages that programs may store into. The `claimed` may have now.
+    Watch { inos: Vec<Ino>, mapped: Vec<Ino>, claimed: Vec<Ino> },
     /// Succeeds once no other mount's kernel can show less than this version of the file's content.
     Settle { ino: Ino, version: u64 },
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
@@ -95,6 +95,8 @@ pub enum Query {
     /// Sends a [`Push`](crate::token::Push) to the other mounts that have had the inode lately, and
     /// succeeds once those that answer have done it.
     Push { ino: Ino, what: Lasting },
+    /// Succeeds once no other mount has pages of the file that programs may store into.
+    Claim { ino: Ino, number: u64 },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

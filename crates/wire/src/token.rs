@@ -111,6 +111,16 @@ pub struct Push {
 }
 call!(309, Mount, Push => bool);
 
+/// Ends a [`Claim`](crate::shard::Query::Claim): the mount saves its stores and drops its pages.
+/// It is repeated until the answer is [`Progress::Done`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct YieldPages {
+    pub session: SessionId,
+    pub ino: Ino,
+    pub claim: u64,
+}
+call!(319, Mount, YieldPages => Progress);
+
 /// Asks which of these unlinked files the mount has open, or is opening. It must ask the leader
 /// before it opens any of the others. The reply is `None` if the session is not this mount's.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io,
     os::{fd::AsRawFd, unix::fs::FileExt},
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     thread,
     time::Duration,
 };
@@ -14,7 +14,7 @@ use rustix::{
     io::{pread, preadv, retry_on_intr},
 };
 
-use crate::{Mapping, common::Cluster, signal, updater, word_at, writer};
+use crate::{Mapping, common::Cluster, signal, truncate, updater, word_at, writer};
 
 const PAGE: usize = 4096;
 
@@ -333,6 +333,97 @@ fn a_store_after_another_nodes_unsynced_write_is_saved_whole() {
 #[test]
 fn two_nodes_unsynced_stores_to_one_word_are_not_mixed() {
     store_half_the_same(|_, mapping, word| mapping.store(0, word));
+}
+
+/// A whole word is stored while another node writes it. Half of the store changes nothing in the old page.
+#[test]
+fn a_store_that_races_another_nodes_write_is_not_mixed_with_it() {
+    let [old, written, stored] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
+    let cluster = Cluster::up();
+    for round in 0..60 {
+        let path = |node| cluster.mount(node).join(round.to_string());
+        fs::write(path(2), old.to_le_bytes()).unwrap();
+        let (file, other) = (updater(&path(0)), writer(&path(1)));
+        let mapping = Mapping::to_write(&file, 8);
+        thread::scope(|scope| {
+            scope.spawn(|| other.write_all_at(&written.to_le_bytes(), 0).unwrap());
+            thread::sleep(Duration::from_micros(round % 10 * 100));
+            mapping.store(0, stored);
+        });
+        other.sync_data().unwrap();
+        mapping.sync();
+        let word = word_at(&path(2), 0);
+        assert!([written, stored].contains(&word), "round {round}: {word:x}");
+    }
+}
+
+/// The new leader has to hear who has the pages, also from a process that has only inherited them.
+#[test]
+fn nor_are_stores_on_either_side_of_a_reload_of_every_node() {
+    let [old, first, second] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("word");
+    fs::write(path(0), old.to_le_bytes()).unwrap();
+    let [here, there] = [0, 1].map(|node| Mapping::to_write(&updater(&path(node)), 8));
+    assert_eq!(here.load(0), old);
+    (0..5).for_each(|node| _ = cluster.dev("reload", &[&node.to_string()]));
+    assert_eq!(here.load(0), old);
+    there.store(0, first);
+    here.store(0, second);
+    there.sync();
+    here.sync();
+    assert_eq!(word_at(&path(2), 0), second);
+}
+
+/// An open bug: the kernel writes no page back during a truncation, so another node goes ahead of a long one.
+#[test]
+fn nor_is_a_store_that_a_waiting_truncation_holds_back() {
+    let [old, written, stored] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
+    let cluster = Cluster::up();
+    for stopped in [3, 4] {
+        let path = |node| cluster.mount(node).join(stopped.to_string());
+        fs::write(path(0), old.to_le_bytes()).unwrap();
+        let (_watcher, other) = (File::open(path(stopped)).unwrap(), writer(&path(1)));
+        let mapping = Mapping::to_write(&updater(&path(0)), 8);
+        other.set_len(9).unwrap();
+        other.sync_all().unwrap();
+        mapping.store(0, stored);
+        signal(cluster.pid(stopped), libc::SIGSTOP);
+        thread::scope(|scope| {
+            scope.spawn(|| truncate(&path(0), 16).unwrap());
+            while other.metadata().unwrap().len() < 16 {
+                thread::sleep(Duration::from_millis(1));
+            }
+            other.write_all_at(&written.to_le_bytes(), 0).unwrap();
+        });
+        signal(cluster.pid(stopped), libc::SIGCONT);
+        mapping.sync();
+        assert!([written, stored].contains(&word_at(&path(2), 0)));
+    }
+}
+
+/// One instruction needs both pages at once, and each node keeps taking them from the other.
+#[test]
+fn stores_that_straddle_two_pages_get_their_turn() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; 4 * PAGE]).unwrap();
+    let (finished, offset) = (AtomicUsize::new(0), |node: usize| (2 * node + 1) * PAGE - 4);
+    let work = |node| {
+        let mapping = Mapping::to_write(&updater(&path(node)), 4 * PAGE);
+        // SAFETY: it only turns read-ahead off.
+        unsafe { libc::madvise(mapping.address as *mut _, 4 * PAGE, libc::MADV_RANDOM) };
+        for round in (1..).take_while(|_| finished.load(SeqCst) < 2) {
+            let word = (mapping.address + offset(node)) as *mut u64;
+            // SAFETY: it is within the mapping, and no other thread uses it.
+            unsafe { word.write_unaligned(u64::from_le_bytes([round.min(20) as u8; 8])) };
+            mapping.sync();
+            finished.fetch_add(usize::from(round == 20), SeqCst);
+        }
+    };
+    thread::scope(|scope| (0..2).for_each(|node| _ = scope.spawn(move || work(node))));
+    let saved = fs::read(path(2)).unwrap();
+    (0..2).for_each(|node| assert_eq!(saved[offset(node)..][..8], [20; 8]));
 }
 
 #[test]

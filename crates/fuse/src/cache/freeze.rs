@@ -25,8 +25,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 const THAW_PATIENCE: Duration = Duration::from_millis(10);
 /// How long dirty pages may keep a call from standing in. It outlasts the wait for a silent watcher.
 const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
-/// The same, for a truncation that need not fail then.
-const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// The same for the last page, which is no reason to fail.
 const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
 
@@ -37,6 +35,8 @@ pub struct Refreshes {
     wanted: Tick,
     done: Tick,
     is_frozen: bool,
+    /// The call has gone on to wait for other nodes.
+    is_settling: bool,
     /// The newest attributes that the kernel has been given during this freeze.
     shown: Option<Box<Attr>>,
     /// The pages of each held read, and whether a purge has gone round them.
@@ -48,12 +48,14 @@ pub struct Freeze<'a>(&'a Rc<Caches>, Ino);
 
 impl Drop for Freeze<'_> {
     fn drop(&mut self) {
-        self.0.with_refreshes(self.1, |it| (it.is_frozen, it.shown) = (false, None));
+        self.0.with_refreshes(self.1, |it| {
+            (it.is_frozen, it.is_settling, it.shown) = (false, false, None)
+        });
         self.0.progress.notify();
     }
 }
 
-/// A read that has ended early, and is waiting with its pages locked.
+/// A read that is waiting with its pages locked: it has ended early, or it needs a claim.
 pub struct HeldRead<'a>(&'a Caches, Ino, Rc<Cell<bool>>);
 
 impl HeldRead<'_> {
@@ -80,21 +82,6 @@ impl Freeze<'_> {
         self.0.with_refreshes(self.1, |it| it.shown.is_some()) == Some(true)
     }
 
-    /// Ends if a refresh here seems to be stuck behind dirty pages, which a truncation holds back.
-    pub async fn blocks_refresh(&self) {
-        let &Self(caches, ino) = self;
-        let is_stuck = |it: &mut Inode| {
-            it.refreshes.wanted > it.refreshes.done && it.storers > 0 && it.has_pages()
-        };
-        let mut free_at = caches.host.now();
-        while caches.host.now() - free_at < STUCK_AFTER {
-            caches.host.sleep(THAW_PATIENCE).await;
-            if caches.with_inode(ino, is_stuck) != Some(true) {
-                free_at = caches.host.now();
-            }
-        }
-    }
-
     /// Waits for other nodes to be refreshed, and meanwhile stands in for the refreshes here.
     pub async fn settle(
         &self,
@@ -102,6 +89,7 @@ impl Freeze<'_> {
         stat: impl AsyncFn() -> Result<Attr, Errno>,
     ) -> Result<(), Errno> {
         let (Self(caches, ino), mut others) = (self, pin!(others));
+        caches.with_refreshes(*ino, |it| it.is_settling = true);
         let is_wanted = || caches.with_refreshes(*ino, |it| it.wanted > it.done) == Some(true);
         loop {
             let cleared = async {
@@ -163,45 +151,16 @@ impl Freeze<'_> {
         let is_cleared =
             self.0.with_inode(self.1, |inode| inode.may_reach_past(size)) == Some(true);
         if is_cleared && !size.is_multiple_of(rustix::param::page_size() as u64) {
-            self.purge(Some(size), LAST_PAGE_PATIENCE).await;
+            self.0.purge_around_reads(self.1, Some(size), LAST_PAGE_PATIENCE).await;
         }
     }
 
     async fn purge_all(&self) -> Result<(), Errno> {
-        if !self.purge(None, DIRTY_PATIENCE).await {
+        if !self.0.purge_around_reads(self.1, None, DIRTY_PATIENCE).await {
             tracing::warn!(ino = %self.1, "EIO: two nodes with unsaved stores are truncating at once");
             return Err(Errno::IO);
         }
         Ok(())
-    }
-
-    /// Drops all pages, or only the one at this offset, but for those of held reads. It starts again when
-    /// it may have met another of those. False if a dirty page seems to be in the way.
-    async fn purge(&self, only: Option<u64>, patience: Duration) -> bool {
-        let &Self(caches, ino) = self;
-        let is = |test: &dyn Fn(&Inode) -> bool| caches.with_inode(ino, |i| test(i)) == Some(true);
-        let mut busy_at = caches.host.now();
-        while is(&Inode::has_pages) {
-            let spared = caches.with_refreshes(ino, Refreshes::spare).unwrap_or_default();
-            let stretches = match only {
-                Some(offset) if spared.iter().any(|pages| pages.contains(&offset)) => return true,
-                Some(offset) => vec![(offset, 1)],
-                None => gaps(spared.clone()),
-            };
-            let mut purge = caches.purge_stretches(ino, stretches);
-            while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
-                if caches.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
-                    return true;
-                }
-                // The kernel writes no page back during a truncation.
-                if is(&|inode| inode.storers == 0 || inode.transfers > 0) {
-                    busy_at = caches.host.now();
-                } else if caches.host.now() - busy_at > patience {
-                    return false;
-                }
-            }
-        }
-        true
     }
 
     async fn raise(&self, size: u64) -> Result<(), Errno> {
@@ -236,6 +195,47 @@ impl Caches {
     pub fn freeze(self: &Rc<Self>, ino: Ino) -> Freeze<'_> {
         self.with_refreshes(ino, |it| it.is_frozen = true);
         Freeze(self, ino)
+    }
+
+    pub(super) fn is_frozen(&self, ino: Ino) -> bool {
+        self.with_refreshes(ino, |it| it.is_frozen) == Some(true)
+    }
+
+    pub(super) fn is_frozen_for_others(&self, ino: Ino) -> bool {
+        self.with_refreshes(ino, |it| it.is_settling) == Some(true)
+    }
+
+    /// Drops all pages, or only the one at this offset, but for those of held reads. It starts again when
+    /// it may have met another of those. False if a dirty page seems to be in the way.
+    pub(super) async fn purge_around_reads(
+        self: &Rc<Self>,
+        ino: Ino,
+        only: Option<u64>,
+        patience: Duration,
+    ) -> bool {
+        let is = |test: &dyn Fn(&Inode) -> bool| self.with_inode(ino, |i| test(i)) == Some(true);
+        let mut busy_at = self.host.now();
+        while is(&Inode::has_pages) {
+            let spared = self.with_refreshes(ino, Refreshes::spare).unwrap_or_default();
+            let stretches = match only {
+                Some(offset) if spared.iter().any(|pages| pages.contains(&offset)) => return true,
+                Some(offset) => vec![(offset, 1)],
+                None => gaps(spared.clone()),
+            };
+            let mut purge = self.purge_stretches(ino, stretches);
+            while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
+                if self.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
+                    return true;
+                }
+                // The kernel writes no page back during a truncation.
+                if is(&|inode| inode.storers == 0 || inode.transfers > 0) {
+                    busy_at = self.host.now();
+                } else if self.host.now() - busy_at > patience {
+                    return false;
+                }
+            }
+        }
+        true
     }
 
     pub fn hold_read(&self, ino: Ino, pages: Range<u64>) -> HeldRead<'_> {
@@ -290,7 +290,7 @@ impl Caches {
     }
 
     fn announce(&self, ino: Ino) {
-        if self.with_refreshes(ino, |it| it.is_frozen) == Some(true) {
+        if self.is_frozen(ino) {
             self.refreshes_changed.notify();
         }
     }

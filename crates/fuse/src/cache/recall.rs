@@ -85,6 +85,28 @@ impl Kernel for Link {
         }
     }
 
+    fn has_storable_pages(&self, ino: Ino) -> bool {
+        self.caches().is_some_and(|caches| caches.twins.borrow().has_any_of(ino))
+    }
+
+    fn yield_pages(&self, ino: Ino) -> LocalBoxFuture<'static, bool> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.yield_pages(ino)),
+            None => Box::pin(async { true }),
+        }
+    }
+
+    fn outwait_truncation(&self, ino: Ino) -> LocalBoxFuture<'static, bool> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.outwait_truncation(ino)),
+            None => Box::pin(async { true }),
+        }
+    }
+
+    fn drop_pages(&self, ino: Ino) {
+        self.caches().inspect(|caches| caches.start_purge(ino));
+    }
+
     fn push(&self, ino: Ino, what: Lasting) -> LocalBoxFuture<'static, ()> {
         let filesystem = self.filesystem.get().and_then(Weak::upgrade);
         Box::pin(async move {

@@ -237,10 +237,15 @@ impl Filesystem {
 
     async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
         self.caches.with_inode(ino, Inode::read_pages);
-        if self.caches.needs_twins(ino) {
-            self.caches.transfer(ino, Box::pin(self.client.announce_mapping(ino))).await?;
-        }
-        for _ in 0..READ_TRIES {
+        let pages = args.offset..args.offset + u64::from(args.size);
+        for restarts in 0..READ_TRIES {
+            let mut claim = None;
+            if self.caches.needs_twins(ino) {
+                let _waiting = self.caches.hold_read(ino, pages.clone());
+                let claimed =
+                    self.caches.transfer(ino, Box::pin(self.client.claim_pages(ino, restarts)));
+                claim = Some((claimed.await?, self.caches.hold_read(ino, pages.clone())));
+            }
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
@@ -257,11 +262,11 @@ impl Filesystem {
                     .caches
                     .writer_below(ino, args.offset + len)
                     .is_none_or(|it| Some(it) == held_up)
+                && claim.as_ref().is_none_or(|(claim, held)| claim.lasts() && !held.was_spared())
             {
                 if len < u64::from(args.size) {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
                 }
-                let pages = args.offset..args.offset + u64::from(args.size);
                 self.caches.filling_pages(ino, pages, &parts);
                 return Ok(parts);
             }
@@ -421,9 +426,7 @@ impl Filesystem {
         if grows {
             self.client.grow(handle, end).await?;
         }
-        // Zeros are bytes like any others to a node that may store over them.
-        let is_urgent = erases && self.client.is_mapped_elsewhere(request.ino);
-        let settled = match (file.flags.settles_at_close() && !is_urgent, grows) {
+        let settled = match (file.flags.settles_at_close(), grows) {
             (true, _) => Ok(()),
             (false, false) => self.client.sync(handle).await,
             (false, true) => {

@@ -3,7 +3,6 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_client::{Hold, Unsettled};
-use baton_host::{Either, race};
 use baton_wire::{
     Ino,
     fs::{Attr, SetAttr},
@@ -30,17 +29,10 @@ impl Filesystem {
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
         let (own, unsettled) = self.truncate(ino, set).await?;
-        let is_watched = unsettled.is_watched();
-        if is_watched && !self.is_settled_later(request, args).await {
+        if unsettled.is_watched() && !self.is_settled_later(request, args).await {
             // Other nodes' refreshes wait for their reads, and those for the write token.
             hold = None;
             self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
-        } else if is_watched && self.client.is_mapped_elsewhere(ino) {
-            // A store into an old page there would be mixed with the zeros. But if that node is
-            // truncating too, and both have dirty pages, neither can be refreshed until one goes on.
-            hold = None;
-            let others = race(unsettled.settle(), freeze.blocks_refresh().map(Ok));
-            self.settle_frozen((ino, &freeze), others.map(Either::into_inner)).await?;
         }
         let mut held = None;
         if hold.is_none() {

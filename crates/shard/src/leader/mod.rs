@@ -9,6 +9,7 @@ mod facts;
 mod heat;
 mod lock_queues;
 mod orphans;
+mod pages;
 mod participant;
 mod pushes;
 mod query;
@@ -86,6 +87,7 @@ pub struct Leader {
     heat: RefCell<HeatMap>,
     recalls: Recalls,
     watchers: watchers::Watchers,
+    pages: pages::Pages,
     acquaintances: RefCell<pushes::Acquaintances>,
     proposed: withholding::Proposed,
     transactions: Transactions,
@@ -156,6 +158,7 @@ impl Leader {
             heat: RefCell::default(),
             recalls: Recalls::default(),
             watchers: Default::default(),
+            pages: Default::default(),
             acquaintances: RefCell::default(),
             proposed: Default::default(),
             transactions: Transactions::default(),

@@ -47,7 +47,10 @@ impl Leader {
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
-            Query::Watch { inos, mapped } => Ok(self.watch(session, &inos, &mapped)),
+            Query::Watch { inos, mapped, claimed } => {
+                Ok(self.watch(session, &inos, &mapped, &claimed))
+            }
+            Query::Claim { ino, number } => Ok(self.claim(session, ino, number).await?),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             Query::Push { ino, what } => Ok(self.push(session, Push { ino, what }).await),
             query => return self.describe(session, !ask.confirm, &query).await,

@@ -15,6 +15,7 @@ use super::{
     Leader, Phase,
     coordinator::Coordinator,
     facts::Report,
+    pages,
     tokens::{Keeps, Moves, Sender},
 };
 use crate::state::{
@@ -45,6 +46,7 @@ impl Leader {
         let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
         let (mut coordinator, mut has_had_company) = (Coordinator::new(&self), false);
+        let (file, mut changing) = (pages::file_at_stake(&order.change), None);
         let _heir = self.hand_off(&order).await;
         loop {
             self.check()?;
@@ -54,6 +56,10 @@ impl Leader {
             // The sender's retry starts again, so this only ends work that nobody waits for.
             if self.map.is_cut_off() || self.host().now() > deadline {
                 return Err(Refusal::Unavailable);
+            }
+            if let Some(ino) = file.filter(|_| changing.is_none()) {
+                changing = Some(Box::pin(self.make_way(order.session, ino)).await);
+                continue;
             }
             order.now = self.host().wall_clock();
             let mut draft = self.rehearsal();
@@ -68,6 +74,8 @@ impl Leader {
             // Transactions are left until the notice has settled.
             let is_local = matches!(stall, None | Some(Stall::Writer(..)));
             if self.phase.get() != Phase::Serving && !(is_local && self.may_carry_out(&footprint)) {
+                // More claims may come to light.
+                changing = None;
                 self.ready().await?;
                 continue;
             }
@@ -97,7 +105,10 @@ impl Leader {
                 }
                 Some(Stall::Fenced) => return Err(Refusal::Fenced),
                 Some(Stall::Abandoned) => return Ok(Receipt::bare(Err(Errno::IO))),
-                Some(Stall::Writer(ino, writer)) => self.await_writer(ino, writer).await,
+                Some(Stall::Writer(ino, writer)) => {
+                    changing = None;
+                    self.await_writer(ino, writer).await
+                }
                 Some(stall) => Box::pin(coordinator.overcome(stall, &mut order)).await?,
             }
         }
