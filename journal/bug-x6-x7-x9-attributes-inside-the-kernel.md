@@ -30,9 +30,19 @@ node made the last rename in a quiet directory, that directory waits 2 s.
 
 **Tests.** Those in `coherence/instants.rs` but the first, and the last five in the simulator's `cluster/link_counts.rs`.
 
-## X9, `AT_STATX_DONT_SYNC` (open)
+## X9, `AT_STATX_DONT_SYNC` (partly fixed)
 
-For this flag `fuse_update_get_attr` copies the inode's fields whatever their age, as `statx(2)` allows. No notification sets a time or lowers a size, and none makes that call fail.
-So on a node that is stopped or cut off it cannot be right, unless every writer waits for that node, which would break promise 5. With no fault it could be, if every change waited for
-every kernel that has the inode, as [a `chown` does](bug-p7c-new-owner-is-refused.md). That was not attempted: it would put a round trip on each `close` for callers that have asked not to wait.
-`statx_without_sync_shows_a_size_that_another_mount_has_saved`, in `coherence/evictions.rs`, is expected to fail.
+For this flag `fuse_update_get_attr` copies the inode's fields whatever their age, as `statx(2)` allows. But a call by name first walks its path, and a lookup's reply carries attributes.
+
+**Fix.** A file's name gets a lifetime only under the token for its attributes too, and a recall of that token expires the name. That holds on a node that is stopped or cut off as well.
+
+**Cost.** A recall of a file waits for its name's eviction. A file that changes too often for a token is looked up at each use, which asks its shard once more.
+
+**Left.** A call through a descriptor has no name to look up. An open file is [refreshed](bug-k3-old-size-and-pages.md) when its content changes, but not for a new mode or link count, and an `O_PATH` descriptor never is.
+Directories are left too, since a busy one would be looked up in every walk, and so are the times after this node's own write. No notification sets a time or lowers a size, and none makes that call fail.
+So through a descriptor on a node that is stopped or cut off it cannot be right, unless every writer waits for that node, which would break promise 5.
+
+We tried having each `close` push the attributes to the mounts that have had the file lately, as [a `chown` does](bug-p7c-new-owner-is-refused.md). The test below then passed. But the leader cannot tell who holds
+an `O_PATH` descriptor: it misses one that has been idle for 30 s, and makes every `close` of a shared manifest wait for all 400 mounts, stopped ones too. So it was not kept.
+
+**Tests.** The two `statx_without_sync_*` in `coherence/evictions.rs`. The second, with a descriptor, is expected to fail.

@@ -13,7 +13,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, StatxFlags, XattrFlags, fgetxattr, getxattr, setxattr, statx},
+    fs::{AtFlags, CWD, StatxFlags, XattrFlags, fgetxattr, getxattr, setxattr, statx},
     io::Errno,
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
 };
@@ -200,6 +200,22 @@ fn a_stopped_daemons_kernel_shows_no_old_access_control_list() {
     );
 }
 
+#[test]
+fn statx_without_sync_by_name_shows_what_another_mount_has_changed() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0).map(|dir| dir.join("plate"));
+    fs::write(&here, "").unwrap();
+    let shown = || statx(CWD, &here, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).unwrap();
+    for len in 1..20 {
+        fs::metadata(&here).unwrap();
+        fs::write(&there, vec![1; len]).unwrap();
+        assert_eq!(shown().stx_size, len as u64);
+        fs::hard_link(&there, there.with_file_name(len.to_string())).unwrap();
+        assert_eq!(shown().stx_nlink, 1 + len as u32);
+    }
+}
+
+/// An open bug: with a descriptor there is no name to look up.
 #[test]
 fn statx_without_sync_shows_a_size_that_another_mount_has_saved() {
     let cluster = Cluster::up();

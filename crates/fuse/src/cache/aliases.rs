@@ -160,7 +160,7 @@ impl Caches {
         self.with_inode(ino, |it| it.aliases.leased.as_ref().is_some_and(may_run)) == Some(true)
     }
 
-    fn take_lease_of(&self, ino: Ino) -> Option<(Node, Batch)> {
+    pub(super) fn take_lease_of(&self, ino: Ino) -> Option<(Node, Batch)> {
         let (dir, name) = self.with_inode(ino, |inode| inode.aliases.leased.clone())??;
         let mut names = self.names.borrow_mut();
         let leases = &mut names.directories.get_mut(&dir)?.leases;

@@ -248,10 +248,6 @@ impl Inode {
         self.told.version > 0
     }
 
-    pub fn is_open_to_write(&self) -> bool {
-        self.handles > self.readers || self.storers > 0
-    }
-
     pub fn told(&self) -> &Attr {
         &self.told
     }

@@ -13,7 +13,7 @@ use baton_client::{Kernel, REFRESHES_MAX};
 use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino, ShardId,
-    fs::{Attr, Kind},
+    fs::{Attr, Entry, Kind},
     token::{Lasting, Token},
 };
 use bytes::Bytes;
@@ -221,9 +221,10 @@ impl Caches {
                         let absent = names.recalled(self.own_node(ino), now).take_absences(now);
                         batches.entry(self.own_node(ino)).or_default().extend(absent);
                     }
-                    // The next write here may have to wait for whoever wants the token.
-                    if self.with_inode(ino, |inode| inode.is_open_to_write()) == Some(true) {
-                        self.expire_name_of(ino);
+                    // Only a lookup brings new attributes for `AT_STATX_DONT_SYNC`. And the next
+                    // write here may have to wait for whoever wants the token, which an unlink must not.
+                    if let Some((dir, batch)) = self.take_lease_of(ino) {
+                        batches.entry(dir).or_default().extend(batch);
                     }
                     inos.push(ino);
                 }
@@ -244,8 +245,15 @@ impl Caches {
             .filter(|ino| concerns(*ino))
             .collect();
         let batches = (self.names.borrow_mut().directories.iter_mut())
-            .filter(|(dir, _)| concerns(self.ino_of(**dir)))
-            .map(|(dir, directory)| (*dir, directory.leases.drain().collect()))
+            .map(|(dir, directory)| {
+                let all = concerns(self.ino_of(*dir));
+                let is_file = |it: Entry| it.kind != Kind::Dir && concerns(it.ino);
+                let taken =
+                    directory.leases.extract_if(|_, it| all || it.entry.is_some_and(is_file));
+                (all, *dir, taken.collect::<Batch>())
+            })
+            .filter(|(all, _, batch)| *all || !batch.is_empty())
+            .map(|(_, dir, batch)| (dir, batch))
             .collect();
         // A closed file's pages can wait for its next open, and are kept if it is unchanged.
         let open = self.purge_open_files(concerns);

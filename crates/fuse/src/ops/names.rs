@@ -157,6 +157,9 @@ impl Filesystem {
         let node = self.caches.name(place, attr, seeker);
         let trusted = trusted
             .filter(|_| !self.caches.is_spare(node) && !self.client.may_wait_for_writer(attr.ino));
+        // `AT_STATX_DONT_SYNC` takes a file's attributes to be as good as its name.
+        let trusted = trusted
+            .filter(|_| attr.kind == Kind::Dir || self.client.cached_attr(attr.ino).is_some());
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
         let can_revoke = self.caches.features.safe_lookup_attrs
             && match occasion {
