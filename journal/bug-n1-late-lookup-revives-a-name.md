@@ -20,7 +20,7 @@ discards the replies that are in hand, and no walk gets past a directory to a na
 attributes a lifetime only once the kernel is known to have the inode. That costs a first `stat` or `open` one more request to its own daemon, and the ledger is now kept even without `--survive-crashes`.
 
 **Left.** If the supervisor is stopped too, or the machine is suspended, nothing runs that could tell the kernel, as in [X3](bug-x3-mapping-with-nobody-to-purge-it.md). The kernel counts a lifetime
-from the caller's waking (`fuse_time_to_jiffies`), so only giving none would help; see [X6](bug-x6-x7-x9-attributes-inside-the-kernel.md) for that. The supervisor makes one system call for each
+from the caller's waking (`fuse_time_to_jiffies`), so only giving none would help; see [X6](bug-x6-x7-x9-attributes-inside-the-kernel.md) for a trial of that, in which the test below passed. A suspend was not tried. The supervisor makes one system call for each
 inode, so with very many it can be late for the last files. A thread that is on a processor shows no stack, so two such looks, at least a millisecond apart, stand
 in for proof that it has landed. Acting on a reply takes microseconds.
 
