@@ -45,7 +45,8 @@ children inherit, missed orphans that had reset it or were older than the lock, 
 - An opener that had passed the file on and closed it, such as a farm's agent, counted as the job, and its other jobs' orphans were refused.
 - A program that mapped its locked file and closed the descriptor still had the `flock`, and went on when that was lost. A job's mapping of the file now counts like a descriptor.
 
-**Who is not a child.** A process that the job asks a service to start, or makes its sibling with `CLONE_PARENT`, counts only if it has the descriptor.
+**Who is not a child.** A process that the job asks a service to start, or makes its sibling with `CLONE_PARENT`, counts only if it has the descriptor. The same goes for an orphan that is older than
+the job and whose birth was missed, even if its forebear has since been given the descriptor.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
 not closed it can be refused while another job's lock on that file is lost.

@@ -20,6 +20,9 @@ The mount's unique id, tried first, missed bind mounts and needed Linux 6.8. The
 
 **What it does not reach.** While both processes are dead, nothing of ours is there to act. And a daemon cannot end a process that it cannot see or name.
 Linux takes a mapped page away only for the connection, which has gone: `POSIX_FADV_DONTNEED` and `drop_caches` pass over mapped pages.
+What is left is to make Linux drop the page on a file's behalf. `fuse_finish_open` and a truncation do, but only after the daemon's reply, and a dead connection fails each request.
+Tried against a dead mount, from another process: `open`, with `O_DIRECT` and by handle, `truncate` and `stat` gave `ENOTCONN`; a read-only remount and `umount -fl` succeeded. The mapping
+was still old after each. Refusing to mount until the dead file system has gone would not change what the mapping shows, and would let any working directory keep the node out.
 `nor_by_a_process_that_is_hidden_from_the_daemon` shows it, and is expected to fail.
 
 **The fault trials had to learn of the kill.** Their recorder maps a file for a moment at a time. On a busy machine a restart once caught it so and killed it, and the trial failed waiting for it.

@@ -15,5 +15,6 @@ daemon runs, only a port below 1024 is safe from users; SECURITY.md says so.
 
 **Cost.** Firewalls need the new ports. Nodes that exist keep theirs.
 
-**Still open for a port above 1023.** `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail. A socket unit would
-hold such a port under systemd, and has not been attempted.
+**Still open for a port above 1023.** `reloads::a_user_cannot_take_the_port_of_a_node_that_has_crashed` shows it, and is expected to fail. Root can bind
+beside the user's listener, with `TCP_REPAIR`. That was tried in a small program: root got the next connection, but the user won them back by binding the socket to the interface, which
+ranks it higher. And accepted sockets stayed in repair mode. Killing whoever has the port could end an innocent service. A socket unit would hold the port under systemd only, and has not been attempted.

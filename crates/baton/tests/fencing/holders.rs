@@ -285,7 +285,7 @@ fn an_orphan_that_was_born_while_no_daemon_ran_is_refused_and_another_programs_c
     let mut service = Job::start(&farm, &["bash"]);
     let mut old = Job::start(&farm, &["python3", "-c", REAPER]);
     assert!(service.can("true"));
-    assert!(old.can("setsid() { \"$@\"; }; exec 9<$tree/lock && flock 9"));
+    assert!(old.can("setsid() { exec \"$@\"; }; exec 9<$tree/lock && flock 9"));
     farm.end(0, "TERM");
     start_orphan(&farm, &mut old, "worker", "ulimit -x unlimited;");
     // This shell reads the later commands.
@@ -296,7 +296,32 @@ fn an_orphan_that_was_born_while_no_daemon_ran_is_refused_and_another_programs_c
 }
 
 #[test]
-fn so_is_the_orphan_of_a_worker_that_shares_the_lock_but_does_not_descend_from_its_taker() {
+fn nor_does_an_orphan_escape_when_the_kernels_reports_of_births_overflow() {
+    let farm = farm_with_list();
+    // The shell must not have the descriptor, for closing a copy would wait for the paused daemon.
+    let reaper = REAPER.replace("'bash'", "'flock --close $tree/lock bash'");
+    let mut old = Job::start(&farm, &["python3", "-c", &reaper]);
+    assert!(old.can("setsid() { exec \"$@\"; }"));
+    // This shrinks the daemon's queue. 438 is `pidfd_getfd`, and 11 is `NETLINK_CONNECTOR`.
+    let shrink = "python3 -c 'import ctypes, os, socket as s
+pid = int(open(\"pid/node-0.pid\").read()); daemon = os.pidfd_open(pid); found = 0
+for fd in os.listdir(f\"/proc/{pid}/fd\"):
+    try: is_socket = os.readlink(f\"/proc/{pid}/fd/{fd}\").startswith(\"socket:\")
+    except FileNotFoundError: continue
+    copy = ctypes.CDLL(None).syscall(438, daemon, int(fd), 0) if is_socket else -1
+    if copy >= 0 and (it := s.socket(fileno=copy)).family == s.AF_NETLINK and it.proto == 11:
+        it.setsockopt(s.SOL_SOCKET, s.SO_RCVBUF, 0); found += 1
+assert found'";
+    farm.run(shrink);
+    farm.run("baton dev pause . 0; for _ in $(seq 20); do env true; done");
+    start_orphan(&farm, &mut old, "worker", "");
+    farm.run("baton dev resume . 0");
+    end_lease(&farm);
+    assert_eq!(released(&farm, "worker"), "saved\n");
+}
+
+#[test]
+fn a_workers_orphan_is_refused_if_the_worker_shares_the_lock_but_does_not_descend_from_its_taker() {
     let farm = farm_with_list();
     farm.run("mkfifo lock.go lock.taken");
     let mut worker = Job::start(&farm, &["bash"]);
