@@ -36,7 +36,8 @@ do not fit, a node spends up to a quarter of its time trying to fetch them. What
 A disk that another program keeps under half of its reserve stays out until it is given room.
 
 **Slow to empty.** The script that first showed this with small files allows 60 s for 14,400 unlinks on the full cluster. On an overloaded machine it ran out of time
-four times. A timed copy of it took 35 s, with no unlink over 54 ms.
+in most runs. That is the price of a commit there, and not of being full: the unlinks come one after another, so each must take under 4.2 ms. With a load average over 200 on 32 cores,
+1,100 unlinks took 4.8 ms each on a full cluster, and 4.7 ms on a roomy one beside it, and none took over 26 ms. An earlier timed copy of the script took 35 s.
 
 **A third cause: a node at its last byte stayed out.** In one of six runs of that script, a small disk went from 7 MiB free to none during the deletions, and still had none
 after a restart. That run was not traced, but the code had three faults that give just this. Below its floor a node could owe any amount to its next checkpoint, and a deletion copies
