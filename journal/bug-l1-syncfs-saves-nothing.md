@@ -25,7 +25,22 @@ We also tried to make `syncfs` wait for the write-back of a dirty page, which th
 write-back counted as over once the kernel had copied it. A dirty inode would be written with a request that is waited for, but the kernel dirties one only with
 `FUSE_WRITEBACK_CACHE`, under which it ignores the sizes that other nodes give a file.
 
-The cure that is left is to commit every write before it returns, which `O_DSYNC` does for those who want it. On a busy machine that took 4 KiB writes from 0.15 to
-1.9 ms each. We have not imposed it on all programs.
+`syncfs` does wait for the flusher (`writeback_inodes_sb`), and the flusher for a dirty page's lock. In a small FUSE server we held such a lock with a `FUSE_NOTIFY_STORE` whose source
+we kept from being read in, and `syncfs` waited until we let go. But it then gave 0 although the page's write-back failed, and `SIGKILL` did not end the holder. The mount's one flusher would
+also be stuck whenever a write is buffered, and `sync` does not make that call at all. So we did not build it.
+
+Last, we committed every write before it returns, by giving every handle `Access::sync`. The test passed, as did the `calls`, `fencing`, `sharing` and `programs` suites, 13 fault scenarios,
+and a copy over 100 Mbit/s. It was slower, in one run of a debug build on an overloaded machine:
+
+| | Buffered | Committed |
+|---|---|---|
+| 2,000 writes of 4 KiB | 0.13 s | 4.7 s |
+| 1,000 writes of 64 KiB | 0.3 s | 6.0 s |
+| 128 writes of 1 MiB | 0.5 s | 2.2 s |
+| A short render task, median | 81 ms | 187 ms |
+
+That alone would not have stopped us. But `a_pause_of_five_seconds_costs_no_error` failed twice out of two, since writing its 20,000 files took more than the 180 s that it allows. With buffers
+it passed under no less load. We had no idle machine to try, and a full disk spoiled the other scenarios. Those with a stalled holder would also no longer meet a buffer, and `syncfs` would still
+not wait for stores into mappings. We took it out. `O_DSYNC` gives the same to any program that wants it.
 
 **Test.** `what_syncfs_has_returned_for_is_saved`, in the `calls` suite, is expected to fail.
