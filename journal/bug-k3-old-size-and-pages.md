@@ -51,6 +51,8 @@ that has a handle, or two more requests if the caller is hidden. In return, a da
 - The last page is being read. The supervisor's attempt to drop it waits for the daemon.
 - A seek to the end has been answered, or is being, and its thread has not run since. The kernel has one size for both calls.
 
+`FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` send no request either. They reckon from the inflated size, where they would otherwise use the old one.
+
 A `fanotify` permission event could hold every read instead. It was not built: it needs `CAP_SYS_ADMIN`, a mark on the file from before it is opened, and an `open` of the file to refuse a call.
 
 **Found in review.** A mount forgot an unsettled change with the file's last handle. After a store into a mapping whose descriptor had been closed, or a truncation by name that could not

@@ -27,8 +27,8 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
 
 - A truncation held the token and waited for a dirty page, whose write-back waited for the token to go to another node first. It took 12 s and a seizure. A write-back now joins
   a hold that exists. The test is `a_truncation_saves_dirty_pages_while_another_node_wants_the_file`.
-- The kernel takes no size during an `fallocate` either, and both our handler and the answered caller waited for a held read's page: 15 to 30 s, and `EIO`. That read now fails within 100 ms, and the kernel reads once
-  more, so a program can still get `EIO` in this race. The test is `a_file_that_is_read_and_lengthened_while_another_node_truncates_it_does_not_stall`.
+- The kernel takes no size during an `fallocate` either, and both our handler and the answered caller waited for a held read's page: 15 to 30 s, and `EIO`. That read was made to fail within 100 ms.
+  The test is `a_file_that_is_read_and_lengthened_while_another_node_truncates_it_does_not_stall`.
 - A held read failed when the file had been cut, and then lengthened by a truncation here. It is now read again. And a truncation waited up to 2 s for a knock that could not end before it did.
   It now waits only if it raises the kernel's size.
 - A truncation's caller clears the rest of the new last page in place, and a reader that was copying from it got zeros. That page is now dropped before the reply, unless it is dirty.
@@ -36,8 +36,17 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
 - A truncation that stands in for a refresh purges once more if a page is [cropped](bug-k2-pages-written-back-whole.md). A store just before that blocked the purge, and a single truncation gave `EIO` after 4 s
   although nothing else held it up. It now answers as soon as the other nodes are refreshed. The test is `a_truncation_does_not_fail_for_a_store_that_meets_another_nodes_write`.
 
-**Still open.** The race with `fallocate` is shown by `sizes::sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewhere`. Holding the write token, as a truncation does, and
-skipping the purge when the kernel's size is not to rise, should close most of it. That has not been attempted.
+**Reads failed beside an `fallocate`.** The kernel tries such a read only once more, so a program could get `EIO`. Now:
+
+- A call that leaves the kernel's size alone waits for no page.
+- One that raises it holds the write token, as a truncation does. A read that had found the file shorter is made again.
+- A synchronous one must let go of the token to wait for other nodes. It raises the kernel's size itself before that, so its caller finds no page to clear. Taking the token
+  again afterwards failed: the file can be cut in between.
+
+For a file that is open for reading, that costs a look at the kernel's size, and up to two commits and a `stat` more. The tests are `sizes::sendfile_does_not_fail_while_*` and the two after it.
+
+**Still open.** Holding the token did not mend `FALLOC_FL_ZERO_RANGE` without `FALLOC_FL_KEEP_SIZE`, if another node has already cut the file below the kernel's size. `fuse_file_fallocate` waits for every page
+in the range before it clears `FUSE_I_SIZE_UNSTABLE`, and until then nothing can lower the size. A read of the last page must fail, or give zeros. The test is `sizes::nor_if_they_zero_a_range`.
 
 Also, a truncation that no `close` follows [waits for other nodes' refreshes](bug-k3-old-size-and-pages.md). From `fuse_set_nowrite` until its reply the kernel writes no page
 back, so a node with a dirty page cannot be refreshed meanwhile. Two such nodes wait for each other, and after 4 s one or both give `EIO`, with the truncation made. To answer sooner would show old bytes.

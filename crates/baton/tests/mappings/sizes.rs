@@ -4,19 +4,27 @@ use std::{
     fs::{self, File},
     io::Write,
     num::NonZero,
-    os::unix::fs::FileExt,
+    os::{
+        fd::OwnedFd,
+        unix::fs::{FileExt, OpenOptionsExt},
+    },
     sync::{
         Barrier,
         atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
     },
     thread,
     time::{Duration, Instant},
 };
 
 use rustix::{
+    event::epoll,
     fs::{Advice, FallocateFlags},
     thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity},
-    time::{ClockId, clock_gettime},
+    time::{
+        ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, clock_gettime,
+        timerfd_create, timerfd_settime,
+    },
 };
 
 use crate::{
@@ -179,50 +187,67 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
     }
 }
 
-/// The readers share one CPU, so they are stopped somewhere in their calls when a hog takes it.
+/// Stops the calling thread at an arbitrary instruction, as preemption would, on any kernel. It is a timer
+/// with so many watchers that its interrupt takes milliseconds.
+struct Stall {
+    timer: OwnedFd,
+    _watchers: Vec<OwnedFd>,
+}
+
+impl Stall {
+    fn new() -> Self {
+        const SIDE: usize = 100;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC).unwrap();
+        let copies: Vec<_> = (0..SIDE).map(|_| timer.try_clone().unwrap()).collect();
+        let watcher = |_| {
+            let watcher = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
+            let (data, flags) = (epoll::EventData::new_u64(0), epoll::EventFlags::IN);
+            copies.iter().for_each(|copy| epoll::add(&watcher, copy, data, flags).unwrap());
+            watcher
+        };
+        Self { _watchers: (0..SIDE).map(watcher).collect(), timer }
+    }
+
+    fn after(&self, delay: Duration) {
+        let when =
+            Itimerspec { it_interval: Default::default(), it_value: delay.try_into().unwrap() };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &when).unwrap();
+    }
+}
+
+/// An open bug, where the kernel takes a page and then the file's size, with no lock. One stall in 25
+/// falls between the two.
 #[test]
 fn a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros() {
-    const READERS: usize = 24;
+    const DELAY: Duration = Duration::from_millis(1);
     const LASTS: Duration = Duration::from_secs(10);
     let cluster = Cluster::up();
-    let (mut cpu, end) = (CpuSet::new(), Instant::now() + LASTS);
-    cpu.set(sched_getcpu());
-    for round in (0..).take_while(|_| Instant::now() < end) {
-        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
-        fs::write(&there, [1; 100]).unwrap();
-        let (reader, is_done) = (File::open(&here).unwrap(), AtomicBool::new(false));
-        let is_hogged = AtomicBool::new(false);
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, [1]).unwrap();
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&here));
+    let (stall, end) = (Stall::new(), Instant::now() + LASTS);
+    for size in (1..1000).take_while(|_| Instant::now() < end) {
         let read = || {
-            sched_setaffinity(None, &cpu).unwrap();
-            while !is_done.load(SeqCst) {
-                let mut bytes = [1; 200];
-                reader.read_at(&mut bytes, 0).unwrap();
-                assert!(!bytes.contains(&0), "round {round}");
-            }
+            let mut bytes = [1; 2];
+            reader.read_at(&mut bytes, size - 1).unwrap();
+            assert_eq!(bytes, [1; 2], "at {size}");
         };
+        // After this, only the first read makes a request.
+        writer.sync_data().unwrap();
+        read();
         thread::scope(|scope| {
-            (0..READERS).for_each(|_| _ = scope.spawn(read));
-            thread::sleep(Duration::from_millis(100));
-            scope.spawn(|| {
-                sched_setaffinity(None, &cpu).unwrap();
-                // SAFETY: it changes only this thread's scheduling.
-                unsafe {
-                    let mut first: libc::sched_param = std::mem::zeroed();
-                    first.sched_priority = 1;
-                    libc::sched_setscheduler(0, libc::SCHED_FIFO, &first)
-                };
-                let until = Instant::now() + Duration::from_millis(50);
-                is_hogged.store(true, SeqCst);
-                while !is_done.load(SeqCst) && Instant::now() < until {
-                    std::hint::spin_loop();
-                }
+            let (armed, is_armed) = mpsc::channel();
+            let writer = &writer;
+            let grower = scope.spawn(move || {
+                is_armed.recv().unwrap();
+                thread::sleep(DELAY);
+                writer.write_all_at(&[1], size).unwrap();
             });
-            while !is_hogged.load(SeqCst) {
-                thread::sleep(Duration::from_millis(1));
+            stall.after(DELAY);
+            armed.send(()).unwrap();
+            while !grower.is_finished() {
+                read();
             }
-            let written = writer(&here).write_all_at(&[1; 100], 100);
-            is_done.store(true, SeqCst);
-            written.unwrap();
         });
     }
 }
@@ -267,19 +292,40 @@ fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
     }
 }
 
-/// An open bug: the kernel takes no size during an `fallocate`, so a read that ends early fails.
-#[test]
-fn sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewhere() {
+/// The kernel takes no size during an `fallocate`, so a read that ends early must not be in its way.
+fn allocate_under_readers(open_flags: i32, mode: FallocateFlags, scale: u64) {
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, [1; 60_000]).unwrap();
-    let (reader, near, far) = (File::open(&here).unwrap(), writer(&here), writer(&there));
+    let near = File::options().write(true).custom_flags(open_flags).open(&here).unwrap();
+    let (reader, far) = (File::open(&here).unwrap(), writer(&there));
     let read = |size| _ = sent(&reader, size, 1 << 16).unwrap();
-    let allocate = |size| rustix::fs::fallocate(&near, FallocateFlags::empty(), 0, size).unwrap();
+    let allocate = |size| rustix::fs::fallocate(&near, mode, 0, size * scale).unwrap();
     let cut = |size| far.set_len(60_000 - size * 3).unwrap();
     repeat(&[&read, &read, &allocate, &cut]);
     // The kernel hides most failures, by reading once more.
     assert!(!cluster.log(0).contains("a read fails"));
+}
+
+#[test]
+fn sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewhere() {
+    allocate_under_readers(0, FallocateFlags::empty(), 1);
+}
+
+#[test]
+fn nor_if_most_of_those_calls_raise_the_size() {
+    allocate_under_readers(0, FallocateFlags::empty(), 5);
+}
+
+#[test]
+fn nor_if_they_are_synchronous() {
+    allocate_under_readers(libc::O_DSYNC, FallocateFlags::empty(), 5);
+}
+
+/// An open bug: the kernel waits for every page in the range before it takes another size.
+#[test]
+fn nor_if_they_zero_a_range() {
+    allocate_under_readers(0, FallocateFlags::ZERO_RANGE, 1);
 }
 
 /// While one node's truncation waits for a watcher that is stopped, another lengthens the file. The first

@@ -163,7 +163,8 @@ impl Freeze<'_> {
         Ok(())
     }
 
-    async fn raise(&self, size: u64) -> Result<(), Errno> {
+    /// Raises the kernel's size to one that has been told. No padded page may be left below that.
+    pub async fn raise(&self, size: u64) -> Result<(), Errno> {
         let &Self(caches, ino) = self;
         caches.with_inode(ino, |inode| inode.is_rising = true);
         // Once it has set the size, it may wait for a held read.

@@ -4,8 +4,12 @@
 //! was out, and then goes on with the size that it had. So we do not know its size: we know a
 //! range. A read that used a size outside the truth would end early, or run on into zeros.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    rc::{Rc, Weak},
+};
 
+use baton_client::Hold;
 use baton_host::Time;
 use baton_wire::{
     Ino,
@@ -126,6 +130,9 @@ pub struct Inode {
     /// An `fallocate` is waiting for a purge. Until it is answered the kernel takes no new size.
     #[serde(skip)]
     pub is_allocating: bool,
+    /// The file's size while an `fallocate` keeps other nodes from changing it. The kernel's is no larger.
+    #[serde(skip)]
+    held_size: (u64, Weak<Hold>),
     /// A thread of ours is about to raise the kernel's size, so a look at that proves nothing.
     #[serde(skip)]
     pub is_rising: bool,
@@ -203,6 +210,7 @@ impl Inode {
             purging: 0,
             transfers: 0,
             is_allocating: false,
+            held_size: Default::default(),
             is_rising: false,
             refreshes: Refreshes::default(),
             settling: false,
@@ -480,6 +488,16 @@ impl Inode {
     pub fn locked_again(&mut self) {
         self.ends.forget_former();
         self.late = None;
+        self.held_size = Default::default();
+    }
+
+    pub fn hold_size(&mut self, size: u64, hold: &Rc<Hold>) {
+        self.held_size = (size, Rc::downgrade(hold));
+    }
+
+    pub fn held_size(&self) -> Option<u64> {
+        let (size, hold) = &self.held_size;
+        hold.upgrade().filter(|hold| hold.lasts()).map(|_| *size)
     }
 
     /// A read into the page cache is being answered with nothing from here on.

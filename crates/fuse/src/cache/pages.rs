@@ -146,8 +146,15 @@ impl Caches {
                 tracing::warn!(%ino, "a read fails: two nodes are truncating the file at once");
                 return Err(Errno::IO);
             }
-            // The same goes for an `fallocate`.
-            if is(&|inode| inode.is_allocating) && has_had_time() || self.allocator_waits(ino) {
+            // The same goes for an `fallocate`. If that holds the file at a size which the kernel's does
+            // not exceed, this read either began too early or needs no other size.
+            let held_size = self.with_inode(ino, |inode| inode.held_size()).flatten();
+            if held_size.is_some_and(|size| size > end) {
+                return Ok(false);
+            }
+            if held_size.is_none()
+                && (is(&|inode| inode.is_allocating) && has_had_time() || self.allocator_waits(ino))
+            {
                 tracing::warn!(%ino, "a read fails: the file is being truncated and lengthened at once");
                 return Err(Errno::IO);
             }

@@ -11,6 +11,7 @@ use baton_wire::{
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::{Filesystem, Result, create::is_in_group};
@@ -417,43 +418,80 @@ impl Filesystem {
         // The kernel leaves this to us, but does not say whether the caller is privileged.
         let file = self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
         let grows = args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0;
-        let mark = |is_purging| {
-            self.caches.with_inode(request.ino, |inode| inode.is_allocating = is_purging && grows)
-        };
+        let ino = request.ino;
+        // Until the caller has finished, the kernel takes no size, and a read that finds the file shorter
+        // is held. So if anything is to wait for pages, no other node may cut the file meanwhile.
+        let frozen = if grows { self.frozen_size(ino).await } else { None };
+        let mut must_rise = grows && frozen.is_none_or(|size| size < end);
+        let mut hold = None;
+        if frozen.is_some() && (must_rise || erases) {
+            hold = Some(Rc::new(self.client.hold(ino).await?));
+        }
         if erases {
             self.client.punch(handle, args.offset, end).await?;
         }
         if grows {
             self.client.grow(handle, end).await?;
         }
+        if let (Some(hold), Some(frozen)) = (&hold, frozen)
+            && let Ok(Attr { size, .. }) = self.client.stat(ino).await
+            && size >= frozen.max(end)
+        {
+            self.caches.with_inode(ino, |inode| inode.hold_size(size, hold));
+        }
         let settled = match (file.flags.settles_at_close(), grows) {
             (true, _) => Ok(()),
             (false, false) => self.client.sync(handle).await,
             (false, true) => {
-                let freeze = self.caches.freeze(request.ino);
-                self.settle_frozen((request.ino, &freeze), self.client.sync(handle)).await
+                let freeze = self.caches.freeze(ino);
+                // Other nodes' refreshes need the write token. So we raise the kernel's size while we
+                // have it, which leaves the caller no page to wait for.
+                if must_rise && hold.is_some() {
+                    self.purge_for_allocation(ino, end).await;
+                    let now = self.caches.tick();
+                    self.caches.with_inode(ino, |inode| inode.grow(end, now));
+                    must_rise = freeze.raise(end).await.is_err();
+                }
+                hold = None;
+                self.settle_frozen((ino, &freeze), self.client.sync(handle)).await
             }
         };
         if erases {
             // The kernel clears the pages at the hole's ends in place, which would pass for stores.
-            mark(true);
-            self.caches.purge_written(request.ino, args.offset, args.len).await;
-            mark(false);
+            self.caches.with_inode(ino, |inode| inode.is_allocating = grows);
+            self.caches.purge_written(ino, args.offset, args.len).await;
+            self.caches.with_inode(ino, |inode| inode.is_allocating = false);
         }
         settled?;
+        if must_rise {
+            self.purge_for_allocation(ino, end).await;
+        }
         if grows {
-            // The kernel clears the page at its own size, which may be below the file's.
-            let old_size = self.caches.size_below(request.ino, end).await;
-            mark(true);
-            self.caches.purge_for_growth(request.ino, (old_size.unwrap_or(end), 0), end).await;
-            mark(false);
             let now = self.caches.tick();
-            self.caches.with_inode(request.ino, |inode| {
+            self.caches.with_inode(ino, |inode| {
                 inode.wrote(end..end, request.pid, now);
                 inode.allocator = Some(request.pid);
             });
         }
+        if hold.is_some() {
+            self.host().spawn(self.caches.await_caller(ino).map(|()| drop(hold)));
+        }
         self.done(request)
+    }
+
+    /// Record the new size with no await after this.
+    async fn purge_for_allocation(&self, ino: Ino, end: u64) {
+        // The kernel clears the page at its own size, which may be below the file's.
+        let old_size = self.caches.size_below(ino, end).await;
+        self.caches.with_inode(ino, |inode| inode.is_allocating = true);
+        self.caches.purge_for_growth(ino, (old_size.unwrap_or(end), 0), end).await;
+        self.caches.with_inode(ino, |inode| inode.is_allocating = false);
+    }
+
+    /// The size that the kernel keeps during an `fallocate`, if anyone can read the file's pages.
+    async fn frozen_size(&self, ino: Ino) -> Option<u64> {
+        self.caches.with_inode(ino, |inode| inode.readers).filter(|readers| *readers > 0)?;
+        Some(self.caches.door.peek(ino).await?.size)
     }
 
     pub(super) async fn fsync(&self, request: &Request, handle: u64) -> Result {
