@@ -86,7 +86,7 @@ These are the larger ones that the bugs' own files record. They were not measure
   before it can go on. Until a fenced descriptor is closed, that node's mappings of the file [raise `SIGBUS`](bug-f4-fenced-descriptors-and-the-page-cache.md).
 - After a node has been out of touch, a write that takes its offset from [an inflated size](bug-k3-old-size-and-pages.md) gives `ESTALE`, and must be made again.
   Two truncations that meet can give `EIO` if both nodes have unsaved stores in a mapping of the file.
-- The mount of a node that is not root [stays dead after a crash](bug-f7-files-land-beneath-the-mount.md) until its owner unmounts it.
+- The mount of a node that is not root [stays dead after a crash](bug-f7-files-land-beneath-the-mount.md) until its owner unmounts it, unless its parent directory can be exchanged. For that, such a user's `baton dev` makes `mnt/N` a symbolic link.
 - Programs that have mapped a dead mount's files, or were run from it, [are killed](bug-n4-a-dead-mounts-mapping-stayed-old.md).
 - A disk that stalls for 70 s [costs a rebuild](bug-r2-a-hung-disk-counts-as-sound.md), and on slow disks or links a rebuild [no longer gives way](bug-m7-any-traffic-slows-a-rebuild.md) to programs.
 - Renaming a directory, or changing an owner, [waits for the other mounts that have it](bug-k8-dot-dot-is-the-old-parent.md): a round trip, or up to 2 s if one has just died.
@@ -108,7 +108,7 @@ These are the larger ones that the bugs' own files record. They were not measure
   [restarted nodes](bug-w4-a-restarting-node-keeps-its-locks.md). Nodes of versions 3 and 4 refuse each other.
 - **[The handover's format changed](bug-f2-a-job-went-on-after-losing-its-lock.md)**, so an old mount cannot be reloaded into the new release. So did that of the record of locks under `/run`.
 - **[Root's default ports are now 447, and 448 for `join`](bug-p6-port-taken-at-a-reload.md)**, which firewalls must let through. Nodes that exist keep theirs.
-- A program that takes a lock, and its job's processes, can get [a mark in `RLIMIT_LOCKS`](bug-f2-a-job-went-on-after-losing-its-lock.md). Children inherit it, and `ulimit -x` shows an odd number.
+- While a program keeps a lock that it has lost, [younger programs whose births the daemon missed](bug-f2-a-job-went-on-after-losing-its-lock.md) can be refused with it. A node in a container, or without root, misses them all.
 - `/proc` can show an open file as deleted after a rename, if it [has several names](bug-n5-a-replaced-name-after-crossed-renames.md) or
   [is open for writing without a token](bug-w8-waiting-for-a-dead-nodes-file.md).
 - Nodes that map one file through descriptors that can write [take turns at its pages](bug-k2-pages-written-back-whole.md), even to read them. The wire version is now 5, so there is no rolling upgrade.
