@@ -44,11 +44,11 @@ inflated size. The latch now names the last seek's thread, and the supervisor in
 daemon has had the file's lock, which a seek holds throughout. The test is `latecomers::a_late_seek_*`, in `coherence`. It failed in two runs of four before. The cost is a look at the caller's stack for each `GETATTR`
 that has a handle, or two more requests if the caller is hidden. In return, a daemon that is stopped in any other `GETATTR` no longer keeps the file from being inflated.
 
-**Still open.** `filemap_splice_read` returns 0 at the kernel's size before it looks at any page or sends any request. So only a larger size helps, and in these cases that would give another wrong answer:
+**Still open.** `filemap_splice_read` returns 0 at the kernel's size before it looks at any page or sends any request. So only a larger size helps, and in these cases that could give another wrong answer:
 
 - The last page is dirty. `fuse_launder_folio` keeps it until the daemon has answered its write-back, and it stays up to date meanwhile. Within a larger size its padding would pass for data.
   The test is `lapses::nor_while_its_last_page_is_dirty`.
-- The last page is being read. The supervisor's attempt to drop it waits for the daemon.
+- The last page is being read. The supervisor's attempt to drop it waits for the daemon, and it cannot tell that from a dirty page. The daemon could tell it that no such page has been filled. That has not been attempted.
 - A seek to the end has been answered, or is being, and its thread has not run since. The kernel has one size for both calls.
 
 `FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` send no request either. They reckon from the inflated size, where they would otherwise use the old one.

@@ -50,4 +50,8 @@ in the range before it clears `FUSE_I_SIZE_UNSTABLE`, and until then nothing can
 
 Also, a truncation that no `close` follows [waits for other nodes' refreshes](bug-k3-old-size-and-pages.md). From `fuse_set_nowrite` until its reply the kernel writes no page
 back, so a node with a dirty page cannot be refreshed meanwhile. Two such nodes wait for each other, and after 4 s one or both give `EIO`, with the truncation made. To answer sooner would show old bytes.
-The test is `sizes::two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name`.
+Now that [one node at a time has such pages](bug-k2-pages-written-back-whole.md), a store before each truncation is no longer enough (`sizes::two_nodes_with_unsaved_stores_*`). But a node goes ahead of pages
+that a truncation holds back, so threads that go on storing still bring it about. The test is `sizes::so_can_three_whose_other_threads_go_on_storing`.
+
+We tried answering a truncation by name with `ESTALE` at first, and purging, so that the kernel's second try would find no dirty page. The test failed in both runs all the same, since nothing
+keeps a thread from storing again in between.

@@ -112,4 +112,5 @@ These are the larger ones that the bugs' own files record. They were not measure
 - `/proc` can show an open file as deleted after a rename, if it [has several names](bug-n5-a-replaced-name-after-crossed-renames.md) or
   [is open for writing without a token](bug-w8-waiting-for-a-dead-nodes-file.md).
 - Nodes that map one file through descriptors that can write [take turns at its pages](bug-k2-pages-written-back-whole.md), even to read them. The wire version is now 5, so there is no rolling upgrade.
+- An append that begins while its node is out of touch [gives `EINTR`](bug-k3-old-size-and-pages.md), if that node has the file open for reading too.
 - Scripts that call `baton join` [must change](bug-p4-token-on-the-command-line.md).

@@ -274,7 +274,7 @@ fn lengthening_a_mapped_file_saves_no_zeros_over_another_nodes_bytes() {
     }
 }
 
-/// An open bug: each kernel writes its dirty page back only once its own truncation has been answered.
+/// Each kernel writes its dirty page back only once its own truncation has been answered.
 #[test]
 fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
     let cluster = Cluster::up();
@@ -290,6 +290,37 @@ fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
         };
         thread::scope(|scope| (0..2).for_each(|node| _ = scope.spawn(move || change(node))));
     }
+}
+
+/// An open bug: a node goes ahead of another's stores that a truncation holds back, so both have dirty pages.
+#[test]
+fn so_can_three_whose_other_threads_go_on_storing() {
+    const LASTS: Duration = Duration::from_secs(20);
+    let cluster = Cluster::up();
+    let paths = [0, 1, 2].map(|node| cluster.mount(node).join("file"));
+    fs::write(&paths[0], [0; 8192]).unwrap();
+    let (end, has_failed) = (Instant::now() + LASTS, AtomicBool::new(false));
+    let rounds = || (1..).take_while(|_| Instant::now() < end && !has_failed.load(SeqCst));
+    let store = |node: usize| {
+        let mapping = Mapping::to_write(&updater(&paths[node]), 4096);
+        for round in rounds() {
+            mapping.store(node * 8, round);
+            thread::sleep(Duration::from_millis(1));
+        }
+    };
+    let cut = |node: usize| {
+        for round in rounds() {
+            let size = 4096 + (round + node as u64) * 7919 % 16_000;
+            has_failed.fetch_or(truncate(&paths[node], size).is_err(), SeqCst);
+        }
+    };
+    thread::scope(|scope| {
+        for node in 0..paths.len() {
+            scope.spawn(move || store(node));
+            scope.spawn(move || cut(node));
+        }
+    });
+    assert!(!has_failed.load(SeqCst));
 }
 
 /// The kernel takes no size during an `fallocate`, so a read that ends early must not be in its way.
