@@ -4,12 +4,8 @@
 
 **Cause.** The kernel keeps a list with no lifetime, and `getxattr` does not look at the attributes first. We handed lists out with no token, and left them when the window ended.
 
-**Fix.** With no token, the attributes are dropped before the reply, and the kernel then keeps nothing. Lists that it does keep are dropped just before a window ends.
+**Fix.** The attributes are dropped before each reply that carries a list, and the kernel then keeps nothing. So no list can be old, even while the daemon and its supervisor are both stopped.
 
-The supervisor does the same for a daemon that is stopped: as the window ends it drops the attributes of every inode that the kernel has, and with them the lists.
-
-**Cost.** One notification for each list that has no token. See [N1](bug-n1-late-lookup-revives-a-name.md) for the supervisor's part.
-
-**Left.** As for N1, nobody drops a list while the supervisor is stopped too.
+**Cost.** A request and a notification for each check of permissions by someone who is not the owner.
 
 **Tests.** The three on such lists in `coherence/evictions.rs`.

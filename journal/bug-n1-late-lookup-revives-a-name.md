@@ -15,13 +15,11 @@ Rejected: dropping the name, which detaches mounts although most recalls change 
 **Cost.** A starved thread holds up walks through that one directory on its own node until it runs. A recall may read `/proc` for each thread that has the name in hand.
 A daemon that is not root caches no names, and callers outside its pid namespace get no lifetimes.
 
-**A stopped daemon** cannot take a late lifetime back, so the supervisor does. As the window ends it drops the attributes of every id in the ledger, directories first. The kernel then
-discards the replies that are in hand, and no walk gets past a directory to a name. An inode that a late caller has yet to build cannot be reached that way, so a lookup gives
-attributes a lifetime only once the kernel is known to have the inode. That costs a first `stat` or `open` one more request to its own daemon, and the ledger is now kept even without `--survive-crashes`.
+**A stopped daemon** cannot take a late lifetime back. But [attributes have no lifetime](bug-x6-x7-x9-attributes-inside-the-kernel.md), so every walk asks it for each directory's permissions before it uses a name there,
+and waits. That holds whether or not the supervisor runs.
 
-**Left.** If the supervisor is stopped too, or the machine is suspended, nothing runs that could tell the kernel, as in [X3](bug-x3-mapping-with-nobody-to-purge-it.md). The kernel counts a lifetime
-from the caller's waking (`fuse_time_to_jiffies`), so only giving none would help; see [X6](bug-x6-x7-x9-attributes-inside-the-kernel.md) for a trial of that, in which the test below passed. A suspend was not tried. The supervisor makes one system call for each
-inode, so with very many it can be late for the last files. A thread that is on a processor shows no stack, so two such looks, at least a millisecond apart, stand
-in for proof that it has landed. Acting on a reply takes microseconds.
+**Left.** The kernel's clock stands still while the machine is suspended, and ours does not. So for 2 s after a resume it may still use a name whose lifetime we take to be over. Names with no lifetime would mend that,
+at one more request for each step. That has not been tried: our tests cannot suspend a machine, so none shows it.
+A thread that is on a processor shows no stack, so two such looks, at least a millisecond apart, stand in for proof that it has landed. Acting on a reply takes microseconds.
 
-**Tests.** `a_lookup_that_wakes_late_does_not_bring_a_replaced_directory_back`, in `coherence/evictions.rs`, and `coherence/latecomers.rs`. The last of those is expected to fail.
+**Tests.** `a_lookup_that_wakes_late_does_not_bring_a_replaced_directory_back`, in `coherence/evictions.rs`, and `coherence/latecomers.rs`.

@@ -2,16 +2,18 @@
 
 These were found by reading, and are listed in `docs/semantics.md`.
 
-## X6, two threads at one instant (open)
+## X6, two threads at one instant (fixed)
 
 `fuse_change_attributes_common` marks the attributes valid before it stores them, and `fuse_update_get_attr` reads both with no lock. A `stat` in
-between gets the previous ones. No request is involved. The first test in `coherence/instants.rs` aims eight threads at that moment. It is expected to fail, and does in some runs.
+between gets the previous ones. No request is involved. The first test in `coherence/instants.rs` aims eight threads at that moment. It failed in some runs.
 
 A reply with no lifetime is not safe either while an earlier lifetime is running. A recall leaves that in `i_time` and only sets `inval_mask`, which the reply clears first.
 
-We tried giving attributes no lifetime at all, and letting the kernel keep no access control list. That works: this test passed, and so did [N1's](bug-n1-late-lookup-revives-a-name.md) with a stopped supervisor.
-But every step of every path and every cached `read` is then a request to the mount's one thread. In a development build on a busy machine, the fastest `stat` at depth five went from 2.7 to 47 µs, or from
-11 to 93 for another user, and a cached read of 4 KiB from 0.8 to 8.8. The two tests in `coherence/lifetimes.rs` that bound those requests failed, and no other in that suite. It is not in this release.
+**Fix.** Attributes get no lifetime at all, so every `stat` shows the reply to its own request. What took those lifetimes back has been deleted.
+
+**Cost.** It is large. Every step of every path and every cached `read` is a request to the mount's one thread, though none leaves the node. In a development build on a busy machine, the fastest `stat` at depth five went from
+2.7 to 47 µs, or from 11 to 93 for another user, and a cached read of 4 KiB from 0.8 to 8.8. Those calls no longer scale with the cores, and they wait while the daemon is stopped or reloads.
+In two `pause` trials side by side on an overloaded machine, the render job's p99 was 18 s with this change and 4 s some commits before it. Both kept every promise.
 
 ## X7, a change that shows elsewhere before it does at home (fixed)
 

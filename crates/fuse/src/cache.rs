@@ -1,8 +1,8 @@
 //! What the kernel has cached, and how it is taken back (I4, I5).
 //!
-//! The kernel caches names and attributes for a lifetime that we choose, and pages until we drop
-//! them. A lifetime is given only under a token, and ends before the window does. The token can be
-//! recalled sooner, so each lifetime is recorded. Pages are covered by attributes: every `read`
+//! The kernel caches names for a lifetime that we choose, and pages until we drop them. A lifetime is
+//! given only under a token, and ends before the window does. The token can be recalled sooner, so
+//! each lifetime is recorded. Attributes get no lifetime, and cover the pages: every `read`
 //! checks those first, and we drop old pages before we tell the kernel of a newer version. Mappings
 //! check nothing, so after a change the leader has us refresh each open file.
 
@@ -85,8 +85,8 @@ pub struct Caches {
     inodes: RefCell<Map<Ino, Inode>>,
     names: RefCell<names::Names>,
     in_hand: RefCell<landing::InHand>,
-    /// When the window is about to end, and the task that waits for that.
-    closing: RefCell<(Time, Option<Task>)>,
+    /// The task that waits until the window is about to end.
+    closing: RefCell<Option<Task>>,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
     workplaces: RefCell<workplaces::Workplaces>,

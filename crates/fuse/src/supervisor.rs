@@ -4,7 +4,7 @@
 //! cut-off daemon would leave old bytes readable for ever. The daemon therefore publishes, in
 //! shared memory, the end of its window and the files that are open for reading. Once the window
 //! has ended the supervisor drops their pages, and the next touch waits for the daemon. It drops all
-//! attributes too, because an access control list has no lifetime, and any lifetime can begin late.
+//! attributes too, so that the kernel discards the replies that callers have yet to act on.
 //! And it makes their [sizes] too large, so that no file seems to end early.
 //!
 //! When the daemon has gone, the supervisor holds the last descriptor of the connection, so calls

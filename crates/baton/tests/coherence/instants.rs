@@ -20,7 +20,7 @@ use crate::{
     places::Program,
 };
 
-/// An open bug: the kernel marks new attributes valid just before it stores them. So many threads
+/// The kernel marks new attributes valid just before it stores them. So many threads
 /// examine each changed file, at moments that are spread over the first one's request.
 #[test]
 fn a_stat_gives_no_old_size_while_another_threads_reply_is_being_stored() {

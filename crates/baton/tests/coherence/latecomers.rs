@@ -123,7 +123,6 @@ fn nor_does_one_whose_lookup_brings_the_file_into_the_kernel() {
     });
 }
 
-/// An open bug. To the kernel, this is like a suspended machine.
 #[test]
 fn nor_while_the_supervisor_is_stopped_too() {
     let (cluster, plate) = with_plate();

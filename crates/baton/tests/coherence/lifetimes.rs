@@ -33,6 +33,15 @@ fn rise_of(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> u64 {
     read().unwrap() - before
 }
 
+/// Whether `look` asks the shards for nothing, and the daemon for no name. The kernel keeps no
+/// attributes, so each directory on the way costs one request, and so does each file that is found.
+fn is_cached(cluster: &Cluster, attributes: u64, look: impl Fn()) -> bool {
+    let mut looks = 0;
+    let repeat = || looks = rise_of(cluster, LOOKS, || (0..REPEATS).for_each(|_| look()));
+    rise_of(cluster, SHARD_REQUESTS, repeat) < REPEATS / 2
+        && looks < attributes * REPEATS + REPEATS / 2
+}
+
 #[test]
 fn young_names_and_absences_are_cached_soon_after_a_recall_and_still_go_at_once() {
     let cluster = Cluster::up();
@@ -40,10 +49,7 @@ fn young_names_and_absences_are_cached_soon_after_a_recall_and_still_go_at_once(
     assert_eq!(fs::read_dir(&here).unwrap().count(), 0);
     fs::write(there.join("module"), "").unwrap();
     let look = || ["module", "override"].map(|name| here.join(name).try_exists().unwrap());
-    within(SOON, || {
-        let repeat = || (0..REPEATS).for_each(|_| assert_eq!(look(), [true, false]));
-        (rise_of(&cluster, LOOKS, repeat) < REPEATS / 2).then_some(())
-    });
+    within(SOON, || is_cached(&cluster, 5, || assert_eq!(look(), [true, false])).then_some(()));
     fs::rename(there.join("module"), there.join("override")).unwrap();
     assert_eq!(look(), [false, true]);
 }
@@ -54,8 +60,7 @@ fn a_name_that_another_mount_looks_at_as_soon_as_it_is_made_is_cached_by_its_mak
     let [here, there] = directory(&cluster, 0);
     fs::write(here.join("module"), "").unwrap();
     assert_eq!(fs::read_dir(&there).unwrap().count(), 1);
-    let repeat = || (0..REPEATS).for_each(|_| assert!(here.join("module").exists()));
-    within(SOON, || (rise_of(&cluster, LOOKS, repeat) < REPEATS / 2).then_some(()));
+    within(SOON, || is_cached(&cluster, 3, || assert!(here.join("module").exists())).then_some(()));
     fs::remove_file(there.join("module")).unwrap();
     assert!(!here.join("module").exists());
 }

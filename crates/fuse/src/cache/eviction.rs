@@ -103,7 +103,6 @@ impl Caches {
             && self.host.timeout(PATIENCE, self.progress.until(is_evicted)).await.is_err()
         {
             self.bar(dir);
-            self.drop_attr(self.ino_of(dir)).await;
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::{Attr, Entry, Kind, Name},
@@ -67,10 +66,7 @@ impl Caches {
         self.looked_up(node, attr);
         self.enter_homes();
         if !self.is_spare(node) {
-            self.with_inode(attr.ino, |inode| {
-                inode.named_in = Some((place.0, self.host.now()));
-                inode.aliases.add(place);
-            });
+            self.with_inode(attr.ino, |inode| inode.aliases.add(place));
         } else if seeker == Some((UNKNOWN_THREAD, true)) {
             self.with_inode(attr.ino, |inode| inode.aliases.spared_for_hidden(place));
         }
@@ -99,9 +95,6 @@ impl Caches {
             inode.lookups = inode.lookups.saturating_sub(count);
             inode.own_lookups = inode.own_lookups.saturating_sub(if is_own { count } else { 0 });
             inode.is_built &= !is_own;
-            if inode.own_lookups == 0 {
-                inode.attr_until = Time::default();
-            }
             inode.lookups
         });
         if left == Some(0) {
@@ -115,7 +108,7 @@ impl Caches {
     /// Recalls will no longer reach what is cached under this id, so it goes now.
     fn retire(self: &Rc<Self>, ino: Ino, node: Node) {
         self.with_inode(ino, |inode| {
-            (inode.own_lookups, inode.attr_until, inode.is_built) = Default::default();
+            (inode.own_lookups, inode.is_built) = Default::default();
         });
         let batch =
             self.names.borrow_mut().directories.get_mut(&node).map(|d| d.leases.drain().collect());

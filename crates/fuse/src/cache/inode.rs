@@ -18,7 +18,7 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::{aliases::Aliases, ends::Ends, freeze::Refreshes, lapse::Seeks};
-use crate::kernel::request::{Node, UNKNOWN_THREAD};
+use crate::kernel::request::UNKNOWN_THREAD;
 
 /// A place in the order of this mount's own changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,22 +90,19 @@ pub struct Inode {
     /// References that the kernel has not given back: under any id, and under the inode's own.
     pub lookups: u64,
     pub own_lookups: u64,
-    /// Where and when a reply last gave the kernel its own id.
-    #[serde(skip)]
-    pub named_in: Option<(Node, Time)>,
     #[serde(skip)]
     pub aliases: Aliases,
-    /// The kernel has used that id, and as far as we know still has the inode.
+    /// The kernel has used its own id, and as far as we know still has the inode.
     pub is_built: bool,
     /// Removals of a name for whose sake the kernel is being told too high a link count.
     #[serde(skip)]
     pub overcounts: u32,
-    /// The end of the last lifetime given to its attributes.
+    /// When a reply last carried its attributes.
     #[serde(skip)]
-    pub attr_until: Time,
+    pub told_at: Time,
     #[serde(skip)]
     pub recalled_at: Option<Time>,
-    /// The kernel may have an access control list, which it keeps until it next asks for attributes.
+    /// An earlier release's daemon may have let the kernel keep an access control list.
     pub has_acl: bool,
     /// It has been told of a change to its mode or owner, and may have discarded that reply.
     pub has_new_permissions: bool,
@@ -193,11 +190,10 @@ impl Inode {
         Self {
             lookups: 0,
             own_lookups: 0,
-            named_in: None,
             aliases: Aliases::default(),
             is_built: false,
             overcounts: 0,
-            attr_until: Time::default(),
+            told_at: Time::default(),
             recalled_at: None,
             has_acl: false,
             has_new_permissions: false,

@@ -8,7 +8,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Time};
-use baton_wire::{Ino, fs::Name};
+use baton_wire::fs::Name;
 
 use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
 use crate::kernel::{
@@ -25,7 +25,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub struct Gifts {
     /// Each name, and whether the lifetime is that of its absence.
     pub names: Vec<(Place, bool)>,
-    pub inos: Vec<Ino>,
     /// The longest of the lifetimes, with [`WAKE_MARGIN`] added.
     pub length: Duration,
 }
@@ -166,15 +165,10 @@ impl Caches {
             let Some(caches) = caches.upgrade() else { return };
             caches.take_back_beyond(end);
         });
-        self.closing.replace((closing, Some(task)));
+        self.closing.replace(Some(task));
     }
 
-    /// Whether what the kernel is told now will be taken back if the window ends.
-    pub(super) fn is_window_watched(&self) -> bool {
-        self.host.now() < self.closing.borrow().0
-    }
-
-    /// That is the lifetimes which may have begun late, and access control lists, which have none.
+    /// That is the lifetimes which may have begun late.
     fn take_back_beyond(self: &Rc<Self>, end: Time) {
         for reply in self.in_hand.borrow_mut().replies.values_mut() {
             self.prolong(reply, Duration::ZERO);
@@ -186,11 +180,6 @@ impl Caches {
             self.evict(dir, batch);
             self.bar(dir);
         }
-        let inos: Vec<_> = (self.inodes.borrow().iter())
-            .filter(|(_, inode)| inode.attr_until > end || inode.has_acl)
-            .map(|(ino, _)| *ino)
-            .collect();
-        inos.into_iter().for_each(|ino| self.start_dropping_attr(ino));
     }
 
     /// Looks at the reply's thread, unless it has been heard from.
@@ -223,14 +212,6 @@ impl Caches {
         *allowed_from = now;
         for ((dir, name), is_absence) in &gifts.names {
             self.names.borrow_mut().prolong((*dir, name), *is_absence, now + gifts.length);
-        }
-        for ino in &gifts.inos {
-            // If they have been dropped since, the kernel discards the reply's.
-            self.with_inode(*ino, |inode| {
-                if inode.attr_until != Time::default() {
-                    inode.attr_until = inode.attr_until.max(now + gifts.length);
-                }
-            });
         }
     }
 }

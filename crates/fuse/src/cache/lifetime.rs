@@ -1,4 +1,7 @@
-//! Giving lifetimes to the names and attributes in a reply.
+//! Giving lifetimes to the names in a reply.
+//!
+//! Attributes get none. The kernel marks new ones valid before it stores them, and a caller that wakes
+//! late would start their lifetime when nothing may be running that could end it.
 
 use std::{
     cell::{Cell, RefCell},
@@ -34,13 +37,16 @@ impl Caches {
         });
     }
 
-    /// The kernel is about to be told an access control list, or that there is none. It keeps that with
-    /// no lifetime, unless the attributes are dropped while it is asking.
-    pub fn told_acl(&self, request: &Request, has_token: bool) {
-        if has_token && self.is_window_watched() && !self.is_spare(request.node) {
-            self.with_inode(request.ino, |inode| inode.has_acl = true);
-        } else {
-            self.device.drop_attr(request.node);
+    /// Call it before a reply that carries these attributes.
+    pub fn telling_attr(&self, node: Node, attr: &Attr) {
+        let spares_pages = self.with_inode(attr.ino, |inode| {
+            inode.told_at = self.host.now();
+            inode.spares_pages()
+        });
+        // The kernel would purge the file for a new time. So it is made to discard the reply, which a
+        // `stat` shows all the same.
+        if spares_pages == Some(true) {
+            self.device.drop_attr(node);
         }
     }
 
@@ -57,27 +63,6 @@ impl Caches {
 }
 
 impl Lifetimes<'_> {
-    /// `trusted` is the end of the window, if the attributes are held under a token.
-    pub fn of_attr(&self, node: Node, attr: &Attr, trusted: Option<Time>) -> Duration {
-        // The kernel would purge the file for a new time. So it is made to discard the reply, which a
-        // `stat` shows all the same.
-        if self.caches.with_inode(attr.ino, |inode| inode.spares_pages()) == Some(true) {
-            self.caches.device.drop_attr(node);
-            return Duration::ZERO;
-        }
-        let Some(end) = self.if_followed(trusted) else { return Duration::ZERO };
-        let is_barred = attr.kind == Kind::Dir && self.caches.is_barred(node);
-        if is_barred || self.caches.is_spare(node) || self.caches.is_astray(node, attr) {
-            return Duration::ZERO;
-        }
-        let recorded = self.caches.with_inode(attr.ino, |inode| {
-            (inode.overcounts == 0).then(|| inode.attr_until = inode.attr_until.max(end))
-        });
-        let Some(()) = recorded.flatten() else { return Duration::ZERO };
-        self.gifts.borrow_mut().inos.push(attr.ino);
-        self.until(end)
-    }
-
     pub fn of_name(
         &self,
         (dir, name): (Node, &Name),

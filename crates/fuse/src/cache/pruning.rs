@@ -9,7 +9,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_wire::{Ino, fs::Kind};
+use baton_wire::{Ino, fs::Kind, timing::WINDOW};
 
 use super::Caches;
 use crate::kernel::request::Node;
@@ -62,9 +62,9 @@ impl Caches {
         let excess = (self.inodes() - (limit - limit / SLACK_DIVISOR)).min(BATCH_MAX);
         let (inodes, now) = (self.inodes.borrow(), self.host.now());
         let unused = inodes.iter().filter(|(_, inode)| {
-            inode.readers == 0 && inode.told().kind != Kind::Dir && inode.attr_until < now
+            inode.readers == 0 && inode.told().kind != Kind::Dir && inode.told_at + WINDOW < now
         });
-        let mut idle: Vec<_> = unused.map(|(ino, inode)| (inode.attr_until, *ino)).collect();
+        let mut idle: Vec<_> = unused.map(|(ino, inode)| (inode.told_at, *ino)).collect();
         if idle.len() > excess {
             idle.select_nth_unstable(excess);
             idle.truncate(excess);

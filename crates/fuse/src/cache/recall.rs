@@ -1,4 +1,4 @@
-//! Taking names, attributes and pages back from the kernel when their tokens go (I4).
+//! Taking names and pages back from the kernel when their tokens go (I4).
 //!
 //! Work starts at the call and is recorded in the tables. The futures only wait on that record, so
 //! a repeated recall waits for what the first one began.
@@ -6,7 +6,6 @@
 use std::{
     cell::{Cell, OnceCell},
     rc::{Rc, Weak},
-    time::Duration,
 };
 
 use baton_client::{Kernel, REFRESHES_MAX};
@@ -19,11 +18,8 @@ use baton_wire::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
 
-use super::{AFTERLIFE, Caches, WAKE_MARGIN, eviction::Batch};
+use super::{Caches, eviction::Batch};
 use crate::{kernel::request::Node, ops::Filesystem};
-
-/// How often to look for an inode that the kernel has been told of and has not built yet.
-const RETRY_EVERY: Duration = Duration::from_millis(1);
 
 /// The client's way to the caches. The client starts first; until the mount, nothing is cached.
 #[derive(Default)]
@@ -62,14 +58,6 @@ impl Kernel for Link {
         match self.caches() {
             Some(caches) => Box::pin(caches.forget_all(shard)),
             None => Box::pin(async {}),
-        }
-    }
-
-    /// The caller of the change has the inode in hand, so it is not being built.
-    fn changed(&self, ino: Ino) {
-        self.caches().inspect(|caches| caches.allow_for_late_callers());
-        if let Some(caches) = self.caches().filter(|caches| !caches.try_drop_attr(ino)) {
-            caches.host.clone().spawn(async move { caches.drop_attr(ino).await });
         }
     }
 
@@ -196,7 +184,7 @@ impl Caches {
     fn forget(self: Rc<Self>, tokens: Vec<Token>) -> impl Future<Output = ()> {
         self.allow_for_late_callers();
         let now = self.host.now();
-        let (mut inos, mut batches) = (Vec::new(), Map::<Node, Batch>::default());
+        let mut batches = Map::<Node, Batch>::default();
         for token in tokens {
             match token {
                 Token::Name(dir, name) => {
@@ -204,12 +192,11 @@ impl Caches {
                     let lease = self.names.borrow_mut().recalled_name(dir, &name, now);
                     batches.entry(dir).or_default().extend(lease.map(|lease| (name, lease)));
                 }
-                // The kernel may have the access control list, and replies on their way.
+                // The kernel may have replies on their way.
                 Token::Access(dir) => {
                     if self.with_inode(dir, |inode| inode.is_built) == Some(true) {
                         self.device.drop_attr(self.own_node(dir));
                     }
-                    inos.push(dir);
                 }
                 Token::Inode(ino) => {
                     let kind = self.with_inode(ino, |inode| {
@@ -226,24 +213,15 @@ impl Caches {
                     if let Some((dir, batch)) = self.take_lease_of(ino) {
                         batches.entry(dir).or_default().extend(batch);
                     }
-                    inos.push(ino);
                 }
             }
         }
-        self.take_back(inos, batches)
+        self.take_back(batches)
     }
 
     fn forget_all(self: Rc<Self>, shard: Option<ShardId>) -> impl Future<Output = ()> {
         self.allow_for_late_callers();
-        let now = self.host.now();
         let concerns = |ino: Ino| shard.is_none_or(|shard| ino.shard() == shard);
-        let inos = (self.inodes.borrow().iter())
-            .filter(|(_, inode)| {
-                inode.attr_until + AFTERLIFE > now || inode.readers > 0 || inode.has_acl
-            })
-            .map(|(ino, _)| *ino)
-            .filter(|ino| concerns(*ino))
-            .collect();
         let batches = (self.names.borrow_mut().directories.iter_mut())
             .map(|(dir, directory)| {
                 let all = concerns(self.ino_of(*dir));
@@ -257,7 +235,7 @@ impl Caches {
             .collect();
         // A closed file's pages can wait for its next open, and are kept if it is unchanged.
         let open = self.purge_open_files(concerns);
-        let taken_back = self.clone().take_back(inos, batches);
+        let taken_back = self.clone().take_back(batches);
         async move {
             taken_back.await;
             for ino in open {
@@ -266,79 +244,13 @@ impl Caches {
         }
     }
 
-    fn take_back(
-        self: Rc<Self>,
-        inos: Vec<Ino>,
-        batches: Map<Node, Batch>,
-    ) -> impl Future<Output = ()> {
-        for &ino in &inos {
-            if self.being_built_in(ino).is_none() {
-                self.try_drop_attr(ino);
-            }
-        }
+    fn take_back(self: Rc<Self>, batches: Map<Node, Batch>) -> impl Future<Output = ()> {
         let dirs: Vec<_> = batches.keys().copied().collect();
         batches.into_iter().for_each(|(dir, batch)| self.evict(dir, batch));
         async move {
             for dir in dirs {
                 self.evicted_or_barred(dir).await;
             }
-            for ino in inos {
-                self.drop_attr(ino).await;
-            }
         }
-    }
-
-    /// False if attributes with a lifetime are on their way to an inode that is not built yet.
-    pub(super) fn try_drop_attr(&self, ino: Ino) -> bool {
-        let now = self.host.now();
-        let dropped = self.with_inode(ino, |inode| {
-            let is_long_over = inode.attr_until + AFTERLIFE <= now && !inode.has_acl;
-            let dropped = is_long_over
-                || self.device.drop_attr(self.own_node(ino))
-                || inode.attr_until <= now;
-            if dropped {
-                (inode.attr_until, inode.has_acl) = Default::default();
-            }
-            dropped
-        });
-        dropped.unwrap_or(true)
-    }
-
-    pub(super) fn start_dropping_attr(self: &Rc<Self>, ino: Ino) {
-        if self.being_built_in(ino).is_some() || !self.try_drop_attr(ino) {
-            let caches = self.clone();
-            self.host.spawn(async move { caches.drop_attr(ino).await });
-        }
-    }
-
-    /// Ends when the kernel builds the inode, says that it has forgotten it, or the lifetime ends.
-    pub(super) async fn drop_attr(&self, ino: Ino) {
-        loop {
-            if let Some(dir) = self.being_built_in(ino) {
-                let _ = self.host.timeout(WAKE_MARGIN, self.pass_lock(dir)).await;
-            }
-            self.allow_for_late_callers();
-            if self.try_drop_attr(ino) {
-                return;
-            }
-            // The builder has yet to wake, however long ago it was answered.
-            self.with_inode(ino, |inode| {
-                inode.is_built = false;
-                inode.named_in = inode.named_in.map(|(dir, _)| (dir, self.host.now()));
-            });
-            self.host.sleep(RETRY_EVERY).await;
-        }
-    }
-
-    /// The directory whose lock a caller holds while it builds the inode, if one may be at it.
-    ///
-    /// The kernel publishes a new inode before it stores the attributes. An invalidation in between
-    /// makes it discard them, and leaves an inode with number 0, no permissions and root as owner.
-    fn being_built_in(&self, ino: Ino) -> Option<Node> {
-        let now = self.host.now();
-        self.with_inode(ino, |inode| {
-            let (dir, at) = inode.named_in.filter(|_| !inode.is_built)?;
-            (at + WAKE_MARGIN > now && inode.attr_until + AFTERLIFE > now).then_some(dir)
-        })?
     }
 }

@@ -44,6 +44,7 @@ pub struct Features {
     /// A name's lifetime can be ended without dropping the name.
     pub expire_names: bool,
     /// Attributes in a lookup's reply cannot outlive an invalidation that overtakes the reply.
+    /// Only an earlier release has a use for this, if it is handed the mount.
     pub safe_lookup_attrs: bool,
     /// Dropping a name works, and we can see when no reply will bring it back. See [`Device::pass_lock`](super::device::Device).
     pub drop_names: bool,

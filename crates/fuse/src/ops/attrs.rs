@@ -7,7 +7,6 @@ use baton_wire::{
     fs::{Attr, Kind, NAME_MAX, SetAttr, XattrMode},
 };
 use bytes::Bytes;
-use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
 use crate::{
@@ -83,16 +82,14 @@ impl Filesystem {
             self.caches.counted_truly(attr.ino).await;
             attr = self.tellable(attr, since, need).await?;
         }
-        let (attr, lifetimes) =
-            (self.caches.with_newest_permissions(attr), self.caches.lifetimes(request));
-        let ttl = lifetimes.of_attr(request.node, &attr, self.client.trust_attr(&attr));
-        let with = |ttl| convert::attr_out(convert::attr(&attr), ttl);
-        let without = || with(Duration::ZERO).as_bytes().to_vec();
-        lifetimes.send(request.unique, with(ttl).as_bytes(), without);
+        let attr = self.caches.with_newest_permissions(attr);
+        self.caches.telling_attr(request.node, &attr);
+        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))?;
+        self.caches.await_landing(request.pid);
         Ok(())
     }
 
-    /// The times in these attributes may be old. They then get no lifetime, so no `stat` shows them.
+    /// The times in these attributes may be old. No `stat` shows them, since each asks for its own.
     fn permissions_for_walk(&self, request: &Request) -> Option<Attr> {
         let attr = self.client.cached_permissions(request.ino)?;
         let parent = self.vouched_parent(request)?;
@@ -113,7 +110,6 @@ impl Filesystem {
         let attr = self.set_attr_for(request, set).await?;
         let attr = self.tellable(attr, since, Need::Reply).await?;
         self.answering_with(request, &attr);
-        // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
 
@@ -167,9 +163,8 @@ impl Filesystem {
         }
         let xattrs = self.client.xattrs(request.ino).await?;
         if ACLS.contains(&&name[..]) {
-            let has_token =
-                self.client.cached_xattrs(request.ino).is_some_and(|held| held == xattrs);
-            self.caches.told_acl(request, has_token);
+            // The kernel would keep a list, or its absence, for good, unless this comes while it is asking.
+            self.caches.device.drop_attr(request.node);
         }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;
         self.answer_within(request, value, room)

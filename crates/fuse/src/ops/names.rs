@@ -37,7 +37,6 @@ pub(super) enum Occasion {
         needs_spare: bool,
     },
     Listed,
-    /// The kernel keeps the attributes in this reply even if a recall has overtaken them.
     Made,
 }
 
@@ -161,19 +160,9 @@ impl Filesystem {
         let trusted = trusted
             .filter(|_| attr.kind == Kind::Dir || self.client.cached_attr(attr.ino).is_some());
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
-        let can_revoke = self.caches.features.safe_lookup_attrs
-            && match occasion {
-                // The supervisor cannot reach an inode that a late caller has yet to build, and that
-                // caller may go on to hold it. Those in a listing can be reached only by a walk.
-                Occasion::Found { .. } => {
-                    self.caches.with_inode(attr.ino, |inode| inode.is_built) == Some(true)
-                }
-                Occasion::Listed => true,
-                Occasion::Made => false,
-            };
-        let attr_ttl =
-            lifetimes.of_attr(node, attr, self.client.trust_attr(attr).filter(|_| can_revoke));
-        convert::entry_out(node.0, convert::attr(&self.caches.as_counted(attr)), name_ttl, attr_ttl)
+        self.caches.telling_attr(node, attr);
+        let attr = convert::attr(&self.caches.as_counted(attr));
+        convert::entry_out(node.0, attr, name_ttl, Duration::ZERO)
     }
 
     pub(super) fn answer_entry(
