@@ -27,6 +27,8 @@ An earlier trial moved *every* directory under its real name, and waited without
 **Left.** `getcwd` gives the old path, or `ENOENT`, until the next of those checks:
 
 - If the mount is stopped or cut off. Only a reply to a lookup moves a directory, and no notification does. Waiting for it would break promise 5.
+- If only the link between the mount and the leader is cut.
+- If the mount needs more than the 2 s, as when its lookups wait for a node that has just failed. It follows as soon as it can. A longer limit was not tried: the mover holds its kernel's lock for all moves meanwhile.
 - If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so one of them gives way, and follows once its own move is over.
 - If a lookup of the old name ends just after the move. The kernel then drops the directory's new name. We look that up again 100 ms later.
 
