@@ -43,6 +43,7 @@ Inflation also caused a bug. `fuse_file_llseek` reads the kernel's size after it
 inflated size. The latch now names the last seek's thread, and the supervisor inflates nothing while that thread's stack shows it in the seek. For a caller that `/proc` does not show, it waits until the
 daemon has had the file's lock, which a seek holds throughout. The test is `latecomers::a_late_seek_*`, in `coherence`. It failed in two runs of four before. The cost is a look at the caller's stack for each `GETATTR`
 that has a handle, or two more requests if the caller is hidden. In return, a daemon that is stopped in any other `GETATTR` no longer keeps the file from being inflated.
+A seek that is still waiting for a purge when the size is inflated has the size set again (`lapses::a_seek_that_waits_for_a_cropped_page_*`).
 
 **Still open.** `filemap_splice_read` returns 0 at the kernel's size before it looks at any page or sends any request. So only a larger size helps, and in these cases that could give another wrong answer:
 

@@ -6,7 +6,10 @@ use std::{
     num::NonZero,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::Path,
-    sync::mpsc,
+    sync::{
+        atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -306,6 +309,55 @@ fn nothing_is_locked_or_changed_near_a_size_that_was_inflated() {
     for size in [1 << 62, i64::MAX as u64] {
         file.set_len(size).unwrap();
     }
+}
+
+/// The seek has the kernel's size set, and then waits for a cropped page to be written back, which takes
+/// the other nodes.
+#[test]
+fn a_seek_that_waits_for_a_cropped_page_gives_no_size_that_was_inflated_meanwhile() {
+    let cluster = Cluster::up();
+    let _was_held = (0..30).any(|name| seek_past_a_cropped_page(&cluster, &name.to_string()));
+}
+
+/// False if the other nodes were stopped too late to hold the seek up.
+fn seek_past_a_cropped_page(cluster: &Cluster, name: &str) -> bool {
+    const GROWN: usize = 200_000;
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join(name));
+    fs::write(&there, [1; 16]).unwrap();
+    let (file, writer) = (updater(&here), writer(&there));
+    let mapping = Mapping::to_write(&file, 16);
+    // The fault fetches these bytes, and no refresh brings the size for another half second.
+    writer.write_all_at(&vec![2; GROWN - 16], 16).unwrap();
+    mapping.store(0, 3);
+    let others = Vec::from_iter((0..NODE).map(|node| cluster.pid(node)));
+    let await_size = |least: u64, pause| {
+        let (give_up, flags) =
+            (Instant::now() + 10 * LINGER, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
+        let size = || rustix::fs::statx(&file, "", flags, StatxFlags::SIZE);
+        while size().is_ok_and(|it| it.stx_size < least) && Instant::now() < give_up {
+            thread::sleep(pause);
+        }
+    };
+    let is_set = AtomicBool::new(false);
+    let (end, is_held) = thread::scope(|scope| {
+        // The seek first drops the page for being old. This brings it back, and keeps it dirty.
+        scope.spawn(|| {
+            (4..).take_while(|_| !is_set.load(SeqCst)).for_each(|word| mapping.store(0, word));
+        });
+        let seek = scope.spawn(|| (&file).seek(SeekFrom::End(0)));
+        await_size(GROWN as u64, Duration::ZERO);
+        others.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
+        is_set.store(true, SeqCst);
+        thread::sleep(Duration::from_millis(50));
+        let is_held = !seek.is_finished();
+        if is_held {
+            await_size(1 << 40, Duration::from_millis(10));
+        }
+        others.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
+        (seek.join().unwrap(), is_held)
+    });
+    assert_eq!(end.unwrap(), GROWN as u64);
+    is_held
 }
 
 /// Gives the kernel's size once that is huge. It does not panic, which would leave the daemon stopped.
