@@ -53,7 +53,8 @@ Run 13 was at the commit "Recall a directory's access token when it loses its se
 | The kernel's invalidation | more than twenty of the coherence tests on real mounts |
 
 These are from the commit "Say what an operator sees and does when replicas have come to differ".
-About one absence in a hundred catches a missing hand-over. [C1](bug-c1-repair-deletes-good-copies.md) says why attritions no longer do.
+At "Fetch again for a read that joined a fetch which then failed", in a debug build, seeds caught all ten of their switches, each within 800. Without the kernel's invalidation, a little earlier, 37 of 73 coherence tests failed.
+One or two absences in a hundred catch a missing hand-over. [C1](bug-c1-repair-deletes-good-copies.md) says why attritions no longer do.
 
 ## Upheavals
 
