@@ -52,6 +52,6 @@ nodes' stores to one word be told from stores to neighbouring bytes.
 **Still open.** A claim can end with dirty pages left, and their stores can then be mixed with another node's change to the same bytes.
 
 - From `fuse_set_nowrite` until its reply, a truncation lets no page be written back. One by name, or through a synchronous descriptor, waits for other nodes' refreshes, and those can be waiting for a
-  read that needs the claim. So after half a second of that the yield is given up. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`.
-- A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. This follows from the design, and has no test.
+  read that needs the claim. So after half a second of that the yield is given up. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`, which shows it in about one run of three.
+- A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. The test is `stores::nor_is_a_store_on_a_node_that_is_out_of_touch`.
 - Before Linux 6.6 a `write` of a whole page leaves it cached with no read, and so with no claim. That has not been run.

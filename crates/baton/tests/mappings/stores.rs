@@ -402,6 +402,24 @@ fn nor_is_a_store_that_a_waiting_truncation_holds_back() {
     }
 }
 
+/// An open bug: a mount that has been revoked writes its pages back when it returns.
+#[test]
+fn nor_is_a_store_on_a_node_that_is_out_of_touch() {
+    let [old, written, stored] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("word");
+    fs::write(path(0), old.to_le_bytes()).unwrap();
+    let (mapping, other) = (Mapping::to_write(&updater(&path(4)), 8), writer(&path(1)));
+    thread::sleep(Duration::from_secs(1));
+    mapping.store(0, stored);
+    signal(cluster.pid(4), libc::SIGSTOP);
+    let saved = other.write_all_at(&written.to_le_bytes(), 0).and_then(|()| other.sync_data());
+    signal(cluster.pid(4), libc::SIGCONT);
+    saved.unwrap();
+    mapping.sync();
+    assert!([written, stored].contains(&word_at(&path(2), 0)));
+}
+
 /// One instruction needs both pages at once, and each node keeps taking them from the other.
 #[test]
 fn stores_that_straddle_two_pages_get_their_turn() {
