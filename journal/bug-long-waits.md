@@ -6,12 +6,13 @@
 2. Once, calls on unrelated files waited 5.1 s when one node fell silent and another crashed 2.9 s later.
 3. Once, with no fault, six opens of just-published files waited up to 5.1 s.
 
-**Causes.** Those histories were not kept. The simulator gives waits of the same lengths in two ways, so we take these to be the causes.
+**Causes.** Those histories were not kept, so we infer the causes from tests and later runs that give such waits.
 
 - A change to something that a silent mount has cached waits out that mount's window, 2.1 s. Renewals are not logged, so a new council leader must assume that
   every mount has just been renewed. If the council changes leader during the wait, the wait starts again: up to 5.0 s in all. A reload hands the council over (1), and a crash forces an election (2).
-- A mount may work on a recall for 3 s. Then it is revoked, and its window is waited out too: 5.1 s (3). It cannot finish while a starved thread
-  [has yet to act on a reply](bug-n1-late-lookup-revives-a-name.md), and that check has a reader of the lowest priority. A change that spans two shards can pay this twice.
+- A thread that is starved in the middle of a lookup [holds up its directory](bug-n1-late-lookup-revives-a-name.md) on its own node (3). A later run, at a load of over 1,000, had nine such
+  opens of up to 7.3 s. Those that we traced overlapped a slow `stat` of the same name by a reader of the lowest priority on the same node.
+- The simulator shows one more way, which no run is known to have met. A mount may work on a recall for 3 s. Then it is revoked, and its window is waited out too: 5.1 s for each shard that the change involves.
 
 **Fix, for a reload, restart or stop.** The council's leader does not resign while the window of a mount that has stopped renewing is running out, nor for a second more, in which
 the waiting calls take their remaining steps. It stays on for 3.5 s at most. Only the moment of the handover changes, so no answer depends on it. The longest wait in the test fell from 5.0 s to 3.0 s.
@@ -22,6 +23,8 @@ On real mounts, eight tries took 3.4 to 4.1 s before, and 1.8 to 3.1 s after.
 **Left**, with no fix attempted:
 
 - *A second node fails*, such as the council's leader or the shard's. Its own mount's window has to be waited out too, and begins only then. Two failures in a row thus cost two windows, and only a shorter window would help.
+- *A starved thread.* Letting others past it is what gave N1's wrong answers.
 - *A recall that does not end.* Revoking sooner would shorten the wait. But it empties all of that mount's caches and leaves its kernel to the lapse of its lifetimes, just when its machine is overloaded.
 
-**Tests.** `crates/sim/tests/cluster/waits.rs`. The first shows the fix, and the other two are expected to fail.
+**Tests.** `crates/sim/tests/cluster/waits.rs`. The first shows the fix, and the other two are expected to fail. So is
+`a_starved_thread_does_not_hold_up_others_in_its_directory`, in `coherence/latecomers.rs`.

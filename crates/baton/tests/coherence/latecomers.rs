@@ -158,3 +158,28 @@ fn a_late_seek_to_the_end_gives_no_huge_size() {
     });
     assert_eq!(end, 1);
 }
+
+#[test]
+fn a_starved_thread_does_not_hold_up_others_in_its_directory() {
+    const TARGET: Duration = Duration::from_secs(4);
+    let cluster = Cluster::up();
+    for round in 0..4 {
+        let [here, there] = [0, 1].map(|node| cluster.mount(node).join(round.to_string()));
+        for name in ["latest", "next"] {
+            fs::create_dir_all(there.join(name)).unwrap();
+        }
+        fs::metadata(here.join("latest")).unwrap();
+        // The kernel keeps the name, and must ask before it uses it again.
+        thread::sleep(Duration::from_millis(2200));
+        let shot = File::open(&here).unwrap();
+        shot.metadata().unwrap();
+        let look = || _ = rustix::fs::statat(&shot, "latest", AtFlags::empty());
+        let waited = while_asleep(look, || {
+            fs::rename(there.join("next"), there.join("latest")).unwrap();
+            let began = Instant::now();
+            fs::metadata(here.join("latest")).unwrap();
+            began.elapsed()
+        });
+        assert!(waited < TARGET, "{waited:?}");
+    }
+}
