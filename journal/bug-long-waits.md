@@ -28,4 +28,5 @@ On real mounts, eight tries took 3.4 to 4.1 s before, and 1.8 to 3.1 s after.
 - *A whole mount stood still* twice for about 4 s in one later run, at a load of over 1,000 and just after faults on other nodes. That cause is not known, and no test shows it.
 
 **Tests.** `crates/sim/tests/cluster/waits.rs`. The first shows the fix, and the other two are expected to fail. So is
-`a_starved_thread_does_not_hold_up_others_in_its_directory`, in `coherence/latecomers.rs`.
+`a_starved_thread_does_not_hold_up_others_in_its_directory`, in `coherence/latecomers.rs`. It failed in three runs of five, with waits of up to 9.7 s, but in neither of two
+since [attributes lost their lifetimes](bug-x6-x7-x9-attributes-inside-the-kernel.md). That may only have moved the point at which its thread falls asleep.
