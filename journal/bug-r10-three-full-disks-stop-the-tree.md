@@ -7,19 +7,22 @@ until the room was back. Nothing was lost.
 waited to grow. With three such voters, a group had no majority that could write. Refusing to grow does not spare the log: refusals, truncations and write tokens are entries too.
 The reserve was only free space that the node left alone, so it was any program's to take.
 
-**Fix.** Each storage node holds a *ballast*: allocated space in a file with no name (`os/src/disk/ballast.rs`). When a write to a log or a state file is refused for want of room,
+**Fix.** Each storage node holds a *ballast*: allocated space in a file with no contents (`os/src/disk/ballast.rs`). When a write to a log or a state file is refused for want of room,
 a slice is let go and the write is made again. Free space goes back to the ballast first. Checkpoints come often enough for the ballast to pay for one
 (`consensus/src/store/space.rs`). The shards refuse to grow meanwhile, so after a few checkpoints they reuse their own pages, and need no more.
 
 On ext4 disks of 256 MiB, with three filled for 50 s and then all five for 20 s, ten programs got `ENOSPC` and no other error, and no call took over 0.6 s. The nodes used
 2 MiB of their 5.7 in the first 10 s, and under 0.1 MiB after that.
 
-**Tests.** `shortages`: `disks::three_disks_that_another_program_fills_at_once_stop_no_read`. In `baton-consensus`: `room::a_group_goes_on_when_another_program_takes_every_disks_last_byte`.
+**Found in review.** At first the file had no name, and went with the process. So a reload or restart on a full disk handed it to the other program, and after three of those
+the tree stopped as before. It is now `.ballast` in the data directory, and stays there.
+
+**Tests.** `shortages`: `disks::three_disks_that_another_program_fills_at_once_stop_no_read` and `nor_do_they_after_their_nodes_have_restarted`. In `baton-consensus`: `room::a_group_goes_on_when_another_program_takes_every_disks_last_byte`.
 That replaces a test which required that a full disk put its checkpoints off, and that a node follow its groups although they can do without it: the causes of this bug and of [R1](bug-r1-filling-the-cluster-stops-it.md)'s last.
 
-**Cost.** A fortieth of each storage disk, 32 MiB at most. Disks under 2 GiB have more checkpoints.
+**Cost.** A fortieth of each storage disk, 32 MiB at most, also while the node is stopped. Disks under 2 GiB have more checkpoints.
 
-**Limits.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, was started on a disk with nothing free, or has a file system
-without `fallocate` and `O_TMPFILE`, waits for room as before.
+**Limits.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, first ran this release on a disk with nothing free, or has a file system
+without `fallocate`, waits for room as before.
 
 **What failed.** Leaving the refused bytes out of a refusal's entry, with longer logs. That only put the stall off.

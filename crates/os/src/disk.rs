@@ -5,6 +5,7 @@ mod patient;
 mod tenure;
 
 use std::{
+    ffi::OsStr,
     fs::{self, DirBuilder, OpenOptions},
     io::{self, IoSliceMut},
     num::NonZeroU64,
@@ -44,11 +45,14 @@ impl DataDir {
 
     /// Whether the directory is missing, or has nothing that anybody stored.
     pub fn is_unused(root: &Path) -> io::Result<bool> {
-        let is_spare = |name| name == "lost+found" || name == tenure::LOCK;
         let is_spare =
-            |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| is_spare(it.file_name()));
+            |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| holds_no_data(&it.file_name()));
         Ok(!root.exists() || fs::read_dir(root)?.all(is_spare))
     }
+}
+
+fn holds_no_data(name: &OsStr) -> bool {
+    name == "lost+found" || name == tenure::LOCK || name == ballast::BALLAST
 }
 
 impl Disk for DataDir {
@@ -95,7 +99,7 @@ impl Disk for DataDir {
         let entries = fs::read_dir(self.root.join(dir))?;
         let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
-        names.retain(|name| name != tenure::LOCK);
+        names.retain(|name| name != tenure::LOCK && name != ballast::BALLAST);
         names.sort();
         Ok(names)
     }
@@ -114,7 +118,7 @@ impl Disk for DataDir {
     }
 
     fn release_ballast(&self) -> bool {
-        self.ballast.release()
+        self.ballast.release(&self.root)
     }
 }
 

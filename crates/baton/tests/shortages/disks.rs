@@ -78,6 +78,24 @@ fn a_hung_disk_shows_in_the_status_and_its_node_refuses_a_reload() {
 fn three_disks_that_another_program_fills_at_once_stop_no_read() {
     let cluster = Small::up(&[256; 5]);
     assert_works(&cluster, 3, 3, "scene");
+    read_while_three_disks_are_filled(&cluster);
+}
+
+/// The other program takes whatever a daemon gives back as it ends.
+#[test]
+fn nor_do_they_after_their_nodes_have_restarted() {
+    let cluster = Small::up(&[256; 5]);
+    assert_works(&cluster, 3, 3, "scene");
+    await_safe(&cluster);
+    for node in ["0", "1", "2"] {
+        cluster.dev("kill", &[node]);
+        cluster.sh(&format!("cat /dev/zero >data/{node}/spill 2>&1 || true"));
+    }
+    cluster.dev("restart", &["0", "1", "2"]);
+    read_while_three_disks_are_filled(&cluster);
+}
+
+fn read_while_three_disks_are_filled(cluster: &Cluster) {
     let filler = "for node in 0 1 2; do
             timeout 12 sh -c \"while :; do cat /dev/zero >>data/$node/spill; sleep 0.05; done\" 2>/dev/null &
         done; wait";

@@ -2,56 +2,114 @@
 //! something has taken every free byte.
 //!
 //! Free space that is merely left alone is any program's to take. The ballast is allocated, in a file
-//! with no name and no contents, which goes with the process. It never counts as free.
+//! with no contents, and never counts as free. That file outlives the process, or whatever has filled
+//! the disk would take it too while the node restarts.
 
 use std::{
     fs::{File, OpenOptions},
     io,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Mutex, PoisonError},
 };
 
 use baton_host::Space;
 use rustix::fs::{FallocateFlags, fallocate};
 
+pub(super) const BALLAST: &str = ".ballast";
 /// It is this share of the disk, up to a limit.
 const SHARE: u64 = 40;
 const SIZE_MAX: u64 = 32 << 20;
 /// Little is let go at a time, since the other program may get to it first.
 const SLICE: u64 = 32 << 10;
 
+/// The file is opened only when a role first needs it, so a directory that is refused stays as it was.
 #[derive(Default)]
 pub(super) struct Ballast(Mutex<Option<File>>);
 
 impl Ballast {
     /// Takes what is missing, as far as there is free space.
     pub(super) fn restore(&self, dir: &Path, space: Space) -> io::Result<()> {
-        let mut file = self.file();
-        let file = match &mut *file {
-            Some(file) => file,
-            none => none.insert(nameless(dir)?),
-        };
-        let held = file.metadata()?.len();
-        match SIZE_MAX.min(space.total / SHARE).saturating_sub(held).min(space.free) {
-            0 => Ok(()),
-            more => Ok(fallocate(file, FallocateFlags::empty(), held, more)?),
-        }
-    }
-
-    /// Gives a little to the file system. False if there is none left.
-    pub(super) fn release(&self) -> bool {
-        self.file().as_ref().is_some_and(|file| {
-            let held = file.metadata().map_or(0, |it| it.len());
-            held > 0 && file.set_len(held.saturating_sub(SLICE)).is_ok()
+        self.with_file(dir, true, |file, held| {
+            let wanted = SIZE_MAX.min(space.total / SHARE);
+            match wanted.saturating_sub(held).min(space.free) {
+                // The directory has been copied from a larger disk.
+                0 if held > wanted => file.set_len(wanted),
+                0 => Ok(()),
+                more => Ok(fallocate(file, FallocateFlags::empty(), held, more)?),
+            }
         })
     }
 
-    fn file(&self) -> MutexGuard<'_, Option<File>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Gives a little to the file system. False if there is none left.
+    pub(super) fn release(&self, dir: &Path) -> bool {
+        let release = |file: &File, held: u64| {
+            Ok(held > 0 && file.set_len(held.saturating_sub(SLICE)).is_ok())
+        };
+        self.with_file(dir, false, release).unwrap_or(false)
+    }
+
+    fn with_file<T>(
+        &self,
+        dir: &Path,
+        create: bool,
+        act: impl FnOnce(&File, u64) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut file = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let file = match &mut *file {
+            Some(file) => file,
+            none => none.insert(open(dir, create)?),
+        };
+        act(file, file.metadata()?.len())
     }
 }
 
-fn nameless(dir: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).mode(0o600).custom_flags(libc::O_TMPFILE).open(dir)
+fn open(dir: &Path, create: bool) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    options.write(true).create(create).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    let file = options.open(dir.join(BALLAST))?;
+    let metadata = file.metadata()?;
+    // A copy of the directory may have a hole in its place, which holds nothing.
+    if metadata.blocks() * 512 < metadata.len() {
+        file.set_len(0)?;
+    }
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use baton_host::Disk;
+
+    use super::*;
+    use crate::DataDir;
+
+    #[test]
+    fn the_next_process_finds_the_ballast_and_takes_it_for_no_data() {
+        let dir = tempfile::tempdir().unwrap();
+        let held = || fs::metadata(dir.path().join(BALLAST)).map(|it| it.len());
+        let first = DataDir::lock(dir.path()).unwrap();
+        assert!(!first.release_ballast() && held().is_err());
+        first.restore_ballast();
+        drop(first);
+
+        let (before, second) = (held().unwrap(), DataDir::lock(dir.path()).unwrap());
+        assert!(second.release_ballast());
+        assert_eq!(held().unwrap(), before - SLICE);
+        assert!(second.list("").unwrap().is_empty() && DataDir::is_unused(dir.path()).unwrap());
+    }
+
+    #[test]
+    fn a_copy_that_is_sparse_or_too_large_is_put_right() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = File::create(dir.path().join(BALLAST)).unwrap();
+        file.set_len(4 << 20).unwrap();
+        for wanted in [4 << 20, 1 << 20] {
+            let space = Space { total: wanted * SHARE, free: wanted };
+            Ballast::default().restore(dir.path(), space).unwrap();
+            let metadata = file.metadata().unwrap();
+            assert!(metadata.len() == wanted && metadata.blocks() * 512 >= wanted);
+        }
+    }
 }

@@ -84,7 +84,7 @@ pub(super) fn check(root: &Path) -> io::Result<bool> {
     for entry in fs::read_dir(root)? {
         let entry = entry?;
         let name = entry.file_name();
-        is_empty &= name == "lost+found" || name == LOCK;
+        is_empty &= super::holds_no_data(&name);
         match entry.metadata().map(|it| it.uid()) {
             Ok(user) if user != us && user != 0 => {
                 return refuse(format!(
