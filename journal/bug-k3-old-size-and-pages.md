@@ -37,7 +37,8 @@ had been given the size could reckon from it. Now no write, lock, truncation or 
 
 At first a file that also had an `O_APPEND` descriptor was not inflated, because the kernel makes the next append's position from the size, and no reply can correct it. Now it is
 (`lapses::nor_through_a_descriptor_that_appends`). That costs availability: an append that begins at such a size gives `EINTR`, with no effect, if its node has the file open for reading too.
-Python, Go and Rust make the call again by themselves. C's `stdio` reports an error.
+Python, Go and Rust make the call again by themselves. C's `stdio` reports an error and drops its buffer. In a trial with a pause of 4 s, `fflush` failed and `ferror` was set, but a later `fclose` gave 0 and
+the file lacked that line. To accept the append would leave the descriptor at a huge position, which is a wrong answer where this is an error. The test is `lapses::an_append_that_begins_at_an_inflated_size_need_not_*`.
 
 Inflation also caused a bug. `fuse_file_llseek` reads the kernel's size after its `GETATTR`, whatever that said, so a seek to the end whose thread woke over 40 ms late returned the
 inflated size. The latch now names the last seek's thread, and the supervisor inflates nothing while that thread's stack shows it in the seek. For a caller that `/proc` does not show, it waits until the
@@ -45,14 +46,22 @@ daemon has had the file's lock, which a seek holds throughout. The test is `late
 that has a handle, or two more requests if the caller is hidden. In return, a daemon that is stopped in any other `GETATTR` no longer keeps the file from being inflated.
 A seek that is still waiting for a purge when the size is inflated has the size set again (`lapses::a_seek_that_waits_for_a_cropped_page_*`).
 
+`FIONREAD` takes the kernel's size without asking, and gave a meaningless count from an inflated one, even for a file that had not changed. It keeps only 32 bits, so an inflated size now has the low 32 bits of
+the old one (`lapses::an_inflated_size_does_not_show_*`). That widens the range of refused offsets, which lie beyond 2^62.
+
+A last page that was being read kept the file from being inflated, since the supervisor's attempt to drop it waited for the daemon. The latch now says if no page that reaches beyond the size has been filled since
+the last purge, and then nothing is dropped. The daemon takes that back before it fills one, and reads again if an inflation got in first (`lapses::nor_while_its_last_page_is_being_read`).
+
 **Still open.** `filemap_splice_read` returns 0 at the kernel's size before it looks at any page or sends any request. So only a larger size helps, and in these cases that could give another wrong answer:
 
 - The last page is dirty. `fuse_launder_folio` keeps it until the daemon has answered its write-back, and it stays up to date meanwhile. Within a larger size its padding would pass for data.
   The test is `lapses::nor_while_its_last_page_is_dirty`.
-- The last page is being read. The supervisor's attempt to drop it waits for the daemon, and it cannot tell that from a dirty page. The daemon could tell it that no such page has been filled. That has not been attempted.
+- The last page is being read, and the daemon cannot vouch that it is empty: it was filled before and the kernel or the supervisor has dropped it, or the file has been open for reading and writing, or
+  the daemon has been replaced since the last purge. The supervisor's attempt to drop it waits, and it cannot tell that from a dirty page.
 - A seek to the end has been answered, or is being, and its thread has not run since. The kernel has one size for both calls.
 
-`FIONREAD` and `statx` with `AT_STATX_DONT_SYNC` send no request either. They reckon from the inflated size, where they would otherwise use the old one.
+`FIONREAD` sends no request (`file_ioctl` answers it), so no size can make it wait, and it counts to the old end. The test is `lapses::that_count_is_not_old_*`.
+`statx` with `AT_STATX_DONT_SYNC` sends none either, and shows the inflated size.
 
 A `fanotify` permission event could hold every read instead. It was not built: it needs `CAP_SYS_ADMIN`, a mark on the file from before it is opened, and an `open` of the file to refuse a call.
 

@@ -18,6 +18,8 @@ that thread's last read through the descriptor, we have purged pages and a file 
 
 **Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache. While a node has one, each of its reads past the page cache takes a look at `/proc`, on another thread.
 The last rule also refuses, or cuts short, reads into ordinary memory: once for each such purge, in a process that uses `io_uring` and stores into a mapping, and in any process that is wholly hidden.
+A program that takes a short count for the end of the file then misses the rest. That is still open: `fuse_direct_io` returns the bytes of a call's earlier pieces and hides the error of a later one, and to let
+later pieces through would lose their bytes again. The test is `pins::such_a_read_into_ordinary_memory_is_not_cut_short`, in `calls`.
 
 **Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_*`, `so_does_a_vectored_read`, `so_does_an_asynchronous_read` and `so_does_a_slow_read_whose_page_another_thread_maps_again`. `calls`: `pins`.
 

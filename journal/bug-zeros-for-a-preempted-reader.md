@@ -3,7 +3,7 @@
 **How it would show.** A thread reads a file through the page cache while it is lengthened, and gets the new length, with zeros where the old last page ended. It was found by reading the kernel.
 
 **Cause.** `filemap_read` takes a reference to the page in `filemap_get_pages`, and only then reads the file's size. It holds no lock in between. We purge the padded page before the size
-rises, but a thread that already has it copies from it all the same.
+rises, but a thread that already has it copies from it all the same. Every published version of that function that we could find has this order, and none limits the copy to the size that it saw first.
 
 `filemap_splice_read` does the same, and `sendfile` uses it whether or not the handle bypasses the page cache.
 

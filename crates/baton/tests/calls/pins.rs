@@ -76,3 +76,33 @@ fn so_does_that_of_a_caller_whom_the_daemon_cannot_see() {
     let _blind = Blind::restart(&cluster, 1);
     read_across_a_purge(&cluster, |file, buffer| file.read_at(buffer, 0));
 }
+
+/// An open bug: the kernel turns our refusal of a later piece into a short count.
+#[test]
+fn such_a_read_into_ordinary_memory_is_not_cut_short() {
+    const LEN: usize = 32 << 20;
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    let path = |name: &str| cluster.mount(1).join(name);
+    let open = |name| File::options().read(true).write(true).open(path(name)).unwrap();
+    fs::write(path("source"), vec![1; LEN]).unwrap();
+    fs::write(path("other"), [0; PAGE]).unwrap();
+    let (source, other) = (open("source"), open("other"));
+    let both = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the mapping is new, and lasts until the end of this function.
+    let page = unsafe { mmap(ptr::null_mut(), PAGE, both, MapFlags::SHARED, &other, 0).unwrap() };
+    let counts = thread::scope(|scope| {
+        let read = |_| source.read_at(&mut vec![0; LEN], 0).ok();
+        let reader = scope.spawn(move || Vec::from_iter((0..50).filter_map(read)));
+        while !reader.is_finished() {
+            // SAFETY: as above.
+            unsafe { page.cast::<u8>().write_volatile(1) };
+            other.write_all_at(&[1], WORD as u64).unwrap();
+            thread::sleep(Duration::from_millis(10));
+        }
+        reader.join().unwrap()
+    });
+    // SAFETY: nothing refers to it any more.
+    unsafe { munmap(page, PAGE).unwrap() };
+    assert!(counts.iter().all(|count| *count == LEN), "{counts:?}");
+}

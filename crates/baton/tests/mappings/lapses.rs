@@ -212,6 +212,62 @@ fn nor_through_a_descriptor_that_appends() {
     assert!(sent_after_a_stop(open).is_none_or(|bytes| bytes == b"new"));
 }
 
+/// The read keeps the page locked, so whoever would drop it waits for the daemon.
+#[test]
+fn nor_while_its_last_page_is_being_read() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&there));
+    let change = || {
+        rustix::fs::fadvise(&reader, 0, None, Advice::WillNeed).unwrap();
+        writer.write_all_at(b"new", 3).unwrap();
+        writer.sync_data().unwrap();
+    };
+    let found = look_after(&[cluster.pid(NODE)], change, || sent(&reader, 3, 100));
+    assert!(found.ok().is_none_or(|bytes| bytes == b"new"));
+    assert_eq!(within(PATIENT, || sent(&reader, 0, 100).ok()), b"oldnew");
+}
+
+/// Gives what `FIONREAD` says on a stopped node, one byte into a file of three, after `change`.
+fn count_after(change: impl FnOnce(&File)) -> u64 {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (mut reader, writer) = (File::open(&here).unwrap(), writer(&there));
+    reader.seek(SeekFrom::Start(1)).unwrap();
+    let change = || {
+        change(&writer);
+        await_inflation(&reader);
+    };
+    look_after(&[cluster.pid(NODE)], change, || rustix::io::ioctl_fionread(&reader).unwrap())
+}
+
+#[test]
+fn an_inflated_size_does_not_show_in_the_count_of_bytes_to_read() {
+    assert_eq!(count_after(|_| {}), 2);
+}
+
+/// An open bug: the kernel answers from its own size, and asks nothing.
+#[test]
+fn that_count_is_not_old_while_the_daemon_is_stopped() {
+    let lengthen = |writer: &File| {
+        writer.write_all_at(b"new", 3).unwrap();
+        writer.sync_data().unwrap();
+    };
+    assert_eq!(count_after(lengthen), 5);
+}
+
+/// An open bug: it gives `EINTR`, after which C's `stdio` drops the bytes.
+#[test]
+fn an_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(NODE).join("file");
+    let log = File::options().read(true).append(true).create(true).open(path).unwrap();
+    let append = || (&log).write(b"new");
+    assert_eq!(look_after(&[cluster.pid(NODE)], || _ = await_inflation(&log), append).unwrap(), 3);
+}
+
 /// An open bug: the page cannot be dropped, and a larger size would make data of the zeros at its end.
 #[test]
 fn nor_while_its_last_page_is_dirty() {

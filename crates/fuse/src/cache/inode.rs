@@ -17,7 +17,12 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{aliases::Aliases, ends::Ends, freeze::Refreshes, lapse::Seeks};
+use super::{
+    aliases::Aliases,
+    ends::Ends,
+    freeze::Refreshes,
+    lapse::{Fills, Seeks},
+};
 use crate::kernel::request::UNKNOWN_THREAD;
 
 /// A place in the order of this mount's own changes.
@@ -114,6 +119,8 @@ pub struct Inode {
     pub storers: u32,
     #[serde(skip)]
     pub seeks: Seeks,
+    #[serde(skip)]
+    pub fills: Fills,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
     #[serde(skip)]
@@ -201,6 +208,7 @@ impl Inode {
             readers: 0,
             storers: 0,
             seeks: Seeks::default(),
+            fills: Fills::NONE,
             has_stray_appends: false,
             watch_slot: None,
             purging: 0,
@@ -240,7 +248,7 @@ impl Inode {
     pub fn unknown(ino: Ino, kind: Kind) -> Self {
         let mut inode = Self { is_built: true, has_acl: true, ..Self::new(blank(ino, kind)) };
         if kind == Kind::File {
-            inode.ends = Ends::ANYWHERE;
+            (inode.ends, inode.fills) = (Ends::ANYWHERE, Fills::default());
             (inode.ceiling, inode.pages, inode.padded_from) =
                 (u64::MAX, Some(inode.newest), Some(0));
         }
@@ -305,6 +313,7 @@ impl Inode {
     /// Such pages are being stored, up to `end`.
     pub fn preloaded(&mut self, end: u64) {
         self.pages.get_or_insert(self.newest);
+        self.fills.add(end);
         if end >= self.ceiling {
             self.padded(end);
         }

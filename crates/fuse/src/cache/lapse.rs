@@ -20,7 +20,46 @@ pub struct Seeks {
     hidden: u64,
 }
 
+/// How far pages may have been filled. By default that is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fills {
+    end: Option<u64>,
+    count: u64,
+}
+
+impl Fills {
+    pub const NONE: Self = Self { end: Some(0), count: 0 };
+
+    pub fn add(&mut self, end: u64) {
+        let end = end.checked_next_multiple_of(rustix::param::page_size() as u64);
+        self.end = self.end.zip(end).map(|(known, end)| known.max(end));
+        self.count += 1;
+    }
+
+    /// A purge of all pages has ended, which began when this was `before`.
+    pub fn purged(&mut self, before: Self) {
+        if self.count == before.count {
+            self.end = Some(0);
+        }
+    }
+}
+
 impl Caches {
+    /// Call it in the step that answers a read of the pages up to `end`. False if the size has been inflated
+    /// during this step, so that the read must be made again.
+    pub async fn may_fill(&self, ino: Ino, end: u64) -> bool {
+        let doubts = || self.with_inode(ino, |inode| inode.size_check().resizes);
+        let before = doubts();
+        self.with_inode(ino, |inode| inode.fills.add(end));
+        self.publish_floor(ino);
+        // Any inflation that begins after this touch waits for the pages.
+        if self.touch_latch(ino) && doubts() == before {
+            return true;
+        }
+        self.host.sleep(RETRY_EVERY).await;
+        false
+    }
+
     /// Whether a `GETATTR` that has a handle may come from a seek to the end, rather than from a read.
     pub async fn as_seeker(&self, thread: u32) -> Option<Seeker> {
         match Stack::of_caller(&self.host, thread).await {
@@ -105,6 +144,7 @@ impl Caches {
         self.with_latch(ino, |inode, latch| {
             let Seeks { thread, hidden } = inode.seeks;
             latch.set_seeker((hidden > 0).then_some(Seeker::Hidden).or(thread.map(Seeker::Thread)));
+            latch.set_bare(inode.fills.end.is_some_and(|end| end <= inode.least_size()));
             latch.set_floor(Some(inode.least_size()))
         });
     }

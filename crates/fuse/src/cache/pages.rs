@@ -334,11 +334,17 @@ impl Caches {
             return;
         }
         let (caches, began, disturbance) = (self.clone(), self.tick(), self.disturb(ino));
+        // A page that is stored into can outlast a purge.
+        let fills = self.with_inode(ino, |it| (it.storers == 0).then_some(it.fills)).flatten();
         let purge = self.page_threads.run(move |device| device.drop_pages(ino, 0, 0));
         self.host.spawn(async move {
             purge.await;
             drop(disturbance);
-            caches.with_inode(ino, |inode| inode.purging = inode.purging.saturating_sub(1));
+            caches.with_inode(ino, |inode| {
+                inode.purging = inode.purging.saturating_sub(1);
+                fills.inspect(|before| inode.fills.purged(*before));
+            });
+            caches.publish_floor(ino);
             caches.progress.notify();
             caches.forget_twins(ino, 0..u64::MAX, began).await;
         });
@@ -449,6 +455,10 @@ impl Caches {
         }
         self.with_inode(attr.ino, |inode| {
             inode.storers += u32::from(flags.may_store());
+            if flags.may_store() {
+                // Its writes may fill pages, with no read.
+                inode.fills.add(u64::MAX);
+            }
             inode.handles += 1;
             if flags.reads() {
                 inode.readers += 1;

@@ -264,6 +264,7 @@ impl Filesystem {
                     .writer_below(ino, args.offset + len)
                     .is_none_or(|it| Some(it) == held_up)
                 && claim.as_ref().is_none_or(|(claim, held)| claim.lasts() && !held.was_spared())
+                && self.caches.may_fill(ino, pages.end).await
             {
                 if len < u64::from(args.size) {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));

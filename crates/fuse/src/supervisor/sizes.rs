@@ -8,7 +8,8 @@
 //! either process is stopped. So each open file has a [`Latch`]. The daemon touches it before each step of
 //! a request for the file, and so learns of an inflation. The supervisor drops the last page, and inflates
 //! only if the latch has not been touched since. A read that was seen before has that page locked, so the
-//! supervisor waits for its reply, and drops that too.
+//! supervisor waits for its reply, and drops that too. If the latch says that no such page has been filled,
+//! there is nothing to drop or wait for: the daemon takes that back, and touches it again, before it fills one.
 //!
 //! A seek to the end returns whatever size the kernel has when its thread wakes, however late that is. So
 //! the latch names the file's last [`Seeker`], and nothing is inflated until that has left its call.
@@ -28,11 +29,15 @@ use baton_wire::{Ino, timing::WINDOW};
 use super::{REPEAT_EVERY, now, table::Table};
 use crate::kernel::{device::Device, pool::Pool, stack};
 
-/// An inflated size is this plus a [`STRIDE`] for each millisecond since the machine started. It is far
+/// An inflated size is this plus a [`STRIDE`] for each [`STEP`] since the machine started. It is far
 /// from any round number, so no program goes there of its own accord.
-const FAR: u64 = 0x4BA7_0000_0000_0BA7;
-/// No page is larger.
-const STRIDE: u64 = 2 << 20;
+const FAR: u64 = 0x4BA7 << 48;
+/// The low 32 bits are the old size's. `FIONREAD` asks nothing, and keeps only those of its count.
+const STRIDE: u64 = 1 << 33;
+/// It is shorter than [`QUIET`], so two inflations of a file are not in the same page.
+const STEP: Duration = Duration::from_millis(32);
+/// The count of strides starts again at this, after 99 days.
+const STRIDES: u64 = 1 << 28;
 /// How far from a file's end a program may reckon.
 const REACH: u64 = 1 << 44;
 
@@ -54,11 +59,15 @@ const USE: u64 = 8;
 
 /// Whether this offset may have been reckoned from an inflated size.
 pub fn is_inflated(offset: u64) -> bool {
-    offset >= FAR - REACH && offset <= inflated_size() + REACH
+    offset >= FAR - REACH && offset <= FAR + steps().min(STRIDES) * STRIDE + REACH
 }
 
-fn inflated_size() -> u64 {
-    FAR + now().0 / 1_000_000 * STRIDE
+fn inflated_size(old: u64) -> u64 {
+    FAR + steps() % STRIDES * STRIDE + u64::from(old as u32)
+}
+
+fn steps() -> u64 {
+    now().0 / STEP.as_nanos() as u64
 }
 
 /// The caller of a seek to the end. It has the file's lock throughout, so only the last can be under way.
@@ -76,6 +85,8 @@ pub struct Latch {
     state: AtomicU64,
     /// One more than the lowest size that the kernel may have, or 0 if the slot is free.
     floor: AtomicU64,
+    /// Not 0 if no page that reaches beyond that size has been filled.
+    is_bare: AtomicU64,
     /// A thread, [`HIDDEN`] or 0.
     seeker: AtomicU64,
     /// When it must be inflated although the daemon is in touch, or 0.
@@ -103,6 +114,11 @@ impl Latch {
     pub fn set_floor(&self, floor: Option<u64>) {
         self.floor.store(floor.map_or(0, |floor| floor + 1), SeqCst);
         self.state.fetch_add(USE, SeqCst);
+    }
+
+    /// Call it before [`Self::set_floor`].
+    pub fn set_bare(&self, is_bare: bool) {
+        self.is_bare.store(is_bare.into(), SeqCst);
     }
 
     /// Call it while the latch is kept, or before [`Self::set_floor`].
@@ -150,6 +166,7 @@ struct Job {
     state: u64,
     ino: Ino,
     floor: u64,
+    is_bare: bool,
     /// Keeps another job for the slot from starting.
     _running: Arc<()>,
 }
@@ -250,7 +267,8 @@ impl Inflater {
         let state = self.table.latches[slot].state.load(SeqCst);
         let floor = self.table.latches[slot].floor.load(SeqCst).checked_sub(1)?;
         let ino = Ino(self.table.slots[slot].load(SeqCst));
-        state.is_multiple_of(USE).then_some(Job { slot, state, ino, floor, _running })
+        let is_bare = self.table.latches[slot].is_bare.load(SeqCst) != 0;
+        state.is_multiple_of(USE).then_some(Job { slot, state, ino, floor, is_bare, _running })
     }
 
     fn hire(self: &Arc<Self>) {
@@ -265,13 +283,15 @@ impl Inflater {
     }
 
     fn inflate(&self, device: &Device, job: Job) {
-        device.drop_pages(job.ino, job.floor, 0);
+        if !job.is_bare {
+            device.drop_pages(job.ino, job.floor, 0);
+        }
         let is_stopped = self.is_stopped.read().unwrap_or_else(PoisonError::into_inner);
         let (latch, taken) = (&self.table.latches[job.slot], job.state | WITH_SUPERVISOR);
         if !*is_stopped && latch.state.compare_exchange(job.state, taken, SeqCst, SeqCst).is_ok() {
             // Reads stop at the kernel's size, and the clock takes this page beyond every earlier one.
             // So it is not locked, and this cannot wait for the daemon.
-            device.raise_size(job.ino, inflated_size());
+            device.raise_size(job.ino, inflated_size(job.floor));
             latch.end_inflation();
             self.table.has_inflated.store(true.into(), SeqCst);
         }
