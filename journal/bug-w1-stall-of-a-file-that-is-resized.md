@@ -45,6 +45,9 @@ every read into a mapping to [K4](bug-k4-read-into-a-mapping.md). So a read does
 
 For a file that is open for reading, that costs a look at the kernel's size, and up to two commits and a `stat` more. The tests are `sizes::sendfile_does_not_fail_while_*` and the two after it.
 
+That caused a stall of its own. If the node fell out of touch during the call, the supervisor [inflated](bug-k3-old-size-and-pages.md) the kernel's size. A read at the end then waited for a size that could not land,
+and the call waited for that read: 33 to 48 s, and `EIO`. Such a read fails within 100 ms again, and the kernel's second try may succeed. The test is `lapses::a_read_does_not_stall_an_fallocate_*`.
+
 **Still open.** Holding the token did not mend `FALLOC_FL_ZERO_RANGE` without `FALLOC_FL_KEEP_SIZE`, if another node has already cut the file below the kernel's size. `fuse_file_fallocate` waits for every page
 in the range before it clears `FUSE_I_SIZE_UNSTABLE`, and until then nothing can lower the size. A read of the last page must fail, or give zeros. The test is `sizes::nor_if_they_zero_a_range`.
 

@@ -367,6 +367,28 @@ fn nothing_is_locked_or_changed_near_a_size_that_was_inflated() {
     }
 }
 
+/// The kernel keeps the inflated size until the `fallocate` has ended, and that waits for the read's page.
+#[test]
+fn a_read_does_not_stall_an_fallocate_during_which_the_size_was_inflated() {
+    const GROWN: u64 = 50_000;
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (reader, writer) = (File::open(&here).unwrap(), writer(&here));
+    assert_eq!(sent(&reader, 0, 100).unwrap(), b"old");
+    let others = Vec::from_iter((0..NODE).map(|node| cluster.pid(node)));
+    thread::scope(|scope| {
+        let allocate = || {
+            scope.spawn(|| rustix::fs::fallocate(&writer, FallocateFlags::empty(), 0, GROWN));
+            await_inflation(&reader);
+        };
+        // An error is lawful too.
+        let found = look_after(&others, allocate, || sent(&reader, GROWN, 100));
+        assert!(found.ok().is_none_or(|bytes| bytes.is_empty()));
+    });
+    assert!(!cluster.log(NODE).contains("cannot set the kernel's size"));
+}
+
 /// The seek has the kernel's size set, and then waits for a cropped page to be written back, which takes
 /// the other nodes.
 #[test]

@@ -500,9 +500,10 @@ impl Inode {
         self.held_size = (size, Rc::downgrade(hold));
     }
 
+    /// `None` if the kernel's size may have been inflated since, and so be larger after all.
     pub fn held_size(&self) -> Option<u64> {
         let (size, hold) = &self.held_size;
-        hold.upgrade().filter(|hold| hold.lasts()).map(|_| *size)
+        hold.upgrade().filter(|hold| hold.lasts() && self.ceiling < u64::MAX).map(|_| *size)
     }
 
     /// A read into the page cache is being answered with nothing from here on.
