@@ -27,3 +27,5 @@ It has not been seen to fail, and that seems to be owed to the one kernel that i
 | It grows | 889 | 0 | 82 |
 
 So the method does hit the gap, and that kernel behaves as if it took the smaller of the sizes before and after it took the page. About 4,000 more stalls, with `read` and `sendfile` and a writer on either node, gave no zeros either.
+
+Those trials were made while attributes had a lifetime. Each `read` now waits for a `GETATTR` first, so far fewer of the test's stalls hit the gap. A stall keeps one CPU for about 2 ms.

@@ -215,8 +215,8 @@ impl Stall {
     }
 }
 
-/// An open bug, where the kernel takes a page and then the file's size, with no lock. One stall in 25
-/// falls between the two.
+/// An open bug, where the kernel takes a page and then the file's size, with no lock. Few stalls
+/// fall between the two.
 #[test]
 fn a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros() {
     const DELAY: Duration = Duration::from_millis(1);
@@ -232,7 +232,7 @@ fn a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros() {
             reader.read_at(&mut bytes, size - 1).unwrap();
             assert_eq!(bytes, [1; 2], "at {size}");
         };
-        // After this, only the first read makes a request.
+        // After this, the reads find the page cached.
         writer.sync_data().unwrap();
         read();
         thread::scope(|scope| {
