@@ -34,6 +34,18 @@ That has costs. Loads look the same to us as stores, so nodes take the pages fro
 mapped MiB made a sixth as many passes, and storing into their own bytes a few hundredths of that. Three that wrote records below a mapped header took three times as long. The machine was heavily
 loaded. Such a load on another node is also one more cause of a purge, and so of [K4](bug-k4-read-into-a-mapping.md). The protocol has a new query and a new call, and is version 5.
 
+**What taking turns broke.**
+
+- *A hang for good, with no fault.* Each fault during a yield could stop a purge, and the next purge took another of 64 threads. With 150 processes faulting on each of two nodes, the yield had no thread
+  left, and the faults waited for the yield. Purges that go round reads now have threads of their own, with no limit. Peeks, which reads and yields wait for, no longer queue behind knocks either; that
+  was found by reading. The test is `stores::hundreds_of_threads_that_fault_during_a_yield_do_not_hang_it`.
+- *A commit for each dirty page.* After one word was stored into each page of 32 MiB, another node's load waited 16 s, and a mount gives up after 75 s. A yield now takes the write token after eight
+  pages, and those who wait are told of its progress, so they do not give up. The tests are `stores::a_yield_of_many_pages_*` and the shard's `tokens::a_claim_hears_of_progress_*`.
+
+Some costs were left. In that crowd a node now has hundreds of purging threads, and some processes were held up for all of a 25 s run.
+While two of three storing nodes kept calling `ftruncate`, single calls waited up to 14 s on a loaded machine (3 s before, in a shorter run). And one `read` in twenty into a mapping gave `EINTR`
+while other nodes used other pages of that file, where none had.
+
 **Zeros in a growing file's last page.** Three nodes wrote their own records at the end of one file, and each kept storing into a header in the same page. One synced record in a thousand
 became zeros. A page can be read with bytes that lie beyond the kernel's size. The kernel clears those in place at a write-back, an `ftruncate` or an `fallocate`, and if its size rose before the
 page was sent, the zeros passed for stores. Marking the twin only at those calls left gaps, and made real stores of zeros vanish instead. Two rules now cover both:

@@ -22,6 +22,8 @@ const READ_PATIENCE: Duration = Duration::from_millis(20);
 const DOUBLINGS_MAX: usize = 7;
 /// A program gets this long to use a page that it has waited for, or to ask for the next.
 const TENURE: Duration = Duration::from_millis(1);
+/// A yield commits this many write-backs one by one. For more it is worth getting the write token.
+const FEW_WRITE_BACKS: u64 = 8;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Claims {
@@ -35,9 +37,16 @@ pub(crate) struct Claims {
     restarts: usize,
     last_read: Time,
     write_backs: usize,
+    /// How many have ended since the latest yield began.
+    written_back: u64,
 }
 
 impl File {
+    /// Whether a yield has met so many dirty pages that there are likely to be more.
+    pub(crate) fn is_yielding_many(&self) -> bool {
+        self.is_yielding() && self.claims.get().written_back >= FEW_WRITE_BACKS
+    }
+
     pub(crate) fn is_yielding(&self) -> bool {
         self.claims.get().is_yielding
     }
@@ -88,7 +97,10 @@ impl<'a> WriteBack<'a> {
 
 impl Drop for WriteBack<'_> {
     fn drop(&mut self) {
-        self.0.with_claims(|it| it.write_backs -= 1);
+        self.0.with_claims(|it| {
+            it.write_backs -= 1;
+            it.written_back += 1;
+        });
     }
 }
 
@@ -145,12 +157,15 @@ impl Client {
             self.start_yield(&file);
             file.until_claims(|it| !it.is_yielding).await;
         };
-        self.0.host.timeout(ANSWER_WITHIN, yielded).await.map_or(Progress::Working(0), |()| done())
+        match self.0.host.timeout(ANSWER_WITHIN, yielded).await {
+            Ok(()) => done(),
+            Err(_) => Progress::Working(file.claims.get().written_back),
+        }
     }
 
     fn start_yield(&self, file: &Rc<File>) {
         if !file.is_yielding() {
-            file.with_claims(|it| it.is_yielding = true);
+            file.with_claims(|it| (it.is_yielding, it.written_back) = (true, 0));
             self.spawn(|client| client.yield_pages(file.clone()));
         }
     }

@@ -54,7 +54,8 @@ impl Client {
         // As with other writes, the first may be the only one, and then needs no token. A yield would
         // only give it back.
         let may_acquire = open.has_written.replace(true) && !file.is_yielding();
-        let is_small = runs.iter().map(Range::len).sum::<usize>() <= SMALL;
+        let is_small =
+            runs.iter().map(Range::len).sum::<usize>() <= SMALL && !file.is_yielding_many();
         if runs.len() <= RUNS_MAX
             && (is_through || is_small)
             && (is_through || self.admit(&open, after.len(), may_acquire).await?.is_none())

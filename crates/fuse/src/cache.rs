@@ -112,6 +112,9 @@ pub struct Caches {
     /// Separate, because the jobs of one kind may wait for those of another.
     name_threads: Pool,
     page_threads: Pool,
+    /// For the purges that go round held reads. Those reads wait for them, and other purges wait for the
+    /// reads, so they must never queue. Each that is stuck has met another read, which bounds them.
+    bypass_threads: Pool,
     prune_threads: Pool,
     survey_threads: Pool,
 }
@@ -150,6 +153,7 @@ impl Caches {
             refreshes_changed: Signal::default(),
             name_threads: Pool::new("fuse-names", device.clone()),
             page_threads: Pool::new("fuse-pages", device.clone()),
+            bypass_threads: Pool::at_most(usize::MAX, "fuse-bypass", device.clone()),
             prune_threads: Pool::new("fuse-prune", device.clone()),
             survey_threads: Pool::new("fuse-survey", device.clone()),
             host,

@@ -14,7 +14,11 @@ use rustix::{
     io::{pread, preadv, retry_on_intr},
 };
 
-use crate::{Mapping, common::Cluster, signal, truncate, updater, word_at, writer};
+use crate::{
+    Mapping,
+    common::{Cluster, http_get},
+    signal, truncate, updater, word_at, writer,
+};
 
 const PAGE: usize = 4096;
 
@@ -442,6 +446,57 @@ fn stores_that_straddle_two_pages_get_their_turn() {
     thread::scope(|scope| (0..2).for_each(|node| _ = scope.spawn(move || work(node))));
     let saved = fs::read(path(2)).unwrap();
     (0..2).for_each(|node| assert_eq!(saved[offset(node)..][..8], [20; 8]));
+}
+
+/// Each fault that comes during a yield can stop a purge, and with it one of the daemon's threads.
+#[test]
+fn hundreds_of_threads_that_fault_during_a_yield_do_not_hang_it() {
+    const THREADS: usize = 200;
+    const DIRTY: usize = 2048;
+    const LEN: usize = (DIRTY + THREADS) * PAGE;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    File::create(path(0)).unwrap().set_len(LEN as u64).unwrap();
+    let [here, there] = [0, 1].map(|node| Mapping::to_write(&updater(&path(node)), LEN));
+    (0..DIRTY).for_each(|page| here.store(page * PAGE, 1));
+    // SAFETY: it only turns read-ahead off.
+    unsafe { libc::madvise(here.address as *mut _, LEN, libc::MADV_RANDOM) };
+    thread::scope(|scope| {
+        scope.spawn(|| there.store(8, 2));
+        for page in DIRTY..DIRTY + THREADS {
+            let here = &here;
+            scope.spawn(move || {
+                thread::sleep(Duration::from_millis(2) * (page - DIRTY) as u32);
+                here.store(page * PAGE, 1);
+            });
+        }
+    });
+    here.sync();
+    there.sync();
+    let saved = fs::read(path(2)).unwrap();
+    assert!(saved.chunks(PAGE).all(|page| page[0] == 1) && saved[8] == 2);
+}
+
+/// The other node waits meanwhile, and a commit takes milliseconds.
+#[test]
+fn a_yield_of_many_pages_makes_no_commit_for_each() {
+    const PAGES: usize = 2048;
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    File::create(path(0)).unwrap().set_len((PAGES * PAGE) as u64).unwrap();
+    let [here, there] = [0, 1].map(|node| Mapping::to_write(&updater(&path(node)), PAGES * PAGE));
+    let requests = || -> usize {
+        let metrics = http_get(&cluster.web_address(0), "/metrics");
+        let count =
+            metrics.lines().find_map(|it| it.strip_prefix("baton_mount_shard_requests_total"));
+        count.unwrap().trim().parse().unwrap()
+    };
+    (0..PAGES).for_each(|page| here.store(page * PAGE, 1));
+    let before = requests();
+    assert_eq!(there.load(0), 1);
+    let made = requests() - before;
+    assert!(made < PAGES / 2, "{made} requests");
+    assert!(fs::read(path(2)).unwrap().chunks(PAGE).all(|page| page[0] == 1));
 }
 
 #[test]

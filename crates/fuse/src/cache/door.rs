@@ -40,6 +40,8 @@ pub struct Door {
     name: String,
     mountpoint: PathBuf,
     threads: Pool,
+    /// Reads wait for peeks, and knocks wait for reads, so a peek must not queue behind knocks.
+    peekers: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
     is_wanted: Cell<bool>,
@@ -73,9 +75,10 @@ impl Door {
     pub fn new(host: &Host, mountpoint: &Path, device: Arc<Device>) -> Self {
         let number = host.random();
         let name = name_of(number);
+        let peekers = Pool::new("fuse-peek", device.clone());
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
-        Self { mountpoint, name, number, threads, way, is_wanted, is_in_use }
+        Self { mountpoint, name, number, threads, peekers, way, is_wanted, is_in_use }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
@@ -127,7 +130,7 @@ impl Door {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.threads.is_busy()
+        self.threads.is_busy() || self.peekers.is_busy()
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -146,20 +149,30 @@ impl Door {
     /// Has the kernel fetch the file's attributes, and gives what it believes afterwards. It waits
     /// for the file's reads if the size changes.
     pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        self.look_up(ino, "")
+        self.look_up(&self.threads, ino, "")
     }
 
     /// Gives what the kernel believes, and never waits: we make it discard our reply.
     pub fn peek(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        self.look_up(ino, PEEK)
+        self.look_up(&self.peekers, ino, PEEK)
+    }
+
+    /// Ends once a request of our own has been through the kernel's queue. It waits for no file.
+    pub fn pass_queue(&self) -> impl Future<Output = Option<Seen>> + 'static {
+        self.look_up(&self.peekers, Ino::default(), "")
     }
 
     pub fn is_peek(name: &Name) -> bool {
         name.0.ends_with(PEEK.as_bytes())
     }
 
-    fn look_up(&self, ino: Ino, how: &'static str) -> impl Future<Output = Option<Seen>> + 'static {
-        self.run(move |held, _| {
+    fn look_up(
+        &self,
+        threads: &Pool,
+        ino: Ino,
+        how: &'static str,
+    ) -> impl Future<Output = Option<Seen>> + 'static {
+        self.run(threads, move |held, _| {
             // Lookups of one name would wait for each other, so each thread has its own.
             let name = format!("{ino}.{}{how}", this_thread());
             Seen::of(rustix::fs::openat(&held.door, name, HANDLE, Mode::empty()).ok()?)
@@ -168,7 +181,7 @@ impl Door {
 
     /// The same for a directory, which can have no second name, and so is visited under its own.
     pub fn visit(&self, path: PathBuf) -> impl Future<Output = Option<Seen>> + 'static {
-        self.run(move |held, way| {
+        self.run(&self.threads, move |held, way| {
             let fetch = || {
                 let dir = held.walk(&path)?;
                 let flags = AtFlags::STATX_FORCE_SYNC | AtFlags::EMPTY_PATH;
@@ -181,7 +194,7 @@ impl Door {
     /// Looks a directory up under a hidden name in `parent`, and then again. True if the first found it.
     pub fn bring(&self, dir: Node, parent: PathBuf) -> impl Future<Output = bool> + 'static {
         let name = format!("{}.{}", self.name, dir.0);
-        let found = self.run(move |held, way| {
+        let found = self.run(&self.threads, move |held, way| {
             as_visitor(way, || {
                 let parent = held.walk(&parent)?;
                 let look_up = || rustix::fs::openat(&parent, &name, HANDLE, Mode::empty()).ok();
@@ -200,7 +213,7 @@ impl Door {
         status: Arc<OnceLock<File>>,
     ) -> impl Future<Output = bool> + 'static {
         let name = self.name_to_try(dir);
-        let outcome = self.run(move |held, way| {
+        let outcome = self.run(&self.threads, move |held, way| {
             let _ = File::open("/proc/thread-self/status").map(|file| status.set(file));
             as_visitor(way, || {
                 rustix::fs::openat(held.walk(&path)?, name, HANDLE, Mode::empty()).err()
@@ -218,13 +231,14 @@ impl Door {
         format!("{}-{}", self.name, dir.0)
     }
 
-    /// Starts the job on one of our threads, which first opens the door if it is not held.
+    /// Starts the job on one of these threads, which first opens the door if it is not held.
     fn run<T: Send + 'static>(
         &self,
+        threads: &Pool,
         job: impl FnOnce(&Held, &Mutex<Way>) -> Option<T> + Send + 'static,
     ) -> impl Future<Output = Option<T>> + 'static {
         let (way, path) = (self.way.clone(), self.mountpoint.join(&self.name));
-        let outcome = self.threads.run(move |_| job(&*reach(&way, &path)?, &way));
+        let outcome = threads.run(move |_| job(&*reach(&way, &path)?, &way));
         async move { outcome.await? }
     }
 

@@ -302,7 +302,7 @@ impl Caches {
         stretches: Vec<(u64, u64)>,
     ) -> oneshot::Receiver<()> {
         let ((sender, purged), disturbance) = (oneshot::channel(), self.disturb(ino));
-        let purge = self.page_threads.run(move |device| {
+        let purge = self.bypass_threads.run(move |device| {
             stretches.into_iter().for_each(|(offset, len)| device.drop_pages(ino, offset, len))
         });
         self.host.spawn(async move {

@@ -69,7 +69,7 @@ impl Caches {
     }
 
     pub fn is_purging(&self) -> bool {
-        self.page_threads.is_busy()
+        self.page_threads.is_busy() || self.bypass_threads.is_busy()
     }
 
     pub fn hand_over(&self) -> Handover {

@@ -372,7 +372,7 @@ impl Caches {
     /// the kernel's queue, so the twins stay until a request of our own has been through that.
     pub(super) async fn forget_twins(&self, ino: Ino, pages: Range<u64>, began: Tick) {
         if self.twins.borrow().files.contains_key(&ino) {
-            self.door.knock(Ino::default()).await;
+            self.door.pass_queue().await;
             self.twins.borrow_mut().purged(ino, pages, began);
         }
     }
@@ -391,7 +391,7 @@ impl Caches {
         });
         purge.await;
         drop(disturbance);
-        self.door.knock(Ino::default()).await;
+        self.door.pass_queue().await;
         let mut twins = self.twins.borrow_mut();
         runs.into_iter().for_each(|(ino, pages)| twins.purged(ino, pages, began));
         twins.is_shedding = false;

@@ -105,7 +105,7 @@ impl Leader {
             let mut last = Ino::ROOT;
             while let Some(ino) = self.records().next_cut(last) {
                 self.propose(Command::Cut { ino, limit: self.cut_max }).await?;
-                self.cut_at.set(Some(self.host().now()));
+                self.advanced_at.set(Some(self.host().now()));
                 last = ino;
             }
             self.may_have_cuts.set(false);

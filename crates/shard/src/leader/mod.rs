@@ -120,8 +120,8 @@ pub struct Leader {
     cut_left: Signal,
     /// While it is false, no answer has to look for one.
     may_have_cuts: Cell<bool>,
-    /// When a cut last went a step further.
-    cut_at: Cell<Option<Time>>,
+    /// When a cut, or a mount's yield of its pages, last went a step further.
+    advanced_at: Cell<Option<Time>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -179,7 +179,7 @@ impl Leader {
             fenced: Signal::default(),
             cut_left: Signal::default(),
             may_have_cuts: Cell::new(true),
-            cut_at: Cell::default(),
+            advanced_at: Cell::default(),
         });
         leader.spawn(leader.clone().take_office());
         leader.spawn(leader.clone().find_straggler());
@@ -223,7 +223,7 @@ impl Leader {
     /// What to say when a request has been held for as long as it may be.
     pub fn excuse(&self) -> Refusal {
         match self.phase.get() == Phase::Serving && !self.map.is_cut_off() {
-            true if self.cut_at.get().is_some_and(|at| self.host().now() - at <= HOLD) => {
+            true if self.advanced_at.get().is_some_and(|at| self.host().now() - at <= HOLD) => {
                 Refusal::Advancing
             }
             true => Refusal::Working,

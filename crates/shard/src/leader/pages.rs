@@ -144,11 +144,17 @@ impl Leader {
 
     /// As with a refresh, a mount that is at work is waited for, and a silent one is revoked.
     async fn ask_to_yield(self: &Rc<Self>, request: &YieldPages, serial: u64) {
+        let mut written_back = 0;
         loop {
             let pause = self.host().now() + RETRY;
             match self.call_or_revoke(request.session, serial, request).await {
                 Some(Progress::Done { .. } | Progress::Watching { .. }) => return,
-                Some(Progress::Working(_)) => {}
+                Some(Progress::Working(count)) => {
+                    // There may be a great many dirty pages, and those who wait must not give up.
+                    if std::mem::replace(&mut written_back, count) < count {
+                        self.advanced_at.set(Some(self.host().now()));
+                    }
+                }
                 Some(Progress::NotMine) | None => self.revoke(request.session, serial),
             }
             self.host().sleep_until(pause).await;

@@ -144,7 +144,7 @@ impl<T> Background<T> {
 pub struct Mount(Rc<MountState>);
 
 pub struct MountState {
-    rpc: Rpc,
+    pub rpc: Rpc,
     pub map: MapWatch,
     pub session: SessionId,
     pub renews: Cell<bool>,

@@ -1,11 +1,13 @@
 //! I4: nothing shows before every conflicting token is returned or void.
 
+use std::{cell::Cell, future::ready, rc::Rc};
+
 use baton_wire::{
     Errno,
     fs::{Kind, RenameMode},
-    shard::{Change, Detail, Query},
+    shard::{Ask, Change, Detail, Query, Refusal},
     timing::{SEIZE_AFTER, WINDOW},
-    token::Token,
+    token::{Progress, Token, YieldPages},
 };
 use futures::future::{join, join_all};
 
@@ -29,6 +31,30 @@ fn a_change_waits_for_its_recall_and_reads_meanwhile_get_no_token() {
         append.result().await.unwrap();
         assert_eq!(reader.stat(ino).await.unwrap().size, 3);
         assert!(reader.recalled.borrow().is_empty());
+    });
+}
+
+/// A mount gives up after a minute of `Working`, but never while it hears `Advancing`.
+#[test]
+fn a_claim_hears_of_progress_for_as_long_as_the_claimant_writes_pages_back() {
+    script(async |farm| {
+        let (claimant, rival) = (farm.mount().await, farm.mount().await);
+        let ino = claimant.make(ROOT, "f", Kind::File).await.unwrap();
+        let step = Rc::new(Cell::new(1));
+        let (per_call, count) = (step.clone(), Cell::new(0));
+        claimant.rpc.serve(move |_, _: YieldPages| {
+            count.set(count.get() + per_call.get());
+            ready(Progress::Working(count.get()))
+        });
+        let (shard, query) = (ino.shard(), Query::Claim { ino, number: 1 });
+        claimant.ask(ino, query.clone()).await;
+        let ask = Ask { header: rival.header(shard), confirm: false, query };
+        let refusal =
+            async || rival.rpc.call(rival.leader(shard), &ask, ms(1000)).await.unwrap().err();
+        assert_eq!(refusal().await, Some(Refusal::Advancing));
+        step.set(0);
+        farm.sleep(ms(500)).await;
+        assert_eq!(refusal().await, Some(Refusal::Working));
     });
 }
 
