@@ -44,9 +44,19 @@ children inherit, missed orphans that had reset it or were older than the lock, 
   ancestors was tried instead: it took in every process up to `init`.
 - An opener that had passed the file on and closed it, such as a farm's agent, counted as the job, and its other jobs' orphans were refused.
 - A program that mapped its locked file and closed the descriptor still had the `flock`, and went on when that was lost. A job's mapping of the file now counts like a descriptor.
+- The report of a birth names the parent, so a worker that a job or its orphan had made with `CLONE_PARENT` went on. A socket's filter runs in the thread that forks, so an eBPF
+  filter now notes the true creator (`fuse/src/kernel/forks/creators.rs`). That costs a `bpf` call for each birth.
+- An orphan whose birth was missed went on if it was older than the job, though its forebear had the descriptor too. The first change after a loss now waits for a look at every process's
+  descriptors (0.6 s with 600 processes, on an overloaded machine), and whoever may descend from a process that has the lost one is refused. A process whose descriptors
+  cannot be read is passed over. If the look hangs, as on a dead NFS server's file it might, changes give `EIO` until the lost lock is closed.
 
-**Who is not a child.** A process that the job asks a service to start, or makes its sibling with `CLONE_PARENT`, counts only if it has the descriptor. The same goes for an orphan that is older than
-the job and whose birth was missed, even if its forebear has since been given the descriptor.
+**Found by reading, with no test.** Reports that came just after an overflow were read before the numbers had been put right, so they could name a dead process as the parent. They are now dropped.
+On the kernels of [F11](bug-f11-execve-could-hang-the-mount.md), a process that is stuck in `execve` holds up the reading of `/proc` at a start, and with it every change while a lost lock is open.
+
+**Still open before Linux 6.10,** or where `bpf` is denied, for `CLONE_PARENT`: there the filter cannot ask for its process. `a_worker_that_the_job_has_made_its_sibling_is_refused` is expected to fail
+on those kernels; it has been run only on 7.3, where it fails without the filter. Refusing all that the job's parent has started since would refuse an agent's every later job.
+
+**Who is not a child.** A process that the job asks a service to start counts only if it has the descriptor.
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
 not closed it can be refused while another job's lock on that file is lost.

@@ -336,6 +336,45 @@ fn a_workers_orphan_is_refused_if_the_worker_shares_the_lock_but_does_not_descen
     assert_eq!(released(&farm, "orphan"), "saved\n");
 }
 
+/// `/proc` and the kernel's report of the birth both show the worker as a child of the job's parent.
+#[test]
+fn a_worker_that_the_job_has_made_its_sibling_is_refused() {
+    let farm = farm_with_list();
+    // 435 is `clone3`, and 0x8000 is `CLONE_PARENT`. The sibling reads the commands.
+    let program = "import ctypes, fcntl, os, sys
+lock = open(os.environ['tree'] + sys.argv[1]); fcntl.flock(lock, fcntl.LOCK_EX)
+end, alive = os.pipe(); os.set_inheritable(alive, True)
+if ctypes.PyDLL(None).syscall(435, (ctypes.c_uint64 * 8)(0x8000), ctypes.c_long(64)) == 0:
+    os.execlp('bash', 'bash')
+os.close(alive); os.read(end, 1)";
+    let mut old = Job::start(&farm, &["python3", "-c", program, "/lock"]);
+    assert!(old.can("true"));
+    end_lease(&farm);
+    assert!(!old.can("mv $tree/draft $tree/list"));
+    let mut other = Job::start(&farm, &["python3", "-c", program, "/list"]);
+    assert!(other.can("touch $tree/other"));
+}
+
+/// The orphan is older than the job that takes the lock, and nobody has seen its birth.
+#[test]
+fn an_orphan_from_before_the_daemon_is_refused_if_its_forebear_has_been_given_the_descriptor() {
+    let farm = farm_with_list();
+    // 438 is `pidfd_getfd`.
+    let program = "import ctypes, os
+for line in open(0):
+    if line.startswith('true '):
+        assert ctypes.CDLL(None).syscall(438, os.pidfd_open(int(line[5:].split(';')[0])), 9, 0) > 0
+    os.system(line)";
+    let mut service = Job::start(&farm, &["python3", "-c", program]);
+    farm.end(0, "TERM");
+    start_orphan(&farm, &mut service, "worker", "");
+    farm.run("baton dev restart . 0");
+    let old = Job::with_lock(&farm);
+    assert!(service.can(&format!("true {}", old.0.id())));
+    end_lease(&farm);
+    assert_eq!(released(&farm, "worker"), "saved\n");
+}
+
 /// The daemon sees only processes that have no capability which it lacks.
 #[test]
 fn a_job_is_refused_though_only_a_hidden_process_has_its_descriptor() {

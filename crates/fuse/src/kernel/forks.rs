@@ -1,5 +1,7 @@
 //! The kernel's feed of new processes: the process events connector.
 
+mod creators;
+
 use std::{
     fs, io,
     os::{
@@ -18,6 +20,8 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 use zerocopy::IntoBytes;
+
+use self::creators::Creators;
 
 /// Events have the numbers and the clock of the machine's first namespaces, whose inodes are fixed.
 const FIRST_NAMESPACES: [(&str, u64); 3] =
@@ -38,14 +42,20 @@ const THREAD: usize = HEADERS + 6;
 const PROCESS: usize = HEADERS + 7;
 const NANOS_PER_TICK: u64 = 10_000_000;
 
+type Event = [u32; PROCESS + 1 - HEADERS];
+
 pub struct Fork {
+    /// The process that made the call, as far as the kernel can tell us.
     pub parent: u32,
     pub child: u32,
     /// No earlier than the child's start as `/proc` gives it, and in the same unit.
     pub at: u64,
 }
 
-pub struct Forks(OwnedFd);
+pub struct Forks {
+    socket: OwnedFd,
+    creators: Option<Creators>,
+}
 
 impl Forks {
     /// This fails in a container, and may without `CAP_NET_ADMIN`.
@@ -60,6 +70,10 @@ impl Forks {
         sockopt::set_socket_recv_buffer_size_force(&socket, QUEUE_BYTES)
             .or_else(|_| sockopt::set_socket_recv_buffer_size(&socket, QUEUE_BYTES))?;
         admit_only_new_processes(&socket)?;
+        let creators = Creators::attach(&socket);
+        if let Err(error) = &creators {
+            tracing::debug!(%error, "cannot tell who has made a process with CLONE_PARENT");
+        }
         bind(&socket, &SocketAddrNetlink::new(0, CONNECTOR[0]))?;
         // The longer request spares the kernel the other events. Before 6.6 it is ignored.
         for request in [&[LISTEN][..], &[LISTEN, FORK]] {
@@ -69,7 +83,7 @@ impl Forks {
             words[HEADERS - 1].as_mut_bytes()[..2].copy_from_slice(&length);
             send(&socket, words.as_bytes(), SendFlags::empty())?;
         }
-        Ok(Self(socket))
+        Ok(Self { socket, creators: creators.ok() })
     }
 
     /// Gives what is queued, in order, and whether later events have been dropped. A process's
@@ -79,25 +93,32 @@ impl Forks {
             let now = clock_gettime(clock);
             now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
         };
-        let (mut forks, mut has_overflowed) = (Vec::new(), false);
+        let (mut forks, mut overflowed_by) = (Vec::new(), None);
         loop {
             let mut words = [0_u32; PROCESS + 1];
-            let sender = match recvfrom(&self.0, words.as_mut_bytes(), RecvFlags::DONTWAIT) {
+            let sender = match recvfrom(&self.socket, words.as_mut_bytes(), RecvFlags::DONTWAIT) {
                 Ok((.., sender)) => sender.and_then(|it| SocketAddrNetlink::try_from(it).ok()),
                 // The kernel says so at once, and queues no more until the older events are read.
                 Err(OsError::NOBUFS) => {
-                    has_overflowed = true;
+                    overflowed_by.get_or_insert_with(|| nanos(ClockId::Monotonic));
                     continue;
                 }
-                Err(error) => return (forks, has_overflowed || error != OsError::AGAIN),
+                Err(error) => return (forks, overflowed_by.is_some() || error != OsError::AGAIN),
             };
             if sender.is_some_and(|it| it.pid() == 0) {
                 let mut time = 0_u64;
                 time.as_mut_bytes().copy_from_slice(words[TIME..][..2].as_bytes());
+                let event = words.last_chunk().zip(self.creators.as_ref());
+                let creator = event.and_then(|(event, creators)| creators.take(event));
+                // It comes after the gap, in which its parent's number may have changed hands.
+                if overflowed_by.is_some_and(|it| it <= time) {
+                    continue;
+                }
                 // The event's clock stands still in a suspension. In this order we can only err late.
                 let awake = nanos(ClockId::Monotonic);
                 let at = (time + nanos(ClockId::Boottime) - awake) / NANOS_PER_TICK;
-                forks.push(Fork { parent: words[PARENT], child: words[PROCESS], at });
+                let parent = creator.unwrap_or(words[PARENT]);
+                forks.push(Fork { parent, child: words[PROCESS], at });
             }
         }
     }
@@ -105,7 +126,7 @@ impl Forks {
 
 impl AsFd for Forks {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.socket.as_fd()
     }
 }
 
@@ -125,10 +146,17 @@ fn admit_only_new_processes(socket: &OwnedFd) -> io::Result<()> {
         step(BPF_RET, 0, 0),
     ];
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-    let (value, size) = ((&raw const program).cast(), size_of_val(&program) as u32);
-    // SAFETY: the kernel copies the program, which outlives the call.
-    let status = unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, value, size)
-    };
+    // SAFETY: the kernel copies the steps, which outlive the call.
+    unsafe { set_option(socket, libc::SO_ATTACH_FILTER, &program) }
+}
+
+/// # Safety
+///
+/// Each address in the value must be good for what the option does with it.
+unsafe fn set_option<T>(socket: &OwnedFd, option: i32, value: &T) -> io::Result<()> {
+    let (value, size) = ((&raw const *value).cast(), size_of::<T>() as u32);
+    // SAFETY: the value has that size, and the caller answers for the rest.
+    let status =
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, option, value, size) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -7,6 +7,7 @@
 //!
 //! An orphan has lost its ancestors, so each lock is noted with the job that takes it. An orphan that
 //! may descend from that job (see `descent`) is refused for as long as the job's descriptor is open.
+//! So is one that may descend from any other process that had the descriptor when the lock was lost.
 //!
 //! `/proc` may hide a process from us, as it hides `init` from a daemon that is not root. A hidden
 //! caller is refused. So are the descendants of a hidden process that may belong to such a job.
@@ -15,7 +16,7 @@ use std::{
     cell::RefCell,
     io,
     os::fd::{AsRawFd, OwnedFd},
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, PoisonError, mpsc},
     thread,
 };
 
@@ -41,6 +42,9 @@ use crate::{
 
 const CLEARED_MAX: usize = 4096;
 
+/// The processes that had the files of the lost locks open, once somebody has looked.
+type Sharers = Arc<Mutex<Option<Vec<Process>>>>;
+
 pub struct Holders {
     connection: u32,
     pub estate: Estate,
@@ -56,6 +60,8 @@ pub struct Holders {
     cleared: RefCell<Set<(Handle, u32)>>,
     /// The jobs of the processes that have locked through a handle which they did not open.
     jobs: RefCell<Map<(u64, Process), Process>>,
+    /// With the handles of the lost locks that they stand for.
+    sharers: RefCell<(Set<Handle>, Sharers)>,
     inspectors: Pool,
     searchers: Pool,
 }
@@ -63,7 +69,7 @@ pub struct Holders {
 impl Holders {
     /// `stack` has the connections at the mount point, from this mount's down.
     pub fn new(stack: &[u32], owner: u64, device: Arc<Device>) -> Self {
-        let (connection, (search, cleared, jobs)) =
+        let (connection, (search, cleared, jobs, sharers)) =
             (stack.first().map_or(0, |it| *it), Default::default());
         let estate = Estate::of(connection);
         let mut noted = Map::<_, Vec<_>>::default();
@@ -77,6 +83,7 @@ impl Holders {
             search,
             cleared,
             jobs,
+            sharers,
             inspectors: Pool::new("fuse-inspect", device.clone()),
             searchers: Pool::at_most(1, "fuse-search", device),
         };
@@ -217,7 +224,7 @@ impl Filesystem {
             claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
         }
         let connection = self.holders.connection;
-        let inspection = Inspection { connection, files, dead, claims };
+        let inspection = Inspection { connection, files, dead, claims, sharers: self.sharers() };
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
             descent::catch_up();
@@ -240,6 +247,15 @@ impl Filesystem {
         };
         tracing::warn!(pid = caller, "EIO: {why}");
         Err(Errno::IO)
+    }
+
+    /// Finding them means a look at every process, so that is done once for each loss.
+    fn sharers(&self) -> Sharers {
+        let (mut known, lost) = (self.holders.sharers.borrow_mut(), self.client.lost_locks());
+        if !lost.keys().all(|handle| known.0.contains(handle)) {
+            *known = (lost.keys().copied().collect(), Sharers::default());
+        }
+        known.1.clone()
     }
 
     /// Serves what an [`Inspection`] does with its copy of a descriptor. `None` for any other request.
@@ -267,9 +283,25 @@ struct Inspection {
     dead: Vec<DeadLocks>,
     /// The jobs that took the lost locks of this mount.
     claims: Vec<Claim>,
+    sharers: Sharers,
 }
 
 impl Inspection {
+    fn sharers(&self, is_locked: impl Fn(FileId) -> bool) -> io::Result<Vec<Process>> {
+        let mut known = self.sharers.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(sharers) = &*known {
+            return Ok(sharers.clone());
+        }
+        let mut sharers = Vec::new();
+        // Our own threads have copies.
+        for process in processes::all()?.into_iter().filter(|it| *it != std::process::id()) {
+            if visible_descriptors(process).iter().any(|it| is_locked(it.file)) {
+                sharers.extend(processes::unless_gone(Process::find(process))?);
+            }
+        }
+        Ok(known.insert(sharers).clone())
+    }
+
     fn all_claims(&self) -> impl Iterator<Item = &Claim> {
         self.claims.iter().chain(self.dead.iter().flat_map(|locks| &locks.claims))
     }
@@ -324,6 +356,14 @@ impl Inspection {
                     return Ok(Some(process));
                 }
             }
+            for sharer in self.sharers(|file| is_live(file) || is_dead(file))? {
+                if sharer.is_alive()
+                    && pedigree.may_lead_to(sharer)
+                    && visible_descriptors(sharer.pid).iter().any(&mut has_lost_lock)
+                {
+                    return Ok(Some(sharer.pid));
+                }
+            }
             let has_stray = |claim: &&Claim| claim.has_stray(&pedigree, &lineage);
             let of_dead = self.dead.iter().flat_map(|locks| {
                 locks
@@ -361,6 +401,11 @@ fn find_job(taker: Process, opener: u32, file: FileId) -> Process {
     // One of them may have ended meanwhile, and its number have passed to a younger process.
     let ancestors = line[..=last].iter().rev().flat_map(|it| Process::find(*it));
     ancestors.into_iter().find(|it| it.start <= taker.start).unwrap_or(taker)
+}
+
+/// There seem to be none if they cannot be read. A stranger's file on a broken file system must not bar everybody.
+fn visible_descriptors(process: u32) -> Vec<Descriptor> {
+    processes::descriptors(process).unwrap_or_default()
 }
 
 fn is_lost(file: &OwnedFd) -> bool {
