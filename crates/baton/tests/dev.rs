@@ -50,6 +50,7 @@ fn an_ordinary_user_can_run_a_cluster_and_owns_its_tree() {
         unshare --mount bash -euc '
             mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
             mount --bind private/fuse /dev/fuse
+            mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
             user="setpriv --reuid nobody --regid nogroup --clear-groups"
             trap "$user ./baton dev down home" EXIT
             $user ./baton dev up home; echo mine | $user tee home/mnt/0/file

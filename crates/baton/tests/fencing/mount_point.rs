@@ -61,6 +61,7 @@ END
         unshare --mount bash -euc '
             mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
             mount --bind private/fuse /dev/fuse
+            mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
             setpriv --reuid nobody --regid nogroup --clear-groups bash -eux job'
     "#);
 }
@@ -72,6 +73,7 @@ fn no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root() {
         unshare --mount bash -euc '
             mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
             mount --bind private/fuse /dev/fuse
+            mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
             user="setpriv --reuid nobody --regid nogroup --clear-groups"
             trap "rm -f watching; $user ./baton dev down home; wait" EXIT
             $user ./baton dev up home; $user touch home/mnt/0/saved; touch watching
@@ -101,7 +103,28 @@ END
         unshare --mount bash -euc '
             mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
             mount --bind private/fuse /dev/fuse
+            mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
             setpriv --reuid nobody --regid nogroup --clear-groups bash -eux job'
+    "#);
+}
+
+/// Open: only FUSE's control file system lets another user than root abort a connection.
+#[test]
+fn a_killed_node_that_is_not_root_ends_though_there_is_no_control_file_system() {
+    Cluster::empty().sh(r#"
+        install $(command -v baton) baton; mkdir private; install -d -o nobody home
+        unshare --mount bash -euc '
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse
+            control=/sys/fs/fuse/connections; mount -t tmpfs none $control
+            user="setpriv --reuid nobody --regid nogroup --clear-groups"
+            trap "rm -f making; mount -t fusectl none $control
+                $user ./baton dev kill home 0 || true; $user ./baton dev down home; wait" EXIT
+            $user ./baton dev up home; touch making
+            $user bash -c "while [ -e making ]; do echo >home/mnt/0/\$((++i)); done" &>/dev/null &
+            while ((SECONDS < 15)); do
+                timeout 5 $user ./baton dev kill home 0; $user ./baton dev restart home 0
+            done'
     "#);
 }
 
