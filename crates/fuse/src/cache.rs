@@ -30,6 +30,7 @@ mod recall;
 mod renewal;
 mod renewer;
 mod retries;
+mod suspend;
 mod twins;
 mod unrest;
 mod unseen;
@@ -87,6 +88,7 @@ pub struct Caches {
     in_hand: RefCell<landing::InHand>,
     /// The task that waits until the window is about to end.
     closing: RefCell<Option<Task>>,
+    suspends: suspend::Suspends,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
     workplaces: RefCell<workplaces::Workplaces>,
@@ -136,6 +138,7 @@ impl Caches {
             names: RefCell::default(),
             in_hand: RefCell::default(),
             closing: RefCell::default(),
+            suspends: suspend::Suspends::new(),
             nodes: RefCell::default(),
             moves: RefCell::default(),
             workplaces: RefCell::default(),
@@ -178,6 +181,7 @@ impl Caches {
 
     pub fn tidy(&self) {
         self.look_at_quiet_callers();
+        self.suspends.stretch();
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());

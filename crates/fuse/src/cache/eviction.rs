@@ -119,6 +119,11 @@ impl Caches {
     /// A change checks the directory's permissions once more when it has the lock, for which the eviction
     /// is waiting. It may pass: its walk came before the bar, and the reply has no lifetime.
     pub async fn unbarred(&self, request: &Request) {
+        while let Some(left) = self.suspends.stretch()
+            && !self.door.is_thread(request.pid)
+        {
+            self.host.sleep(left).await;
+        }
         let may_pass = || !self.is_barred(request.node) || self.door.is_thread(request.pid);
         if may_pass() {
             return;

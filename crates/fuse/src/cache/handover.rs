@@ -65,6 +65,7 @@ impl Caches {
             || self.door.is_busy()
             || !self.moves.borrow().is_empty()
             || self.renewer.is_busy()
+            || self.suspends.stretch().is_some()
             || self.names.borrow().directories.values().any(|directory| directory.evictions > 0)
     }
 
