@@ -28,7 +28,7 @@ impl Client {
         look(self.0.cache.borrow().inode(ino, end)?)
     }
 
-    /// Until when the kernel may keep these attributes. Ask with no await before the reply.
+    /// Until when a token vouches for these attributes. Ask with no await before the reply.
     pub fn trust_attr(&self, attr: &Attr) -> Option<Time> {
         self.cached(attr.ino, |inode| (inode.attr == *attr).then_some(()))?;
         self.window().filter(|_| self.unsaved(attr.ino).is_none())

@@ -72,13 +72,10 @@ impl Caches {
     }
 
     fn notify(self: Rc<Self>, dir: Node, batch: Batch) -> impl Future<Output = ()> {
-        let can_expire = self.features.expire_names;
         for (name, ino) in files_in(&batch) {
             self.nodes.borrow_mut().begin_leaving(ino, (dir, name));
-            // The inode may go with a name that is dropped, some time before we hear of it.
-            self.with_inode(ino, |inode| inode.is_built &= can_expire);
         }
-        let how = if can_expire { Device::expire_name } else { Device::drop_name };
+        let how = if self.features.expire_names { Device::expire_name } else { Device::drop_name };
         async move {
             if batch.is_empty() {
                 return;
@@ -110,14 +107,13 @@ impl Caches {
         if let Some(directory) = self.names.borrow_mut().directories.get_mut(&dir) {
             directory.barred = directory.evictions > 0;
         }
-        self.device.drop_attr(dir);
     }
 
     /// Wait for this before telling the kernel a directory's attributes. The way to the door uses
     /// no name that can change, and whoever has barred it may be waiting for the door.
     ///
     /// A change checks the directory's permissions once more when it has the lock, for which the eviction
-    /// is waiting. It may pass: its walk came before the bar, and the reply has no lifetime.
+    /// is waiting. It may pass: its walk came before the bar.
     pub async fn unbarred(&self, request: &Request) {
         while let Some(left) = self.suspends.stretch()
             && !self.door.is_thread(request.pid)

@@ -97,10 +97,6 @@ impl Caches {
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
             inode.aliases = Aliases::unknown();
-            // No token covers whatever list the kernel may have.
-            if std::mem::take(&mut inode.has_acl) {
-                self.device.drop_attr(nodes.own(*ino));
-            }
             if inode.readers > 0 {
                 inode.watch_slot = self.watch.get_mut().add(*ino);
             }

@@ -94,7 +94,6 @@ impl Caches {
             });
             inode.lookups = inode.lookups.saturating_sub(count);
             inode.own_lookups = inode.own_lookups.saturating_sub(if is_own { count } else { 0 });
-            inode.is_built &= !is_own;
             inode.lookups
         });
         if left == Some(0) {
@@ -107,9 +106,7 @@ impl Caches {
 
     /// Recalls will no longer reach what is cached under this id, so it goes now.
     fn retire(self: &Rc<Self>, ino: Ino, node: Node) {
-        self.with_inode(ino, |inode| {
-            (inode.own_lookups, inode.is_built) = Default::default();
-        });
+        self.with_inode(ino, |inode| inode.own_lookups = 0);
         let batch =
             self.names.borrow_mut().directories.get_mut(&node).map(|d| d.leases.drain().collect());
         self.evict(node, batch.unwrap_or_default());

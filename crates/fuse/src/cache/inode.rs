@@ -97,8 +97,6 @@ pub struct Inode {
     pub own_lookups: u64,
     #[serde(skip)]
     pub aliases: Aliases,
-    /// The kernel has used its own id, and as far as we know still has the inode.
-    pub is_built: bool,
     /// Removals of a name for whose sake the kernel is being told too high a link count.
     #[serde(skip)]
     pub overcounts: u32,
@@ -107,8 +105,6 @@ pub struct Inode {
     pub told_at: Time,
     #[serde(skip)]
     pub recalled_at: Option<Time>,
-    /// An earlier release's daemon may have let the kernel keep an access control list.
-    pub has_acl: bool,
     /// It has been told of a change to its mode or owner, and may have discarded that reply.
     pub has_new_permissions: bool,
     /// Open handles. Even one that cannot read can start read-ahead, and so lock pages.
@@ -198,11 +194,9 @@ impl Inode {
             lookups: 0,
             own_lookups: 0,
             aliases: Aliases::default(),
-            is_built: false,
             overcounts: 0,
             told_at: Time::default(),
             recalled_at: None,
-            has_acl: false,
             has_new_permissions: false,
             handles: 0,
             readers: 0,
@@ -246,7 +240,7 @@ impl Inode {
 
     /// After a crash: the kernel has the inode, with any size and with pages of any age.
     pub fn unknown(ino: Ino, kind: Kind) -> Self {
-        let mut inode = Self { is_built: true, has_acl: true, ..Self::new(blank(ino, kind)) };
+        let mut inode = Self::new(blank(ino, kind));
         if kind == Kind::File {
             (inode.ends, inode.fills) = (Ends::ANYWHERE, Fills::default());
             (inode.ceiling, inode.pages, inode.padded_from) =

@@ -30,11 +30,7 @@ impl Caches {
     /// The thread has finished with all earlier replies.
     pub fn heard_from(&self, request: &Request) {
         self.has_landed(request.pid);
-        let is_own = !self.is_spare(request.node);
-        self.with_inode(request.ino, |inode| {
-            inode.is_built |= is_own;
-            inode.heard_from(request.pid);
-        });
+        self.with_inode(request.ino, |inode| inode.heard_from(request.pid));
     }
 
     /// Call it before a reply that carries these attributes.

@@ -41,7 +41,6 @@ impl Caches {
     pub fn close(&self, dirs: &[Node]) -> Closure<'_> {
         for dir in dirs {
             self.names.borrow_mut().close(*dir);
-            self.device.drop_attr(*dir);
         }
         Closure(self, dirs.to_vec())
     }

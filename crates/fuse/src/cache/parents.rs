@@ -1,8 +1,8 @@
 //! Keeping `..` right in a directory that another node has moved.
 //!
 //! The kernel answers `..` from its own tree. But every step of a walk first checks the permissions of
-//! the directory that it is in. So a directory that is *astray*, under a parent that is no longer its own,
-//! gets no lifetime, and the walk's `GETATTR` waits until the kernel has moved it.
+//! the directory that it is in. So if a directory is *astray*, under a parent that is no longer its own,
+//! the walk's `GETATTR` waits until the kernel has moved it.
 //!
 //! The kernel moves a directory when a lookup finds its id elsewhere, and fails that lookup if it cannot get
 //! the locks at once. So a thread of ours makes the lookup, under a hidden name, which it then has refused.
@@ -65,9 +65,7 @@ impl Caches {
     pub fn renaming(&self, places: [(Node, &Name); 2]) -> Renaming<'_> {
         if places[0].0 != places[1].0 {
             for hushed in self.moves.borrow_mut().values_mut().filter_map(|it| it.hushed.as_mut()) {
-                if hushed.insert(places[0].0) {
-                    self.device.drop_attr(places[0].0);
-                }
+                hushed.insert(places[0].0);
             }
         }
         let places = places.map(nodes::hash);
@@ -128,7 +126,6 @@ impl Caches {
             return false;
         }
         self.hush(dir, Some(from.into_iter().collect()));
-        from.inspect(|from| _ = self.device.drop_attr(*from));
         // An overlay walks with a lock held, so the bars must end even if our lookup is stuck.
         let caches = self.clone();
         let _limit = self.host.spawn_owned(async move {

@@ -74,10 +74,6 @@ impl Caches {
     }
 
     fn start_pruning(&self, inos: &[Ino]) {
-        for ino in inos {
-            // The inode may go some time before we hear of it.
-            self.with_inode(*ino, |inode| inode.is_built = false);
-        }
         let nodes: Vec<Node> = inos.iter().map(|ino| (*ino).into()).collect();
         drop(self.prune_threads.run(move |device| device.prune(&nodes)));
     }

@@ -192,12 +192,8 @@ impl Caches {
                     let lease = self.names.borrow_mut().recalled_name(dir, &name, now);
                     batches.entry(dir).or_default().extend(lease.map(|lease| (name, lease)));
                 }
-                // The kernel may have replies on their way.
-                Token::Access(dir) => {
-                    if self.with_inode(dir, |inode| inode.is_built) == Some(true) {
-                        self.device.drop_attr(self.own_node(dir));
-                    }
-                }
+                // The kernel asks for permissions at each use.
+                Token::Access(_) => {}
                 Token::Inode(ino) => {
                     let kind = self.with_inode(ino, |inode| {
                         inode.recalled_at = Some(now);

@@ -9,8 +9,6 @@ use super::abi::{self, feature::*};
 const MAJOR: u32 = 7;
 /// The newest version whose layouts we know.
 const MINOR: u32 = 38;
-/// From this version on, a lookup's reply is discarded if its inode was evicted meanwhile.
-const MINOR_THAT_TRACKS_EVICTION: u32 = 42;
 const MINOR_OF_LINUX_6_16: u32 = 44;
 
 pub const MAX_WRITE: usize = 1024 * 1024;
@@ -43,9 +41,6 @@ pub struct Features {
     pub map_direct_files: bool,
     /// A name's lifetime can be ended without dropping the name.
     pub expire_names: bool,
-    /// Attributes in a lookup's reply cannot outlive an invalidation that overtakes the reply.
-    /// Only an earlier release has a use for this, if it is handed the mount.
-    pub safe_lookup_attrs: bool,
     /// Dropping a name works, and we can see when no reply will bring it back. See [`Device::pass_lock`](super::device::Device).
     pub drop_names: bool,
     /// Asking `/proc` for a sleeping thread's system call does not wait for a clock tick.
@@ -78,7 +73,6 @@ pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitO
     let features = Features {
         map_direct_files: agreed & DIRECT_IO_ALLOW_MMAP != 0,
         expire_names: agreed & HAS_EXPIRE_ONLY != 0,
-        safe_lookup_attrs: offer.minor >= MINOR_THAT_TRACKS_EVICTION,
         drop_names: false,
         cheap_look_at_calls: offer.minor >= MINOR_OF_LINUX_6_16,
     };

@@ -84,9 +84,7 @@ impl Filesystem {
         }
         let attr = self.caches.with_newest_permissions(attr);
         self.caches.telling_attr(request.node, &attr);
-        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))?;
-        self.caches.await_landing(request.pid);
-        Ok(())
+        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
 
     /// The times in these attributes may be old. No `stat` shows them, since each asks for its own.
