@@ -5,15 +5,17 @@
 **Cause.** `fuse_do_setattr` calls `setattr_prepare`, which compares with the owner in the kernel's inode and sends no request first. A recall marks those attributes old, but leaves them there.
 Any `stat`, `open` or lookup of the file brings the new owner.
 
-**Fix.** After its commit, a `chown` has the leader push the new owner to every mount that has the file open, or has had the inode in the last 30 s (`leader/pushes.rs`). Each has its
+**Fix.** After its commit, a `chown` has the leader push the new owner to every mount (`leader/pushes.rs`). Telling only those that it had met in the last 30 s missed idle `O_PATH` descriptors and open directories. Each that has the inode has its
 kernel fetch the attributes, and checks that it took them. The `chown` waits for that, for at most 2 s.
 
 An earlier fix recalled the inode's last name, so that a call by that path looked it up first. That missed descriptors, older hard links, and names on another shard than their inode,
 so whether its test passed depended on where the shards had put the file. It has been removed.
 
-**Cost.** A `chown` that may change the owner takes one more round trip.
+**Cost.** A `chown` that may change the owner takes one more round trip, and a message to every mount, so it waits for the slowest. While a node is silent and its lease lasts,
+that is 100 ms or more. This has not been measured at 400 nodes, where `chown -R` will be much slower.
 
-**Left.** A mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5. And a leader forgets a mount that only holds an
-`O_PATH` descriptor, or an open directory, without a token, after 30 s.
+**Left.** A mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5.
+Nor can the kernel be made to ask. `fuse_do_setattr` skips its check (`ATTR_FORCE`) only on a mount without `default_permissions`, and `process_init_reply` turns that on for any mount with access control lists.
+Without it `fuse_permission` would ask nothing about the directories of a path either, so a cached name would be open to every user.
 
-**Tests.** The first four in `coherence/owners.rs`. The one with a stopped daemon is expected to fail.
+**Tests.** The first four in `coherence/owners.rs`, and the last in the simulator's `cluster/pushes.rs`. The one with a stopped daemon is expected to fail.

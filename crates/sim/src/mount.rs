@@ -327,10 +327,10 @@ impl Mount {
         .await
     }
 
-    /// What follows a directory's rename. The modelled kernel has no working directories to move.
-    pub async fn announce_move(&self, ino: Ino) -> Outcome<()> {
-        self.modify("announce a move", ino, (), async move |client| {
-            client.push(ino, baton_wire::token::Lasting::Place).await;
+    /// What follows a directory's rename, or a `chown`. The modelled kernel has no use for the news.
+    pub async fn announce(&self, ino: Ino, what: baton_wire::token::Lasting) -> Outcome<()> {
+        self.modify("announce", ino, (), async move |client| {
+            client.push(ino, what).await;
             Ok(())
         })
         .await

@@ -1,9 +1,10 @@
 //! Telling mounts of a new owner or place, which their kernels would use without asking.
 //!
 //! A recall is no help. It comes before the change, and only marks what the kernel has as old. So
-//! after the change its author has the news pushed to every mount that may be using the inode: those
-//! that have it open or hold its token, and its *acquaintances*, which have had it lately without one.
-//! A new leader has yet to meet those, so it tells every mount.
+//! after the change its author has the news pushed to every mount that may be using the inode. For a place
+//! those are the holders of its token, and its *acquaintances*, which have had it lately without one.
+//! A new leader has yet to meet those, so it tells every mount. An owner always goes to every mount,
+//! since any of them may have had a descriptor for hours, of a kind that no leader hears of.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -77,15 +78,13 @@ impl Leader {
         let met = known.met_at.range((ino, NodeId(0))..=(ino, NodeId(!0))).map(|((_, it), _)| *it);
         let tokens = [Token::Inode(ino), Token::Access(ino)];
         let holders = tokens.iter().flat_map(|token| table.holders_of(token));
-        let watchers = (what == Lasting::Owner).then(|| self.watchers_of(ino));
-        let sessions = holders.chain(watchers.into_iter().flatten());
         let map = self.map.get();
         let is_new = known.since.is_none_or(|since| self.host().now() - since < MEMORY);
-        let strangers = map.sessions.keys().copied().filter(|_| is_new);
+        let strangers = map.sessions.keys().copied().filter(|_| is_new || what == Lasting::Owner);
         let is_alive = |node: &NodeId| {
             map.sessions.get(node).is_some_and(|it| it.incarnation > it.expired_through)
         };
-        met.chain(sessions.map(|session| session.node)).chain(strangers).filter(is_alive).collect()
+        met.chain(holders.map(|session| session.node)).chain(strangers).filter(is_alive).collect()
     }
 
     /// Ends once a node counts as silent, unless its mount answers: only its disk may be of no use.

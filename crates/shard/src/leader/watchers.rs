@@ -180,10 +180,6 @@ impl Leader {
         }
     }
 
-    pub(super) fn watchers_of(&self, ino: Ino) -> Vec<SessionId> {
-        self.watchers.watches.borrow().range(keys_of(ino)).map(|((_, it), _)| *it).collect()
-    }
-
     /// The other sessions that watch the file, and may be showing less than this version.
     fn watchers_before(&self, ino: Ino, asker: SessionId, version: u64) -> Vec<SessionId> {
         let watches = self.watchers.watches.borrow();
