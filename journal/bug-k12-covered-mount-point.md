@@ -1,4 +1,4 @@
-# K12: covering the mount point gave `EIO`
+# K12: covering the mount point gave `EIO` (partly fixed)
 
 **How it showed.** Something is mounted over the mount point. A program reaches the tree through a bind mount, opens a file, and gets `EIO` once another node has lengthened it.
 
@@ -11,6 +11,7 @@ path in a moved directory give `ESTALE`.
 **Cost.** A plain `umount` always finds a node's mount busy. An idle daemon reads the mount table once a second.
 
 A node that is started with `--mount` must allow a plain `umount`. So it holds both through a copy of the mount that is attached nowhere (`open_tree`), and lets go
-a few seconds after the real one has gone. Only root can make such a copy. Any other user's node with `--mount` holds them only while a file is open, as before.
+a few seconds after the real one has gone. Only root may ask for such a copy. Any other user's node takes one from a mount namespace that it makes for the purpose.
+Where the machine forbids user namespaces, such a node holds them only while a file is open, as before.
 
-**Tests.** The three in `coherence/places.rs` that cover the mount point.
+**Tests.** Those in `coherence/places.rs` that cover the mount point. The last, with no namespace to be had, is expected to fail.

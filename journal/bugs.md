@@ -47,7 +47,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K9](bug-k9-zeros-behind-a-starved-appender.md): `sendfile` gave zeros when an appender woke late
 - [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
 - [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
-- [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO`
+- [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO` (partly fixed)
 
 **Names and dead mounts**
 

@@ -312,3 +312,48 @@ fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
     within(Duration::from_secs(40), || unmount().then_some(()));
     within(Duration::from_secs(40), || cluster.log(0).contains("was unmounted").then_some(()));
 }
+
+const AS_NOBODY: &str = "setpriv --reuid nobody --regid nogroup --clear-groups";
+
+/// Reads a growing file below the covered mount point of such a node, which runs as another user
+/// and with these C functions in place of the library's. Then it is unmounted.
+fn read_under_cover_without_root(functions: &str) {
+    Cluster::empty().sh(&format!(
+        r#"install $(command -v baton) baton; mkdir private cover; install -d -o nobody home
+        mkfifo -m 666 go; cc -shared -fPIC -o functions.so -x c - <<<'{functions}'
+        cat >job <<'END'
+            await() {{ for _ in $(seq 600); do "$@" && return; sleep 0.1; done; false; }}
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse; user='{AS_NOBODY}'
+            trap 'kill $(jobs -p) || true; $user ./baton dev down home; wait' EXIT
+            $user mkdir -p home/mnt/0; $user ./baton dev up home; $user cp job home/mnt/1/log
+            $user ./baton dev kill home 0; umount -l home/mnt/0 || true
+            LD_PRELOAD=$PWD/functions.so $user ./baton node --config home/conf/0/node.toml --mount $PWD/home/mnt/0 2>out &
+            await $user test -e home/mnt/0/log
+            $user bash -euc 'cd home/mnt/0
+                follow() {{ read; echo $1 >>$0/home/mnt/1/log; grep -x $1; }}
+                follow first <log; : >$0/home/in; : <$0/go; follow second <log' $PWD &
+            reader=$!; await test -e home/in
+            mount --bind cover home/mnt/0; sleep 4; : >go
+            status=0; wait $reader || status=$?
+            umount home/mnt/0; [ $status = 0 ]
+            await umount home/mnt/0; await grep 'was unmounted' out
+END
+        unshare --mount bash -eux job"#
+    ));
+}
+
+#[test]
+fn a_node_that_is_not_root_can_have_such_a_mount_point_covered() {
+    let probe = Command::new("sh").arg("-c").arg(format!("{AS_NOBODY} unshare -U true")).status();
+    match probe.unwrap().success() {
+        true => read_under_cover_without_root(""),
+        false => eprintln!("this machine allows no user namespaces"),
+    }
+}
+
+/// An open bug: nothing else gives it a copy of its mount.
+#[test]
+fn even_if_it_may_make_no_namespace() {
+    read_under_cover_without_root("int clone() { return -1; }");
+}

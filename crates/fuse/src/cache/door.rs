@@ -6,7 +6,7 @@
 //!
 //! The way to it leads through the mount point, which may be moved or covered, and through the root,
 //! whose shard may be out of reach. So it is held open for good, and so is the root. That makes the mount busy, so
-//! one that is to be unmounted is held through a copy that is attached nowhere. Only root can make that. Without it,
+//! one that is to be unmounted is held through a copy that is attached nowhere. Where none can be made,
 //! or once the mount has been detached, the door is held only while some file is open.
 
 use std::{
@@ -22,10 +22,7 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
-use rustix::{
-    fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags},
-    mount::{OpenTreeFlags, open_tree},
-};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
 
 use super::inode::{Permissions, blank};
 use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
@@ -291,11 +288,8 @@ fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
     as_visitor(way, || {
         let root =
             rustix::fs::open(door.parent()?, HANDLE - OFlags::NOFOLLOW, Mode::empty()).ok()?;
-        let flags = OpenTreeFlags::OPEN_TREE_CLONE
-            | OpenTreeFlags::OPEN_TREE_CLOEXEC
-            | OpenTreeFlags::AT_EMPTY_PATH;
         let wants_copy = lock(way).wants_copy;
-        let copy = wants_copy.then(|| open_tree(&root, "", flags).ok()).flatten();
+        let copy = wants_copy.then(|| mount::detached_copy(&root, door.parent()?)).flatten();
         let (is_copy, root) = (copy.is_some(), copy.unwrap_or(root));
         let door = rustix::fs::openat(&root, door.file_name()?, HANDLE, Mode::empty()).ok()?;
         Some(lock(way).held.insert(Arc::new(Held { root, door, is_copy })).clone())

@@ -19,8 +19,9 @@ use rustix::{
     fs::{CWD, Mode, OFlags},
     io::Errno as OsError,
     mount::{
-        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags,
-        fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount,
+        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, OpenTreeFlags,
+        UnmountFlags, fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen,
+        move_mount, open_tree,
     },
     net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags},
     process::geteuid,
@@ -203,6 +204,41 @@ pub fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
 pub fn incarnation(connection: u32) -> Option<u64> {
     // Each FUSE superblock has this entry for as long as it lives, and sysfs counts its inodes up.
     Some(fs::metadata(format!("/sys/class/bdi/0:{connection}")).ok()?.ino())
+}
+
+/// A handle on `root`, the mount at `path`, through a copy that is attached nowhere and so keeps nothing busy.
+///
+/// Only root may ask for a copy. But a new mount namespace has one of every mount, which is detached when the
+/// namespace ends. So for anyone else a child opens the path in such a namespace, where that is allowed.
+pub fn detached_copy(root: &OwnedFd, path: &Path) -> Option<OwnedFd> {
+    const STACK_LEN: usize = 256 * 1024;
+    type Errand = (CString, Option<OwnedFd>);
+    extern "C" fn open(errand: *mut libc::c_void) -> libc::c_int {
+        // SAFETY: the thread that owns the errand is suspended until this process ends.
+        let (path, handle) = unsafe { &mut *errand.cast::<Errand>() };
+        *handle = rustix::fs::open(&**path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+        0
+    }
+
+    let flags = OpenTreeFlags::OPEN_TREE_CLONE
+        | OpenTreeFlags::OPEN_TREE_CLOEXEC
+        | OpenTreeFlags::AT_EMPTY_PATH;
+    if let Ok(copy) = open_tree(root, "", flags) {
+        return Some(copy);
+    }
+    let mut errand: Errand = (CString::new(path.as_os_str().as_bytes()).ok()?, None);
+    let mut stack = vec![0u128; STACK_LEN / size_of::<u128>()];
+    let shared = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FILES;
+    let flags = shared | libc::CLONE_NEWUSER | libc::CLONE_NEWNS;
+    // SAFETY: the child has a stack of its own, takes no lock, and has ended before either buffer is freed.
+    unsafe {
+        let top = stack.as_mut_ptr_range().end.cast();
+        let child = libc::clone(open, top, flags, (&raw mut errand).cast());
+        if child > 0 {
+            libc::waitpid(child, std::ptr::null_mut(), libc::__WALL);
+        }
+    }
+    errand.1
 }
 
 /// Whether the file system with this device number is mounted anywhere that we can see.
