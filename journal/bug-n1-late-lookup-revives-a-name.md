@@ -18,8 +18,9 @@ A daemon that is not root caches no names, and callers outside its pid namespace
 **A stopped daemon** cannot take a late lifetime back. But [attributes have no lifetime](bug-x6-x7-x9-attributes-inside-the-kernel.md), so every walk asks it for each directory's permissions before it uses a name there,
 and waits. That holds whether or not the supervisor runs.
 
-**Left.** The kernel's clock stands still while the machine is suspended, and ours does not. So for 2 s after a resume it may still use a name whose lifetime we take to be over. Names with no lifetime would mend that,
-at one more request for each step. That has not been tried: our tests cannot suspend a machine, so none shows it.
+**A suspend** stops the kernel's clock and not ours, so for 2 s after a resume the kernel still used names whose lifetimes we took to be over. Before it gives a directory's permissions the daemon now compares
+the two clocks, and after a suspend it holds those replies back for 2 s (`cache/suspend.rs`). This was found by reading. No test can suspend a machine: ours shows the daemon such clocks, and sees a walk wait.
+
 A thread that is on a processor shows no stack, so two such looks, at least a millisecond apart, stand in for proof that it has landed. Acting on a reply takes microseconds.
 
 **Tests.** `a_lookup_that_wakes_late_does_not_bring_a_replaced_directory_back`, in `coherence/evictions.rs`, and `coherence/latecomers.rs`.
