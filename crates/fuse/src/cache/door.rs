@@ -212,6 +212,8 @@ impl Door {
         let name = self.name_to_try(dir);
         let outcome = self.run(&self.threads, move |held, way| {
             let _ = File::open("/proc/thread-self/status").map(|file| status.set(file));
+            // Lookups of one name wait for each other, which would look like waiting for the lock.
+            let name = format!("{name}{}", this_thread());
             as_visitor(way, || {
                 rustix::fs::openat(held.walk(&path)?, name, HANDLE, Mode::empty()).err()
             })
@@ -221,11 +223,12 @@ impl Door {
 
     /// Whether this lookup is that of [`Self::share_lock`]. It is to be refused with `EEXIST`.
     pub fn is_trying(&self, dir: Node, name: &Name) -> bool {
-        name.0.starts_with(self.name.as_bytes()) && name.0 == self.name_to_try(dir).as_bytes()
+        name.0.starts_with(self.name.as_bytes())
+            && name.0.starts_with(self.name_to_try(dir).as_bytes())
     }
 
     fn name_to_try(&self, dir: Node) -> String {
-        format!("{}-{}", self.name, dir.0)
+        format!("{}-{}-", self.name, dir.0)
     }
 
     /// Starts the job on one of these threads, which first opens the door if it is not held.
