@@ -13,7 +13,17 @@ A reply with no lifetime is not safe either while an earlier lifetime is running
 
 **Cost.** It is large. Every step of every path and every cached `read` is a request to the mount's one thread, though none leaves the node. In a development build on a busy machine, the fastest `stat` at depth five went from
 2.7 to 47 µs, or from 11 to 93 for another user, and a cached read of 4 KiB from 0.8 to 8.8. Those calls no longer scale with the cores, and they wait while the daemon is stopped or reloads.
-In two `pause` trials side by side on an overloaded machine, the render job's p99 was 18 s with this change and 4 s some commits before it. Both kept every promise.
+Such a read takes 49 µs now that the daemon also looks whether its caller is [seeking](bug-k3-old-size-and-pages.md).
+
+So a mount is saturated sooner, and a job that starts tasks at a fixed rate then builds a queue. These are the render job's p99 in single trials side by side on an overloaded machine:
+
+| Trial | Tasks a second | Before | After | Longest single call on other files, before and after |
+|---|---|---|---|---|
+| `calm` | 20 | 0.6 s | 1.5 s | |
+| `pause` | 5 | 1.4 s | 2.6 s | 2.7 s, 2.1 s |
+| `pause` | 20 | 1.9 s | 16 s | 2.3 s, 1.9 s |
+
+All kept every promise. A request for attributes leaves the node only if no token covers them, and then the kernel had no lifetime before either.
 
 ## X7, a change that shows elsewhere before it does at home (fixed)
 
