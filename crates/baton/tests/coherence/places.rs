@@ -335,8 +335,8 @@ fn read_under_cover_without_root(functions: &str) {
                 follow first <log; : >$0/home/in; : <$0/go; follow second <log' $PWD &
             reader=$!; await test -e home/in
             mount --bind cover home/mnt/0; sleep 4; : >go
-            status=0; wait $reader || status=$?
-            umount home/mnt/0; [ $status = 0 ]
+            status=0; timeout 25 tail --pid=$reader -f /dev/null || status=$?
+            umount home/mnt/0; wait $reader; [ $status = 0 ]
             await umount home/mnt/0; await grep 'was unmounted' out
 END
         unshare --mount bash -eux job"#
