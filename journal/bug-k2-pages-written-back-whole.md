@@ -41,6 +41,8 @@ loaded. Such a load on another node is also one more cause of a purge, and so of
   was found by reading. The test is `stores::hundreds_of_threads_that_fault_during_a_yield_do_not_hang_it`.
 - *A commit for each dirty page.* After one word was stored into each page of 32 MiB, another node's load waited 16 s, and a mount gives up after 75 s. A yield now takes the write token after eight
   pages, and those who wait are told of its progress, so they do not give up. The tests are `stores::a_yield_of_many_pages_*` and the shard's `tokens::a_claim_hears_of_progress_*`.
+- *Two claimants.* A mount that slept through a change of leader went on reading pages under its old claim, although the new leader had granted another. Stores made when both were in touch again were
+  mixed. Now no grant outlasts its leader. The test is `stores::nor_are_stores_after_a_claimant_has_slept_*`.
 
 Some costs were left. In that crowd a node now has hundreds of purging threads, and some processes were held up for all of a 25 s run.
 While two of three storing nodes kept calling `ftruncate`, single calls waited up to 14 s on a loaded machine (3 s before, in a shorter run). And one `read` in twenty into a mapping gave `EINTR`
@@ -64,6 +66,6 @@ nodes' stores to one word be told from stores to neighbouring bytes.
 **Still open.** A claim can end with dirty pages left, and their stores can then be mixed with another node's change to the same bytes.
 
 - From `fuse_set_nowrite` until its reply, a truncation lets no page be written back. One by name, or through a synchronous descriptor, waits for other nodes' refreshes, and those can be waiting for a
-  read that needs the claim. So after half a second of that the yield is given up. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`, which shows it in about one run of three.
+  read that needs the claim. So after half a second of that the yield is given up. That needs no fault: with three nodes storing all the time, it happened 63 times in 65 truncations by name. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`, which shows it in about one run of three.
 - A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. The test is `stores::nor_is_a_store_on_a_node_that_is_out_of_touch`.
 - Before Linux 6.6 a `write` of a whole page leaves it cached with no read, and so with no claim. That has not been run.

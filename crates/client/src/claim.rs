@@ -130,11 +130,13 @@ impl Client {
         Ok(Claim { client: self.clone(), number: file.claims.get().number, file })
     }
 
-    /// The file's leader does not know of our claim. A grant that is on its way no longer counts.
+    /// The file's leader does not know of our claim, so no grant counts, not even one that is on its way.
+    /// A new leader that we hear of late may have granted another mount's. Our pages then went as our
+    /// window ended, and we read no more without asking.
     pub(crate) fn doubt_claim(&self, file: &Rc<File>, why: Unknown) {
-        file.with_claims(|it| it.number += u64::from(it.is_asking));
-        if why == Unknown::NoLonger && self.has_claim(file) {
-            file.with_claims(|it| (it.is_granted, it.number) = (false, it.number + 1));
+        let must_yield = why == Unknown::NoLonger && self.has_claim(file);
+        file.with_claims(|it| (it.is_granted, it.number) = (false, it.number + 1));
+        if must_yield {
             self.start_yield(file);
         }
     }

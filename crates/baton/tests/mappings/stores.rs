@@ -379,6 +379,31 @@ fn nor_are_stores_on_either_side_of_a_reload_of_every_node() {
     assert_eq!(word_at(&path(2), 0), second);
 }
 
+/// The claimant's node leads the file's shard, so the next leader does not hear of the claim in time.
+#[test]
+fn nor_are_stores_after_a_claimant_has_slept_through_a_change_of_leader() {
+    let [old, first, second] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
+    let cluster = Cluster::up();
+    let status = cluster.status();
+    let leads_root =
+        |node: &usize| status["nodes"][node]["shards_led"].as_array().unwrap().contains(&0.into());
+    let sleeper = (0..5).find(leads_root).unwrap_or(0);
+    let path = |node| cluster.mount((sleeper + node) % 5).join("word");
+    fs::write(path(2), old.to_le_bytes()).unwrap();
+    let [here, there] = [0, 1].map(|node| Mapping::to_write(&updater(&path(node)), 8));
+    assert_eq!(here.load(0), old);
+    signal(cluster.pid(sleeper), libc::SIGSTOP);
+    there.load(0);
+    signal(cluster.pid(sleeper), libc::SIGCONT);
+    // The shard goes back to its former leader, if that is to happen soon.
+    thread::sleep(Duration::from_secs(3));
+    there.store(0, first);
+    here.store(0, second);
+    here.sync();
+    there.sync();
+    assert_eq!(word_at(&path(2), 0), second);
+}
+
 /// An open bug: the kernel writes no page back during a truncation, so another node goes ahead of a long one.
 #[test]
 fn nor_is_a_store_that_a_waiting_truncation_holds_back() {
