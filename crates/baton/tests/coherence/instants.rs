@@ -95,6 +95,7 @@ fn so_it_has_once_another_has_missed_it_however_late_the_remover_wakes() {
 /// The daemon is in a container. Only a program in there is given a lifetime, which then serves all.
 #[test]
 fn and_even_if_the_remover_is_hidden_from_its_daemon() {
+    let _copies = crate::MOUNTS.read();
     let cluster = Cluster::up();
     fs::write(cluster.mount(1).join("mark"), "").unwrap();
     cluster.dev("kill", &["0"]);

@@ -33,6 +33,10 @@ use std::{
 
 const READERS: usize = 3;
 
+/// A new mount namespace has a copy of every test's mounts, and keeps them alive. So a test that makes one
+/// shares this lock, and a test that waits for its mount to end has it alone.
+static MOUNTS: std::sync::RwLock<()> = std::sync::RwLock::new(());
+
 /// Repeats for five seconds, or for `BATON_RACE_SECONDS`.
 fn rounds(mut round: impl FnMut(u64)) {
     let seconds = std::env::var("BATON_RACE_SECONDS").map_or(5, |text| text.parse().unwrap());

@@ -292,6 +292,7 @@ fn a_moved_directory_can_be_walked_below_a_covered_mount_point() {
 /// Such a node must not keep its mount busy.
 #[test]
 fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
+    let _no_copies = crate::MOUNTS.write();
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node));
     fs::create_dir_all(there.join("wip/shot/sub")).unwrap();
@@ -318,6 +319,7 @@ const AS_NOBODY: &str = "setpriv --reuid nobody --regid nogroup --clear-groups";
 /// Reads a growing file below the covered mount point of such a node, which runs as another user
 /// and with these C functions in place of the library's. Then it is unmounted.
 fn read_under_cover_without_root(functions: &str) {
+    let _copies = crate::MOUNTS.read();
     Cluster::empty().sh(&format!(
         r#"install $(command -v baton) baton; mkdir private cover; install -d -o nobody home
         mkfifo -m 666 go; cc -shared -fPIC -o functions.so -x c - <<<'{functions}'
