@@ -40,12 +40,12 @@ loaded. Such a load on another node is also one more cause of a purge, and so of
   left, and the faults waited for the yield. Purges that go round reads now have threads of their own, with no limit. Peeks, which reads and yields wait for, no longer queue behind knocks either; that
   was found by reading. The test is `stores::hundreds_of_threads_that_fault_during_a_yield_do_not_hang_it`.
 - *A commit for each dirty page.* After one word was stored into each page of 32 MiB, another node's load waited 16 s, and a mount gives up after 75 s. A yield now takes the write token after eight
-  pages, and those who wait are told of its progress, so they do not give up. The tests are `stores::a_yield_of_many_pages_*` and the shard's `tokens::a_claim_hears_of_progress_*`.
+  pages, and those who wait are told of its progress, so they do not give up. That load now waits 0.4 s. The tests are `stores::a_yield_of_many_pages_*` and the shard's `tokens::a_claim_hears_of_progress_*`.
 - *Two claimants.* A mount that slept through a change of leader went on reading pages under its old claim, although the new leader had granted another. Stores made when both were in touch again were
   mixed. Now no grant outlasts its leader. The test is `stores::nor_are_stores_after_a_claimant_has_slept_*`.
 
-Some costs were left. In that crowd a node now has hundreds of purging threads, and some processes were held up for all of a 25 s run.
-While two of three storing nodes kept calling `ftruncate`, single calls waited up to 14 s on a loaded machine (3 s before, in a shorter run). And one `read` in twenty into a mapping gave `EINTR`
+Some costs were left. In that crowd a node now has hundreds of purging threads, and its `msync` calls queued behind each other for all of a 25 s run.
+While two of three storing nodes kept calling `ftruncate`, single calls waited up to 14 s on a loaded machine (3 s before, in a shorter run), and 23 s when one node made those calls with no pause. And one `read` in twenty into a mapping gave `EINTR`
 while other nodes used other pages of that file, where none had.
 
 **Zeros in a growing file's last page.** Three nodes wrote their own records at the end of one file, and each kept storing into a header in the same page. One synced record in a thousand
