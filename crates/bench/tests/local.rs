@@ -3,7 +3,8 @@
 
 use std::net::TcpListener;
 use std::path::Path;
-use std::{fs, thread};
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::{fs, iter, process, thread};
 
 use baton_bench::{Args, Report, measure};
 use clap::Parser;
@@ -52,9 +53,18 @@ fn tampering_is_a_wrong_answer() {
     }
 }
 
+/// A port that is free and will stay so. It lies below those that the kernel gives to outgoing
+/// connections, any of which could take it before the chair listens.
+fn meeting_port() -> u16 {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let next =
+        || 20_000 + ((process::id() + TRIED.fetch_add(1, Ordering::Relaxed)) % 10_000) as u16;
+    iter::repeat_with(next).find(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok()).unwrap()
+}
+
 /// Runs three machines' processes as threads, and gives the report of machine 0.
 fn bench_together(dir: &Path, workload: &str, options: &[&str]) -> Report {
-    let port = TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
+    let port = meeting_port();
     let machine = |machine: usize| {
         let place = [format!("--meet=127.0.0.1:{port}"), format!("--machine={machine}")];
         let crew = [&place[0], &place[1], "--machines=3"];
