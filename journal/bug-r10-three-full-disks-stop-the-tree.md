@@ -22,7 +22,8 @@ That replaces a test which required that a full disk put its checkpoints off, an
 
 **Cost.** A fortieth of each storage disk, 32 MiB at most, also while the node is stopped. Disks under 2 GiB have more checkpoints.
 
-**Limits.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, first ran this release on a disk with nothing free, or has a file system
-without `fallocate`, waits for room as before.
+**Still open.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, first ran this release on a disk with nothing free, or has a file system
+without `fallocate`, waits for room as before. Under a filler that never stopped, a ballast of 5.5 MiB shrank by 0.2 MiB in three minutes.
+`disks::nor_once_their_ballast_is_used_up` is expected to fail.
 
 **What failed.** Leaving the refused bytes out of a refusal's entry, with longer logs. That only put the stall off.

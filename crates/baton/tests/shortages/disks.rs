@@ -95,6 +95,18 @@ fn nor_do_they_after_their_nodes_have_restarted() {
     read_while_three_disks_are_filled(&cluster);
 }
 
+/// A ballast lasts many minutes, so this test keeps taking it away instead.
+#[test]
+fn nor_once_their_ballast_is_used_up() {
+    let cluster = Small::up(&[256; 5]);
+    assert_works(&cluster, 3, 3, "scene");
+    let use_up = "timeout 12 sh -c 'while :; do truncate -s 0 data/[012]/.ballast; sleep 0.05; done' || true";
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.sh(use_up));
+        read_while_three_disks_are_filled(&cluster);
+    });
+}
+
 fn read_while_three_disks_are_filled(cluster: &Cluster) {
     let filler = "for node in 0 1 2; do
             timeout 12 sh -c \"while :; do cat /dev/zero >>data/$node/spill; sleep 0.05; done\" 2>/dev/null &
