@@ -327,6 +327,7 @@ fn read_under_cover_without_root(functions: &str) {
             await() {{ for _ in $(seq 600); do "$@" && return; sleep 0.1; done; false; }}
             mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
             mount --bind private/fuse /dev/fuse; user='{AS_NOBODY}'
+            mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
             trap 'kill $(jobs -p) || true; $user ./baton dev down home; wait' EXIT
             $user mkdir -p home/mnt/0; $user ./baton dev up home; $user cp job home/mnt/1/log
             $user ./baton dev kill home 0; umount -l home/mnt/0 || true
