@@ -15,6 +15,7 @@
 //! the latch names the file's last [`Seeker`], and nothing is inflated until that has left its call.
 
 use std::{
+    ops::RangeInclusive,
     sync::{
         Arc, Mutex, PoisonError, RwLock,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -36,8 +37,8 @@ const FAR: u64 = 0x4BA7 << 48;
 const STRIDE: u64 = 1 << 33;
 /// It is shorter than [`QUIET`], so two inflations of a file are not in the same page.
 const STEP: Duration = Duration::from_millis(32);
-/// The count of strides starts again at this, after 99 days.
-const STRIDES: u64 = 1 << 28;
+/// The count of strides starts again at this, after 18 hours, so that few offsets have to be refused.
+const STRIDES: u64 = 1 << 21;
 /// How far from a file's end a program may reckon.
 const REACH: u64 = 1 << 44;
 
@@ -59,7 +60,11 @@ const USE: u64 = 8;
 
 /// Whether this offset may have been reckoned from an inflated size.
 pub fn is_inflated(offset: u64) -> bool {
-    offset >= FAR - REACH && offset <= FAR + steps().min(STRIDES) * STRIDE + REACH
+    inflated_offsets(steps()).contains(&offset)
+}
+
+fn inflated_offsets(steps: u64) -> RangeInclusive<u64> {
+    FAR - REACH..=FAR + steps.min(STRIDES) * STRIDE + REACH
 }
 
 fn inflated_size(old: u64) -> u64 {
@@ -289,11 +294,24 @@ impl Inflater {
         let is_stopped = self.is_stopped.read().unwrap_or_else(PoisonError::into_inner);
         let (latch, taken) = (&self.table.latches[job.slot], job.state | WITH_SUPERVISOR);
         if !*is_stopped && latch.state.compare_exchange(job.state, taken, SeqCst, SeqCst).is_ok() {
-            // Reads stop at the kernel's size, and the clock takes this page beyond every earlier one.
-            // So it is not locked, and this cannot wait for the daemon.
+            // Reads stop at the kernel's size, and the clock takes this page beyond every earlier one,
+            // or far below them all. So it is not locked, and this cannot wait for the daemon.
             device.raise_size(job.ino, inflated_size(job.floor));
             latch.end_inflation();
             self.table.has_inflated.store(true.into(), SeqCst);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Programs lock bytes at round offsets, and at hashes of keys.
+    #[test]
+    fn few_offsets_are_refused_however_long_the_machine_has_been_up() {
+        let refused = inflated_offsets(u64::MAX);
+        assert!((0..128).all(|top| !refused.contains(&(top << 56))));
+        assert!(refused.end() - refused.start() < (1 << 63) / 500);
     }
 }
