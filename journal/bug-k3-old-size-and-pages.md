@@ -35,7 +35,11 @@ The tests are in `lapses`.
 At first only a write or `ftruncate` at exactly such a size was refused. But a lock from `SEEK_END` takes the kernel's size without asking, so two nodes both locked a file's last byte. And a program that
 had been given the size could reckon from it. Now no write, lock, truncation or `fallocate` is made within 16 TiB of any size that the supervisor can have used (`lapses::nothing_is_locked_or_changed_near_*`).
 That range grows with the machine's uptime, and a lock in it is refused with no fault at all. It would have reached a quarter of all offsets, where programs lock hashes of keys, so
-the sizes now start again every 18 hours and it stops at one in 500 (`few_offsets_are_refused_*`, beside the code). No run has lasted across such a new start.
+the sizes now start again every 18 hours and it stops at one in 500 (`few_offsets_are_refused_*`, beside the code).
+
+**Open: a hang at such a new start**, which used to come every 99 days. A size can then lie below the kernel's, so a read may have its last page locked, and supervisor and daemon wait for each other.
+That takes a file that is inflated just before the new start and again just after, and a program that reads at the very page of the second size. With the cycle cut to 2 s,
+`lapses::read_ahead_at_a_huge_size_*` hung the mount so. It has not been seen with the real cycle, and no test shows it.
 
 At first a file that also had an `O_APPEND` descriptor was not inflated, because the kernel makes the next append's position from the size, and no reply can correct it. Now it is
 (`lapses::nor_through_a_descriptor_that_appends`). That costs availability: an append that begins at such a size gives `EINTR`, with no effect, if its node has the file open for reading too.
