@@ -40,7 +40,8 @@ and a copy over 100 Mbit/s. It was slower, in one run of a debug build on an ove
 | A short render task, median | 81 ms | 187 ms |
 
 That alone would not have stopped us. But `a_pause_of_five_seconds_costs_no_error` failed twice out of two, since writing its 20,000 files took more than the 180 s that it allows. With buffers
-it passed under no less load. We had no idle machine to try, and a full disk spoiled the other scenarios. Those with a stalled holder would also no longer meet a buffer, and `syncfs` would still
+it passed under no less load. In a later run of all 28 fault scenarios, 26 passed, and that one and `a_stalled_holder_of_20000_files_is_fenced` failed in the same way.
+The machine was overloaded each time, and an idle one was not tried. Those two would also no longer meet a buffer, and `syncfs` would still
 not wait for stores into mappings. We took it out. `O_DSYNC` gives the same to any program that wants it.
 
 **Test.** `what_syncfs_has_returned_for_is_saved`, in the `calls` suite, is expected to fail.

@@ -105,7 +105,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [R7](bug-r7-one-full-disk-gives-enospc.md): one full disk gave `ENOSPC` on healthy nodes
 - [R8](bug-r8-reload-on-a-hung-disk.md): a reload while the disk hung ended a working mount
 - [R9](bug-r9-a-sick-nodes-mount-was-taken-for-dead.md): the mount of a node with a full or hung disk was taken for dead
-- [R10](bug-r10-three-full-disks-stop-the-tree.md): three disks that fill at once stopped the whole tree
+- [R10](bug-r10-three-full-disks-stop-the-tree.md): three disks that fill at once stopped the whole tree (partly open)
 
 **Stalls**
 
