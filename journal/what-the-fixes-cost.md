@@ -2,43 +2,52 @@
 
 **Question.** The fixes in the `bug-*.md` files add round trips, reads of `/proc` and waits. Did they slow the main job?
 
-**Answer.** Not measurably, but they take more CPU under some loads, and some calls are much slower. **Renaming a directory that another node has
-just listed takes twice as long, and 16 writes under `flock` take nearly five times as long.**
+**Answer.** Yes, greatly. **A paced `shot` task takes 26 times as long, 1.9 s instead of 74 ms, and flat out the cluster does a ninth as many.**
+A warm `stat` takes 35 times as long, and a cached read of 4 KiB 134 times. More threads hardly help: 16 of them made 19,000 such reads a second, where they had made 18 million.
 
-*Before* is commit 6737554, and *after* is the commit "Expected failures: take off four tests whose bugs are fixed, and list the rest worst first".
+*Before* is commit 6737554, and *after* is the commit "Show that three full disks still stop the tree once their ballast is used up (R10)".
 Later commits have not been timed. The two took turns, three times each, and nothing was tuned. No run of either had a failed call, and `baton bench` found no wrong answer.
-A ratio is in bold where the median after is worse than every run before.
+The last column compares the medians. It is in bold where the median after is worse than every run before.
 
-| Median (lowest–highest) | Before | After | After ÷ before |
+| Median (lowest–highest) | Before | After | Times worse |
 |---|---|---|---|
-| paced `shot`, p50 ms | 69.1 (63.7–79.9) | 68.1 (63.5–68.6) | 0.99 |
-| paced `shot`, p99 ms | 123 (107–266) | 102 (96.8–118) | 0.83 |
-| paced `shot`, CPU ms a task | 183 (169–504) | 180 (168–186) | 0.98 |
-| `shot --fsync`, tasks/s | 96.1 (85.5–112) | 130 (102–155) | 1.36 |
-| `shot --fsync`, CPU ms a task | 52.9 (48.9–55.8) | 62.2 (58.0–69.2) | **1.17** |
-| `render --fsync`, tasks/s | 228 (194–244) | 315 (290–351) | 1.39 |
-| `render --fsync`, CPU ms a task | 26.2 (22.1–27.5) | 24.7 (22.0–26.1) | 0.94 |
-| `mapped --quick`, tasks/s | 1,875 (1,849–1,955) | 1,946 (1,777–1,952) | 1.04 |
-| `mapped --quick`, CPU ms a task | 0.18 (0.17–0.18) | 0.19 (0.18–0.21) | **1.1** |
-| `storm --quick`, p50 ms | 1.94 (1.94–2.48) | 1.92 (1.86–2.70) | 0.99 |
-| `storm --quick`, p99 ms | 3.02 (2.74–3.23) | 3.73 (2.76–3.73) | **1.24** |
-| `storm --quick`, CPU ms a round | 10.0 (10.0–11.3) | 14.2 (13.8–14.2) | **1.42** |
-| rename a directory, p50 ms | 3.23 (3.13–3.31) | 6.68 (5.93–6.84) | **2.07** |
-| `flock`, one write, unlock, p50 ms | 2.60 (2.57–2.72) | 3.06 (2.82–3.41) | **1.18** |
-| `flock`, 16 writes, unlock, p50 ms | 4.00 (3.81–4.04) | 19.1 (18.0–19.3) | **4.76** |
-| append with `O_SYNC`, p50 ms | 0.90 (0.88–0.97) | 0.96 (0.93–0.98) | 1.06 |
-| append and `fsync`, p50 ms | 0.92 (0.83–1.00) | 1.00 (0.96–1.02) | 1.09 |
+| paced `shot`, p50 ms | 73.7 (60.9–78.3) | 1,884 (1,884–1,991) | **26** |
+| paced `shot`, p99 ms | 136 (86.5–262) | 1,998 (1,982–2,359) | **15** |
+| paced `shot`, CPU ms a task | 190 (160–484) | 1,064 (1,024–1,068) | **5.6** |
+| `shot --fsync`, tasks/s | 167 (154–184) | 19.2 (19.2–20.1) | **8.7** |
+| `shot --fsync`, CPU ms a task | 56.5 (54.6–60.1) | 371 (369–385) | **6.6** |
+| `render --fsync`, tasks/s | 332 (222–381) | 201 (175–202) | **1.65** |
+| `render --fsync`, CPU ms a task | 21.6 (20.9–25.9) | 49.4 (48.6–49.7) | **2.3** |
+| `mapped --quick`, tasks/s | 1,915 (1,893–1,916) | 1,738 (1,707–1,792) | **1.10** |
+| `mapped --quick`, CPU ms a task | 0.19 (0.18–0.19) | 0.32 (0.32–0.35) | **1.67** |
+| `storm --quick`, p50 ms | 2.38 (1.76–2.45) | 2.34 (2.08–2.94) | 0.98 |
+| `storm --quick`, p99 ms | 3.51 (3.36–4.26) | 3.60 (3.18–3.65) | 1.03 |
+| `storm --quick`, CPU ms a round | 12.1 (11.2–12.5) | 12.5 (12.5–13.8) | 1.03 |
+| rename a directory, p50 ms | 3.45 (3.15–3.62) | 6.38 (5.87–6.49) | **1.85** |
+| `flock`, one write, unlock, p50 ms | 2.90 (2.76–2.95) | 2.81 (2.69–3.04) | 0.97 |
+| `flock`, 16 writes, unlock, p50 ms | 4.31 (4.17–4.42) | 19.0 (17.3–19.0) | **4.4** |
+| append with `O_SYNC`, p50 ms | 0.93 (0.93–0.99) | 1.08 (0.98–1.10) | **1.16** |
+| append and `fsync`, p50 ms | 0.92 (0.88–0.94) | 1.02 (0.94–1.11) | **1.11** |
+| warm `stat`, µs | 1.64 (1.64–1.74) | 57.4 (55.6–61.4) | **35** |
+| cached `pread` of 4 KiB, µs | 0.74 (0.72–0.75) | 99.2 (91.4–125) | **134** |
+| the same in 16 threads, thousands a second in all | 17,880 (17,510–18,713) | 18.9 (17.3–19.1) | **944** |
+| read a cached file of 256 MiB, MB/s | 9,654 (9,153–10,097) | 1,105 (1,085–1,181) | **8.7** |
+| two nodes store into one mapped MiB, thousands of passes a second | 1,398 (1,360–1,449) | 36.0 (35.4–41.0) | **39** |
 
-The rename and the writes under `flock` are slower where the fixes for [K8](bug-k8-dot-dot-is-the-old-parent.md) and [F12](bug-f12-a-write-under-flock-was-buffered.md)
-add a round trip or a commit. We did not time the fixes one by one, or look for where the extra CPU goes. `storm`'s p99 is the worst of just 24 rounds,
-but an earlier measurement, halfway through the fixes, also found it worse (1.16), and its CPU too (1.15).
+We did not time the fixes one by one, or profile. These are the likely causes:
 
-We claim no gain. Flat-out `shot`'s ranges overlap. `render`'s do not, but its runs last 10 s, differ among themselves by a quarter, and we know of no cause.
-The machine's CPUs waited for their host, in all, 3, 6 and 3 s in the rounds before and 6, 28 and 73 s in those after, each of about 125 s, which may count against *after*.
-The first round gave the 266 and the 504. A cost of a few percent would not show in this noise.
+- **`shot`, `render`, `stat` and the reads:** [attributes have no lifetime in the kernel](bug-x6-x7-x9-attributes-inside-the-kernel.md), which mends X6 and part of N1. So each step of a path
+  and each cached `read` is a request to the mount's one thread, and a `shot` task makes 2,000 stats. For a read the daemon also [looks at the caller's stack](bug-k3-old-size-and-pages.md).
+  An earlier measurement, of the commit "Expected failures: take off four tests whose bugs are fixed, and list the rest worst first", came before that fix, and found neither `shot` nor `render` slower.
+- **The stores:** nodes [take turns at a file's pages](bug-k2-pages-written-back-whole.md). Before, they stored at the speed of memory, and wrote back over each other's bytes.
+- **The rename and the writes under `flock`:** the fixes for [K8](bug-k8-dot-dot-is-the-old-parent.md) and [F12](bug-f12-a-write-under-flock-was-buffered.md) add a round trip or a commit.
 
-These figures cannot be set beside [the comparison with peers](../docs/benchmarks.md), which had another load generator and other settings.
-Nothing here timed contended locks or appends, `io_uring`, stores into mappings, a change of owner or a rebuild, where several of the fixes do their work.
+The machine's CPUs waited for their host, in all, 5, 28 and 57 s in the rounds before and 13, 41 and 16 s in those after, each of about 145 s. The first round gave the 262 and the 484.
+`render`'s runs before differ widely among themselves, so its ratio is rough. `storm`'s p99 is the worst of just 24 rounds. A cost of a tenth may be noise.
+
+[The comparison with peers](../docs/benchmarks.md) had another load generator and other settings, and has not been repeated. But its figures for BatonFS's `shot` are close to those *before*,
+and its best peers had a paced p99 of 1,191 ms and did 23 tasks a second. So the lead on the main job is probably gone.
+Nothing here timed contended locks or appends, `io_uring`, a change of owner or a rebuild, where several of the fixes do their work.
 
 ## How it was measured
 
@@ -54,8 +63,12 @@ baton bench mapped --quick --keep /tmp/farm/mnt/*; baton bench storm --quick --k
 
 CPU is the user and system time of the eight daemons, without their supervisors, read from `/proc/PID/stat` by a `--probe`.
 
-The last five rows come from one Python thread on node 0 of the last cluster, after `storm`. Each run gives the median of 200 repeats, or of as many as fitted in 2 s.
+The rows from the rename to the appends come from one Python thread on node 0 of the last cluster, after `storm`. Each run gives the median of 200 repeats, or of as many as fitted in 2 s.
 The directory is empty and keeps its parent, and node 1 lists it before each rename, untimed. Each write is of 4 KiB, to a file that stays open and that no other node uses.
+
+The last five rows come from a small C program, run as root on that cluster. Each thread makes two untimed passes and then repeats for 2 s, and the figures are means.
+The files are in the mount's top directory, so `stat` has the shortest path possible. Each reader on node 0 has its own read-only descriptor. The small reads go round one file of 1 MiB, and the large file is read 128 KiB at a time.
+In the last row nodes 0 and 1 each map the file, and in a pass store their own word into each of its 256 pages, with no lock and no `msync` until the end. The figure is the sum of both.
 
 ## Other costs in speed
 
@@ -63,15 +76,24 @@ These come from the bugs' own files, and were not measured here.
 
 - Each write [through `io_uring`](bug-l4-closing-a-direct-descriptor.md) is a commit, as under `flock`. So is every write if the daemon is in another pid namespace than its callers.
 - Every lock [reads the taker's status in `/proc`](bug-f2-a-job-went-on-after-losing-its-lock.md). While a lost lock stays open, each change on that node costs a walk through `/proc`.
-- A truncation or `fallocate` that no `close` follows [waits for other nodes' kernels](bug-k3-old-size-and-pages.md), and can take two commits more.
-- A node caches [only one of a file's hard links](bug-n5-a-replaced-name-after-crossed-renames.md) at a time. A first `stat` or `open` takes
-  [one more request](bug-n1-late-lookup-revives-a-name.md) to the node's own daemon, and a busy directory sees [more recalls](bug-x6-x7-x9-attributes-inside-the-kernel.md).
-- An `open` for writing [recalls another node's write token](bug-w8-waiting-for-a-dead-nodes-file.md) even if nothing is then written.
+  A daemon also follows every birth of a process on its machine, where it may.
+- A truncation or `fallocate` that no `close` follows [waits for other nodes' kernels](bug-k3-old-size-and-pages.md), and can take two commits more. So can [an `fallocate` that lengthens a file](bug-w1-stall-of-a-file-that-is-resized.md) that is being read.
+- Nodes that map one file through descriptors that can write [take turns at its pages](bug-k2-pages-written-back-whole.md) even if they only read. On a loaded machine three such readers made a sixth as many passes.
+- The kernel [keeps no access control list](bug-k11-old-access-control-list.md), so each check of permissions by someone who is not the owner costs a further request. The figures above are for the files' owner.
+- A `chown` [is sent to every mount](bug-p7c-new-owner-is-refused.md), and waits for the slowest, 2 s at most. On 400 nodes `chown -R` will be much slower.
+- A node caches [only one of a file's hard links](bug-n5-a-replaced-name-after-crossed-renames.md) at a time, and a caller that is hidden from `/proc` pays some 5 ms a lookup to rename or unlink such a file.
+- A busy directory sees [more recalls](bug-x6-x7-x9-attributes-inside-the-kernel.md), and a file that changes too often for a token is looked up at its shard at each use.
+- An `open` for writing [recalls another node's write token](bug-w8-waiting-for-a-dead-nodes-file.md) even if nothing is then written. So does a `link` to a file that is open for writing on its own node.
 
 ## Costs in availability
 
 These are the larger ones that the bugs' own files record. They were not measured here.
 
+- Even a warm `stat` or a cached `read` [waits while its node's daemon is stopped or reloads](bug-x6-x7-x9-attributes-inside-the-kernel.md). A mount is also saturated sooner: on an overloaded machine,
+  the `pause` trial's p99 at 20 tasks a second went from 1.9 to 16 s. After a suspend, walks [wait 2 s](bug-n1-late-lookup-revives-a-name.md).
+- A thread that is starved of CPU in a lookup [holds up that directory](bug-long-waits.md) on its node.
+- While nodes [take turns at a file's pages](bug-k2-pages-written-back-whole.md) and also truncate it, single calls have waited 14 to 23 s on a loaded machine. A `read` into such a mapping can give `EINTR`.
+- Each storage node holds back [a fortieth of its disk](bug-r10-three-full-disks-stop-the-tree.md), 32 MiB at most.
 - With three of a group's five nodes down or restarting at once, the group [waits for all five or for an operator](bug-o3-an-old-disk-votes.md).
   Nodes also wait for an operator [after three disks are lost](bug-o1-unmounted-disks-are-erased.md).
 - A repair that follows a restart with holders away [reads every shard's list of chunks](bug-c2-status-vouches-for-missing-copies.md), and cannot end while any shard is down.
@@ -85,11 +107,12 @@ These are the larger ones that the bugs' own files record. They were not measure
 - A change that is under way when a lease ends [gives `EIO`](bug-f1-ftruncate-through-a-fenced-descriptor.md). A program must [close a lost lock](bug-f2-a-job-went-on-after-losing-its-lock.md)
   before it can go on. Until a fenced descriptor is closed, that node's mappings of the file [raise `SIGBUS`](bug-f4-fenced-descriptors-and-the-page-cache.md).
 - After a node has been out of touch, a write that takes its offset from [an inflated size](bug-k3-old-size-and-pages.md) gives `ESTALE`, and must be made again.
-  Two truncations that meet can give `EIO` if both nodes have unsaved stores in a mapping of the file.
+  Two truncations that meet can give `EIO` if threads on their nodes go on storing into mappings of the file.
+- An append that begins while its node is out of touch [gives `EINTR`](bug-k3-old-size-and-pages.md), if that node has the file open for reading too.
 - The mount of a node that is not root [stays dead after a crash](bug-f7-files-land-beneath-the-mount.md) until its owner unmounts it, unless its parent directory can be exchanged. For that, such a user's `baton dev` makes `mnt/N` a symbolic link.
 - Programs that have mapped a dead mount's files, or were run from it, [are killed](bug-n4-a-dead-mounts-mapping-stayed-old.md).
 - A disk that stalls for 70 s [costs a rebuild](bug-r2-a-hung-disk-counts-as-sound.md), and on slow disks or links a rebuild [no longer gives way](bug-m7-any-traffic-slows-a-rebuild.md) to programs.
-- Renaming a directory, or changing an owner, [waits for the other mounts that have it](bug-k8-dot-dot-is-the-old-parent.md): a round trip, or up to 2 s if one has just died.
+- Renaming a directory [waits for the other mounts that have it](bug-k8-dot-dot-is-the-old-parent.md): a round trip, or up to 2 s if one has just died.
 - Just after a node has fallen silent, reloading or stopping the council's leader [takes up to 3.5 s longer](bug-long-waits.md).
 - `baton join` [needs a council with a quorum](bug-p3-unknown-sessions-and-certificates.md).
 - A directory [cannot be moved](bug-w7-a-deep-move-holds-up-all-moves.md) to or from a parent that is more than 2,048 levels down.
@@ -106,11 +129,11 @@ These are the larger ones that the bugs' own files record. They were not measure
   The data directory's format went to 4 in the same way, for [a shard's floor under a trio's chunks](bug-c2-status-vouches-for-missing-copies.md).
   Wire version 4 also has [two messages for moved directories](bug-k8-dot-dot-is-the-old-parent.md), and new fields for [`fsck`](bug-a6-fsck-calls-whole-files-lost.md) and
   [restarted nodes](bug-w4-a-restarting-node-keeps-its-locks.md). Nodes of versions 3 and 4 refuse each other.
+- **The wire version is now 5**, for [claims to a file's pages](bug-k2-pages-written-back-whole.md), so there is no rolling upgrade from 4 either. The disk formats stay at 4.
 - **[The handover's format changed](bug-f2-a-job-went-on-after-losing-its-lock.md)**, so an old mount cannot be reloaded into the new release. So did that of the record of locks under `/run`.
 - **[Root's default ports are now 447, and 448 for `join`](bug-p6-port-taken-at-a-reload.md)**, which firewalls must let through. Nodes that exist keep theirs.
 - While a program keeps a lock that it has lost, [younger programs whose births the daemon missed](bug-f2-a-job-went-on-after-losing-its-lock.md) can be refused with it. A node in a container, or without root, misses them all.
 - `/proc` can show an open file as deleted after a rename, if it [has several names](bug-n5-a-replaced-name-after-crossed-renames.md) or
   [is open for writing without a token](bug-w8-waiting-for-a-dead-nodes-file.md).
-- Nodes that map one file through descriptors that can write [take turns at its pages](bug-k2-pages-written-back-whole.md), even to read them. The wire version is now 5, so there is no rolling upgrade.
-- An append that begins while its node is out of touch [gives `EINTR`](bug-k3-old-size-and-pages.md), if that node has the file open for reading too.
+- Up to one offset in 500, at or beyond about 2^62, [cannot be written or locked](bug-k3-old-size-and-pages.md).
 - Scripts that call `baton join` [must change](bug-p4-token-on-the-command-line.md).
