@@ -5,7 +5,9 @@
 **Cause.** The kernel answers both from its own tree. A moved directory gets a fresh id, so the old one never moved.
 
 **Fix.** Each step of a walk first checks its directory's permissions. A directory that the kernel has under the wrong parent gets no lifetime, and that `GETATTR` waits while a
-thread of the daemon looks its id up under a hidden name in the true parent, which makes the kernel move it (`cache/parents.rs`). After 5 s the call gets `ESTALE`.
+thread of the daemon looks its id up under a hidden name in the true parent, which makes the kernel move it (`cache/parents.rs`). After 5 s the kernel is told to walk again, and after 10 s more the call gets `EIO`.
+That used to be a second `ESTALE`, which says that the directory has been removed: a fault test met it when links were cut just after a move.
+The test is the `stuck_move` suite.
 A busy directory's cached permissions serve a walk only while a token shows that it has not moved.
 
 Rejected: `ESTALE` at once, which fails every relative path of a running task.
@@ -45,4 +47,4 @@ the move is made, for 4 s at most, and the path is walked a step at a time. The 
 Two nodes that moved each other's working directories both waited out the 2 s, with the lock for all moves. So such moves queued up: with four on each node, the last took 6 s, and so did relative
 paths in its directory. Now a mount whose own push has waited for 100 ms stops holding up pushes of directories with lower numbers, which breaks every ring. The same moves take 0.7 s.
 The cost is that it also gives way if its own push is merely slow. `places::two_mounts_that_move_each_others_*` failed before.
-If both nodes make such moves without pause, some pushes still run out, and a relative path has waited 5.2 s. None has failed, but one would get `ESTALE` after 10 s.
+If both nodes make such moves without pause, some pushes still run out, and a relative path has waited 5.2 s. None has failed, but one would get `EIO` after 15 s.

@@ -42,7 +42,7 @@ impl Refusals {
     }
 
     /// A hidden caller's second try could be given a spare id, and refused for that.
-    fn may_be_last_try(&self, thread: u32) -> bool {
+    pub fn may_be_last_try(&self, thread: u32) -> bool {
         thread == UNKNOWN_THREAD || self.0.borrow().contains_key(&thread)
     }
 }

@@ -29,7 +29,15 @@ impl Filesystem {
             }
             Ok(())
         };
-        self.host().timeout(MOVE_LIMIT, follow).await.unwrap_or(Err(Errno::STALE))
+        // `ESTALE` makes the kernel try once more. A second would reach the program, and tell it that
+        // its directory has been removed, when we have only run out of time.
+        if !self.refusals.may_be_last_try(request.pid) {
+            return self.host().timeout(MOVE_LIMIT, follow).await.unwrap_or(Err(Errno::STALE));
+        }
+        self.host().timeout(2 * MOVE_LIMIT, follow).await.unwrap_or_else(|_| {
+            tracing::warn!(ino = %request.ino, "EIO: could not follow a directory's move in time");
+            Err(Errno::IO)
+        })
     }
 
     /// True if nothing is left to do.
