@@ -50,8 +50,8 @@ children inherit, missed orphans that had reset it or were older than the lock, 
   descriptors (0.6 s with 600 processes, on an overloaded machine), and whoever may descend from a process that has the lost one is refused. A process whose descriptors
   cannot be read is passed over. If the look hangs, as on a dead NFS server's file it might, changes give `EIO` until the lost lock is closed.
 
-**Found by reading, with no test.** Reports that came just after an overflow were read before the numbers had been put right, so they could name a dead process as the parent. They are now dropped.
-On the kernels of [F11](bug-f11-execve-could-hang-the-mount.md), a process that is stuck in `execve` holds up the reading of `/proc` at a start, and with it every change while a lost lock is open.
+**Found by reading.** Reports that came just after an overflow were read before the numbers had been put right, so they could name a dead process as the parent. They are now dropped, and the test is in `fuse/src/kernel/forks.rs`.
+**With no test:** on the kernels of [F11](bug-f11-execve-could-hang-the-mount.md), a process that is stuck in `execve` holds up the reading of `/proc` at a start, and with it every change while a lost lock is open.
 
 **Still open before Linux 6.10,** or where `bpf` is denied, for `CLONE_PARENT`: there the filter cannot ask for its process. `a_worker_that_the_job_has_made_its_sibling_is_refused` is expected to fail
 on those kernels; it has been run only on 7.3, where it fails without the filter. Refusing all that the job's parent has started since would refuse an agent's every later job.

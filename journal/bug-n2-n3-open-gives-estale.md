@@ -21,3 +21,4 @@ is opened in the same way at once. An `O_PATH` descriptor that it has got cannot
 
 **Tests.** `coherence/ids.rs`: the first for N3, the second for N2. That one is a race: the old code passed 5 s of it, and failed a run with `BATON_RACE_SECONDS=40`.
 `calls/opens.rs` has those for hidden callers. The last shows what is left, and is expected to fail.
+Two probes of one directory's lock once used one name, and so waited for each other. That test is in `fuse/src/cache/door/tests.rs`.

@@ -70,7 +70,10 @@ pub struct Seen {
 
 impl Door {
     pub fn new(host: &Host, mountpoint: &Path, device: Arc<Device>) -> Self {
-        let number = host.random();
+        Self::numbered(host.random(), mountpoint, device)
+    }
+
+    fn numbered(number: u64, mountpoint: &Path, device: Arc<Device>) -> Self {
         let name = name_of(number);
         let peekers = Pool::new("fuse-peek", device.clone());
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
@@ -317,3 +320,6 @@ fn lock(way: &Mutex<Way>) -> MutexGuard<'_, Way> {
 fn name_of(number: u64) -> String {
     format!(".baton-{number:016x}")
 }
+
+#[cfg(test)]
+mod tests;

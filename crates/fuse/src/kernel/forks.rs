@@ -89,12 +89,18 @@ impl Forks {
     /// Gives what is queued, in order, and whether later events have been dropped. A process's
     /// birth is queued before it first runs.
     pub fn drain(&self) -> (Vec<Fork>, bool) {
+        self.drain_with(|| {})
+    }
+
+    /// `before_read` lets a test choose the moment of a birth.
+    fn drain_with(&self, mut before_read: impl FnMut()) -> (Vec<Fork>, bool) {
         let nanos = |clock| {
             let now = clock_gettime(clock);
             now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
         };
         let (mut forks, mut overflowed_by) = (Vec::new(), None);
         loop {
+            before_read();
             let mut words = [0_u32; PROCESS + 1];
             let sender = match recvfrom(&self.socket, words.as_mut_bytes(), RecvFlags::DONTWAIT) {
                 Ok((.., sender)) => sender.and_then(|it| SocketAddrNetlink::try_from(it).ok()),
@@ -159,4 +165,40 @@ unsafe fn set_option<T>(socket: &OwnedFd, option: i32, value: &T) -> io::Result<
     let status =
         unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, option, value, size) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+    use super::*;
+
+    fn beget() -> u32 {
+        let mut child = Command::new("true").spawn().unwrap();
+        child.wait().unwrap();
+        child.id()
+    }
+
+    /// The kernel begins to queue again as soon as the older events have been read.
+    #[test]
+    fn a_birth_that_follows_an_overflow_is_not_given_with_those_before_it() {
+        let Ok(forks) = Forks::subscribe() else { return eprintln!("births cannot be followed") };
+        let set_room = |bytes| sockopt::set_socket_recv_buffer_size(&forks, bytes).unwrap();
+        let early = beget();
+        set_room(0);
+        (0..20).for_each(|_| _ = beget());
+        set_room(QUEUE_BYTES);
+        let mut late = None;
+        let (born, has_overflowed) = forks.drain_with(|| {
+            let mut queue = [PollFd::new(&forks, PollFlags::IN)];
+            if poll(&mut queue, Some(&Timespec::default())) == Ok(0) {
+                late.get_or_insert_with(beget);
+            }
+        });
+        let is_given = |pid| born.iter().any(|it| it.child == pid);
+        assert!(has_overflowed && is_given(early));
+        assert!(!late.is_some_and(is_given));
+    }
 }
