@@ -184,7 +184,13 @@ mod tests {
             want(true);
             IS_WANTED.get()
         }));
-        assert!(soon(|| !for_reply(has_usual_policy)) && has_usual_policy());
+        // A preemption during any try brings a rescue, after which standing aside must be asked for again.
+        assert!(soon(|| {
+            want(true);
+            !for_reply(has_usual_policy)
+        }));
+        assert!(has_usual_policy());
+        want(true);
         assert!(for_reply(|| soon(has_usual_policy)) && take_rescue().is_some());
     }
 }
