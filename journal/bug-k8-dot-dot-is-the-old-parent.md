@@ -5,9 +5,9 @@
 **Cause.** The kernel answers both from its own tree. A moved directory gets a fresh id, so the old one never moved.
 
 **Fix.** Each step of a walk first checks its directory's permissions. A directory that the kernel has under the wrong parent gets no lifetime, and that `GETATTR` waits while a
-thread of the daemon looks its id up under a hidden name in the true parent, which makes the kernel move it (`cache/parents.rs`). After 5 s the kernel is told to walk again, and after 10 s more the call gets `EIO`.
-That used to be a second `ESTALE`, which says that the directory has been removed: a fault test met it when links were cut just after a move.
-The test is the `stuck_move` suite.
+thread of the daemon looks its id up under a hidden name in the true parent, which makes the kernel move it (`cache/parents.rs`). A program's own walk holds no lock, so it waits, and gets `EIO` after 45 s.
+Any other caller may hold a lock that the move needs: an overlay, or a thread whose stack the daemon cannot see. After 5 s it is told to walk again, and after 10 s more it gets `EIO`.
+If it is hidden from the daemon's pid namespace, or has had an `ESTALE` within the last minute, there may be no second walk, so it gets `EIO` after the first 10 s.
 A busy directory's cached permissions serve a walk only while a token shows that it has not moved.
 
 Rejected: `ESTALE` at once, which fails every relative path of a running task.
@@ -47,4 +47,13 @@ the move is made, for 4 s at most, and the path is walked a step at a time. The 
 Two nodes that moved each other's working directories both waited out the 2 s, with the lock for all moves. So such moves queued up: with four on each node, the last took 6 s, and so did relative
 paths in its directory. Now a mount whose own push has waited for 100 ms stops holding up pushes of directories with lower numbers, which breaks every ring. The same moves take 0.7 s.
 The cost is that it also gives way if its own push is merely slow. `places::two_mounts_that_move_each_others_*` failed before.
-If both nodes make such moves without pause, some pushes still run out, and a relative path has waited 5.2 s. None has failed, but one would get `EIO` after 15 s.
+If both nodes make such moves without pause, some pushes still run out, and a relative path has waited 5.2 s. None has failed.
+
+**Found by the fault tests.** In `tangle`, with seed 3048960676, a create in a directory that had just been moved gave `ESTALE` after 10 s, which says that the directory has been removed.
+Every walk then had 5 s for each of two tries. But following a move takes several questions to the cluster, and the kernel's lock for renames, whose holder may be waiting for the cluster too. The history
+shows that node's other calls waiting 4 s and more, one stall after another, all through those 10 s. So a limit that was meant to break deadlocks ran out during waits that are allowed 30 s.
+It also used up the kernel's one retry, which a rename may need. Turning the second `ESTALE` into `EIO` was tried first: with five nodes walking in directories that three of them exchanged, cut links still failed three calls in a minute.
+With the longer wait, the same run failed none. The cost is that a move which can never be followed, such as one into a directory that is covered by another mount, takes 45 s to say so.
+
+A second cause showed once walks waited: after one failed attempt the old parent was forgotten, so later attempts did not bar it, and never got its lock if it was busy. It is now remembered until the move is made.
+The `stuck_move` suite holds the lock for renames for 16 s, and fails without either fix.

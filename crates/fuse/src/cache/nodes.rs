@@ -59,6 +59,10 @@ pub struct Nodes {
     residents: Map<Place, Vec<Ino>>,
     /// The parent under which the kernel has each other id of a directory, where that is known.
     lodgings: Map<Node, Node>,
+    /// Where each directory was when it was uprooted. After a move that failed it is most likely
+    /// still there, so that is the lock which the next attempt needs.
+    #[serde(skip)]
+    uprooted: Map<Node, Node>,
     seekers: Map<u32, Seeker>,
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
     #[serde(skip)]
@@ -105,18 +109,18 @@ impl Nodes {
 
     /// The kernel has been told of this directory in `parent`.
     pub fn lodge(&mut self, dir: Node, parent: Node) {
-        let is_known = self.fresh.contains_key(&dir) || self.homes.contains_key(&Ino(dir.0));
-        if is_known && self.place_of(dir).is_none() {
+        if self.is_known(dir) && self.place_of(dir).is_none() {
             self.lodgings.insert(dir, parent);
         }
     }
 
-    /// The directory is about to be moved, so no lookup may give this id again. Gives its parent.
+    /// The directory is about to be moved, so no lookup may give this id again. Gives its last known parent.
     pub fn uproot(&mut self, dir: Node) -> Option<Node> {
         if !self.is_spare(dir) {
             self.unplace(self.ino(dir));
         }
-        self.lodgings.remove(&dir)
+        self.uprooted.extend(self.lodgings.remove(&dir).map(|parent| (dir, parent)));
+        self.uprooted.get(&dir).copied()
     }
 
     pub fn rehome(&mut self, ino: Ino, place: Place) {
@@ -299,6 +303,9 @@ impl Nodes {
 
     pub fn sweep(&mut self, now: Time) {
         self.seekers.retain(|_, seeker| now - seeker.at < SEEKER_MEMORY);
+        let mut uprooted = std::mem::take(&mut self.uprooted);
+        uprooted.retain(|dir, _| self.is_known(*dir) && self.parent_of(*dir).is_none());
+        self.uprooted = uprooted;
     }
 
     /// A fresh id, which is a spare unless it is made a directory's home.
@@ -307,6 +314,10 @@ impl Nodes {
         let node = Node(FRESH_IDS + self.issued);
         self.fresh.insert(node, (ino, 0));
         node
+    }
+
+    fn is_known(&self, dir: Node) -> bool {
+        self.fresh.contains_key(&dir) || self.homes.contains_key(&Ino(dir.0))
     }
 
     fn settle(&mut self, ino: Ino, node: Node, place: Place) {

@@ -67,6 +67,11 @@ impl Stack {
         self.0.contains(" link_path_walk") || self.0.contains(" lookup_one")
     }
 
+    /// Whether that is the walk of a program's own path, which comes before any lock is taken.
+    pub fn walks_without_locks(&self) -> bool {
+        self.0.contains(" link_path_walk") && !self.0.contains(" ovl_")
+    }
+
     /// Whether this is a walk's lookup of a name that the kernel does not have. Its thread then shares
     /// the directory's lock, so no change is between its own two lookups there.
     pub fn looks_up_afresh(&self) -> bool {

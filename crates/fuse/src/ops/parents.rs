@@ -12,6 +12,9 @@ use crate::kernel::{caller, request::Request, stack::Stack};
 
 /// The kernel moves nothing while any rename between directories is under way on this mount.
 pub(super) const MOVE_LIMIT: Duration = Duration::from_secs(5);
+/// Such a rename, or our own questions on the way, may be waiting for a node that has failed. That
+/// takes up to 30 s. It is less than the time for which a call's second try is expected.
+const WALK_LIMIT: Duration = Duration::from_secs(45);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// No path can name more directories than this.
 const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
@@ -20,7 +23,8 @@ impl Filesystem {
     /// Ends once `..` leads to the directory's parent, if the caller may be about to take it.
     pub(super) async fn follow_move(&self, request: &Request) -> Result {
         let stack = Stack::of_caller(self.host(), request.pid).await;
-        if self.caches.door.is_thread(request.pid) || stack.is_some_and(|it| !it.is_walking()) {
+        let is_walking = stack.as_ref().is_none_or(Stack::is_walking);
+        if self.caches.door.is_thread(request.pid) || !is_walking {
             return Ok(());
         }
         let follow = async {
@@ -29,12 +33,17 @@ impl Filesystem {
             }
             Ok(())
         };
-        // `ESTALE` makes the kernel try once more. A second would reach the program, and tell it that
-        // its directory has been removed, when we have only run out of time.
-        if !self.refusals.may_be_last_try(request.pid) {
+        // A caller with a lock may itself be what keeps the kernel from moving anything. `ESTALE` makes it
+        // let go and try once more, but a second would tell the program that its directory has been removed.
+        // Any other caller just waits, and keeps that one try for a race that it may yet lose.
+        let limit = if stack.is_some_and(|it| it.walks_without_locks()) {
+            WALK_LIMIT
+        } else if self.refusals.may_be_last_try(request.pid) {
+            2 * MOVE_LIMIT
+        } else {
             return self.host().timeout(MOVE_LIMIT, follow).await.unwrap_or(Err(Errno::STALE));
-        }
-        self.host().timeout(2 * MOVE_LIMIT, follow).await.unwrap_or_else(|_| {
+        };
+        self.host().timeout(limit, follow).await.unwrap_or_else(|_| {
             tracing::warn!(ino = %request.ino, "EIO: could not follow a directory's move in time");
             Err(Errno::IO)
         })
