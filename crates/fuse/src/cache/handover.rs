@@ -124,6 +124,8 @@ impl Caches {
     /// Mapped pages would stay readable after the unmount. True if they have all gone.
     pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
         let purges = self.purge_open_files(|_| true).into_iter().map(|ino| self.purged(ino));
-        self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok()
+        let have_ended = self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok();
+        // Newer kernels purge nothing for a connection that has been aborted.
+        have_ended && self.device.is_connected()
     }
 }

@@ -35,11 +35,11 @@ impl Device {
     }
 
     pub fn reply(&self, unique: u64, body: &[u8]) {
-        report(aside::for_reply(|| self.send(unique, 0, [body, &[]])));
+        self.report(aside::for_reply(|| self.send(unique, 0, [body, &[]])));
     }
 
     pub fn fail(&self, unique: u64, error: Errno) {
-        report(aside::for_reply(|| self.send(unique, -error.0, [&[], &[]])));
+        self.report(aside::for_reply(|| self.send(unique, -error.0, [&[], &[]])));
     }
 
     pub fn reply_in_parts(&self, unique: u64, parts: &[impl AsRef<[u8]>]) {
@@ -48,7 +48,7 @@ impl Device {
             return self.reply(unique, &parts.concat());
         }
         let parts = parts.iter().map(AsRef::as_ref);
-        report(aside::for_reply(|| self.send_in_parts(unique, 0, parts)));
+        self.report(aside::for_reply(|| self.send_in_parts(unique, 0, parts)));
     }
 
     /// Makes the kernel ask again for attributes, and discard the replies that are on their way.
@@ -125,6 +125,16 @@ impl Device {
         self.send(0, notify::RESEND, [&[], &[]])
     }
 
+    /// `ENOENT` means that the request or the inode has gone, and `ENODEV` that the mount has. Newer
+    /// kernels give `EINVAL` for any notification once the connection has ended.
+    pub fn report(&self, outcome: Result<(), OsError>) {
+        match outcome {
+            Ok(()) | Err(OsError::NOENT | OsError::NODEV) => {}
+            Err(OsError::INVAL) if !self.is_connected() => {}
+            Err(error) => tracing::warn!(%error, "the kernel refused a message"),
+        }
+    }
+
     fn invalidate_entry(&self, dir: Node, name: &Name, flags: u32) {
         let args = abi::InvalEntry { dir: dir.0, name_len: name.0.len() as u32, flags };
         self.notify(notify::INVAL_ENTRY, [args.as_bytes(), &[&name.0, &b"\0"[..]].concat()]);
@@ -135,7 +145,7 @@ impl Device {
             return true;
         }
         let outcome = self.send(0, code, body);
-        report(outcome);
+        self.report(outcome);
         outcome != Err(OsError::NOENT)
     }
 
@@ -156,14 +166,6 @@ impl Device {
         let mut slices = vec![IoSlice::new(header.as_bytes())];
         body.for_each(|part| slices.push(IoSlice::new(part)));
         rustix::io::writev(self, &slices).map(drop)
-    }
-}
-
-/// `ENOENT` means that the request or the inode has gone, and `ENODEV` that the mount has.
-pub fn report(outcome: Result<(), OsError>) {
-    match outcome {
-        Ok(()) | Err(OsError::NOENT | OsError::NODEV) => {}
-        Err(error) => tracing::warn!(%error, "the kernel refused a message"),
     }
 }
 

@@ -19,10 +19,7 @@ use baton_host::Time;
 use rustix::io::Errno as OsError;
 use zerocopy::IntoBytes;
 
-use super::{
-    abi, aside,
-    device::{self, Device},
-};
+use super::{abi, aside, device::Device};
 
 /// How far ahead the deadline is set. One timer serves all replies until then.
 const SLICE: Duration = Duration::from_millis(50);
@@ -109,7 +106,7 @@ impl Guard {
         let Some(failure) = failure else { return true };
         let error = OsError::from_io_error(&failure).unwrap_or(OsError::IO);
         if error != OsError::INVAL {
-            device::report(Err(error));
+            device.report(Err(error));
         }
         error != OsError::INVAL
     }
