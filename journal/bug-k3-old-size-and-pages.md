@@ -29,22 +29,28 @@ stopped or restarting. A latch in shared memory keeps a padded last page from co
 
 A mount that a leader has revoked may still reach the council, and so keep a window, while that leader goes on after the old one. Each file that has not been refreshed by then is inflated too.
 
-That costs a look at the size of every open file after a reload. And an `RWF_APPEND` that takes its offset from an inflated size gives `ESTALE`, and works when it is made again.
-The tests are in `lapses`.
+That costs a look at the size of every open file after a reload. The tests are in `lapses`.
 
 At first only a write or `ftruncate` at exactly such a size was refused. But a lock from `SEEK_END` takes the kernel's size without asking, so two nodes both locked a file's last byte. And a program that
 had been given the size could reckon from it. Now no write, lock, truncation or `fallocate` is made within 16 TiB of any size that the supervisor can have used (`lapses::nothing_is_locked_or_changed_near_*`).
 That range grows with the machine's uptime, and a lock in it is refused with no fault at all. It would have reached a quarter of all offsets, where programs lock hashes of keys, so
 the sizes now start again every 18 hours and it stops at one in 500 (`few_offsets_are_refused_*`, beside the code).
 
-**Open: a hang at such a new start**, which used to come every 99 days. A size can then lie below the kernel's, so a read may have its last page locked, and supervisor and daemon wait for each other.
-That takes a file that is inflated just before the new start and again just after, and a program that reads at the very page of the second size. With the cycle cut to 2 s,
-`lapses::read_ahead_at_a_huge_size_*` hung the mount so. It has not been seen with the real cycle, and no test shows it.
+**A mount could hang at such a new start.** A size can then lie below the kernel's, so a read may have its last page locked. The supervisor waited for that page with the latch taken, and the read waited for the latch.
+In a sparse file that is really so large it needed no new start, only a pause and read-ahead. But `fuse_notify_store` sets the size before it asks for the page. So the supervisor now ends the turn of a worker that `/proc` shows
+waiting there. The tests are `lapses::nor_does_a_read_of_the_page_*` and `nor_does_that_read_*`. A supervisor that is not root sees only the innermost function, and trusts that only while none of its memory is swapped out.
 
 At first a file that also had an `O_APPEND` descriptor was not inflated, because the kernel makes the next append's position from the size, and no reply can correct it. Now it is
-(`lapses::nor_through_a_descriptor_that_appends`). That costs availability: an append that begins at such a size gives `EINTR`, with no effect, if its node has the file open for reading too.
-Python, Go and Rust make the call again by themselves. C's `stdio` reports an error and drops its buffer. In a trial with a pause of 4 s, `fflush` failed and `ferror` was set, but a later `fclose` gave 0 and
-the file lacked that line. To accept the append would leave the descriptor at a huge position, which is a wrong answer where this is an error. The test is `lapses::an_append_that_begins_at_an_inflated_size_need_not_*`.
+(`lapses::nor_through_a_descriptor_that_appends`), and an append that begins at such a size is refused with `EINTR`. Python, Go and Rust make the call again, but C's `stdio` drops its buffer, so a shell's `echo` lost its line.
+
+**So the daemon has the kernel make the call again** (`fuse/src/kernel/restart.rs`). `fuse_dev_do_write` takes no `ERESTARTNOINTR` in a reply. But a tracer can put it in place of `EINTR` as the thread leaves the kernel, so the daemon attaches for that
+moment. That goes for `RWF_APPEND` too, which used to give `ESTALE`. It costs a thread and a stop for each such call. The tests are `lapses::an_append_that_begins_at_an_inflated_size_*` and `shells_that_append_*`.
+
+**Open: a call that cannot be restarted** still gives `EINTR`: one that is asynchronous, hidden from `/proc` or already traced, and any on a machine other than x86-64. The test is `appends::a_hidden_append_that_begins_*`, in `calls`. No reply is better:
+
+- The full count leaves the descriptor at a huge position, and `SEEK_CUR` asks nothing.
+- `stdio` repeats a write that gives 0, but Rust, Go and coreutils take that for an error. Any other short count tears the record.
+- Not to inflate such files brings back the old bug, which was worse: `sendfile` reported an old end with no error, where this is an error with no effect.
 
 Inflation also caused a bug. `fuse_file_llseek` reads the kernel's size after its `GETATTR`, whatever that said, so a seek to the end whose thread woke over 40 ms late returned the
 inflated size. The latch now names the last seek's thread, and the supervisor inflates nothing while that thread's stack shows it in the seek. For a caller that `/proc` does not show, it waits until the

@@ -106,9 +106,9 @@ These are the larger ones that the bugs' own files record. They were not measure
 - A node that dies during [a large append](bug-k6-large-appends-are-torn.md) or [a contended truncation](bug-w1-stall-of-a-file-that-is-resized.md) blocks that file for a lease.
 - A change that is under way when a lease ends [gives `EIO`](bug-f1-ftruncate-through-a-fenced-descriptor.md). A program must [close a lost lock](bug-f2-a-job-went-on-after-losing-its-lock.md)
   before it can go on. Until a fenced descriptor is closed, that node's mappings of the file [raise `SIGBUS`](bug-f4-fenced-descriptors-and-the-page-cache.md).
-- After a node has been out of touch, a write that takes its offset from [an inflated size](bug-k3-old-size-and-pages.md) gives `ESTALE`, and must be made again.
+- After a node has been out of touch, a lock or a hidden write that takes its offset from [an inflated size](bug-k3-old-size-and-pages.md) gives `ESTALE`, and must be made again.
   Two truncations that meet can give `EIO` if threads on their nodes go on storing into mappings of the file.
-- An append that begins while its node is out of touch [gives `EINTR`](bug-k3-old-size-and-pages.md), if that node has the file open for reading too.
+- An append that begins while its node is out of touch [is restarted with `ptrace`, or else gives `EINTR`](bug-k3-old-size-and-pages.md), if that node has the file open for reading too.
 - The mount of a node that is not root [stays dead after a crash](bug-f7-files-land-beneath-the-mount.md) until its owner unmounts it, unless its parent directory can be exchanged. For that, such a user's `baton dev` makes `mnt/N` a symbolic link.
 - Programs that have mapped a dead mount's files, or were run from it, [are killed](bug-n4-a-dead-mounts-mapping-stayed-old.md).
 - A disk that stalls for 70 s [costs a rebuild](bug-r2-a-hung-disk-counts-as-sound.md), and on slow disks or links a rebuild [no longer gives way](bug-m7-any-traffic-slows-a-rebuild.md) to programs.

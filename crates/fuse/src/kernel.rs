@@ -16,5 +16,6 @@ pub mod pool;
 pub mod processes;
 pub mod remains;
 pub mod request;
+pub mod restart;
 pub mod sleeve;
 pub mod stack;

@@ -6,6 +6,12 @@ use std::{
     os::{fd::AsRawFd, unix::fs::FileExt},
     sync::Barrier,
     thread,
+    time::Duration,
+};
+
+use rustix::{
+    fs::{AtFlags, StatxFlags},
+    process::{Pid, Signal, kill_process},
 };
 
 use crate::{Blind, Cluster, aio_write, appender, rings::Ring, save};
@@ -174,6 +180,31 @@ fn hidden_writes_are_not_refused_for_changes_from_before_the_open() {
     (0..100).for_each(|at| file.write_all_at(&[1; 500], at * 500).unwrap());
     file.sync_all().unwrap();
     assert!(fs::read(&there).unwrap() == [1; 50_000]);
+}
+
+/// An open bug: it gives `EINTR`. Only a caller that the daemon can see is made to repeat its call.
+#[test]
+fn a_hidden_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
+    let cluster = Cluster::up();
+    let blind = Blind::restart(&cluster, 1);
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", blind.0.id()));
+    let daemon = Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap();
+    let path = cluster.mount(1).join("f");
+    let log = File::options().read(true).append(true).create(true).open(path).unwrap();
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let size = || rustix::fs::statx(&log, "", flags, StatxFlags::SIZE).map_or(0, |it| it.stx_size);
+    kill_process(daemon, Signal::STOP).unwrap();
+    let _is_inflated = (0..500).any(|_| {
+        thread::sleep(Duration::from_millis(20));
+        size() > 0
+    });
+    let written = thread::scope(|scope| {
+        let append = scope.spawn(|| (&log).write(b"new"));
+        thread::sleep(Duration::from_millis(500));
+        kill_process(daemon, Signal::CONT).unwrap();
+        append.join().unwrap()
+    });
+    assert_eq!(written.unwrap(), 3);
 }
 
 /// An open bug: the kernel adds the length to its own offset, and a `WRITE`'s reply has no other.

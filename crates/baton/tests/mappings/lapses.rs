@@ -6,6 +6,7 @@ use std::{
     num::NonZero,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::Path,
+    process::{Child, Command, Stdio},
     sync::{
         atomic::{AtomicBool, Ordering::SeqCst},
         mpsc,
@@ -111,6 +112,55 @@ fn read_ahead_at_a_huge_size_does_not_hang_the_mount_in_a_second_pause() {
     crate::finishes(move || {
         within(PATIENT, || rustix::fs::statfs(&here).ok());
         drop(files);
+    });
+}
+
+/// The supervisor gives a size by storing into its last page. That page lies within the kernel's size
+/// when inflated sizes have just started again, and also, as here, if the file is larger than they are.
+fn check_read_of_the_page_that_an_inflation_needs(resume: impl FnOnce(Paused)) {
+    const STEP: Duration = Duration::from_millis(32);
+    let page_at = |step: u64| (0x4BA7 << 48) + ((step % (1 << 21)) << 33);
+    let cluster = Cluster::up();
+    cluster.sh(&format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}"));
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    writer(&there).set_len((1 << 62) + (1 << 61) + 1).unwrap();
+    let reader = File::open(&here).unwrap();
+    let tasks = format!("/proc/{}/task", supervisor(&cluster));
+    let paused = Paused::new(cluster.pid(NODE));
+    let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    let now = Duration::from_secs(uptime.tv_sec as u64).div_duration_f64(STEP) as u64;
+    for step in now..now + 500 {
+        rustix::fs::fadvise(&reader, page_at(step), NonZero::new(1), Advice::WillNeed).unwrap();
+    }
+    let is_storing = |task: fs::DirEntry| {
+        let read = |file| fs::read_to_string(task.path().join(file)).unwrap_or_default();
+        read("comm").starts_with("inflate") && read("status").contains("State:\tD")
+    };
+    // On a busy machine the inflation may come before the reads, and then nothing waits.
+    let give_up = Instant::now() + 10 * LINGER;
+    while !fs::read_dir(&tasks).unwrap().flatten().any(is_storing) && Instant::now() < give_up {
+        thread::sleep(Duration::from_millis(10));
+    }
+    resume(paused);
+    // If the mount hangs, so does closing the file.
+    crate::finishes(move || {
+        assert_eq!(within(PATIENT, || sent(&File::open(&here).ok()?, 0, 3).ok()), b"old");
+        drop(reader);
+    });
+}
+
+#[test]
+fn nor_does_a_read_of_the_page_that_an_inflation_needs() {
+    check_read_of_the_page_that_an_inflation_needs(drop);
+}
+
+#[test]
+fn nor_does_that_read_keep_the_mount_from_the_next_daemon() {
+    check_read_of_the_page_that_an_inflation_needs(|paused| {
+        // The supervisor starts a stand-in.
+        signal(paused.0, libc::SIGKILL);
+        std::mem::forget(paused);
     });
 }
 
@@ -258,7 +308,7 @@ fn that_count_is_not_old_while_the_daemon_is_stopped() {
     assert_eq!(count_after(lengthen), 5);
 }
 
-/// An open bug: it gives `EINTR`, after which C's `stdio` drops the bytes.
+/// After `EINTR`, C's `stdio` would drop the bytes.
 #[test]
 fn an_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
     let cluster = Cluster::up();
@@ -266,6 +316,64 @@ fn an_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
     let log = File::options().read(true).append(true).create(true).open(path).unwrap();
     let append = || (&log).write(b"new");
     assert_eq!(look_after(&[cluster.pid(NODE)], || _ = await_inflation(&log), append).unwrap(), 3);
+}
+
+/// The shell's `echo` uses `stdio`. One appender is stopped during its call, and one is killed.
+#[test]
+fn shells_that_append_at_an_inflated_size_lose_no_line_and_still_get_their_signals() {
+    let cluster = Cluster::up();
+    let names = ["plain", "stopped", "killed"];
+    let mut shells = names.map(|name| {
+        let path = cluster.mount(NODE).join(name);
+        let log = File::options().read(true).append(true).create(true).open(path).unwrap();
+        let mut shell = Command::new("bash");
+        shell.args(["-c", "echo one; read; echo two"]).stdin(Stdio::piped());
+        let shell = shell.stdout(log.try_clone().unwrap()).spawn().unwrap();
+        within(PATIENT, || (log.metadata().unwrap().len() == 4).then_some(()));
+        (shell, log)
+    });
+    let about = |shell: &Child, file| {
+        fs::read_to_string(format!("/proc/{}/{file}", shell.id())).unwrap_or_default()
+    };
+    let is_writing =
+        |it: &Child| about(it, "syscall").starts_with(&format!("{} ", libc::SYS_write));
+    for (shell, _) in &shells {
+        let reading = format!("{} ", libc::SYS_read);
+        within(PATIENT, || about(shell, "syscall").starts_with(&reading).then_some(()));
+    }
+    let paused = Paused::new(cluster.pid(NODE));
+    for (shell, log) in &mut shells {
+        assert!(await_inflation(log) > 1 << 40);
+        shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        within(PATIENT, || is_writing(shell).then_some(()));
+    }
+    let [(plain, _), (stopped, _), (killed, _)] = &mut shells;
+    signal(stopped.id(), libc::SIGSTOP);
+    drop(paused);
+    killed.kill().unwrap();
+    within(PATIENT, || about(stopped, "status").contains("State:\tT").then_some(()));
+    signal(stopped.id(), libc::SIGCONT);
+    within(PATIENT, || killed.try_wait().unwrap());
+    for (shell, name) in [plain, stopped].into_iter().zip(names) {
+        assert!(within(PATIENT, || shell.try_wait().unwrap()).success());
+        assert_eq!(fs::read_to_string(cluster.mount(0).join(name)).unwrap(), "one\ntwo\n");
+    }
+}
+
+/// A daemon that is stopped until this is dropped.
+struct Paused(u32);
+
+impl Paused {
+    fn new(pid: u32) -> Self {
+        signal(pid, libc::SIGSTOP);
+        Self(pid)
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        signal(self.0, libc::SIGCONT);
+    }
 }
 
 /// An open bug: the page cannot be dropped, and a larger size would make data of the zeros at its end.

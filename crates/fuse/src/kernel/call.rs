@@ -72,6 +72,10 @@ impl Call {
         (counter != 0).then_some(Self(number, args))
     }
 
+    pub fn number(self) -> libc::c_long {
+        self.0
+    }
+
     /// The numbers of a 32-bit program differ. None of its calls that write has one of these.
     pub fn as_write(self) -> Option<Write> {
         let Self(number, [_, _, count, _, _, flags]) = self;

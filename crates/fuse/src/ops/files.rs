@@ -22,6 +22,7 @@ use crate::{
         caller,
         request::Request,
     },
+    supervisor::is_inflated,
 };
 
 /// How long after a recall or a truncation a file is opened past the page cache.
@@ -321,6 +322,9 @@ impl Filesystem {
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
             self.caches.writing_pages(ino, args, &data);
+        }
+        if is_inflated(args.offset) {
+            return Box::pin(self.send_back_write(request, args, file.direct)).await;
         }
         // The kernel's offset for an append is only its own idea of the size.
         let appended = self.place((request, args), data, ends, file.direct).await?;

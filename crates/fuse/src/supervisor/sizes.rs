@@ -13,11 +13,15 @@
 //!
 //! A seek to the end returns whatever size the kernel has when its thread wakes, however late that is. So
 //! the latch names the file's last [`Seeker`], and nothing is inflated until that has left its call.
+//!
+//! An inflation sets the size and then locks the new last page. The clock takes that page beyond all earlier
+//! sizes, where no read can have it, but not when it has just started again, nor in a file that is really so
+//! large. That read waits for the latch, so an inflation that is seen to wait for its page counts as done.
 
 use std::{
     ops::RangeInclusive,
     sync::{
-        Arc, Mutex, PoisonError, RwLock,
+        Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
     thread,
@@ -28,7 +32,11 @@ use baton_host::{Map, Time};
 use baton_wire::{Ino, timing::WINDOW};
 
 use super::{REPEAT_EVERY, now, table::Table};
-use crate::kernel::{device::Device, pool::Pool, stack};
+use crate::kernel::{
+    device::Device,
+    pool::Pool,
+    stack::{self, OwnThread},
+};
 
 /// An inflated size is this plus a [`STRIDE`] for each [`STEP`] since the machine started. It is far
 /// from any round number, so no program goes there of its own accord.
@@ -186,18 +194,25 @@ struct Sighting {
     running: Arc<()>,
 }
 
+#[derive(Default)]
+struct Turns {
+    /// The latches that are with the supervisor, by slot, and the workers that have taken them.
+    taken: Map<usize, OwnThread>,
+    is_stopped: bool,
+}
+
 pub struct Inflater {
     table: &'static Table,
     workers: Pool,
     jobs: Mutex<Vec<Job>>,
-    is_stopped: RwLock<bool>,
+    turns: Mutex<Turns>,
 }
 
 impl Inflater {
     pub fn start(table: &'static Table, device: Arc<Device>) -> std::io::Result<Arc<Self>> {
-        let (jobs, is_stopped) = Default::default();
+        let (jobs, turns) = Default::default();
         let workers = Pool::at_most(WORKERS_MAX, "inflate", device);
-        let inflater = Arc::new(Self { table, workers, jobs, is_stopped });
+        let inflater = Arc::new(Self { table, workers, jobs, turns });
         let overseer = inflater.clone();
         thread::Builder::new().name("inflate".into()).spawn(move || overseer.oversee())?;
         Ok(inflater)
@@ -210,7 +225,11 @@ impl Inflater {
 
     /// No size is inflated after this has returned.
     pub fn stop(&self) {
-        *self.is_stopped.write().unwrap_or_else(PoisonError::into_inner) = true;
+        self.turns().is_stopped = true;
+        while !self.turns().taken.is_empty() {
+            thread::sleep(Duration::from_millis(1));
+            self.end_waiting_turns();
+        }
     }
 
     /// Inflates every size now, since no daemon will set one again.
@@ -262,6 +281,7 @@ impl Inflater {
                 }
             }
             self.jobs.lock().unwrap_or_else(PoisonError::into_inner).extend(jobs);
+            self.end_waiting_turns();
             self.hire();
             thread::sleep((soonest - now).saturating_sub(QUIET + LEAD).clamp(LOOK_EVERY, WINDOW));
         }
@@ -282,24 +302,49 @@ impl Inflater {
             let inflater = self.clone();
             drop(self.workers.run(move |device| {
                 let next = || inflater.jobs.lock().unwrap_or_else(PoisonError::into_inner).pop();
-                std::iter::from_fn(next).for_each(|job| inflater.inflate(device, job));
+                let worker = OwnThread::current();
+                std::iter::from_fn(next).for_each(|job| inflater.inflate(device, &worker, job));
             }));
         }
     }
 
-    fn inflate(&self, device: &Device, job: Job) {
+    fn inflate(&self, device: &Device, worker: &OwnThread, job: Job) {
         if !job.is_bare {
             device.drop_pages(job.ino, job.floor, 0);
         }
-        let is_stopped = self.is_stopped.read().unwrap_or_else(PoisonError::into_inner);
+        let mut turns = self.turns();
         let (latch, taken) = (&self.table.latches[job.slot], job.state | WITH_SUPERVISOR);
-        if !*is_stopped && latch.state.compare_exchange(job.state, taken, SeqCst, SeqCst).is_ok() {
-            // Reads stop at the kernel's size, and the clock takes this page beyond every earlier one,
-            // or far below them all. So it is not locked, and this cannot wait for the daemon.
-            device.raise_size(job.ino, inflated_size(job.floor));
-            latch.end_inflation();
-            self.table.has_inflated.store(true.into(), SeqCst);
+        if turns.is_stopped
+            || latch.state.compare_exchange(job.state, taken, SeqCst, SeqCst).is_err()
+        {
+            return;
         }
+        turns.taken.insert(job.slot, worker.clone());
+        drop(turns);
+        device.raise_size(job.ino, inflated_size(job.floor));
+        let mut turns = self.turns();
+        if turns.taken.get(&job.slot) == Some(worker) {
+            self.end_turn(&mut turns, job.slot);
+        }
+    }
+
+    /// A worker cannot begin another job while we look, so what it waits for is this turn's page.
+    fn end_waiting_turns(&self) {
+        let mut turns = self.turns();
+        let waiting = turns.taken.iter().filter(|(_, worker)| worker.stores_into_locked_page());
+        for slot in Vec::from_iter(waiting.map(|(slot, _)| *slot)) {
+            self.end_turn(&mut turns, slot);
+        }
+    }
+
+    fn end_turn(&self, turns: &mut Turns, slot: usize) {
+        turns.taken.remove(&slot);
+        self.table.latches[slot].end_inflation();
+        self.table.has_inflated.store(true.into(), SeqCst);
+    }
+
+    fn turns(&self) -> MutexGuard<'_, Turns> {
+        self.turns.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
