@@ -55,6 +55,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [N2 and N3](bug-n2-n3-open-gives-estale.md): `open` gave `ESTALE` because of the id that the kernel had for the file
 - [N4](bug-n4-a-dead-mounts-mapping-stayed-old.md): a mapping of a dead mount stayed old after the node was back
 - [N5](bug-n5-a-replaced-name-after-crossed-renames.md): a name showed a file that had been replaced, after two nodes' renames crossed
+- [N6](bug-n6-a-renames-second-try-gave-estale.md): a rename's second try gave `ESTALE`
 
 **The write buffer and reads**
 

@@ -1,6 +1,11 @@
 //! The kernel repeats a call once after `ESTALE`. No program may ever see the second.
 
-use std::{fs, io, path::Path, thread};
+use std::{
+    fs, io,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -16,6 +21,13 @@ fn change(mount: &Path, choice: u64) -> io::Result<()> {
     }
 }
 
+fn require_lawful(outcome: io::Result<()>) {
+    if let Err(error) = outcome {
+        let lawful = [io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists];
+        assert!(lawful.contains(&error.kind()), "{error}");
+    }
+}
+
 #[test]
 fn threads_on_every_mount_fight_over_two_names_and_never_see_a_stale_handle() {
     let cluster = Cluster::up();
@@ -28,10 +40,38 @@ fn threads_on_every_mount_fight_over_two_names_and_never_see_a_stale_handle() {
             scope.spawn(move || {
                 rounds(|round| {
                     let choice = (round << 8 | worker as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                    if let Err(error) = change(&mount, choice >> 40) {
-                        let lawful = [io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists];
-                        assert!(lawful.contains(&error.kind()), "{error}");
+                    require_lawful(change(&mount, choice >> 40));
+                });
+            });
+        }
+    });
+}
+
+/// A `stat` confirms a name without the parent's lock, so it can be told of a directory that a
+/// rename's second try has already found to be gone.
+#[test]
+fn nor_do_they_while_other_threads_keep_looking_at_those_names() {
+    let (cluster, start) = (Cluster::up(), Instant::now());
+    thread::scope(|scope| {
+        for worker in 0..24 {
+            let mount = cluster.mount(worker % 4);
+            let mut arena = None;
+            scope.spawn(move || {
+                rounds(|round| {
+                    // New parents bring other shards together.
+                    let now = mount.join(start.elapsed().as_secs().to_string());
+                    if arena.replace(now.clone()).as_ref() != Some(&now) {
+                        for side in ["0", "1"] {
+                            fs::create_dir_all(now.join(side)).unwrap();
+                        }
                     }
+                    let choice = (round << 8 | worker as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                    let name = now.join(format!("{}/d", choice >> 63));
+                    require_lawful(match (worker, round % 4) {
+                        (0..8, 0) => fs::remove_dir(name),
+                        (0..8, _) => change(&now, choice >> 40),
+                        _ => fs::metadata(name).map(|_| thread::sleep(Duration::from_millis(1))),
+                    });
                 });
             });
         }

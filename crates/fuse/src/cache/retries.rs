@@ -2,7 +2,7 @@
 //!
 //! The shard refuses such a call with `ESTALE` if the kernel would kill or move the wrong inode. The
 //! kernel then looks the names up and tries again, but only once. So the second try is given nothing
-//! that could be wrong: its names get no lifetime, and the directory that it is to kill gets a spare
+//! that could be wrong: its names get no lifetime, and a directory that it is to kill gets a spare
 //! id that nobody else has. It can then go ahead whatever the names have come to mean.
 //!
 //! We cannot see which call a request belongs to, and the second try never comes if the kernel
@@ -30,7 +30,8 @@ pub struct Retries(Map<u32, Retry>);
 pub struct Retry {
     /// Each name, and whether the thread has looked it up again, which ended any lifetime.
     names: Vec<(u64, bool)>,
-    /// The name that is to be removed, and whether it was last given a spare id.
+    /// The name that is to be removed, and whether what the thread last found there may be killed:
+    /// nothing, a file, or a directory under a spare id.
     doomed: Option<(u64, bool)>,
     stand_ins: u8,
     #[serde(skip)]
@@ -42,28 +43,39 @@ impl Retry {
         self.names.contains(&(hash(place), true))
     }
 
-    pub fn has_stand_in(&self, place: (Node, &Name)) -> bool {
+    pub fn kills_nothing_at(&self, place: (Node, &Name)) -> bool {
         self.doomed == Some((hash(place), true))
     }
 }
 
 impl Retries {
+    fn expect(&mut self, thread: u32, places: &[(Node, &Name)], removes: bool, now: Time) {
+        let names: Vec<_> = places.iter().map(|place| (hash(*place), false)).collect();
+        let doomed = names.last().copied().filter(|_| removes);
+        self.0.insert(thread, Retry { names, doomed, stand_ins: 0, lost_at: now });
+    }
+
     /// Whether a second try relies on this name getting no lifetime.
     pub fn withholds(&self, place: (Node, &Name)) -> bool {
         self.0.values().flat_map(|retry| &retry.names).any(|(name, _)| *name == hash(place))
     }
 
-    /// Notes the answer to a thread's lookup. True if the directory is to get a spare id.
+    /// Notes the answer to a thread's lookup, even if it found nothing. True if it found a directory
+    /// that is to get a spare id.
+    ///
+    /// The call keeps what it has found, under the parent's lock. Another thread, which confirms the
+    /// name without that lock, may yet be told something older, but that does not reach this call.
     pub fn looked_up(&mut self, thread: u32, place: (Node, &Name), is_dir: bool) -> bool {
         let Some(retry) = self.0.get_mut(&thread) else { return false };
         let place = hash(place);
         retry.names.iter_mut().filter(|(name, _)| *name == place).for_each(|name| name.1 = true);
-        let Some((_, stands_in)) = retry.doomed.as_mut().filter(|(name, _)| *name == place) else {
+        let Some((_, is_safe)) = retry.doomed.as_mut().filter(|(name, _)| *name == place) else {
             return false;
         };
-        *stands_in = is_dir && retry.stand_ins < STAND_INS_MAX;
-        retry.stand_ins += u8::from(*stands_in);
-        *stands_in
+        *is_safe = retry.stand_ins < STAND_INS_MAX;
+        let stands_in = is_dir && *is_safe;
+        retry.stand_ins += u8::from(stands_in);
+        stands_in
     }
 
     /// The thread asks for a change, which is its second try if it has one.
@@ -91,14 +103,40 @@ impl Caches {
     /// Wait for this before refusing a change with `ESTALE`. With `removes`, the last of its names
     /// is to lose its inode.
     pub async fn expect_retry(&self, request: &Request, places: &[(Node, &Name)], removes: bool) {
-        let names: Vec<_> = places.iter().map(|place| (hash(*place), false)).collect();
-        let doomed = names.last().copied().filter(|_| removes);
-        let retry = Retry { names, doomed, stand_ins: 0, lost_at: self.host.now() };
-        self.retries.borrow_mut().0.insert(request.pid, retry);
+        self.retries.borrow_mut().expect(request.pid, places, removes, self.host.now());
         // An earlier reply must not start a lifetime after the second try's lookup has ended it.
         for &(dir, name) in places {
             let (tickets, _) = self.in_hand.borrow().concerning(dir, [name].into_iter());
             self.landed(tickets).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether thread 1 may remove a name unguarded after these lookups: by whom, and if of a directory.
+    fn goes_ahead_after(lookups: &[(u32, bool)]) -> bool {
+        let (mut retries, name) = (Retries::default(), Name::new(b"d").unwrap());
+        let place = (Node(1), &name);
+        retries.expect(1, &[place], true, Time(0));
+        for &(thread, is_dir) in lookups {
+            retries.looked_up(thread, place, is_dir);
+        }
+        retries.take(1).kills_nothing_at(place)
+    }
+
+    #[test]
+    fn a_second_try_that_found_no_directory_goes_ahead_though_another_thread_then_finds_one() {
+        assert!(goes_ahead_after(&[(1, false), (2, true)]));
+        assert!(goes_ahead_after(&[(1, true), (1, false), (2, true)]));
+    }
+
+    #[test]
+    fn a_call_stays_guarded_unless_its_own_thread_was_given_nothing_to_kill() {
+        assert!(!goes_ahead_after(&[(2, false)]));
+        assert!(goes_ahead_after(&[(1, true); STAND_INS_MAX as usize]));
+        assert!(!goes_ahead_after(&[(1, true); STAND_INS_MAX as usize + 1]));
     }
 }

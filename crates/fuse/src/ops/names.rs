@@ -146,6 +146,7 @@ impl Filesystem {
         self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
         let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
         let Some(attr) = attr else {
+            self.caches.retries.borrow_mut().looked_up(request.pid, place, false);
             let ttl = lifetimes.of_name(place, None, trusted, false);
             return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
         };
@@ -323,7 +324,7 @@ impl Filesystem {
     fn victim(&self, request: &Request, place: (Node, &Name), retry: &Retry) -> Option<Ino> {
         let victim = self.caches.victims.borrow_mut().take_victim(request.pid, place);
         // Under a spare id, each lookup gives a directory an id of its own, which nobody will miss.
-        victim.filter(|_| !self.caches.is_spare(place.0) && !retry.has_stand_in(place))
+        victim.filter(|_| !self.caches.is_spare(place.0) && !retry.kills_nothing_at(place))
     }
 }
 
