@@ -56,6 +56,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [N4](bug-n4-a-dead-mounts-mapping-stayed-old.md): a mapping of a dead mount stayed old after the node was back
 - [N5](bug-n5-a-replaced-name-after-crossed-renames.md): a name showed a file that had been replaced, after two nodes' renames crossed
 - [N6](bug-n6-a-renames-second-try-gave-estale.md): a rename's second try gave `ESTALE`
+- [N7](bug-n7-a-directory-was-believed-moved.md): we believed that the kernel had moved a directory which it had not
 
 **The write buffer and reads**
 

@@ -1,6 +1,7 @@
 //! The kernel repeats a call once after `ESTALE`. No program may ever see the second.
 
 use std::{
+    collections::VecDeque,
     fs, io,
     path::Path,
     thread,
@@ -72,6 +73,29 @@ fn nor_do_they_while_other_threads_keep_looking_at_those_names() {
                         (0..8, _) => change(&now, choice >> 40),
                         _ => fs::metadata(name).map(|_| thread::sleep(Duration::from_millis(1))),
                     });
+                });
+            });
+        }
+    });
+}
+
+/// An open directory keeps its place in the kernel. If we believed that a rename had moved it when the
+/// kernel had moved another, no later rename could look it up.
+#[test]
+fn nor_while_they_exchange_directories_that_they_keep_open() {
+    let cluster = Cluster::up();
+    for name in ["0/d", "1/d"] {
+        fs::create_dir_all(cluster.mount(0).join(name)).unwrap();
+    }
+    thread::scope(|scope| {
+        for worker in 0..6 {
+            let [a, b] = ["0/d", "1/d"].map(|name| cluster.mount(worker % 3).join(name));
+            let mut held = VecDeque::new();
+            scope.spawn(move || {
+                rounds(|round| {
+                    held.truncate(8);
+                    held.push_front(fs::File::open([&a, &b][round as usize % 2]).unwrap());
+                    renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
                 });
             });
         }

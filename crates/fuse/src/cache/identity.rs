@@ -57,6 +57,9 @@ impl Caches {
             }
             (_, None) => before,
         };
+        if let Some((thread, _)) = seeker {
+            self.nodes.borrow_mut().give(thread, place, node, self.host.now());
+        }
         if self.own_node(attr.ino) != before {
             self.retire(attr.ino, before);
         }
@@ -153,8 +156,10 @@ impl Caches {
             let (mut nodes, dirs) = (self.nodes.borrow_mut(), [from.0, to.0]);
             let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
             let [at_target, at_source] = [&to, &from].map(|place| nodes.vacate(place));
-            nodes.arrive(&at_source, moved.ino, to);
-            swapped.inspect(|swapped| nodes.arrive(&at_target, swapped.ino, from));
+            nodes.arrive(request.pid, &at_source, moved.ino, [&from, &to]);
+            swapped.inspect(|swapped| {
+                nodes.arrive(request.pid, &at_target, swapped.ino, [&to, &from])
+            });
             for (dir, left) in dirs.into_iter().zip([Some(moved), swapped]) {
                 if dirs[0] != dirs[1] && left.is_some_and(|entry| entry.kind == Kind::Dir) {
                     nodes.doubt_lodgings(dir);

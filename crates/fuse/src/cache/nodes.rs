@@ -41,6 +41,8 @@ struct Home {
 struct Seeker {
     /// The files that it found last, with hashes of their names. A name may take two lookups.
     found: [Option<(Ino, u64)>; 2],
+    /// The hashes of the last two names that it found, and the ids that it was given for them.
+    given: [Option<(u64, Node)>; 2],
     /// It has been sent back to find this file again, which may take this many lookups.
     sent_back: Option<(Ino, u8)>,
     /// It may have found any file before a crash, for this many more lookups.
@@ -189,6 +191,13 @@ impl Nodes {
         Node(ino.0)
     }
 
+    /// The thread's lookup is answered with this id, which a rename would then move.
+    pub fn give(&mut self, thread: u32, place: (Node, &Name), node: Node, now: Time) {
+        let (seeker, place) = (self.seekers.entry(thread).or_default(), hash(place));
+        let other = seeker.given.into_iter().flatten().find(|(at, _)| *at != place);
+        (seeker.given, seeker.at) = ([Some((place, node)), other], now);
+    }
+
     /// The file that the thread has just found under this name.
     pub fn found_by(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
         let mut found = self.seekers.get(&thread)?.found.iter().flatten();
@@ -230,11 +239,14 @@ impl Nodes {
         residents
     }
 
-    /// Our own rename has moved `moved` away from a place that had these residents. It keeps its id
-    /// only if the kernel cannot have moved another in its stead.
-    pub fn arrive(&mut self, residents: &[Ino], moved: Ino, place: Place) {
-        if residents == [moved] {
-            self.settle(moved, self.own(moved), place);
+    /// This thread's rename has moved `moved` away from a place that had these residents. It keeps its
+    /// id only if the kernel cannot have moved another in its stead. That may be a spare, which
+    /// resides nowhere. But a spare has no lifetime, so the thread itself must have been given it.
+    pub fn arrive(&mut self, thread: u32, residents: &[Ino], moved: Ino, [from, to]: [&Place; 2]) {
+        let (own, from) = (self.own(moved), hash((from.0, &from.1)));
+        let mut given = self.seekers.get(&thread).into_iter().flat_map(|it| it.given).flatten();
+        if residents == [moved] && !given.any(|(at, node)| at == from && node != own) {
+            self.settle(moved, own, to.clone());
         }
     }
 
@@ -382,13 +394,27 @@ mod tests {
         let (mut nodes, [a, b]) = (Nodes::default(), names());
         let id = nodes.for_directory(X, (ROOT, &a));
         let residents = nodes.vacate(&(ROOT, a.clone()));
-        nodes.arrive(&residents, X, (ROOT, b.clone()));
+        nodes.arrive(1, &residents, X, [&(ROOT, a.clone()), &(ROOT, b.clone())]);
         assert_eq!(nodes.for_directory(X, (ROOT, &b)), id);
 
         nodes.for_directory(Y, (ROOT, &b));
-        let residents = nodes.vacate(&(ROOT, b));
-        nodes.arrive(&residents, X, (ROOT, a.clone()));
+        let residents = nodes.vacate(&(ROOT, b.clone()));
+        nodes.arrive(1, &residents, X, [&(ROOT, b), &(ROOT, a.clone())]);
         assert_ne!(nodes.for_directory(X, (ROOT, &a)), id);
+    }
+
+    #[test]
+    fn nor_does_it_if_the_kernel_has_moved_an_id_that_resides_nowhere() {
+        let (mut nodes, [a, b]) = (Nodes::default(), names());
+        let id = nodes.for_directory(X, (ROOT, &a));
+        // Another node exchanges the names before the rename's first lookup, and again after it.
+        for name in [&a, &b] {
+            let node = nodes.for_directory(Y, (ROOT, name));
+            nodes.give(1, (ROOT, name), node, Time(0));
+        }
+        let residents = nodes.vacate(&(ROOT, a.clone()));
+        nodes.arrive(1, &residents, X, [&(ROOT, a), &(ROOT, b.clone())]);
+        assert_ne!(nodes.for_directory(X, (ROOT, &b)), id);
     }
 
     #[test]
