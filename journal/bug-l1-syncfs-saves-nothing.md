@@ -1,47 +1,35 @@
-# L1: `syncfs` succeeds and saves nothing (open)
+# L1: `syncfs` succeeded and saved nothing (partly open)
 
-**How it shows.** A program writes 100,000 bytes, keeps the file open and calls `syncfs`, which returns 0. Its node dies within
-750 ms. Other nodes read an empty file. `sync` and `sync -f` go the same way in the kernel. What `fsync` or `close` has confirmed is safe.
+**How it showed.** A program wrote 100,000 bytes, kept the file open and called `syncfs`, which returned 0. Its node died within
+750 ms. Other nodes read an empty file. What `fsync` or `close` had confirmed was safe.
 
-**Cause.** The bytes are in the daemon's buffer, and the daemon is not told. `fuse_sync_fs` returns at once unless `fc->sync_fs` is set.
+**Cause.** The bytes were in the daemon's buffer, and the daemon is not told. `fuse_sync_fs` returns at once unless `fc->sync_fs` is set.
 Up to Linux 7.3 that is so only for virtiofs and, since 6.18, for `fuseblk`.
 
-**What is done.** The mount serves `FUSE_SYNCFS`: it commits every buffer, and fails if a loss has not been reported. It also asks for
-`FUSE_HAS_SYNCFS`, with which a privileged daemon gets that request on a plain mount. Linux 7.3 does not offer the flag. Its number,
+**Fix.** `syncfs` does wait for the mount's flusher (`writeback_inodes_sb`), and the flusher sleeps on a dirty inode that another thread is writing back (`inode_sleep_on_writeback`).
+So before a write is left in the buffer, a small process dirties a hidden file and closes it, and we leave that write-back unanswered: a *barrier* (`fuse/src/barrier.rs`). It takes writes for 250 ms, and is
+lifted once they have been committed. If any was lost, or the mount ends, the write-back fails and so does `syncfs`. While no barrier can be put up, each write is committed before it returns.
+
+The mount also serves `FUSE_SYNCFS`, and asks for `FUSE_HAS_SYNCFS`, with which a privileged daemon gets that request on a plain mount. Linux 7.3 does not offer the flag. Its number,
 bit 44, is that of the FUSE tree after 7.3; we have run no kernel that has it.
 
-**What failed.** We mounted as `fuseblk.baton` on an empty loop device. The test then passed, which is also our only run of the code
-above. But such a mount makes whoever drops its last reference send `DESTROY`, and wait for the reply beyond the reach of signals.
-- After `umount -l`, which the documents advise, the daemon itself had the last reference. It hung in `fuse_conn_destroy` until the
-  connection was aborted, and a reload or a stop would have hung with it.
-- `umount -l` of a paused daemon's mount did not return.
+**Cost.** A node that has been written to has a third process, with under 2 MB of its own. While writes are buffered, one or two of its threads sleep uninterruptibly, which counts towards the load average.
+The write that puts a barrier up took 2 ms on a loaded machine, and 6 to 25 ms if it had to start the process. `syncfs` does not hasten the commit, and so takes about 0.8 s. It waits for a daemon
+that is stopped or cut off. So, by their source, does a machine-wide `sync` on kernels that lack `SB_I_NO_DATA_INTEGRITY`; on 7.3 it did not. The flusher can be kept from mappings' pages for as long as a barrier lasts.
+With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, against 1.1 s, in one run each.
 
-The first could be mended by never closing a descriptor of the mount on its own thread. The second cannot: it can befall any
-program that closes the last file of a detached mount. Such a mount also needs root, Linux 6.18 and a loop device, and
-changes the type by which `mount.baton`, `umount.fuse.baton` and admins know it. We took it out again.
+**Tests.** `syncfs`, in the `calls` suite: `what_syncfs_has_returned_for_is_saved`, `so_is_it_beside_other_calls_of_it_and_after_a_reload` and `it_fails_if_a_crash_has_lost_the_writes`.
 
-We also tried to make `syncfs` wait for the write-back of a dirty page, which the daemon could keep for that purpose. With such a page and the daemon stopped,
-`syncfs` returned in 2 ms, while `fsync` waited. Linux 7.3 marks every FUSE mount `SB_I_NO_DATA_INTEGRITY`, so `sync_inodes_sb` only wakes the flusher. Before 6.16 a page's
-write-back counted as over once the kernel had copied it. A dirty inode would be written with a request that is waited for, but the kernel dirties one only with
-`FUSE_WRITEBACK_CACHE`, under which it ignores the sizes that other nodes give a file.
+**Still open.**
+- Stores into a mapping. The daemon hears of them only by their write-back, which `syncfs` starts and does not wait for, so no barrier is up in time. `it_saves_stores_into_a_mapping_too` shows it, and is expected to fail.
+- `sync` with no file. Linux 7.3 marks every FUSE mount `SB_I_NO_DATA_INTEGRITY`, so that call only wakes the flusher.
+- Before Linux 6.16 a write-back counts as over once the kernel has copied the page, so there are no barriers. Nor are there without `/proc/thread-self/wchan`.
+- By its source, the flusher ends a `syncfs` early once it has written as many pages as the machine had dirty pages and inodes in use when the call began. That would take heavy stores into mappings, and has not been seen.
 
-`syncfs` does wait for the flusher (`writeback_inodes_sb`), and the flusher for a dirty page's lock. In a small FUSE server we held such a lock with a `FUSE_NOTIFY_STORE` whose source
-we kept from being read in, and `syncfs` waited until we let go. But it then gave 0 although the page's write-back failed, and `SIGKILL` did not end the holder. The mount's one flusher would
-also be stuck whenever a write is buffered, and `sync` does not make that call at all. So we did not build it.
-
-Last, we committed every write before it returns, by giving every handle `Access::sync`. The test passed, as did the `calls`, `fencing`, `sharing` and `programs` suites, 13 fault scenarios,
-and a copy over 100 Mbit/s. It was slower, in one run of a debug build on an overloaded machine:
-
-| | Buffered | Committed |
-|---|---|---|
-| 2,000 writes of 4 KiB | 0.13 s | 4.7 s |
-| 1,000 writes of 64 KiB | 0.3 s | 6.0 s |
-| 128 writes of 1 MiB | 0.5 s | 2.2 s |
-| A short render task, median | 81 ms | 187 ms |
-
-That alone would not have stopped us. But `a_pause_of_five_seconds_costs_no_error` failed twice out of two, since writing its 20,000 files took more than the 180 s that it allows. With buffers
-it passed under no less load. In a later run of all 28 fault scenarios, 26 passed, and that one and `a_stalled_holder_of_20000_files_is_fenced` failed in the same way.
-The machine was overloaded each time, and an idle one was not tried. Those two would also no longer meet a buffer, and `syncfs` would still
-not wait for stores into mappings. We took it out. `O_DSYNC` gives the same to any program that wants it.
-
-**Test.** `what_syncfs_has_returned_for_is_saved`, in the `calls` suite, is expected to fail.
+**What failed.**
+- *Mounting as `fuseblk`,* on an empty loop device. The test passed, which is also our only run of `FUSE_SYNCFS`. But whoever drops such a mount's last reference sends `DESTROY`, and waits beyond the
+  reach of signals. After `umount -l` the daemon hung in `fuse_conn_destroy`, and `umount -l` of a paused daemon's mount did not return. It also needs root, Linux 6.18 and another type of mount.
+- *A page under write-back, with nobody closing its file.* `syncfs` returned in 2 ms.
+- *Holding a dirty page's lock* with a `FUSE_NOTIFY_STORE`. `syncfs` waited, but gave 0 although the write-back failed, and `SIGKILL` did not end the holder.
+- *Committing every write,* which would mend `sync` and older kernels too. Writes of 4 KiB took 35 times as long, and of 1 MiB four times. The two trials with 20,000 dirty files missed their limit of 180 s for writing them in the first runs. In later
+  ones, at load averages of 140 to 370 on 32 cores, both passed, in 234 and 242 s overall; with buffers one took 94 s. No idle machine was tried. But they then have no dirty file, and so no longer test what they are for.

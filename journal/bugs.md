@@ -60,7 +60,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 **The write buffer and reads**
 
-- [L1](bug-l1-syncfs-saves-nothing.md): `syncfs` succeeds and saves nothing (open)
+- [L1](bug-l1-syncfs-saves-nothing.md): `syncfs` succeeded and saved nothing (partly open)
 - [L2](bug-l2-a-lost-write-stayed-readable.md): a write that was lost stayed readable on its node
 - [L3](bug-l3-zeros-in-a-read.md): a read gave zeros that nobody wrote
 - [L4](bug-l4-closing-a-direct-descriptor.md): closing an `io_uring` direct descriptor saved nothing

@@ -81,6 +81,9 @@ enum Command {
     /// Started by a node, to watch over its mount
     #[command(hide = true)]
     Supervise,
+    /// Started by a node, to make `syncfs` wait for its buffers
+    #[command(hide = true, name = baton_fuse::HOLDER_COMMAND)]
+    HoldBarriers,
 }
 
 fn main() -> ExitCode {
@@ -104,6 +107,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => baton_bench::run(args),
         Command::Check(args) => baton_check::run(args),
         Command::Supervise => node::supervise(),
+        Command::HoldBarriers => node::hold_barriers(),
     };
     result.unwrap_or_else(|error| {
         eprintln!("baton: {error:#}");

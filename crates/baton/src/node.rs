@@ -131,6 +131,12 @@ pub fn supervise() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+pub fn hold_barriers() -> Result<ExitCode> {
+    successor::name_process();
+    baton_fuse::hold_barriers()?;
+    Ok(ExitCode::SUCCESS)
+}
+
 /// What a cluster's disks name it by. Its authority is made at its founding, and never replaced.
 pub fn cluster_name(authority: &str) -> u64 {
     xxhash_rust::xxh3::xxh3_64(authority.split_whitespace().collect::<String>().as_bytes())

@@ -122,6 +122,11 @@ impl Buffer {
         self.committed + self.sealed.len() as u64
     }
 
+    /// The same with the open one.
+    pub(crate) fn batch_count(&self) -> u64 {
+        self.sealed_count() + u64::from(self.open.is_some())
+    }
+
     pub(crate) fn unsaved(&self) -> Option<Unsaved> {
         let mtime = self.batches().last()?.mtime;
         let bytes = self.batches().map(|batch| batch.bytes as u64).sum();

@@ -109,6 +109,20 @@ impl Client {
         self.wait_for_buffer(file, || !file.buffer.borrow().as_ref().is_some_and(behind)).await
     }
 
+    /// The same for every file, but it hastens nothing, and never gives up.
+    pub async fn await_commits(&self) {
+        let goal = |file: Rc<File>| {
+            let goal = file.buffer.borrow().as_ref().map(|it| (it.token, it.batch_count()))?;
+            Some((Rc::downgrade(&file), goal))
+        };
+        let goals: Vec<_> = self.0.files.borrow().all().into_iter().filter_map(goal).collect();
+        for (file, (token, count)) in goals {
+            let Some(file) = file.upgrade() else { continue };
+            let behind = |b: &crate::buffer::Buffer| b.token == token && b.committed < count;
+            file.changed.until(|| !file.buffer.borrow().as_ref().is_some_and(behind)).await;
+        }
+    }
+
     /// Waits for as long as the file's commits make progress.
     pub(crate) async fn wait_for_buffer(&self, file: &File, done: impl Fn() -> bool) -> Result<()> {
         let mut patience = Patience::new(self);

@@ -48,6 +48,8 @@ pub(crate) struct Files {
     tidy_at: usize,
     /// The files that have lost buffered writes without any `fsync` or `close` having said so.
     untold: Map<Ino, Errno>,
+    /// How often any file has lost writes, and why one last did.
+    losses: Option<(u64, Errno)>,
     /// The handles through which a lock had been taken that was then lost.
     pub(crate) lost_locks: Map<Handle, Ino>,
 }
@@ -228,6 +230,7 @@ impl Files {
     fn note_loss(&mut self, file: &File, cause: Errno) {
         file.losses.set((file.losses.get().0 + 1, cause));
         self.untold.insert(file.ino, cause);
+        self.losses = Some((self.losses.map_or(0, |(losses, _)| losses) + 1, cause));
     }
 
     /// As on Linux, a loss is reported once by `fsync` on each handle that was open at the time.
@@ -397,6 +400,11 @@ impl Client {
         };
         futures::future::try_join_all(files.iter().map(sync)).await?;
         self.0.files.borrow().untold.values().next().map_or(Ok(()), |cause| Err(*cause))
+    }
+
+    /// How often any file has lost writes, and why one last did.
+    pub fn losses(&self) -> (u64, Errno) {
+        self.0.files.borrow().losses.unwrap_or((0, Errno::IO))
     }
 
     /// `close`, of any descriptor: makes the writes durable, drops the owner's range locks, and

@@ -3,6 +3,7 @@
 //! - `kernel` speaks the `/dev/fuse` protocol and knows nothing of tokens.
 //! - `cache` knows what the kernel has cached, and takes it back when a token is recalled.
 //! - `ops` turns each request into calls on the client.
+//! - `barrier` makes `syncfs` wait for the client's buffers.
 //! - `session` reads requests, on the mount role's own thread.
 //! - `follow` moves that thread to a busy caller's CPU.
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
@@ -13,6 +14,7 @@
 //!
 //! `docs/semantics.md` says what programs may rely on.
 
+mod barrier;
 mod cache;
 mod crash;
 mod dead_mounts;
@@ -25,6 +27,7 @@ mod ops;
 mod session;
 mod supervisor;
 
+pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
 pub use handover::format as handover_format;
 pub use kernel::{
     mount::{abort, unmount},

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
+    barrier::Barriers,
     cache::{Caches, DOOR, Door},
     kernel::{
         abi,
@@ -65,6 +66,7 @@ pub struct Filesystem {
     announcing: RefCell<Map<Ino, Time>>,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
+    pub barriers: Rc<Barriers>,
     pub births: births::Births,
     pub holders: Holders,
 }
@@ -83,6 +85,7 @@ impl Filesystem {
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
         let lookers = Pool::new("fuse-look", caches.device.clone());
         Rc::new(Self {
+            barriers: Barriers::new(client.clone(), caches.clone()),
             client,
             caches,
             activity,

@@ -16,6 +16,7 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
+    barrier::Barriers,
     follow::Follower,
     kernel::{
         connection::Connection,
@@ -90,6 +91,9 @@ impl Server {
     }
 
     fn begin(self: &Rc<Self>, request: Request, op: Op, message: &[u8]) {
+        if Barriers::is_for_us(&request, &op) {
+            return self.filesystem.barriers.serve(&request, op);
+        }
         if !self.filesystem.is_ours(&request) {
             self.follower.arrived(&request, &op, Instant::now());
         }

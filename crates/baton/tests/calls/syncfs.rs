@@ -1,8 +1,13 @@
-//! An open bug: Linux does not pass `syncfs` on to a plain FUSE mount.
+//! `syncfs`, which Linux does not pass on to a plain FUSE mount.
 
 use std::{
     fs::{self, File},
     io::Write,
+    os::fd::AsRawFd,
+    ptr,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::Duration,
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -19,4 +24,74 @@ fn what_syncfs_has_returned_for_is_saved() {
     // Not with `baton dev`: starting a program closes a copy of the descriptor, which saves the file.
     kill_process(daemon, Signal::KILL).unwrap();
     assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
+}
+
+/// Another node's `stat` shows what has been committed, and does not hasten that. The rival calls
+/// send the flusher after each barrier's page while it goes up.
+#[test]
+fn so_is_it_beside_other_calls_of_it_and_after_a_reload() {
+    let cluster = Cluster::up();
+    let mut file = File::create(cluster.mount(1).join("log")).unwrap();
+    for round in [0, 1] {
+        let (root, is_over) = (File::open(cluster.mount(1)).unwrap(), AtomicBool::new(false));
+        let sizes = thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) && rustix::fs::syncfs(&root).is_ok() {
+                    thread::sleep(Duration::from_micros(50));
+                }
+            });
+            let sizes = [(); 3].map(|()| {
+                file.write_all(&[1; 100_000]).ok()?;
+                rustix::fs::syncfs(&file).ok()?;
+                Some(fs::metadata(cluster.mount(2).join("log")).ok()?.len())
+            });
+            is_over.store(true, SeqCst);
+            sizes
+        });
+        assert_eq!(sizes, [1, 2, 3].map(|count| Some((3 * round + count) * 100_000)));
+        cluster.dev("reload", &["1"]);
+    }
+}
+
+#[test]
+fn it_fails_if_a_crash_has_lost_the_writes() {
+    let cluster = Cluster::up();
+    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    let mut file = File::create(cluster.mount(1).join("log")).unwrap();
+    file.write_all(&[1; 100_000]).unwrap();
+    kill_process(daemon, Signal::KILL).unwrap();
+    if rustix::fs::syncfs(&file).is_ok() {
+        assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
+    }
+}
+
+/// An open bug: the daemon hears of a store only by its write-back, for which `syncfs` does not wait.
+#[test]
+fn it_saves_stores_into_a_mapping_too() {
+    let cluster = Cluster::up();
+    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    fs::write(cluster.mount(2).join("word"), "a").unwrap();
+    let file = File::options().read(true).write(true).open(cluster.mount(1).join("word")).unwrap();
+    // SAFETY: the mapping is new, and the file has its first byte.
+    let page = unsafe {
+        let (rights, fd) = (libc::PROT_WRITE, file.as_raw_fd());
+        let page = libc::mmap(ptr::null_mut(), 1, rights, libc::MAP_SHARED, fd, 0);
+        assert_ne!(page, libc::MAP_FAILED);
+        page.cast::<u8>().write_volatile(b'b');
+        page
+    };
+    kill_process(daemon, Signal::STOP).unwrap();
+    let synced = thread::scope(|scope| {
+        let call = scope.spawn(|| rustix::fs::syncfs(&file));
+        thread::sleep(Duration::from_secs(1));
+        if !call.is_finished() {
+            kill_process(daemon, Signal::CONT).unwrap();
+        }
+        call.join().unwrap()
+    });
+    kill_process(daemon, Signal::KILL).unwrap();
+    // SAFETY: it is not used again.
+    unsafe { libc::munmap(page, 1) };
+    synced.unwrap();
+    assert_eq!(fs::read(cluster.mount(2).join("word")).unwrap(), b"b");
 }

@@ -12,7 +12,7 @@
 use std::{
     cell::Cell,
     fs::File,
-    os::fd::{AsRawFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
@@ -160,6 +160,14 @@ impl Door {
     /// Ends once a request of our own has been through the kernel's queue. It waits for no file.
     pub fn pass_queue(&self) -> impl Future<Output = Option<Seen>> + 'static {
         self.look_up(&self.peekers, Ino::default(), "")
+    }
+
+    /// Runs a job that needs the door's descriptor.
+    pub fn lend<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(BorrowedFd) -> T + Send + 'static,
+    ) -> impl Future<Output = Option<T>> + 'static {
+        self.run(&self.peekers, move |held, _| Some(job(held.door.as_fd())))
     }
 
     pub fn is_peek(name: &Name) -> bool {

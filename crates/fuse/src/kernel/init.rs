@@ -47,6 +47,13 @@ pub struct Features {
     pub cheap_look_at_calls: bool,
 }
 
+impl Features {
+    /// A page is under write-back until we have answered for it. That came with Linux 6.16 too.
+    pub fn waits_for_write_backs(self) -> bool {
+        self.cheap_look_at_calls
+    }
+}
+
 pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitOut, Features)> {
     let mut offered = u64::from(offer.flags);
     if offered & INIT_EXT != 0 {

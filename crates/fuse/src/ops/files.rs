@@ -316,6 +316,12 @@ impl Filesystem {
         if args.io_flags & flag::WRITE_CACHE != 0 {
             return self.write_back(request, args, data).await;
         }
+        // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
+        let asks_for_sync = args.flags as i32 & libc::O_DSYNC != 0;
+        if !asks_for_sync {
+            // Then the bytes seldom wait for it in the buffer.
+            self.barriers.cover().await;
+        }
         let ends = self.lock_ends(ino);
         let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
@@ -334,10 +340,9 @@ impl Filesystem {
         if appended.is_some_and(|offset| offset != args.offset) {
             self.caches.with_inode(ino, |inode| inode.has_stray_appends = true);
         }
-        // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let mut synced = Ok(());
         let is_synchronous =
-            args.flags as i32 & libc::O_DSYNC != 0 || !self.will_be_flushed(request, args);
+            asks_for_sync || !self.will_be_flushed(request, args) || !self.barriers.cover().await;
         if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
             synced = self.client.sync_piece(handle).await;
         }

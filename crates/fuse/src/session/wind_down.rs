@@ -12,9 +12,13 @@ use baton_wire::Ino;
 use bytes::Bytes;
 
 use super::{Server, Session};
-use crate::kernel::{
-    abi::flag,
-    request::{Op, Request},
+use crate::{
+    barrier::Barriers,
+    cache::DOOR,
+    kernel::{
+        abi::flag,
+        request::{Op, Request},
+    },
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -71,8 +75,10 @@ impl Session {
             || filesystem.holders.is_inspecting()
         {
             Some("some calls have not finished")
+        } else if filesystem.caches().has_helpers_at_work() {
+            Some("the kernel is still busy")
         } else {
-            filesystem.caches().has_helpers_at_work().then_some("the kernel is still busy")
+            (!filesystem.barriers.dismiss()).then_some("the holder of barriers has not ended")
         }
     }
 
@@ -94,6 +100,7 @@ impl Server {
     pub(super) fn cannot_wait(&self, request: &Request, op: &Op) -> bool {
         let is_purging = || self.filesystem.caches().is_purging();
         match op {
+            _ if request.ino == DOOR || Barriers::is_for_us(request, op) => true,
             // A release must not be overtaken by the request with which we mark the queue's end.
             Op::Forget(_) | Op::Release { .. } => true,
             Op::Read(io) => io.io_flags & flag::READ_LOCK_OWNER == 0 && is_purging(),

@@ -1,0 +1,226 @@
+//! Making `syncfs` wait for buffered writes, although the kernel does not tell us of it.
+//!
+//! `syncfs` waits for the mount's flusher, and the flusher for any dirty inode that another thread
+//! is writing back. A *barrier* is a hidden file in that state: the [holder] has dirtied it and is
+//! closing it, and we leave its write-back unanswered.
+//!
+//! A write returns only while a barrier is up and open, or else once it has been committed. A barrier
+//! is closed after a while, and lifted when all that was buffered by then has been committed. If any
+//! write has been lost, or the mount ends, the write-back fails, and the kernel has `syncfs` report that.
+
+pub mod holder;
+
+use std::{
+    cell::{Cell, RefCell},
+    fs,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
+
+use baton_client::Client;
+use baton_host::{Signal, Time};
+use baton_wire::Errno;
+use zerocopy::IntoBytes;
+
+use self::holder::Holder;
+use crate::{
+    cache::{Caches, DOOR},
+    kernel::{
+        abi, convert,
+        request::{Node, Op, Request},
+    },
+};
+
+/// The name behind the door that stands for the open barrier.
+const NAME: &str = "barrier";
+/// Each barrier has a new id, from this one up to the door's.
+const FIRST_ID: u64 = DOOR.0 - IDS;
+const IDS: u64 = 1 << 32;
+/// How long a barrier takes new writes. `syncfs` may wait this much longer than it must.
+const OPEN_FOR: Duration = Duration::from_millis(250);
+/// Writes do not wait for a barrier that takes longer than this to go up.
+const WRITES_PATIENCE: Duration = Duration::from_secs(1);
+/// And after this the holder is replaced.
+const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
+const ATTR_TTL: Duration = Duration::from_secs(3600);
+
+pub struct Barriers {
+    client: Client,
+    caches: Rc<Caches>,
+    /// Before Linux 6.16 a write-back counts as over once the kernel has copied the page.
+    can_work: bool,
+    holder: Arc<Holder>,
+    last_number: Cell<u64>,
+    open: RefCell<Option<Barrier>>,
+    closed: RefCell<Option<Barrier>>,
+    /// How many of the client's losses a barrier has reported.
+    losses_told: Cell<u64>,
+    changed: Signal,
+}
+
+struct Barrier {
+    node: Node,
+    begun: Time,
+    /// The requests that we keep, and their sizes.
+    write_backs: Vec<(u64, u32)>,
+    /// The holder has said that the flusher cannot pass.
+    is_confirmed: bool,
+    is_in_the_way: bool,
+}
+
+impl Barrier {
+    fn is_up(&self) -> bool {
+        self.is_confirmed && !self.write_backs.is_empty()
+    }
+}
+
+impl Barriers {
+    pub fn new(client: Client, caches: Rc<Caches>) -> Rc<Self> {
+        let can_work = caches.features.waits_for_write_backs()
+            && fs::exists(holder::PLACE_OF_WAIT).unwrap_or(false);
+        // A predecessor's barrier may still be in the kernel.
+        let last_number = Cell::new(caches.host.random() % IDS);
+        let (holder, open, closed, losses_told, changed) = Default::default();
+        Rc::new(Self {
+            client,
+            caches,
+            can_work,
+            holder,
+            last_number,
+            open,
+            closed,
+            losses_told,
+            changed,
+        })
+    }
+
+    /// Has `syncfs` wait for all that is buffered when this returns. If false, that must be committed instead.
+    pub async fn cover(self: &Rc<Self>) -> bool {
+        if !self.can_work || self.is_up() {
+            return true;
+        }
+        let host = &self.caches.host;
+        let begun = self.open.borrow_mut().get_or_insert_with(|| self.begin()).begun;
+        let is_settled = || self.open.borrow().as_ref().is_none_or(Barrier::is_up);
+        let patience = begun + WRITES_PATIENCE - host.now();
+        let _ = Box::pin(host.timeout(patience, self.changed.until(is_settled))).await;
+        self.is_up()
+    }
+
+    /// For a wind-down. True once there is neither a barrier nor a holder.
+    pub fn dismiss(&self) -> bool {
+        if let Some(open) = self.open.borrow_mut().as_mut() {
+            open.is_in_the_way = true;
+        }
+        self.changed.notify();
+        self.open.borrow().is_none() && self.closed.borrow().is_none() && self.holder.end()
+    }
+
+    pub fn is_for_us(request: &Request, op: &Op) -> bool {
+        match op {
+            Op::Lookup(name) => request.ino == DOOR && name.0 == NAME.as_bytes(),
+            _ => (FIRST_ID..DOOR.0).contains(&request.node.0),
+        }
+    }
+
+    /// It never waits, and serves a predecessor's barriers too.
+    pub fn serve(&self, request: &Request, op: Op) {
+        let (device, mut open) = (&self.caches.device, self.open.borrow_mut());
+        let reply = |body: &[u8]| device.reply(request.unique, body);
+        match (op, open.as_mut()) {
+            (Op::Forget(_), _) => {}
+            (Op::Lookup(_), Some(Barrier { node, .. })) => {
+                reply(convert::entry_out(node.0, attr(*node), Duration::ZERO, ATTR_TTL).as_bytes())
+            }
+            (Op::GetAttr(_), _) => {
+                reply(convert::attr_out(attr(request.node), ATTR_TTL).as_bytes())
+            }
+            (Op::Open(_), _) => reply(abi::OpenOut::default().as_bytes()),
+            (Op::Read(io), _) => reply(&vec![0; io.size as usize]),
+            (Op::Write(io, _), open) => {
+                let mut closed = self.closed.borrow_mut();
+                match open.into_iter().chain(closed.as_mut()).find(|it| it.node == request.node) {
+                    Some(barrier) => barrier.write_backs.push((request.unique, io.size)),
+                    None => reply(abi::SizeOut { size: io.size, padding: 0 }.as_bytes()),
+                }
+            }
+            (Op::Statfs, Some(open)) if open.node == request.node => {
+                open.is_confirmed = true;
+                reply(abi::StatfsOut::default().as_bytes());
+            }
+            (Op::Flush(_) | Op::Release { .. }, _) => reply(&[]),
+            (Op::GetXattr { .. }, _) => device.fail(request.unique, Errno::NODATA),
+            _ => device.fail(request.unique, Errno::ACCES),
+        }
+        self.changed.notify();
+    }
+
+    fn is_up(&self) -> bool {
+        self.open.borrow().as_ref().is_some_and(Barrier::is_up)
+    }
+
+    fn begin(self: &Rc<Self>) -> Barrier {
+        self.last_number.update(|number| (number + 1) % IDS);
+        self.caches.host.spawn(self.clone().see_through());
+        Barrier {
+            node: Node(FIRST_ID + self.last_number.get()),
+            begun: self.caches.host.now(),
+            write_backs: Vec::new(),
+            is_confirmed: false,
+            is_in_the_way: false,
+        }
+    }
+
+    /// The life of the open barrier.
+    async fn see_through(self: Rc<Self>) {
+        let host = &self.caches.host;
+        if !self.raise().await {
+            self.holder.end();
+            return self.lift(&self.open, Ok(()));
+        }
+        let is_in_the_way = || self.open.borrow().as_ref().is_some_and(|it| it.is_in_the_way);
+        let _ = host.timeout(OPEN_FOR, self.changed.until(is_in_the_way)).await;
+        self.changed.until(|| self.closed.borrow().is_none()).await;
+        self.closed.swap(&self.open);
+        self.client.await_commits().await;
+        let (losses, cause) = self.client.losses();
+        let has_lost = self.losses_told.replace(losses) < losses;
+        self.lift(&self.closed, if has_lost { Err(cause) } else { Ok(()) });
+    }
+
+    async fn raise(&self) -> bool {
+        let holder = self.holder.clone();
+        let raised = async {
+            let asked = self.caches.door.lend(move |door| holder.ask(door)).await;
+            let failed = |error: &_| tracing::warn!(%error, "cannot buffer writes for now");
+            asked?.inspect_err(failed).ok()?;
+            self.changed.until(|| self.is_up()).await;
+            Some(())
+        };
+        matches!(self.caches.host.timeout(HOLDER_PATIENCE, raised).await, Ok(Some(())))
+    }
+
+    fn lift(&self, barrier: &RefCell<Option<Barrier>>, outcome: Result<(), Errno>) {
+        let device = &self.caches.device;
+        for (unique, size) in barrier.take().into_iter().flat_map(|it| it.write_backs) {
+            match outcome {
+                Ok(()) => device.reply(unique, abi::SizeOut { size, padding: 0 }.as_bytes()),
+                Err(cause) => device.fail(unique, cause),
+            }
+        }
+        self.changed.notify();
+    }
+}
+
+fn attr(node: Node) -> abi::Attr {
+    let (size, uid) = (holder::file_len() as u64, rustix::process::geteuid().as_raw());
+    abi::Attr {
+        ino: node.0,
+        size,
+        mode: libc::S_IFREG | 0o600,
+        nlink: 1,
+        uid,
+        ..Default::default()
+    }
+}
