@@ -23,6 +23,9 @@ The tests are `no_call_finds_the_bare_mount_point_of_a_node_that_is_not_root` an
 **Cost.** None for root. Another user's mount on a plain directory, as in a trial cluster from an earlier release, stays dead after a crash until somebody acts. Its locks give `EIO`
 if it can keep no record. In such a user's new trial cluster `mnt/N` is a symbolic link, and a restart needs a file system that has `RENAME_EXCHANGE`.
 
-**Still open: a hang without root or `fusectl`.** A killed daemon's thread that waits for its own mount keeps the connection open, so somebody must abort it. A forced unmount needs root,
-and so does mounting the control file system, whose `abort` file belongs to the mount's user. The tests of such nodes therefore mount it, as ordinary machines do; without it they could hang.
-`a_killed_node_that_is_not_root_ends_though_there_is_no_control_file_system` shows it, and is expected to fail. Keeping `/dev/fuse` from those threads has not been attempted.
+**A hang without root or `fusectl`.** A killed daemon's thread that waits for its own mount keeps the connection open, so somebody must abort it. A forced unmount needs root,
+and so does mounting the control file system, whose `abort` file belongs to the mount's user. Failing both, the next daemon or `baton dev kill` now copies the dead one's descriptor with `pidfd_getfd`, has the kernel
+send its unanswered requests again, and fails every request until the threads have gone (`fuse/src/kernel/remains.rs`). The test is `a_killed_node_that_is_not_root_ends_though_there_is_no_control_file_system`.
+
+**Still open.** That needs Linux 6.9, and the right to trace the dead daemon, which Yama can deny. `and_though_its_killer_may_not_trace_it` shows it, and is expected to fail. `PR_SET_PTRACER_ANY` would let every
+program of that user read a live node's keys from memory, so we did not try it. Nor can `/dev/fuse` be kept from the stuck threads: those that drop pages or names wait inside a write to it.

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use baton_os::DataDir;
-use rustix::process::Signal;
+use rustix::process::{Signal, geteuid};
 
 use super::{Cluster, mounts, process::Process, ready};
 
@@ -26,11 +26,14 @@ pub fn kill(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
         let node = process.node;
         // A thread that is invalidating can be waiting, unkillably, for a request that the daemon
         // will now never answer.
-        if !process.ends_within(deadline.saturating_duration_since(Instant::now()))
-            && mounts::table()?.contains(&cluster.mountpoint(node))
-        {
-            baton_fuse::abort(&cluster.mountpoint(node))
-                .with_context(|| format!("cannot abort the mount of node {node}"))?;
+        if !process.ends_within(deadline.saturating_duration_since(Instant::now())) {
+            if mounts::table()?.contains(&cluster.mountpoint(node)) {
+                baton_fuse::abort(&cluster.mountpoint(node))
+                    .with_context(|| format!("cannot abort the mount of node {node}"))?;
+            }
+            if !geteuid().is_root() && !process.ends_within(Duration::ZERO) {
+                baton_fuse::abort_remains(process.pid as u32);
+            }
         }
         ensure!(process.ends_within(SIGNAL_PATIENCE), "node {node} is stuck in the kernel");
     }

@@ -108,10 +108,20 @@ END
     "#);
 }
 
-/// Open: only FUSE's control file system lets another user than root abort a connection.
+/// Only FUSE's control file system lets another user than root abort a connection.
 #[test]
 fn a_killed_node_that_is_not_root_ends_though_there_is_no_control_file_system() {
-    Cluster::empty().sh(r#"
+    kill_without_control_file_system("nogroup");
+}
+
+/// Open: another group may send signals, but is refused the node's descriptors, as by Yama.
+#[test]
+fn and_though_its_killer_may_not_trace_it() {
+    kill_without_control_file_system("daemon");
+}
+
+fn kill_without_control_file_system(killers_group: &str) {
+    Cluster::empty().sh(&r#"
         install $(command -v baton) baton; mkdir private; install -d -o nobody home
         unshare --mount bash -euc '
             mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
@@ -123,9 +133,9 @@ fn a_killed_node_that_is_not_root_ends_though_there_is_no_control_file_system() 
             $user ./baton dev up home; touch making
             $user bash -c "while [ -e making ]; do echo >home/mnt/0/\$((++i)); done" &>/dev/null &
             while ((SECONDS < 15)); do
-                timeout 5 $user ./baton dev kill home 0; $user ./baton dev restart home 0
+                timeout 5 ${user/nogroup/GROUP} ./baton dev kill home 0; $user ./baton dev restart home 0
             done'
-    "#);
+    "#.replace("GROUP", killers_group));
 }
 
 /// Runs a copy of `cat` from a node's mount, and gives a test of whether its first page can still be read.

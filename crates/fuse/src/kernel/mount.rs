@@ -172,8 +172,8 @@ pub fn abort_connection(path: &Path, connection: u32) -> io::Result<()> {
     }
 }
 
-/// Where the control file system is not mounted, only root can do this.
-pub fn abort_by_number(connection: u32) {
+/// Where the control file system is not mounted, only root can do this. False if it was not done.
+pub fn abort_by_number(connection: u32) -> bool {
     let switch = format!("{connection}/abort");
     // This mount is attached nowhere, and ends with its descriptor.
     let by_own_mount = || {
@@ -184,9 +184,8 @@ pub fn abort_by_number(connection: u32) {
             rustix::fs::openat(root, &switch, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
         rustix::io::write(switch, b"1")
     };
-    if fs::write(Path::new("/sys/fs/fuse/connections").join(&switch), "1").is_err() {
-        let _ = by_own_mount();
-    }
+    fs::write(Path::new("/sys/fs/fuse/connections").join(&switch), "1").is_ok()
+        || by_own_mount().is_ok()
 }
 
 /// The number of the topmost mount at a resolved path, if that is one of ours.

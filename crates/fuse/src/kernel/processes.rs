@@ -46,16 +46,21 @@ pub struct Descriptor {
 impl Descriptor {
     /// Gives the calling thread the same open file. `None` if it has been closed meanwhile.
     pub fn duplicate(&self) -> io::Result<Option<OwnedFd>> {
-        let thread = Pid::from_raw(self.thread as i32).ok_or(OsError::INVAL)?;
-        // Before Linux 6.9 there is no such flag, and only a process's first thread can be named.
-        let owner = pidfd_open(thread, PidfdFlags::from_bits_retain(libc::O_EXCL as u32))
-            .or_else(|_| pidfd_open(thread, PidfdFlags::empty()));
-        match owner.and_then(|owner| pidfd_getfd(owner, self.fd, PidfdGetfdFlags::empty())) {
+        match duplicate(self.thread, self.fd) {
             Ok(copy) => Ok((identify(&copy, "")? == Some(self.file)).then_some(copy)),
             Err(OsError::BADF | OsError::SRCH) => Ok(None),
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Opens what another thread has open. It takes the right to trace that thread.
+pub fn duplicate(thread: u32, fd: RawFd) -> Result<OwnedFd, OsError> {
+    let thread = Pid::from_raw(thread as i32).ok_or(OsError::INVAL)?;
+    // Before Linux 6.9 there is no such flag, and only a process's first thread can be named.
+    let owner = pidfd_open(thread, PidfdFlags::from_bits_retain(libc::O_EXCL as u32))
+        .or_else(|_| pidfd_open(thread, PidfdFlags::empty()))?;
+    pidfd_getfd(owner, fd, PidfdGetfdFlags::empty())
 }
 
 /// Gives the calling thread an empty table of descriptors, which no other thread or child shares.
@@ -219,7 +224,7 @@ fn status_numbers(thread: u32, label: &str) -> io::Result<Vec<u32>> {
     Ok(line.split_whitespace().flat_map(str::parse).collect())
 }
 
-fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
+pub fn numbers_in(dir: &str) -> io::Result<Vec<u32>> {
     let names = fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name()));
     let names: Vec<_> = names.collect::<io::Result<_>>()?;
     Ok(names.iter().filter_map(|name| name.to_str()?.parse().ok()).collect())
