@@ -69,3 +69,7 @@ nodes' stores to one word be told from stores to neighbouring bytes.
   read that needs the claim. So after half a second of that the yield is given up. That needs no fault: with three nodes storing all the time, it happened 63 times in 65 truncations by name. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`, which shows it in about one run of three.
 - A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. The test is `stores::nor_is_a_store_on_a_node_that_is_out_of_touch`.
 - Before Linux 6.6 a `write` of a whole page leaves it cached with no read, and so with no claim. That has not been run.
+
+**What failed for those.** We had the leader wait for a silent claimant until its lease ended, as for a write token, so that its stores were either saved first or refused. The other node's write then waited 9.7 s and stayed
+whole, and `msync` gave `EIO`. But if the claimant's node also led the shard, the claim went with it, and the word was mixed as before: mending that means logging every claim. And the wait comes with the file's lock in the kernel, which brought
+[W8](bug-w8-waiting-for-a-dead-nodes-file.md) back. With an `unlink` behind it, making another file in that directory took 8.9 s, against 0.9 s, although the claimant had only read the file and had closed it. We took it out.
