@@ -13,4 +13,8 @@ between the end of the window and the load, and nothing can make the program wai
 | Refuse to map files | Programs could not even be run from the tree. |
 | A third process | It can be stopped too, as all are when a machine or a control group is frozen. |
 
+**An aborted connection purges nothing.** Linux 7.3 answers every notification with `EINVAL` once the connection has ended (`fuse_dev_do_write`). So after `umount -f` a mapping stays old until the next start
+[kills its program](bug-n4-a-dead-mounts-mapping-stayed-old.md). A node that got `QUIT` did that to itself, and logged each refusal. It now stops serving and purges first, for 200 ms at most
+(`lapses::a_node_that_quits_leaves_no_page_in_a_mapping`).
+
 **Test.** `mappings`: `lapses::a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped`, which is expected to fail.

@@ -59,6 +59,8 @@ pub enum Order {
     HandOver(Sender<io::Result<()>>),
     /// Save what is buffered, unmount, and end the session. The process must end.
     Stop(Sender<io::Result<()>>),
+    /// Serve no more calls, and drop the pages of open files. The process must unmount and end.
+    Quit(Sender<io::Result<()>>),
 }
 
 /// Takes over the mount that the node's last daemon left, or else joins the cluster and mounts it
@@ -98,7 +100,7 @@ async fn await_ending(orders: &mut Receiver<Order>) -> Sender<io::Result<()>> {
     loop {
         match next(orders).await {
             Order::Ping(done) => drop(done.send(Ok(()))),
-            Order::HandOver(done) | Order::Stop(done) => return done,
+            Order::HandOver(done) | Order::Stop(done) | Order::Quit(done) => return done,
         }
     }
 }
@@ -240,6 +242,10 @@ impl Mount {
                 },
                 Either::Right(Order::Stop(done)) => {
                     self.stop().await;
+                    halt(done);
+                }
+                Either::Right(Order::Quit(done)) => {
+                    self.caches.purge_last_pages().await;
                     halt(done);
                 }
             }

@@ -34,6 +34,8 @@ use super::{
 const RESIGN_LIMIT: Duration = Duration::from_secs(1);
 /// Programs do not wait meanwhile, so a disk that is only busy can be given plenty of time.
 const PROBE_LIMIT: Duration = Duration::from_secs(20);
+/// A mount that is stuck must not keep the node from quitting.
+const QUIT_LIMIT: Duration = Duration::from_secs(1);
 const PROBE: &str = "probe";
 const REJOIN_LIMIT: Duration = Duration::from_secs(30);
 const REJOIN_POLL: Duration = Duration::from_millis(20);
@@ -77,7 +79,7 @@ impl Node {
             while let Some(event) = events.next().await {
                 match event {
                     Event::Stop => return self.stop().await,
-                    Event::Quit => return self.unmount(),
+                    Event::Quit => return self.quit().await,
                     Event::Leave => return self.leave().await,
                     Event::Reload => drop(self.reload(None).await),
                     Event::Asked(request, to) => {
@@ -115,7 +117,9 @@ impl Node {
         Ok(self.order(Order::Stop).await?)
     }
 
-    fn unmount(&self) -> Result<()> {
+    /// Newer kernels drop no page once the connection has ended, so the supervisor would be too late.
+    async fn quit(&self) -> Result<()> {
+        let _ = self.rpc.host().timeout(QUIT_LIMIT, self.order(Order::Quit)).await;
         Ok(self.mountpoint.as_deref().map_or(Ok(()), baton_fuse::unmount)?)
     }
 

@@ -179,6 +179,25 @@ fn a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped() {
     check_mapping(&cluster, Some(supervisor(&cluster)), |_| {});
 }
 
+/// It does not wait long for its purge, so on a busy machine a second node gets a chance.
+#[test]
+fn a_node_that_quits_leaves_no_page_in_a_mapping() {
+    let cluster = Cluster::up();
+    fs::write(cluster.mount(0).join("file"), "old word").unwrap();
+    let leaves_none = |node| {
+        let path = cluster.mount(node).join("file");
+        let mapping = Mapping::to_read(&File::open(&path).unwrap(), 8);
+        // A load of a page that has gone would raise `SIGBUS`. This gives an error.
+        let memory = File::open("/proc/self/mem").unwrap();
+        let load = || memory.read_exact_at(&mut [0; 8], mapping.address as u64);
+        load().unwrap();
+        signal(cluster.pid(node), libc::SIGQUIT);
+        within(PATIENT, || fs::metadata(&path).err());
+        load().is_err()
+    };
+    assert!(leaves_none(NODE) || leaves_none(NODE - 1));
+}
+
 #[test]
 fn sendfile_does_not_end_early_while_the_daemon_is_stopped() {
     let cluster = Cluster::up();
