@@ -38,13 +38,15 @@ the sizes now start again every 18 hours and it stops at one in 500 (`few_offset
 
 **A mount could hang at such a new start.** A size can then lie below the kernel's, so a read may have its last page locked. The supervisor waited for that page with the latch taken, and the read waited for the latch.
 In a sparse file that is really so large it needed no new start, only a pause and read-ahead. But `fuse_notify_store` sets the size before it asks for the page. So the supervisor now ends the turn of a worker that `/proc` shows
-waiting there. The tests are `lapses::nor_does_a_read_of_the_page_*` and `nor_does_that_read_*`. A supervisor that is not root sees only the innermost function, and trusts that only while none of its memory is swapped out.
+waiting there. The tests are `lapses::nor_does_a_read_of_the_page_*` and `nor_does_that_read_*`. With the cycle cut to 2 s, `read_ahead_at_a_huge_size_*` used to hang, and now passes.
+A supervisor that is not root sees only the innermost function, and trusts that only while none of its memory is swapped out.
 
 At first a file that also had an `O_APPEND` descriptor was not inflated, because the kernel makes the next append's position from the size, and no reply can correct it. Now it is
 (`lapses::nor_through_a_descriptor_that_appends`), and an append that begins at such a size is refused with `EINTR`. Python, Go and Rust make the call again, but C's `stdio` drops its buffer, so a shell's `echo` lost its line.
 
 **So the daemon has the kernel make the call again** (`fuse/src/kernel/restart.rs`). `fuse_dev_do_write` takes no `ERESTARTNOINTR` in a reply. But a tracer can put it in place of `EINTR` as the thread leaves the kernel, so the daemon attaches for that
 moment. That goes for `RWF_APPEND` too, which used to give `ESTALE`. It costs a thread and a stop for each such call. The tests are `lapses::an_append_that_begins_at_an_inflated_size_*` and `shells_that_append_*`.
+With 80 threads of `stdio` appending, three pauses or cuts lost 27 lines before, and twelve lost none after. An append to a file whose true size lies among the inflated ones gave `EINTR` for ever, and now gives `EFBIG`.
 
 **Open: a call that cannot be restarted** still gives `EINTR`: one that is asynchronous, hidden from `/proc` or already traced, and any on a machine other than x86-64. The test is `appends::a_hidden_append_that_begins_*`, in `calls`. No reply is better:
 

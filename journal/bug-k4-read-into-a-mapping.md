@@ -18,8 +18,15 @@ that thread's last read through the descriptor, we have purged pages and a file 
 
 **Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache. While a node has one, each of its reads past the page cache takes a look at `/proc`, on another thread.
 The last rule also refuses, or cuts short, reads into ordinary memory: once for each such purge, in a process that uses `io_uring` and stores into a mapping, and in any process that is wholly hidden.
-A program that takes a short count for the end of the file then misses the rest. That is still open: `fuse_direct_io` returns the bytes of a call's earlier pieces and hides the error of a later one, and to let
-later pieces through would lose their bytes again. The test is `pins::such_a_read_into_ordinary_memory_is_not_cut_short`, in `calls`.
+A program that takes a short count for the end of the file then misses the rest. That is still open: `fuse_direct_io` returns the bytes of a call's earlier pieces and hides the error of a later one.
+The test is `pins::such_a_read_into_ordinary_memory_is_not_cut_short`, in `calls`. Two fixes made it pass, and both lost data when a hidden caller read 8 MiB into a mapping ten times while another node wrote that file:
+
+- Refusing only a call's first piece. Two reads gave their full count and lost 1 MiB each.
+- Refusing nothing, and holding each write-back until the reads under way have been answered, so that no purge gets past a pinned page. Seven reads lost bytes, and the other two tests of `pins` failed.
+  A write-back has its bytes from before the reply, and the purge then drops the page as clean.
+
+With the refusal none was lost. So it stays: the old bug lost data although `read` and `msync` had succeeded, where this gives a true count, and the next read goes on from there. Nor can the call be
+[restarted as an append is](bug-k3-old-size-and-pages.md), since a hidden thread cannot be traced.
 
 **Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_*`, `so_does_a_vectored_read`, `so_does_an_asynchronous_read` and `so_does_a_slow_read_whose_page_another_thread_maps_again`. `calls`: `pins`.
 
