@@ -579,9 +579,11 @@ fn records_outlast_fallocates_while_their_page_is_stored_into() {
     });
 }
 
+/// A round takes seconds, so on a busy machine all thirty would outlast one cluster's lifetime.
 #[test]
 fn records_outlast_writes_that_lengthen_the_file_while_their_page_is_stored_into() {
-    write_records_below_a_header(30, |_, _, _| {});
+    let ten_rounds = || write_records_below_a_header(10, |_, _, _| {});
+    thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(ten_rounds)));
 }
 
 /// Each write lengthens the file, while a thread keeps reading its last page in and dirtying it.
