@@ -95,6 +95,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A6](bug-a6-fsck-calls-whole-files-lost.md): `fsck --lost` listed files that were whole
 - [A7](bug-a7-data-directory-below-the-mount.md): a data directory below the mount point was accepted
 - [A8](bug-a8-clock-before-1975.md): a clock before 1975 cut a node off
+- [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**
 

@@ -60,6 +60,25 @@ fn an_ordinary_user_can_run_a_cluster_and_owns_its_tree() {
     "#);
 }
 
+/// A node that was started by hand removes its mount as it stops. Here the helper plays that rival.
+#[test]
+fn down_succeeds_if_somebody_else_removes_a_mount_just_before_it() {
+    Cluster::empty().sh(r#"
+        install $(command -v baton) baton; mkdir private rival; install -d -o nobody home
+        helper=$(command -v fusermount3)
+        printf '#!/bin/sh\n%s "$@"\n%s "$@"\n' $helper $helper | install /dev/stdin rival/fusermount3
+        unshare --mount bash -euc '
+            mount -t tmpfs none private; mknod -m 666 private/fuse c 10 229
+            mount --bind private/fuse /dev/fuse
+            mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
+            user="setpriv --reuid nobody --regid nogroup --clear-groups"
+            trap "$user ./baton dev down home" EXIT
+            $user mkdir -p home/mnt/0; $user ./baton dev up home; $user ./baton dev kill home 0
+            PATH=$PWD/rival:$PATH $user ./baton dev down home
+            ! grep $PWD/home /proc/mounts'
+    "#);
+}
+
 #[test]
 fn mistakes_are_refused_clearly() {
     let cluster = Cluster::empty();

@@ -141,11 +141,15 @@ pub fn unmount(path: &Path) -> io::Result<()> {
     Sleeve::of(&path).map_or(Ok(()), |sleeve| sleeve.remove_spare())?;
     for _ in 0..STACKED_MAX {
         let Some(connection) = connection_at(&path)? else { break };
-        if geteuid().is_root() {
-            detach(&path)?;
+        let removed = if geteuid().is_root() {
+            detach(&path)
         } else {
             abort_by_number(connection);
-            run(Command::new(HELPER).args(["-uz", "--"]).arg(&path))?;
+            run(Command::new(HELPER).args(["-uz", "--"]).arg(&path))
+        };
+        // Somebody else may have got there first, such as its daemon as that stops.
+        if removed.is_err() && connection_at(&path)? == Some(connection) {
+            return removed;
         }
     }
     Ok(())
