@@ -25,6 +25,11 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     target: Target,
+    // This spares reading the data: 18.3 million files on 400 nodes took 37 s. No full check of
+    // that tree was timed, so the gain was not measured. It is off because it misses rot that no
+    // store has noticed yet. Turn it on for a routine look at a large or busy cluster, but not
+    // before removing disks. See journal/what-grows.md and
+    // journal/bug-c2-status-vouches-for-missing-copies.md.
     /// Trust the stores' lists of chunks instead of reading every copy
     #[arg(long)]
     quick: bool,

@@ -71,6 +71,10 @@ Example:
         #[arg(long)]
         yes: bool,
     },
+    // A cap leaves slow disks and links to programs during a rebuild; what that gains them was not
+    // measured. There is none by default, because data is short of a copy until the rebuild ends,
+    // and copying already gives way to programs above 32 MiB/s. Set one if a node cannot spare that
+    // rate. See journal/bug-m7-any-traffic-slows-a-rebuild.md.
     /// Limit how fast each node copies data for repairs and moves
     #[command(after_help = "Examples:\n  baton rebuild-cap 50\n  baton rebuild-cap --off")]
     RebuildCap {

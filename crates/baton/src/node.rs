@@ -60,6 +60,12 @@ pub struct Args {
     /// Where to write the pid of the process that watches over the mount
     #[arg(long, value_name = "FILE")]
     supervisor_pid_file: Option<PathBuf>,
+    // With this, programs outlive a crash: their calls wait two to five seconds for the next
+    // daemon, instead of failing for good. In 25 crashes under load no answer was wrong; how much
+    // work it saves was not measured. It is off because calls would wait a minute in vain unless
+    // something restarts the node, and because `baton dev kill` must stay a death. Turn it on, from
+    // Linux 6.9, wherever the node is restarted for you, as the systemd unit and the fstab helper
+    // do. See journal/restart-under-open-files.md.
     /// Keep the mount if this process crashes. Only files that may have lost a write or relied on a
     /// lock then give EIO
     #[arg(long, env = "BATON_SURVIVE_CRASHES")]

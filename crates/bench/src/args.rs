@@ -38,9 +38,15 @@ pub struct Args {
     /// thread starts a task as soon as its last one ends.
     #[arg(long, value_parser = positive)]
     pub rate: Option<f64>,
+    // This makes a comparison fair, and gains no speed. It is off because BatonFS's `close` is
+    // durable already; what the extra call costs there was not measured by itself. Turn it on to
+    // compare with another file system, as journal/baseline.md and docs/benchmarks.md do.
     /// Call fsync before closing a written file, for systems whose close is not durable.
     #[arg(long)]
     pub fsync: bool,
+    // This measures for 3 s after 1, instead of 10 after 5. It is off because so short a run on so
+    // few files is no basis for a published figure; how far the two differ was not measured. Turn
+    // it on for a first look, or for a load beside something else (journal/real-power-cuts.md).
     /// A short run on a twentieth of the files, for a first look.
     #[arg(long)]
     pub quick: bool,

@@ -68,6 +68,9 @@ impl Wake for Flag {
 
 impl World {
     pub fn new(seed: u64) -> Self {
+        // Logs show what each role did, in virtual time. They are off because nearly every run
+        // passes; what they cost was not measured. Set this to study a failure
+        // (journal/simulator.md).
         if let Ok(filter) = std::env::var("BATON_LOG") {
             crate::show_logs(&filter);
         }

@@ -61,6 +61,9 @@ impl Agent {
 
     async fn open_groups(&self) -> Result<Groups<Council>, Error> {
         // The more seats that have a stamp, the fewer failures can hide an older copy of its disk.
+        // So spares stay off here, though they save the shards about a fifth of their CPU
+        // (journal/three-syncs-a-commit.md). What they would save the council was not measured.
+        // They suit only a group that keeps no stamps (journal/a-disk-that-is-a-moment-old.md).
         let config = baton_consensus::Config { has_spares: false, ..Default::default() };
         Ok(Groups::open(self.rpc.clone(), DIR, config).await?)
     }
