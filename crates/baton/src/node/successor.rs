@@ -28,6 +28,7 @@ pub const STANDING_IN: &str = "the new daemon did not start, so the previous one
 /// It works even when an upgrade has replaced the file that this process was started from.
 const THIS_BINARY: &str = "/proc/self/exe";
 const CONSENT: &str = "could succeed";
+const WIRE_VERSION: &str = "wire version";
 const VET_LIMIT: Duration = Duration::from_secs(20);
 const VET_POLL: Duration = Duration::from_millis(2);
 /// Tells a supervisor the stand-in's arguments and settings.
@@ -41,7 +42,7 @@ type Plan = (Vec<String>, String);
 pub fn account(config: &Config, credentials: &Credentials) -> String {
     let mountpoint = config.mount.as_deref().unwrap_or(Path::new("none"));
     let facts = [
-        ("wire version", baton_wire::WIRE_VERSION.to_string()),
+        (WIRE_VERSION, baton_wire::WIRE_VERSION.to_string()),
         ("disk format", baton_council::DISK_FORMAT.to_string()),
         ("handover format", baton_fuse::handover_format().to_string()),
         ("certificate", format!("{:016x}", control::owner(credentials))),
@@ -55,10 +56,16 @@ pub fn account(config: &Config, credentials: &Credentials) -> String {
 pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Result<ExitCode> {
     Machine::without_disk(credentials)?;
     let ours: BTreeMap<String, String> = serde_json::from_str(&account(config, credentials))?;
-    for (fact, old) in serde_json::from_str::<BTreeMap<String, String>>(theirs)? {
-        let new = ours.get(&fact).map_or("none", String::as_str);
-        ensure!(new == old, "the {fact} would change from {old} to {new}, which takes a stop");
-    }
+    let theirs: BTreeMap<String, String> = serde_json::from_str(theirs)?;
+    // Each has its own remedy, and that for one is harmful if another differs too.
+    let changes = theirs.iter().filter_map(|(fact, old)| {
+        let new = ours.get(fact).map_or("none", String::as_str);
+        (new != old).then(|| format!("the {fact} would change from {old} to {new}"))
+    });
+    let changes = changes.collect::<Vec<_>>().join(" and ");
+    let is_for_all = ours.get(WIRE_VERSION) != theirs.get(WIRE_VERSION);
+    let stop = if is_for_all { "a stop of all nodes at once" } else { "a stop" };
+    ensure!(changes.is_empty(), "{changes}, which takes {stop}");
     println!("{CONSENT}");
     Ok(ExitCode::SUCCESS)
 }

@@ -43,6 +43,17 @@ fn a_release_or_settings_that_would_not_do_are_refused_beforehand() {
 }
 
 #[test]
+fn a_refusal_names_the_wire_version_although_the_handover_format_differs_too() {
+    let farm = Farm::up();
+    let lines = ["wire version", "handover format"]
+        .map(|fact| format!(r#"set -- "${{@/'{fact}":"'/'{fact}":"9'}}""#));
+    let complaint = failed_reload(&farm, &fake_release(&farm, "other", &lines.join("; ")));
+    for words in ["the wire version would", "the handover format would", "all nodes at once"] {
+        assert!(complaint.contains(words), "{complaint}");
+    }
+}
+
+#[test]
 fn the_old_binary_stands_in_for_one_that_dies_after_all() {
     let farm = Farm::up();
     let mut frame = Frame::begin(&farm, 0);
