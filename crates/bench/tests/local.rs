@@ -1,13 +1,14 @@
 //! A local directory is a correct file system, so every workload must be clean on it, and must not
 //! be once something tampers with its files.
 
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::{fs, iter, process, thread};
 
 use baton_bench::{Args, Report, measure};
 use clap::Parser;
+use rustix::net::{self, AddressFamily, SocketType};
 
 #[derive(Parser)]
 struct Command {
@@ -59,7 +60,15 @@ fn meeting_port() -> u16 {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     let next =
         || 20_000 + ((process::id() + TRIED.fetch_add(1, Ordering::Relaxed)) % 10_000) as u16;
-    iter::repeat_with(next).find(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok()).unwrap()
+    iter::repeat_with(next).find(|&port| is_free(port)).unwrap()
+}
+
+/// The probe must not listen. A child of another test has a copy of it until that child runs its
+/// program, and a copy that listened would keep the port from the chair.
+fn is_free(port: u16) -> bool {
+    let probe = net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    net::sockopt::set_socket_reuseaddr(&probe, true).unwrap();
+    net::bind(&probe, &SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port)).is_ok()
 }
 
 /// Runs three machines' processes as threads, and gives the report of machine 0.
