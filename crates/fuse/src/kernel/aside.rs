@@ -185,12 +185,13 @@ mod tests {
             IS_WANTED.get()
         }));
         // A preemption during any try brings a rescue, after which standing aside must be asked for again.
+        let want_again = || take_rescue().into_iter().for_each(|_| want(true));
         assert!(soon(|| {
-            want(true);
+            want_again();
             !for_reply(has_usual_policy)
         }));
         assert!(has_usual_policy());
-        want(true);
+        want_again();
         assert!(for_reply(|| soon(has_usual_policy)) && take_rescue().is_some());
     }
 }
