@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K2](bug-k2-pages-written-back-whole.md): a mapped page was written back whole, over others' saved bytes
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished
+- [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded
 - [Zeros](bug-zeros-for-a-preempted-reader.md): a cached `read` that is preempted while the file grows
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn
@@ -95,6 +96,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A6](bug-a6-fsck-calls-whole-files-lost.md): `fsck --lost` listed files that were whole
 - [A7](bug-a7-data-directory-below-the-mount.md): a data directory below the mount point was accepted
 - [A8](bug-a8-clock-before-1975.md): a clock before 1975 cut a node off
+- [A9](bug-a9-a-refused-upgrade-named-one-reason.md): a refused upgrade named one reason, and its remedy stopped the cluster
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**

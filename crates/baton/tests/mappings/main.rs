@@ -7,6 +7,7 @@ mod lapses;
 mod refreshes;
 mod sizes;
 mod stores;
+mod tails;
 
 use std::{
     fs::File, io, os::unix::fs::FileExt, path::Path, ptr, sync::mpsc, thread, time::Duration,

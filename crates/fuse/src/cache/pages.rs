@@ -302,6 +302,7 @@ impl Caches {
 
     /// The knock is counted until it returns, whether or not anyone still waits for it.
     pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+        self.await_rise(ino).await;
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
         let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
@@ -385,14 +386,20 @@ impl Caches {
     }
 
     /// The same for a write past the page cache, whose bytes must not be left in a cropped page either.
+    /// Nor may they lie beyond the kernel's size, as those of an append do that has landed further on
+    /// than the kernel supposes: `sendfile` would stop short of them, and a write-back too.
     pub async fn purge_for_write(
         self: &Rc<Self>,
         ino: Ino,
         wrong: (u64, u64),
-        end: u64,
+        (supposed_end, true_end): (u64, u64),
     ) -> Result<(), Errno> {
+        // With no reader the next open gives the size, and if it is inflated the next refresh does.
+        let is_used = |inode: &mut Inode| inode.readers > 0 && inode.largest_size() < u64::MAX;
+        let falls_short = supposed_end < true_end && self.with_inode(ino, is_used) == Some(true);
+        let end = if falls_short { true_end } else { supposed_end };
         self.purge_for_growth(ino, wrong, end).await;
-        if self.twins.borrow().cropped_below(ino, end).is_none() {
+        if !falls_short && self.twins.borrow().cropped_below(ino, end).is_none() {
             return Ok(());
         }
         // The size cannot be left to the writer, or the page could be read and cropped again.

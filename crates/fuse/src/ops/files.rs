@@ -221,6 +221,9 @@ impl Filesystem {
             false => self.client.read(Handle(args.handle), args.offset, args.size).await?,
         };
         let len = parts.iter().map(Bytes::len).sum::<usize>();
+        if !is_paged && len > 0 {
+            self.make_storable(request.ino, args.offset + len as u64).await?;
+        }
         let may_fill_mapping = !is_paged && len > 0 && self.caches.has_twins();
         if may_fill_mapping {
             Box::pin(self.check_buffer(request, args, arrival, len as u64)).await?;
@@ -248,6 +251,7 @@ impl Filesystem {
                     self.caches.transfer(ino, Box::pin(self.client.claim_pages(ino, restarts)));
                 claim = Some((claimed.await?, self.caches.hold_read(ino, pages.clone())));
             }
+            let since = self.caches.now();
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
@@ -256,6 +260,10 @@ impl Filesystem {
                 Box::pin(self.make_known(ino)).await?;
                 let measure = Box::pin(self.caches.measure_for_twins(ino, args.offset + len));
                 held_up = self.caches.transfer(ino, measure).await?;
+                if len > 0 && claim.as_ref().is_some_and(|(_, held)| !held.was_spared()) {
+                    let filled = args.offset..args.offset + len;
+                    Box::pin(self.caches.raise_for_read(ino, filled, since)).await?;
+                }
             }
             self.check_pages(ino)?;
             if (len == u64::from(args.size)
@@ -349,7 +357,8 @@ impl Filesystem {
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         if file.direct {
-            self.caches.purge_for_write(ino, (wrong_from, wrong_len), args.offset + len).await?;
+            let ends = (args.offset + len, appended.unwrap_or(args.offset) + len);
+            self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends).await?;
         }
         synced?;
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.

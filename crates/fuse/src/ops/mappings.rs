@@ -74,6 +74,15 @@ impl Filesystem {
         self.bring_up_to_date(ino, Need::End).await.map(drop).inspect_err(|_| _ = mark(true))
     }
 
+    /// A `read` is about to show bytes up to `end`, so the program may go on to store into them. The kernel
+    /// cuts a write-back at its own size, and a read past the page cache does not raise that.
+    pub(super) async fn make_storable(&self, ino: Ino, end: u64) -> Result {
+        if self.caches.with_inode(ino, |it| it.storers > 0 && it.least_size() < end) == Some(true) {
+            Box::pin(self.bring_up_to_date(ino, Need::End)).await?;
+        }
+        Ok(())
+    }
+
     /// Gives the attributes that the kernel now has, unless it has none.
     async fn bring_up_to_date(&self, ino: Ino, need: Need) -> Result<Option<Attr>> {
         if self.caches.with_inode(ino, |_| ()).is_none() {
