@@ -58,6 +58,9 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [N5](bug-n5-a-replaced-name-after-crossed-renames.md): a name showed a file that had been replaced, after two nodes' renames crossed
 - [N6](bug-n6-a-renames-second-try-gave-estale.md): a rename's second try gave `ESTALE`
 - [N7](bug-n7-a-directory-was-believed-moved.md): we believed that the kernel had moved a directory which it had not
+- [N8](bug-n8-dot-dot-after-a-race-with-a-file.md): `..` led to a directory that never was the parent
+- [N9](bug-n9-a-live-directory-went-dead.md): a live directory listed as empty for whoever had it open
+- [N10](bug-n10-open-with-create-gave-estale.md): `open` with `O_CREAT` gave `ESTALE` while the name came and went (partly open)
 
 **The write buffer and reads**
 

@@ -15,6 +15,7 @@ mod names;
 mod orphans;
 mod owner;
 mod parents;
+mod rights;
 mod rollback;
 mod truncation;
 mod workplaces;

@@ -7,6 +7,7 @@ mod aliases;
 mod busy;
 #[path = "../common/mod.rs"]
 mod common;
+mod creates;
 mod evictions;
 mod ids;
 mod instants;

@@ -303,6 +303,36 @@ fn an_open_directory_that_escapes_an_rmdir_by_an_exchange_stays_usable() {
     });
 }
 
+/// The open parent's id is a spare by then, but the directory in it is still found under its own.
+#[test]
+fn so_does_one_whose_parent_another_mount_has_renamed() {
+    use rustix::{fs::unlinkat, io::Errno};
+
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        ["old/full", "old/empty"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+        fs::write(there.join("old/full/frame"), "").unwrap();
+        let [parent, full] = ["old", "old/full"].map(|dir| File::open(here.join(dir)).unwrap());
+        fs::rename(there.join("old"), there.join("new")).unwrap();
+        fs::metadata(here.join("new")).unwrap();
+        thread::scope(|scope| {
+            let rival = scope.spawn(|| {
+                thread::sleep(Duration::from_micros(5000 + round * 997 % 15_000));
+                let [a, b] = ["new/full", "new/empty"].map(|dir| there.join(dir));
+                renameat_with(CWD, a, CWD, b, RenameFlags::EXCHANGE).unwrap();
+            });
+            while let Err(error) = unlinkat(&parent, "full", AtFlags::REMOVEDIR) {
+                assert_eq!(error, Errno::NOTEMPTY);
+                if rival.is_finished() {
+                    break;
+                }
+            }
+        });
+        rustix::fs::mkdirat(&full, "child", rustix::fs::Mode::RWXU).unwrap();
+    });
+}
+
 #[test]
 fn names_that_are_kept_renewed_are_still_recalled() {
     const DIRECTORIES: u64 = 40;

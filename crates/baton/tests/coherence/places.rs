@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    mem,
+    iter, mem,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt},
@@ -11,14 +11,16 @@ use std::{
     process::{Child, Command},
     sync::{
         Barrier, Mutex,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     thread,
     time::{Duration, Instant},
 };
 
 use baton_wire::timing::{PUSH_LIMIT, SURVEY_EVERY};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, mkdirat, openat, renameat, statat};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, RenameFlags, mkdirat, openat, renameat, renameat_with, statat,
+};
 
 use crate::{
     common::{Cluster, load, within},
@@ -54,6 +56,31 @@ fn dot_dot_leads_to_the_new_parent_after_each_move_by_another_mount() {
                 }
             });
         }
+    });
+}
+
+/// The kernel moves the directory that it has looked up, though the shard may have moved the file.
+#[test]
+fn dot_dot_is_right_after_a_rename_that_races_an_exchange_with_a_file() {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let [here, there] = directory(&cluster, round);
+        ["wip/a", "final"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
+        fs::write(there.join("wip/b"), "").unwrap();
+        let shot = File::open(here.join("wip/a")).unwrap();
+        let [a, b] = ["wip/a", "wip/b"].map(|name| there.join(name));
+        let swap = || renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE);
+        let is_over = AtomicBool::new(false);
+        thread::scope(|scope| {
+            scope.spawn(|| iter::repeat_with(swap).find(|it| it.is_err() || is_over.load(SeqCst)));
+            thread::sleep(Duration::from_micros(round * 997 % 4000));
+            let renamed = fs::rename(here.join("wip/a"), here.join("final/a"));
+            is_over.store(true, SeqCst);
+            renamed.unwrap();
+        });
+        let parent = if there.join("final/a").is_dir() { "final" } else { "wip" };
+        let found = statat(&shot, "..", AtFlags::empty()).unwrap();
+        assert_eq!(found.st_ino, fs::metadata(there.join(parent)).unwrap().ino(), "round {round}");
     });
 }
 

@@ -143,6 +143,16 @@ impl Caches {
         self.changed_name((dir, name));
     }
 
+    /// Whether the thread's call may have found a directory under this name, whatever is there now.
+    /// Only one that resides there can have had a lifetime. Hidden callers' lookups are all mixed up.
+    fn may_have_directory(&self, thread: u32, place: (Node, &Name)) -> bool {
+        let nodes = self.nodes.borrow();
+        let kind = |node| self.with_inode(nodes.ino(node), |inode| inode.told().kind);
+        thread == UNKNOWN_THREAD
+            || nodes.has_residents(place)
+            || nodes.given(thread, place).and_then(kind) == Some(Kind::Dir)
+    }
+
     /// The kernel moves, and kills, whichever inodes it believed to have the two names. `swapped`
     /// is what an exchange has moved the other way.
     pub fn renamed(
@@ -152,6 +162,7 @@ impl Caches {
         moved: Entry,
         swapped: Option<Entry>,
     ) {
+        let had_directory = [from, to].map(|place| self.may_have_directory(request.pid, place));
         {
             let (mut nodes, dirs) = (self.nodes.borrow_mut(), [from.0, to.0]);
             let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
@@ -160,9 +171,10 @@ impl Caches {
             swapped.inspect(|swapped| {
                 nodes.arrive(request.pid, &at_target, swapped.ino, [&to, &from])
             });
-            for (dir, left) in dirs.into_iter().zip([Some(moved), swapped]) {
-                if dirs[0] != dirs[1] && left.is_some_and(|entry| entry.kind == Kind::Dir) {
-                    nodes.doubt_lodgings(dir);
+            for (side, left) in [Some(moved), swapped].into_iter().enumerate() {
+                let is_directory = |entry: Entry| entry.kind == Kind::Dir || had_directory[side];
+                if dirs[0] != dirs[1] && left.is_some_and(is_directory) {
+                    nodes.doubt_lodgings(dirs[side]);
                 }
             }
             nodes.end_call(request.pid);

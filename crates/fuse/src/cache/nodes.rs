@@ -198,6 +198,16 @@ impl Nodes {
         (seeker.given, seeker.at) = ([Some((place, node)), other], now);
     }
 
+    /// The id that the thread has just been given for this name.
+    pub fn given(&self, thread: u32, place: (Node, &Name)) -> Option<Node> {
+        let mut given = self.seekers.get(&thread)?.given.into_iter().flatten();
+        given.find(|(at, _)| *at == hash(place)).map(|(_, node)| node)
+    }
+
+    pub fn has_residents(&self, (dir, name): (Node, &Name)) -> bool {
+        self.residents.contains_key(&(dir, name.clone()))
+    }
+
     /// The file that the thread has just found under this name.
     pub fn found_by(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
         let mut found = self.seekers.get(&thread)?.found.iter().flatten();
@@ -243,9 +253,8 @@ impl Nodes {
     /// id only if the kernel cannot have moved another in its stead. That may be a spare, which
     /// resides nowhere. But a spare has no lifetime, so the thread itself must have been given it.
     pub fn arrive(&mut self, thread: u32, residents: &[Ino], moved: Ino, [from, to]: [&Place; 2]) {
-        let (own, from) = (self.own(moved), hash((from.0, &from.1)));
-        let mut given = self.seekers.get(&thread).into_iter().flat_map(|it| it.given).flatten();
-        if residents == [moved] && !given.any(|(at, node)| at == from && node != own) {
+        let (own, given) = (self.own(moved), self.given(thread, (from.0, &from.1)));
+        if residents == [moved] && given.is_none_or(|node| node == own) {
             self.settle(moved, own, to.clone());
         }
     }

@@ -42,6 +42,11 @@ impl Victims {
         };
     }
 
+    /// The thread is given an id that no other lookup will get, so nobody would miss it.
+    pub fn told_thread_alone(&mut self, thread: u32) {
+        self.sought.remove(&thread);
+    }
+
     /// The kernel moves what it believed to be there, whatever the shard really moved.
     pub fn renamed(&mut self, from: (Node, &Name), to: (Node, &Name), exchanged: bool) {
         let (from, to) = (hash(from), hash(to));

@@ -69,8 +69,14 @@ pub fn progress(thread: u32) -> Option<(bool, u64)> {
 pub enum Capability {
     Chown = 0,
     IgnoreModes = 1,
+    ReadAnything = 2,
     ActAsOwner = 3,
     KeepSetId = 4,
+}
+
+/// Whether [`is_capable`] can tell for this thread.
+pub fn is_visible(thread: u32) -> bool {
+    read(thread, "status").is_some()
 }
 
 /// Whether the thread has the capability over this inode. Anyone can have them all in a user

@@ -13,16 +13,16 @@ use super::{
     Filesystem, Result,
     files::OpenFlags,
     names::{Occasion, new_inode},
+    rights::{READ, WRITE, is_in_group},
 };
 use crate::kernel::{
-    abi, caller,
+    abi,
+    caller::{self, Capability},
     request::{Request, UNKNOWN_THREAD},
 };
 
 /// How often the name may come and go between our attempts to create it and to open it.
 const CREATE_TRIES: usize = 64;
-const READ: u16 = 4;
-const WRITE: u16 = 2;
 /// A live writer gives its token back sooner, and then the caller need not be sent back.
 const WRITER_LIMIT: Duration = Duration::from_secs(1);
 /// Longer than any request may keep a thread between its two tries.
@@ -98,7 +98,8 @@ impl Filesystem {
     /// `None` if the name is free again. On success, the inode has one reference of our own.
     ///
     /// The kernel checks nothing on a file that it believes it has created. `ESTALE` makes it walk
-    /// the path again and check for itself, but only once, so it is kept for the doubtful cases.
+    /// the path again and check for itself, but only once, and that try can lose the same race. So it
+    /// is kept for what we cannot decide, and for what only the kernel can open.
     async fn open_existing(
         &self,
         request: &Request,
@@ -106,8 +107,20 @@ impl Filesystem {
         flags: OpenFlags,
     ) -> Result<Option<(Attr, abi::OpenOut)>> {
         let Some(found) = self.client.lookup(request.ino, name).await? else { return Ok(None) };
-        if found.kind != Kind::File || !plainly_allowed(&found, request, rights_to_open(flags)) {
-            return Err(Errno::STALE);
+        match found.kind {
+            Kind::File => {}
+            Kind::Dir => return Err(Errno::ISDIR),
+            _ => return Err(Errno::STALE),
+        }
+        let wanted = rights_to_open(flags);
+        if !plainly_allowed(&found, request, wanted) {
+            match self.may_open(request, &found, wanted).await {
+                Ok(Some(true)) => {}
+                Ok(Some(false)) => return Err(Errno::ACCES),
+                Ok(None) => return Err(Errno::STALE),
+                Err(Errno::STALE) => return Ok(None),
+                Err(error) => return Err(error),
+            }
         }
         // The directory is locked now. The second try waits in `OPEN`, with no lock.
         if (flags.has(libc::O_TRUNC) || !flags.writes())
@@ -129,6 +142,24 @@ impl Filesystem {
             opened => opened.map(Some),
         }
     }
+
+    /// `None` if we cannot see enough of the caller. `ESTALE` if the file has gone or changed.
+    async fn may_open(&self, request: &Request, file: &Attr, wanted: u16) -> Result<Option<bool>> {
+        let verdict = self.permits(request, file, wanted).await?;
+        // The list came apart from the mode, and a mix of two versions may allow what neither does.
+        let now = self.client.stat(file.ino).await?;
+        if (now.mode, now.uid, now.gid) != (file.mode, file.uid, file.gid) {
+            return Err(Errno::STALE);
+        }
+        let has = |capability| caller::is_capable(request.pid, capability, file);
+        if verdict == Some(true)
+            || has(Capability::IgnoreModes)
+            || wanted == READ && has(Capability::ReadAnything)
+        {
+            return Ok(Some(true));
+        }
+        Ok(verdict.filter(|_| caller::is_visible(request.pid)))
+    }
 }
 
 fn rights_to_open(flags: OpenFlags) -> u16 {
@@ -146,13 +177,4 @@ fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
         _ if group == others || request.caller.gid == attr.gid => group,
         _ => is_in_group(request.pid, attr.gid) == Some(group),
     }
-}
-
-/// A request carries only its caller's primary group.
-pub(super) fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
-    // The caller's name is in there too, and can be any bytes.
-    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
-    Some(groups.split_whitespace().any(|group| group.parse() == Ok(gid)))
 }

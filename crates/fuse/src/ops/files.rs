@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Filesystem, Result, create::is_in_group};
+use super::{Filesystem, Result, rights::is_in_group};
 use crate::{
     cache::{Inode, Need},
     kernel::{

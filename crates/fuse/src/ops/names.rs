@@ -142,10 +142,9 @@ impl Filesystem {
         occasion: Occasion,
     ) -> abi::EntryOut {
         let place = (request.node, name);
-        let meaning = attr.map(|attr| (attr.ino, attr.kind));
-        self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
         let trusted = self.client.trust_name(request.ino, name, attr.map(|attr| attr.ino));
         let Some(attr) = attr else {
+            self.caches.victims.borrow_mut().told_thread(request.pid, place, None);
             self.caches.retries.borrow_mut().looked_up(request.pid, place, false);
             let ttl = lifetimes.of_name(place, None, trusted, false);
             return convert::entry_out(0, abi::Attr::default(), ttl, Duration::ZERO);
@@ -155,6 +154,13 @@ impl Filesystem {
             Occasion::Listed | Occasion::Made => None,
         };
         let node = self.caches.name(place, attr, seeker);
+        // Below a spare id, a directory that has no home there gets a new id from each lookup.
+        if attr.kind == Kind::Dir && self.caches.is_spare(place.0) && self.caches.is_spare(node) {
+            self.caches.victims.borrow_mut().told_thread_alone(request.pid);
+        } else {
+            let meaning = Some((attr.ino, attr.kind));
+            self.caches.victims.borrow_mut().told_thread(request.pid, place, meaning);
+        }
         let trusted = trusted
             .filter(|_| !self.caches.is_spare(node) && !self.client.may_wait_for_writer(attr.ino));
         // `AT_STATX_DONT_SYNC` takes a file's attributes to be as good as its name.
@@ -323,8 +329,7 @@ impl Filesystem {
     /// The directory that the kernel will take for dead if a change to this name succeeds.
     fn victim(&self, request: &Request, place: (Node, &Name), retry: &Retry) -> Option<Ino> {
         let victim = self.caches.victims.borrow_mut().take_victim(request.pid, place);
-        // Under a spare id, each lookup gives a directory an id of its own, which nobody will miss.
-        victim.filter(|_| !self.caches.is_spare(place.0) && !retry.kills_nothing_at(place))
+        victim.filter(|_| !retry.kills_nothing_at(place))
     }
 }
 

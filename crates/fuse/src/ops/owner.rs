@@ -10,7 +10,11 @@ use baton_wire::{
     token::Lasting,
 };
 
-use super::{Filesystem, Result, attrs::ACLS, create::is_in_group};
+use super::{
+    Filesystem, Result,
+    attrs::ACLS,
+    rights::{WRITE, is_in_group},
+};
 use crate::{
     cache::Need,
     kernel::{
@@ -75,8 +79,9 @@ impl Filesystem {
                 if caller.uid != 0 {
                     let attr = self.client.stat(ino).await?;
                     let excuses = [Capability::ActAsOwner, Capability::IgnoreModes];
+                    // If we cannot see the caller's groups, the kernel's verdict stands.
                     if attr.uid != caller.uid
-                        && !self.may_write(request, &attr).await?
+                        && self.permits(request, &attr, WRITE).await? == Some(false)
                         && !excuses.into_iter().any(|it| is_capable(it, &attr))
                     {
                         return Err(Errno::ACCES);
@@ -114,47 +119,5 @@ impl Filesystem {
         }
         let attr = self.client.stat(request.ino).await?;
         Ok(attr.kind == Kind::Dir && u32::from(attr.mode) & libc::S_ISVTX != 0)
-    }
-
-    /// For a caller who is not the owner, as acl(5) has it. If we cannot see the caller's groups,
-    /// the kernel's verdict stands.
-    async fn may_write(&self, request: &Request, attr: &Attr) -> Result<bool> {
-        const USER: u16 = 2;
-        const OWNING_GROUP: u16 = 4;
-        const GROUP: u16 = 8;
-        const WRITE: u16 = 2;
-        let xattrs = self.client.xattrs(attr.ino).await?;
-        let list = xattrs.iter().find(|(name, _)| name == ACLS[0]);
-        // Each entry is a tag, its rights and an id. They follow the list's version.
-        let entries: Vec<_> = match list.and_then(|(_, list)| list.get(4..)) {
-            Some(list) => (list.as_chunks::<8>().0.iter())
-                .map(|&[a, b, c, d, id @ ..]| {
-                    (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]), u32::from_le_bytes(id))
-                })
-                .collect(),
-            None => vec![(OWNING_GROUP, WRITE, 0)],
-        };
-        let caller = request.caller;
-        // The group's bits in the mode are the list's mask.
-        let allows = |rights: u16| rights & attr.mode >> 3 & WRITE != 0;
-        let mut verdict = None;
-        // With an empty mask, the kernel does not look at the list.
-        for (tag, rights, id) in
-            entries.into_iter().filter(|it| attr.mode & 0o070 != 0 || it.0 == OWNING_GROUP)
-        {
-            let group = match tag {
-                USER if id == caller.uid => return Ok(allows(rights)),
-                OWNING_GROUP => attr.gid,
-                GROUP => id,
-                _ => continue,
-            };
-            match (group == caller.gid).then_some(true).or_else(|| is_in_group(request.pid, group))
-            {
-                Some(true) => verdict = verdict.max(Some(allows(rights))),
-                Some(false) => {}
-                None => return Ok(true),
-            }
-        }
-        Ok(verdict.unwrap_or(attr.mode & WRITE != 0))
     }
 }

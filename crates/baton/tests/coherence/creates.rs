@@ -1,0 +1,78 @@
+//! `open` with `O_CREAT` of a name that comes and goes. Both of the kernel's tries can find it absent,
+//! and then taken.
+
+use std::{
+    fs::{self, OpenOptions},
+    io,
+    os::unix::fs::{MetadataExt, symlink},
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+};
+
+use crate::{
+    common::Cluster,
+    names::{NOBODY, as_nobody},
+    rounds,
+};
+
+/// Nobody opens `show/manifest`, while two other mounts keep making it and a third renames it away.
+/// `rules` are for the directory's default access control list.
+fn race(rules: &str, make: fn(&Path) -> io::Result<()>, check: fn(io::Result<fs::File>)) {
+    let cluster = Cluster::up();
+    cluster.sh(&format!("mkdir -m 777 mnt/0/show && setfacl -d -m {rules} mnt/0/show"));
+    let path = |node| cluster.mount(node).join("show/manifest");
+    let is_over = &AtomicBool::new(false);
+    let repeat = |action: &dyn Fn()| {
+        while !is_over.load(SeqCst) {
+            action();
+        }
+    };
+    let open = |node| {
+        let mut options = OpenOptions::new();
+        rounds(|_| check(as_nobody(|| options.append(true).create(true).open(path(node)))));
+    };
+    let rotate = |turn: u64| fs::rename(path(3), path(3).with_extension(turn.to_string()));
+    thread::scope(|scope| {
+        for node in [1, 2] {
+            scope.spawn(move || repeat(&|| _ = make(&path(node))));
+        }
+        scope.spawn(|| (0..).take_while(|_| !is_over.load(SeqCst)).for_each(|it| _ = rotate(it)));
+        let outcomes = [0, 4].map(|node| scope.spawn(move || open(node))).map(|it| it.join());
+        is_over.store(true, SeqCst);
+        outcomes.into_iter().for_each(Result::unwrap);
+    });
+}
+
+fn make_file(path: &Path) -> io::Result<()> {
+    fs::File::create_new(path).map(drop)
+}
+
+/// The caller has made the file itself, or gets this error.
+fn require_own_or(opened: io::Result<fs::File>, errno: i32) {
+    match opened {
+        Ok(file) => assert_eq!(file.metadata().unwrap().uid(), NOBODY),
+        Err(error) => assert_eq!(error.raw_os_error(), Some(errno), "{error}"),
+    }
+}
+
+#[test]
+fn a_file_that_its_access_control_list_allows_is_opened() {
+    race(&format!("u:{NOBODY}:rw,g::-,o::-"), make_file, |opened| drop(opened.unwrap()));
+}
+
+#[test]
+fn one_that_it_forbids_is_refused() {
+    race(&format!("u:{NOBODY}:r,g::rw,o::rw"), make_file, |it| require_own_or(it, libc::EACCES));
+}
+
+#[test]
+fn so_is_a_directory() {
+    race("o::rwx", |path| fs::create_dir(path), |it| require_own_or(it, libc::EISDIR));
+}
+
+/// An open bug: `CREATE` can be answered only with a regular file.
+#[test]
+fn a_symbolic_link_is_followed() {
+    race("o::rwx", |path| symlink("target", path), |opened| drop(opened.unwrap()));
+}

@@ -1,0 +1,69 @@
+//! What a mode and an access control list allow, for the calls that the kernel does not check in full.
+
+use baton_wire::fs::Attr;
+
+use super::{Filesystem, Result, attrs::ACLS};
+use crate::kernel::request::Request;
+
+pub(super) const READ: u16 = 4;
+pub(super) const WRITE: u16 = 2;
+
+const TAG_USER: u16 = 2;
+const TAG_OWNING_GROUP: u16 = 4;
+const TAG_GROUP: u16 = 8;
+
+impl Filesystem {
+    /// Whether the caller has all of these rights, as acl(5) has it, capabilities aside. `None` if
+    /// that depends on groups of the caller's that we cannot see.
+    pub(super) async fn permits(
+        &self,
+        request: &Request,
+        attr: &Attr,
+        wanted: u16,
+    ) -> Result<Option<bool>> {
+        let (caller, covers) = (request.caller, |rights: u16| rights & wanted == wanted);
+        if caller.uid == attr.uid {
+            return Ok(Some(covers(attr.mode >> 6)));
+        }
+        let xattrs = self.client.xattrs(attr.ino).await?;
+        // With an empty mask, the kernel does not look at the list.
+        let list = xattrs.iter().find(|(name, _)| name == ACLS[0] && attr.mode & 0o070 != 0);
+        // Each entry is a tag, its rights and an id. They follow the list's version.
+        let entries: Vec<_> = match list.and_then(|(_, list)| list.get(4..)) {
+            Some(list) => (list.as_chunks::<8>().0.iter())
+                .map(|&[a, b, c, d, id @ ..]| {
+                    (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]), u32::from_le_bytes(id))
+                })
+                .collect(),
+            None => vec![(TAG_OWNING_GROUP, wanted, 0)],
+        };
+        // The group's bits in the mode are the list's mask.
+        let allows = |rights: u16| covers(rights & attr.mode >> 3);
+        let (mut is_member, mut is_in_doubt) = (false, false);
+        for (tag, rights, id) in entries {
+            let group = match tag {
+                TAG_USER if id == caller.uid => return Ok(Some(allows(rights))),
+                TAG_OWNING_GROUP => attr.gid,
+                TAG_GROUP => id,
+                _ => continue,
+            };
+            match (group == caller.gid).then_some(true).or_else(|| is_in_group(request.pid, group))
+            {
+                Some(true) if allows(rights) => return Ok(Some(true)),
+                Some(true) => is_member = true,
+                Some(false) => {}
+                None => is_in_doubt = true,
+            }
+        }
+        Ok((!is_in_doubt).then_some(!is_member && covers(attr.mode)))
+    }
+}
+
+/// A request carries only its caller's primary group.
+pub(super) fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
+    // The caller's name is in there too, and can be any bytes.
+    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
+    let status = String::from_utf8_lossy(&status);
+    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
+    Some(groups.split_whitespace().any(|group| group.parse() == Ok(gid)))
+}
