@@ -8,6 +8,7 @@ mod dead_writers;
 mod locked_writes;
 mod opens;
 mod pins;
+mod renames;
 mod rings;
 mod rollbacks;
 mod syncfs;

@@ -102,6 +102,32 @@ fn nor_while_they_exchange_directories_that_they_keep_open() {
     });
 }
 
+/// The second try then finds its name in another directory than the first did.
+#[test]
+fn nor_while_a_directory_on_the_path_is_exchanged() {
+    let cluster = Cluster::up();
+    for name in ["a/d", "b/d", "0", "1", "2", "3"] {
+        fs::create_dir_all(cluster.mount(0).join(name)).unwrap();
+    }
+    thread::scope(|scope| {
+        for node in 0..4 {
+            let own = format!("{node}/{}", ["d", "new"][node % 2]);
+            let [own, shared] = [&own, "a/d"].map(|name| cluster.mount(node).join(name));
+            scope.spawn(move || {
+                rounds(|_| {
+                    fs::create_dir(&own).unwrap();
+                    fs::rename(&own, &shared).unwrap();
+                });
+            });
+        }
+        let [a, b] = ["a", "b"].map(|name| cluster.mount(4).join(name));
+        rounds(|_| {
+            renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
+            thread::sleep(Duration::from_millis(20));
+        });
+    });
+}
+
 /// The shard changes nothing, but the kernel moves the cached name with its lifetime all the same.
 #[test]
 fn a_rename_onto_another_name_of_the_same_file_leaves_that_name_recallable() {

@@ -5,6 +5,8 @@
 //! that could be wrong: its names get no lifetime, and a directory that it is to kill gets a spare
 //! id that nobody else has. It can then go ahead whatever the names have come to mean.
 //!
+//! The second walk may reach another directory, or the same one under a fresh id. A name then moves there.
+//!
 //! We cannot see which call a request belongs to, and the second try never comes if the kernel
 //! refuses it by itself. So a guard is dropped only for what the thread has really been told since.
 
@@ -15,7 +17,10 @@ use baton_wire::fs::Name;
 use serde::{Deserialize, Serialize};
 
 use super::{Caches, nodes::hash};
-use crate::kernel::request::{Node, Request};
+use crate::kernel::{
+    request::{Node, Request},
+    stack::Stack,
+};
 
 /// Longer than any request may keep a thread between its two tries.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -34,6 +39,9 @@ pub struct Retry {
     /// nothing, a file, or a directory under a spare id.
     doomed: Option<(u64, bool)>,
     stand_ins: u8,
+    /// The hashes of those names without their directories.
+    #[serde(skip)]
+    spellings: Vec<u64>,
     #[serde(skip)]
     lost_at: Time,
 }
@@ -52,7 +60,28 @@ impl Retries {
     fn expect(&mut self, thread: u32, places: &[(Node, &Name)], removes: bool, now: Time) {
         let names: Vec<_> = places.iter().map(|place| (hash(*place), false)).collect();
         let doomed = names.last().copied().filter(|_| removes);
-        self.0.insert(thread, Retry { names, doomed, stand_ins: 0, lost_at: now });
+        let spellings = places.iter().map(|(_, name)| name.cookie()).collect();
+        self.0.insert(thread, Retry { names, doomed, stand_ins: 0, spellings, lost_at: now });
+    }
+
+    /// The name that the thread is yet to look up again, if this may be it in another directory.
+    /// A rename looks up its source first.
+    fn elsewhere(&self, thread: u32, place: (Node, &Name)) -> Option<u64> {
+        let retry = self.0.get(&thread)?;
+        if retry.names.iter().any(|(name, _)| *name == hash(place)) {
+            return None;
+        }
+        let mut names = retry.names.iter().zip(&retry.spellings);
+        let found = names.find(|((_, seen), spelling)| !seen && **spelling == place.1.cookie());
+        found.map(|((name, _), _)| *name)
+    }
+
+    fn relocate(&mut self, thread: u32, place: (Node, &Name)) {
+        let (old, Some(retry)) = (self.elsewhere(thread, place), self.0.get_mut(&thread)) else {
+            return;
+        };
+        let marks = retry.names.iter_mut().chain(&mut retry.doomed);
+        marks.filter(|(name, _)| Some(*name) == old).for_each(|mark| *mark = (hash(place), false));
     }
 
     /// Whether a second try relies on this name getting no lifetime.
@@ -104,11 +133,29 @@ impl Caches {
     /// is to lose its inode.
     pub async fn expect_retry(&self, request: &Request, places: &[(Node, &Name)], removes: bool) {
         self.retries.borrow_mut().expect(request.pid, places, removes, self.host.now());
-        // An earlier reply must not start a lifetime after the second try's lookup has ended it.
-        for &(dir, name) in places {
-            let (tickets, _) = self.in_hand.borrow().concerning(dir, [name].into_iter());
-            self.landed(tickets).await;
+        for &place in places {
+            self.name_landed(place).await;
         }
+    }
+
+    /// Wait for this before a lookup, which may be a second try's in another directory than the first's.
+    pub async fn follow_retry(&self, request: &Request, name: &Name) {
+        let place = (request.node, name);
+        if self.retries.borrow().elsewhere(request.pid, place).is_none() {
+            return;
+        }
+        // A directory on the path, or in a later call, may have the same name, and must keep its id.
+        let stack = Box::pin(Stack::of_caller(&self.host, request.pid)).await;
+        if stack.is_some_and(|stack| stack.looks_up_name_to_change()) {
+            self.retries.borrow_mut().relocate(request.pid, place);
+            Box::pin(self.name_landed(place)).await;
+        }
+    }
+
+    /// An earlier reply must not start a lifetime after the second try's lookup has ended it.
+    async fn name_landed(&self, (dir, name): (Node, &Name)) {
+        let (tickets, _) = self.in_hand.borrow().concerning(dir, [name].into_iter());
+        self.landed(tickets).await;
     }
 }
 
@@ -131,6 +178,23 @@ mod tests {
     fn a_second_try_that_found_no_directory_goes_ahead_though_another_thread_then_finds_one() {
         assert!(goes_ahead_after(&[(1, false), (2, true)]));
         assert!(goes_ahead_after(&[(1, true), (1, false), (2, true)]));
+    }
+
+    #[test]
+    fn a_second_try_takes_its_names_along_to_other_directories() {
+        let name = Name::new(b"d").unwrap();
+        for [from, to] in [[1, 4], [3, 2], [3, 4]].map(|dirs| dirs.map(|it| (Node(it), &name))) {
+            let mut retries = Retries::default();
+            retries.expect(1, &[(Node(1), &name), (Node(2), &name)], true, Time(0));
+            let stand_ins = [from, from, to, to].map(|place| {
+                retries.relocate(1, place);
+                retries.looked_up(1, place, true)
+            });
+            assert_eq!(stand_ins, [false, false, true, true]);
+            assert!(retries.withholds(from) && retries.withholds(to));
+            let retry = retries.take(1);
+            assert!(retry.has_no_lifetime(from) && retry.kills_nothing_at(to));
+        }
     }
 
     #[test]

@@ -52,6 +52,12 @@ impl Stack {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }
 
+    /// Whether a rename or an `rmdir` is looking up a name that it is to change, and none on the way there.
+    pub fn looks_up_name_to_change(&self) -> bool {
+        let has = |function| self.0.contains(function);
+        (has("rename") || has("rmdir")) && !has(" link_path_walk") && !has(" ovl_")
+    }
+
     /// Whether a `link` is confirming its old name. It holds no lock yet.
     pub fn confirms_name_to_link(&self) -> bool {
         let has = |function| self.0.contains(function);

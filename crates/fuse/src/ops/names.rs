@@ -61,6 +61,7 @@ impl Filesystem {
             let occasion = Occasion::Found { needs_spare: false };
             return self.answer_entry(request, name, None, occasion, &[]);
         }
+        self.caches.follow_retry(request, name).await;
         self.find(request, name, true).await
     }
 
