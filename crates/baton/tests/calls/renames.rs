@@ -35,3 +35,14 @@ fn a_hidden_callers_second_try_goes_ahead_though_its_path_has_been_exchanged() {
         }
     });
 }
+
+#[test]
+fn a_hidden_caller_can_move_a_former_ancestor_into_an_open_directory() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    let [here, there] = [1, 2].map(|node| cluster.mount(node));
+    fs::create_dir_all(there.join("wip/seq/shot")).unwrap();
+    let shot = fs::File::open(here.join("wip/seq/shot")).unwrap();
+    fs::rename(there.join("wip/seq"), there.join("seq")).unwrap();
+    rustix::fs::renameat(CWD, here.join("wip"), &shot, "wip").unwrap();
+}

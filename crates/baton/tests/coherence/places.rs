@@ -84,6 +84,22 @@ fn dot_dot_is_right_after_a_rename_that_races_an_exchange_with_a_file() {
     });
 }
 
+/// The kernel refuses by itself to move a directory below itself, or over one of its ancestors.
+#[test]
+fn a_rename_is_not_refused_for_a_former_ancestor_of_an_open_directory() {
+    let cluster = Cluster::up();
+    for round in 0..2 {
+        let [here, there] = directory(&cluster, round);
+        fs::create_dir_all(there.join("wip/seq/shot/take")).unwrap();
+        let shot = File::open(here.join("wip/seq/shot")).unwrap();
+        fs::rename(there.join("wip/seq"), there.join("seq")).unwrap();
+        match round {
+            0 => renameat(CWD, here.join("wip"), &shot, "wip").unwrap(),
+            _ => renameat(&shot, "take", CWD, here.join("wip")).unwrap(),
+        }
+    }
+}
+
 /// The kernel moves a directory only if it finds its parent's lock free, and that for renames.
 #[test]
 fn a_directory_that_another_mount_moves_can_be_walked_while_its_own_mount_is_busy() {

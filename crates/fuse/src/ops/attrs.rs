@@ -71,6 +71,9 @@ impl Filesystem {
             Box::pin(self.follow_move(request)).await?;
         }
         if attr.kind == Kind::Dir {
+            if self.doubts_ancestors(request.node) {
+                Box::pin(self.follow_ancestors(request)).await;
+            }
             self.caches.unbarred(request).await;
         }
         let mut attr = self.tellable(attr, since, need).await?;

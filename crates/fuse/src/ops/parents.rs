@@ -1,14 +1,19 @@
 //! Finding where another node has moved a directory that a walk is in, for `cache::parents`.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+use std::{ffi::OsStr, iter::successors, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
 
+use baton_host::Set;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Name},
 };
 
 use super::{Filesystem, Result};
-use crate::kernel::{caller, request::Request, stack::Stack};
+use crate::kernel::{
+    caller,
+    request::{Node, Request},
+    stack::Stack,
+};
 
 /// The kernel moves nothing while any rename between directories is under way on this mount.
 pub(super) const MOVE_LIMIT: Duration = Duration::from_secs(5);
@@ -16,6 +21,8 @@ pub(super) const MOVE_LIMIT: Duration = Duration::from_secs(5);
 /// takes up to 30 s. It is less than the time for which a call's second try is expected.
 const WALK_LIMIT: Duration = Duration::from_secs(45);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(1);
+/// Each step of a walk looks at no more ancestors than this, so that a deep walk takes linear time.
+const GLANCE_MAX: usize = 32;
 /// No path can name more directories than this.
 const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
 
@@ -28,7 +35,7 @@ impl Filesystem {
             return Ok(());
         }
         let follow = async {
-            while !self.try_to_follow(request).await? {
+            while !self.try_to_follow(request, request.node).await? {
                 self.host().sleep(RETRY_AFTER).await;
             }
             Ok(())
@@ -49,12 +56,52 @@ impl Filesystem {
         })
     }
 
+    /// Whether another node may have moved a directory that the kernel has above this one.
+    pub(super) fn doubts_ancestors(&self, dir: Node) -> bool {
+        let ancestors = successors(self.caches.parent_of(dir), |it| self.caches.parent_of(*it));
+        ancestors.enumerate().any(|(step, it)| step == GLANCE_MAX || !self.is_vouched_for(it))
+    }
+
+    /// The kernel refuses by itself to move a directory below itself, or over one of its ancestors. It goes
+    /// by its own tree, also above the directory where the walk began. So a rename has that put right.
+    ///
+    /// Few renames need it, so none fails for it. One that does need it then fails without effect.
+    pub(super) async fn follow_ancestors(&self, request: &Request) {
+        let stack = Stack::of_caller(self.host(), request.pid).await;
+        if !stack.is_some_and(|it| it.is_in_rename() && it.walks_without_locks()) {
+            return;
+        }
+        let follow = async {
+            let mut dir = request.node;
+            // Records of different ages may form a ring.
+            let mut seen = Set::default();
+            while let Some(parent) = self.caches.parent_of(dir).filter(|it| seen.insert(*it)) {
+                dir = parent;
+                while !self.is_vouched_for(dir) && !self.try_to_follow(request, dir).await? {
+                    self.host().sleep(RETRY_AFTER).await;
+                }
+            }
+            Result::Ok(())
+        };
+        let _ = self.host().timeout(MOVE_LIMIT, follow).await;
+    }
+
+    /// Whether a token shows that the kernel has the directory in its true parent.
+    fn is_vouched_for(&self, dir: Node) -> bool {
+        let ino = self.caches.ino_of(dir);
+        let has_name = |(parent, name)| {
+            self.client.trust_name(self.caches.ino_of(parent), &name, Some(ino)).is_some()
+        };
+        ino == Ino::ROOT
+            || self.caches.place_of(dir).is_some_and(has_name)
+            || self.client.cached_attr(ino).is_some_and(|it| !self.caches.is_astray(dir, &it))
+    }
+
     /// True if nothing is left to do.
-    async fn try_to_follow(&self, request: &Request) -> Result<bool> {
-        let dir = request.node;
+    async fn try_to_follow(&self, request: &Request, dir: Node) -> Result<bool> {
         self.caches.at_rest(dir).await;
         let place = self.caches.place_of(dir);
-        let attr = self.client.stat(request.ino).await?;
+        let attr = self.client.stat(self.caches.ino_of(dir)).await?;
         if !self.caches.is_astray(dir, &attr) {
             return Ok(true);
         }

@@ -1,0 +1,17 @@
+# N11: a rename gave `EINVAL` or `ENOTEMPTY` because of a former ancestor
+
+**How it showed.** A node had `A/B/C` open, and another moved `B` out of `A`. Moving `A` into the open directory then gave `EINVAL`, and moving something from there over the empty `A`
+gave `ENOTEMPTY`, every time. Found by a tester of the fixes to names.
+
+**Cause.** The kernel looks for such loops in its own tree, and refuses without asking. We had it [follow a move](bug-k8-dot-dot-is-the-old-parent.md) only for the directories that a walk passes through,
+and this walk began below `B`.
+
+**Fix.** A rename's walk also waits until the kernel has followed the moves of the directories above it (`Filesystem::follow_ancestors`).
+
+**Cost.** Each check of a directory looks for tokens that vouch for its ancestors' places. If one is missing, or there are over 32 ancestors, it reads the caller's stack. A rename then asks
+about those ancestors, and may wait up to 5 s at each step for their shards or for the move.
+
+**Left.** After those 5 s the rename goes on, since few renames depend on the answer, and one that does is refused as before. So it is for a chrooted caller, and for one whose stack the daemon cannot see:
+every walk of theirs would have to ask about every ancestor.
+
+**Tests.** `places::a_rename_is_not_refused_for_a_former_ancestor_of_an_open_directory` in the `coherence` suite. The last in `calls/renames.rs` shows what is left, and is expected to fail.
