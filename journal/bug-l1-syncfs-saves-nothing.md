@@ -15,10 +15,15 @@ bit 44, is that of the FUSE tree after 7.3; we have run no kernel that has it.
 
 **Cost.** A node that has been written to has a third process, with under 2 MB of its own. While writes are buffered, one or two of its threads sleep uninterruptibly, which counts towards the load average.
 The write that puts a barrier up took 2 ms on a loaded machine, and 6 to 25 ms if it had to start the process. `syncfs` does not hasten the commit, and so takes about 0.8 s. It waits for a daemon
-that is stopped or cut off. So, by their source, does a machine-wide `sync` on kernels that lack `SB_I_NO_DATA_INTEGRITY`; on 7.3 it did not. The flusher can be kept from mappings' pages for as long as a barrier lasts.
+that is stopped. So, by their source, does a machine-wide `sync` on kernels that lack `SB_I_NO_DATA_INTEGRITY`; on 7.3 it did not. The flusher can be kept from mappings' pages for as long as a barrier lasts.
 With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, against 1.1 s, in one run each.
 
 **Tests.** `syncfs`, in the `calls` suite: `what_syncfs_has_returned_for_is_saved`, `so_is_it_beside_other_calls_of_it_and_after_a_reload` and `it_fails_if_a_crash_has_lost_the_writes`.
+
+**What the fix broke.** Found by the tester of that fix.
+- On a node that was cut off, `syncfs` waited until the heal, and `SIGKILL` did not end its caller. A barrier waited for its commits without limit. Now it fails once they have made no progress for 15 s, as `fsync` does,
+  and so does `syncfs`. The bytes are still unsaved then, so the next barrier is put up first. The cost: a node that stays cut off with buffered writes fails and logs about three barriers a second. And the kernel remembers a
+  failure, so the first `syncfs` after the heal can give `EIO` although all has been saved. `on_a_node_that_is_cut_off_it_fails_each_time` shows it.
 
 **Still open.**
 - Stores into a mapping. The daemon hears of them only by their write-back, which `syncfs` starts and does not wait for, so no barrier is up in time. `it_saves_stores_into_a_mapping_too` shows it, and is expected to fail.

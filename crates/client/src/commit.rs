@@ -109,8 +109,8 @@ impl Client {
         self.wait_for_buffer(file, || !file.buffer.borrow().as_ref().is_some_and(behind)).await
     }
 
-    /// The same for every file, but it hastens nothing, and never gives up.
-    pub async fn await_commits(&self) {
+    /// The same for every file, but it hastens nothing.
+    pub async fn await_commits(&self) -> Result<()> {
         let goal = |file: Rc<File>| {
             let goal = file.buffer.borrow().as_ref().map(|it| (it.token, it.batch_count()))?;
             Some((Rc::downgrade(&file), goal))
@@ -119,8 +119,10 @@ impl Client {
         for (file, (token, count)) in goals {
             let Some(file) = file.upgrade() else { continue };
             let behind = |b: &crate::buffer::Buffer| b.token == token && b.committed < count;
-            file.changed.until(|| !file.buffer.borrow().as_ref().is_some_and(behind)).await;
+            let is_done = || !file.buffer.borrow().as_ref().is_some_and(behind);
+            self.wait_for_buffer(&file, is_done).await?;
         }
+        Ok(())
     }
 
     /// Waits for as long as the file's commits make progress.

@@ -6,7 +6,8 @@
 //!
 //! A write returns only while a barrier is up and open, or else once it has been committed. A barrier
 //! is closed after a while, and lifted when all that was buffered by then has been committed. If any
-//! write has been lost, or the mount ends, the write-back fails, and the kernel has `syncfs` report that.
+//! write has been lost, the commits make no progress, or the mount ends, the write-back fails, and the
+//! kernel has `syncfs` report that.
 
 pub mod holder;
 
@@ -183,10 +184,16 @@ impl Barriers {
         let _ = host.timeout(OPEN_FOR, self.changed.until(is_in_the_way)).await;
         self.changed.until(|| self.closed.borrow().is_none()).await;
         self.closed.swap(&self.open);
-        self.client.await_commits().await;
+        let committed = loop {
+            let committed = self.client.await_commits().await;
+            // What is still buffered needs another barrier first, or a later `syncfs` would succeed.
+            if committed.is_ok() || self.cover().await {
+                break committed;
+            }
+        };
         let (losses, cause) = self.client.losses();
         let has_lost = self.losses_told.replace(losses) < losses;
-        self.lift(&self.closed, if has_lost { Err(cause) } else { Ok(()) });
+        self.lift(&self.closed, if has_lost { Err(cause) } else { committed });
     }
 
     async fn raise(&self) -> bool {

@@ -5,12 +5,18 @@ use std::{
     io::Write,
     os::fd::AsRawFd,
     ptr,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::{
+        atomic::{AtomicBool, Ordering::SeqCst},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::Errno,
+    process::{Pid, Signal, kill_process},
+};
 
 use crate::Cluster;
 
@@ -63,6 +69,32 @@ fn it_fails_if_a_crash_has_lost_the_writes() {
     if rustix::fs::syncfs(&file).is_ok() {
         assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
     }
+}
+
+/// Nothing interrupts that call, so a wait for the heal could last for ever.
+#[test]
+fn on_a_node_that_is_cut_off_it_fails_each_time() {
+    let cluster = Cluster::up();
+    let file = File::create(cluster.mount(1).join("log")).unwrap();
+    // Starting a program closes copies of our descriptors. For a file's only writer, that would
+    // give the token back.
+    let _second_writer = crate::appender(&cluster.mount(1).join("log"));
+    let (is_cut_off, mut writer) = (AtomicBool::new(false), &file);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_cut_off.load(SeqCst) && writer.write_all(b"a line\n").is_ok() {
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        cluster.dev("isolate", &["1"]);
+        thread::sleep(Duration::from_millis(500));
+        is_cut_off.store(true, SeqCst);
+    });
+    let (sender, outcomes) = mpsc::channel();
+    thread::spawn(move || sender.send([(); 3].map(|()| rustix::fs::syncfs(&file))));
+    let outcomes = outcomes.recv_timeout(Duration::from_secs(120));
+    cluster.dev("heal", &[]);
+    assert_eq!(outcomes, Ok([Err(Errno::IO); 3]));
 }
 
 /// An open bug: the daemon hears of a store only by its write-back, for which `syncfs` does not wait.
