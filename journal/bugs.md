@@ -70,6 +70,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [L2](bug-l2-a-lost-write-stayed-readable.md): a write that was lost stayed readable on its node
 - [L3](bug-l3-zeros-in-a-read.md): a read gave zeros that nobody wrote
 - [L4](bug-l4-closing-a-direct-descriptor.md): closing an `io_uring` direct descriptor saved nothing
+- [L5](bug-l5-fsync-left-another-nodes-writes.md): `fsync` saved nothing of another node's writes (partly open)
 
 **The mount**
 

@@ -8,7 +8,7 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 use baton_host::Permit;
 use baton_wire::{
     Errno, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, Strip, Times, Timestamp},
+    fs::{Attr, CHUNK_MAX, Data, Extent, Strip, Times, Timestamp},
     token::WriteToken,
 };
 use bytes::Bytes;
@@ -23,6 +23,8 @@ pub(crate) struct Buffer {
     pub(crate) token: WriteToken,
     /// The file's size, buffered writes included. Nobody else can change it while we hold the token.
     pub(crate) size: u64,
+    /// The version of the content when the token was granted. All later ones are ours.
+    first_version: u64,
     open: Option<Batch>,
     /// Oldest first.
     pub(crate) sealed: VecDeque<Rc<Batch>>,
@@ -64,11 +66,12 @@ pub(crate) struct Unsaved {
 }
 
 impl Buffer {
-    pub(crate) fn new(session: SessionId, token: WriteToken, size: u64) -> Self {
+    pub(crate) fn new(session: SessionId, token: WriteToken, attr: &Attr) -> Self {
         Self {
             session,
             token,
-            size,
+            size: attr.size,
+            first_version: attr.content_version,
             open: None,
             sealed: VecDeque::new(),
             committed: 0,
@@ -78,6 +81,11 @@ impl Buffer {
             committing: false,
             is_from_birth: false,
         }
+    }
+
+    /// A version that includes every other mount's writes, unless the token may have passed on.
+    pub(crate) fn version_if_kept(&self) -> Option<u64> {
+        (!self.returning).then_some(self.first_version)
     }
 
     /// Whether the open batch can take this many more bytes and still fit one chunk.

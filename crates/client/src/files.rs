@@ -59,6 +59,8 @@ pub(crate) struct File {
     pub(crate) ino: Ino,
     /// Held while the content is being changed, so that such changes have one order.
     pub(crate) turn: Gate,
+    /// Entered by each `fsync` that may be waiting for another node's writer. It keeps nobody out.
+    pub(crate) syncs: Gate,
     /// There while this mount has the write token.
     pub(crate) buffer: RefCell<Option<Buffer>>,
     /// The highest [`View::write_floor`](baton_wire::shard::View) that has been seen.
@@ -136,7 +138,7 @@ impl File {
     }
 
     pub(crate) fn start_buffering(&self, session: SessionId, token: WriteToken, attr: &Attr) {
-        self.buffer.replace(Some(Buffer::new(session, token, attr.size)));
+        self.buffer.replace(Some(Buffer::new(session, token, attr)));
         self.changed.notify();
     }
 }
@@ -272,6 +274,7 @@ impl Client {
         let file = Rc::new(File {
             ino,
             turn: Gate::new(1),
+            syncs: Gate::new(u32::MAX.into()),
             buffer: RefCell::default(),
             write_floor: Cell::default(),
             contended_until: Cell::default(),
@@ -362,6 +365,9 @@ impl Client {
         // From here on a census counts the file as open.
         let file = self.file(ino);
         let attr = self.attr_by(ino, query).await?;
+        if Rc::strong_count(&file) == 1 {
+            file.note_first_open(&attr);
+        }
         Ok((attr, self.0.files.borrow_mut().open(file, access)))
     }
 
@@ -369,9 +375,35 @@ impl Client {
         self.handle(handle).is_ok_and(|open| open.access.write && open.file.writers.get() == 1)
     }
 
-    /// `fsync`: everything written to the file on this mount so far is on three disks, and no mount
-    /// can show anything older.
+    /// `fsync`: everything written to the file so far, on any mount, is on three disks, and no mount
+    /// can show anything older. What another node has lost with its write token is not reported.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
+        let file = self.save(handle).await?;
+        match self.save_others(&file).await {
+            Ok(version) => self.settle_with_others(&file, version).await,
+            // The file has gone, and so has no writer.
+            Err(Errno::STALE) => self.settle(&file).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Has other mounts commit their writes. Gives a version of the content that includes them all.
+    async fn save_others(&self, file: &File) -> Result<u64> {
+        let _sync = file.syncs.enter(1).await;
+        // A write token lasts only as long as its session. That is no concern under a lock: whoever
+        // has taken the lock since leaves nothing in a buffer.
+        if file.locks.borrow().is_empty() {
+            self.session().await?;
+        }
+        let granted_at = file.buffer.borrow().as_ref().and_then(Buffer::version_if_kept);
+        match granted_at {
+            Some(version) => Ok(version),
+            None => self.stat_for_read(file.ino).await.map(|attr| attr.content_version),
+        }
+    }
+
+    /// As [`Self::sync`], for this mount's own changes only.
+    pub async fn sync_own(&self, handle: Handle) -> Result<()> {
         let file = self.save(handle).await?;
         self.settle(&file).await
     }
@@ -391,7 +423,7 @@ impl Client {
         self.0.files.borrow_mut().report_loss(&open).map(|()| open.file.clone())
     }
 
-    /// `syncfs`: the same for every file. It fails for as long as some loss has not been reported.
+    /// `syncfs`: [`Self::sync_own`] for every file. It fails for as long as some loss has not been reported.
     pub async fn sync_all(&self) -> Result<()> {
         let files = self.0.files.borrow().all();
         let sync = async |file| {

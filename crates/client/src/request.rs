@@ -226,6 +226,9 @@ impl Client {
                     if submit.change.rewrites().is_some() {
                         self.note_watchers(&answer);
                     }
+                    if matches!(submit.change, Change::Write { .. } | Change::Append { .. }) {
+                        self.note_own_write(&answer);
+                    }
                     answer.facts.views.iter().for_each(|view| self.0.kernel.changed(view.attr.ino));
                 } else if answer.outcome == Err(Errno::IO) {
                     tracing::warn!(%shard, "EIO: a change came too late, after its write token or its chunks were gone");

@@ -11,7 +11,8 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_wire::{
     Ino, ShardId,
-    shard::{Answer, Query},
+    fs::Attr,
+    shard::{Answer, Query, View},
     timing::WINDOW,
     token::{Refresh, Refreshed, Token},
 };
@@ -47,6 +48,21 @@ pub(crate) struct Freshness {
     is_mapped_here: bool,
     /// What the answer to our last change said.
     is_mapped_elsewhere: bool,
+    accounted: Accounted,
+}
+
+/// Up to these versions, each change is ours or is shown: by our kernel, and by all the others.
+#[derive(Clone, Copy)]
+struct Accounted {
+    here: u64,
+    elsewhere: u64,
+}
+
+impl Default for Accounted {
+    /// A file is born with this version.
+    fn default() -> Self {
+        Self { here: 1, elsewhere: 1 }
+    }
 }
 
 impl File {
@@ -58,6 +74,11 @@ impl File {
 
     pub(crate) fn note_mapped_here(&self) {
         self.with_freshness(|it| it.is_mapped_here = true);
+    }
+
+    /// Nothing else here has the file open, so the kernel will show nothing older than this.
+    pub(crate) fn note_first_open(&self, attr: &Attr) {
+        self.with_freshness(|it| it.accounted.here = attr.content_version);
     }
 
     /// The node's last process may have left any change unsettled.
@@ -104,6 +125,18 @@ impl Client {
         }
     }
 
+    /// Call it with the answer to a write. That adds one version, so any more are somebody else's.
+    pub(crate) fn note_own_write(&self, answer: &Answer) {
+        for View { attr, .. } in &answer.facts.views {
+            let Some(file) = self.file_if_open(attr.ino) else { continue };
+            file.with_freshness(|Freshness { accounted, .. }| {
+                for version in [&mut accounted.here, &mut accounted.elsewhere] {
+                    *version += u64::from(*version + 1 == attr.content_version);
+                }
+            });
+        }
+    }
+
     /// Call it with the answer to any change.
     pub(crate) fn note_mappers(&self, answer: &Answer) {
         for view in &answer.facts.views {
@@ -125,6 +158,22 @@ impl Client {
         self.ask(file.ino.shard(), Query::Settle { ino: file.ino, version }).await?;
         file.with_freshness(|it| _ = it.unsettled.take_if(|newest| *newest == version));
         Ok(())
+    }
+
+    /// The same for other mounts' commits up to this version, which our own kernel must show too.
+    pub(crate) async fn settle_with_others(&self, file: &File, version: u64) -> Result<()> {
+        let Freshness { accounted, shown, .. } = file.freshness.get();
+        if accounted.here.max(shown) < version {
+            self.0.kernel.refresh(file.ino).await?;
+        }
+        file.with_freshness(|it| {
+            if it.accounted.elsewhere < version {
+                it.unsettled = it.unsettled.max(Some(version));
+                it.accounted.elsewhere = version;
+            }
+            it.accounted.here = it.accounted.here.max(version);
+        });
+        self.settle(file).await
     }
 
     /// For changes that no caller will wait for. It keeps the record of them until they are settled,

@@ -48,10 +48,12 @@ impl Client {
             || self.cached(ino, |_| Some(())).is_some()
     }
 
-    /// Whether a change to the file's content may be waiting for another node's writer, or may begin to.
+    /// Whether a change to the file's content, or an `fsync`, may be waiting for another node's writer,
+    /// or may begin to.
     pub fn may_wait_for_writer(&self, ino: Ino) -> bool {
-        self.file_if_open(ino).is_some_and(|file| file.writers.get() > 0 || file.turn.taken() > 0)
-            && !self.excludes_writers(ino)
+        self.file_if_open(ino).is_some_and(|file| {
+            file.writers.get() > 0 || file.turn.taken() > 0 || file.syncs.taken() > 0
+        }) && !self.excludes_writers(ino)
     }
 
     /// Says what changes to the file's bytes take away from it, until the next such call.

@@ -206,7 +206,7 @@ impl Filesystem {
     /// The futures of the rarer requests are boxed, to keep the common ones small.
     async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
         self.births.admit(request, &op).await?;
-        if matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_))
+        if matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_) | Op::Fsync { .. })
             && !self.client.excludes_writers(request.ino)
         {
             self.caches.expire_name_of(request.ino);

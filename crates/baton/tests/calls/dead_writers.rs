@@ -89,6 +89,18 @@ fn so_does_a_write_through_a_descriptor_that_was_open_already() {
     save_beside(&cluster, held, &[vec![&write], vec![&remove]]);
 }
 
+/// So does an `fsync`, even through a descriptor that cannot write.
+#[test]
+fn so_does_an_fsync() {
+    let cluster = cluster();
+    let (paths, held) = held(&cluster, 1);
+    let file = File::open(&paths[0]).unwrap();
+    // Only its wait matters here.
+    let sync = || _ = file.sync_all();
+    let remove = || fs::remove_file(&paths[0]).unwrap();
+    save_beside(&cluster, held, &[vec![&sync], vec![&remove]]);
+}
+
 /// The kernel makes one move between directories at a time on each mount.
 #[test]
 fn a_move_of_its_file_holds_up_no_other_move() {

@@ -1,10 +1,11 @@
 //! System calls whose requests do not say what the caller meant: asynchronous writes, `pwritev2`,
-//! writes that the kernel cuts into pieces, and `syncfs`.
+//! writes that the kernel cuts into pieces, `syncfs`, and an `fsync` of other nodes' writes.
 
 mod appends;
 #[path = "../common/mod.rs"]
 mod common;
 mod dead_writers;
+mod fsyncs;
 mod locked_writes;
 mod opens;
 mod pins;

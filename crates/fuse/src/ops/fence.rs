@@ -49,7 +49,7 @@ fn author(op: &Op) -> Option<Author> {
         | Op::Remove { .. }
         | Op::Rename(..)
         | Op::Create(..) => Some(Author::Caller),
-        // These save only writes that have passed here, and that end with their session.
+        // These save only writes that have passed here or on another mount, and that end with their session.
         Op::Fsync { .. } | Op::SyncAll | Op::Flush(_) | Op::Release { .. } => None,
         Op::Init { .. }
         | Op::Lookup(_)

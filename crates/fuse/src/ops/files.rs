@@ -460,7 +460,7 @@ impl Filesystem {
         }
         let settled = match (file.flags.settles_at_close(), grows) {
             (true, _) => Ok(()),
-            (false, false) => self.client.sync(handle).await,
+            (false, false) => self.client.sync_own(handle).await,
             (false, true) => {
                 let freeze = self.caches.freeze(ino);
                 // Other nodes' refreshes need the write token. So we raise the kernel's size while we
@@ -472,7 +472,7 @@ impl Filesystem {
                     must_rise = freeze.raise(end).await.is_err();
                 }
                 hold = None;
-                self.settle_frozen((ino, &freeze), self.client.sync(handle)).await
+                self.settle_frozen((ino, &freeze), self.client.sync_own(handle)).await
             }
         };
         if erases {

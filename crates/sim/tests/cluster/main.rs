@@ -23,6 +23,7 @@ mod seeds;
 mod slow_links;
 mod space;
 mod succession;
+mod syncs;
 mod tokens;
 mod trust;
 mod waits;

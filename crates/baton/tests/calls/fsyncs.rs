@@ -1,0 +1,60 @@
+//! `fsync` on one node, of what has been written on another.
+
+use std::{
+    fs::{self, File},
+    io::{IoSlice, Write},
+    os::fd::AsRawFd,
+    ptr,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{Cluster, appender};
+
+const RECORD: [u8; 600] = [b'x'; 600];
+
+/// A record of many pieces takes the write token, even of a file that others have opened.
+fn leave_in_buffer(mut file: &File) {
+    let pieces: Vec<_> = RECORD.chunks(1).map(IoSlice::new).collect();
+    assert_eq!(file.write_vectored(&pieces).unwrap(), RECORD.len());
+}
+
+#[test]
+fn an_fsync_saves_another_nodes_writes_and_has_mappings_show_them() {
+    let cluster = Cluster::up();
+    let (path, daemon) = (|node| cluster.mount(node).join("log"), cluster.pid(1) as i32);
+    fs::write(path(0), "a").unwrap();
+    let (writer, files) = (appender(&path(1)), [2, 3].map(|node| File::open(path(node)).unwrap()));
+    // SAFETY: the mappings are new, and the file has its first page.
+    let pages = files.each_ref().map(|file| unsafe {
+        let (rights, fd) = (libc::PROT_READ, file.as_raw_fd());
+        let page = libc::mmap(ptr::null_mut(), RECORD.len() + 1, rights, libc::MAP_SHARED, fd, 0);
+        assert_ne!(page, libc::MAP_FAILED);
+        assert_eq!(page.cast::<u8>().read_volatile(), b'a');
+        page
+    });
+    leave_in_buffer(&writer);
+    files[0].sync_all().unwrap();
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    // SAFETY: the byte is within each mapping, which is not used again.
+    let last_bytes = pages.map(|page| unsafe {
+        let byte = page.cast::<u8>().add(RECORD.len()).read_volatile();
+        libc::munmap(page, RECORD.len() + 1);
+        byte
+    });
+    assert_eq!(last_bytes, [b'x'; 2]);
+    assert_eq!(fs::read(path(4)).unwrap()[1..], RECORD);
+}
+
+/// An open bug: nobody can tell whether a dead node had anything buffered.
+#[test]
+fn it_fails_if_they_have_died_with_their_node() {
+    let cluster = Cluster::up();
+    let (path, daemon) = (|node| cluster.mount(node).join("log"), cluster.pid(1) as i32);
+    let (writer, file) = (appender(&path(1)), appender(&path(2)));
+    leave_in_buffer(&writer);
+    kill_process(Pid::from_raw(daemon).unwrap(), Signal::KILL).unwrap();
+    if file.sync_all().is_ok() {
+        assert_eq!(fs::read(path(3)).unwrap().len(), RECORD.len());
+    }
+}

@@ -1,0 +1,21 @@
+# L5: `fsync` saved nothing of another node's writes (partly open)
+
+**How it showed.** Found by a tester of the core. Node 1 wrote 100 KB and kept the file open. Node 2 then called `fsync` on a descriptor that it had open already, and got 0. `stat` on node 3 gave
+size 0, and once node 1 was killed the file was empty for good. A supervisor that syncs its workers' log does that, and so does a job whose ranks each write a stripe before one of them syncs.
+
+**Cause.** `fsync` drained only its own mount's buffer. `open` and `read` recall another node's write token, but it did not.
+
+**Fix.** After its own writes, `fsync` recalls the write token as a read does (`Client::save_others`). It asks nobody if its mount has the file's token, or its write token and a session that cannot have expired.
+Then it waits until every kernel, its own included, shows the version that it has learnt, since the writer may never settle that. A mount counts the versions that its own writes have made, so those cost its kernel no pages.
+`close`, `fallocate` and synchronous writes still answer only for their own node.
+
+The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a dead node gives the file's name the same treatment as a write that does ([W8](bug-w8-waiting-for-a-dead-nodes-file.md)).
+
+**Cost.**
+- Without a token, `fsync` is one more request, and up to two more and a refresh of its own kernel if another node has written. That is the case for each `fsync` of a shared manifest.
+- It takes the write token from another node, which then writes through for a while. It waits about 10 s for a dead holder.
+- On a node that is cut off it waits and gives `EIO`, even with nothing of its own to save, unless that node has both the write token and a lock on the file. Writers that honour the lock buffer nothing.
+
+**Tests.** `syncs`, in the simulator's `cluster` suite. In the `calls` suite, `an_fsync_saves_another_nodes_writes_and_has_mappings_show_them` and `dead_writers::so_does_an_fsync`.
+
+**Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `it_fails_if_they_have_died_with_their_node` shows it, and is expected to fail.
