@@ -22,8 +22,16 @@ With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, ag
 
 **What the fix broke.** Found by the tester of that fix.
 - On a node that was cut off, `syncfs` waited until the heal, and `SIGKILL` did not end its caller. A barrier waited for its commits without limit. Now it fails once they have made no progress for 15 s, as `fsync` does,
-  and so does `syncfs`. The bytes are still unsaved then, so the next barrier is put up first. The cost: a node that stays cut off with buffered writes fails and logs about three barriers a second. And the kernel remembers a
+  and so does `syncfs`. The bytes are still unsaved then, so the next barrier is put up first. The cost: the kernel remembers a
   failure, so the first `syncfs` after the heal can give `EIO` although all has been saved. `on_a_node_that_is_cut_off_it_fails_each_time` shows it.
+- Likewise, one file whose shard had lost its majority kept the flusher asleep, and so a job that filled a mapping of any other file hung in `balance_dirty_pages`. With a new wait of 15 s for each barrier,
+  its longest store still took 23 s. So later barriers fail as soon as they close, until the stuck file makes progress. Such a job can still wait out the first.
+- A job under a cgroup v1 limit, with 40 MB of dirty mapped pages, was killed for lack of memory when a `syncfs` met a pause of 5 s. Reclaim waits only for pages that are being written back, and the flusher slept on a barrier.
+  Now no barrier goes up on a mount whose programs could dirty more than 4 MiB of pages: those cached for files that are open for reading and writing. The cost is high. Each write on such a node is committed before it
+  returns, with the slowdown given below. A barrier from the second before the pages were read can still be in the way. `buffered_writes_do_not_keep_the_flusher_from_a_large_mapping` shows it.
+
+That tester also found that a loss fails only the first `sync -f`, which opens a new descriptor each time. That is how Linux reports a failed write-back on any file system, and the writer's own descriptor still fails for good.
+So we left it, and `docs/semantics.md` now says so.
 
 **Still open.**
 - Stores into a mapping. The daemon hears of them only by their write-back, which `syncfs` starts and does not wait for, so no barrier is up in time. `it_saves_stores_into_a_mapping_too` shows it, and is expected to fail.

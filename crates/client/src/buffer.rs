@@ -38,6 +38,8 @@ pub(crate) struct Buffer {
     pub(crate) returning: bool,
     /// A task is committing the sealed batches.
     pub(crate) committing: bool,
+    /// The file's progress when a wait for all commits last gave up on it.
+    pub(crate) stuck_at: Option<u64>,
     /// The token came with the file's creation, so no other node has been reading it.
     pub(crate) is_from_birth: bool,
 }
@@ -79,6 +81,7 @@ impl Buffer {
             is_wanted_back: false,
             returning: false,
             committing: false,
+            stuck_at: None,
             is_from_birth: false,
         }
     }

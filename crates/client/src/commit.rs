@@ -109,8 +109,15 @@ impl Client {
         self.wait_for_buffer(file, || !file.buffer.borrow().as_ref().is_some_and(behind)).await
     }
 
-    /// The same for every file, but it hastens nothing.
+    /// The same for every file, but it hastens nothing. Once it has given up on a file, it fails at
+    /// once until that makes progress.
     pub async fn await_commits(&self) -> Result<()> {
+        let is_stuck = |file: &Rc<File>| {
+            file.buffer.borrow().as_ref().is_some_and(|it| it.stuck_at == Some(file.progress.get()))
+        };
+        if self.0.files.borrow().all().iter().any(is_stuck) {
+            return Err(Errno::IO);
+        }
         let goal = |file: Rc<File>| {
             let goal = file.buffer.borrow().as_ref().map(|it| (it.token, it.batch_count()))?;
             Some((Rc::downgrade(&file), goal))
@@ -120,7 +127,10 @@ impl Client {
             let Some(file) = file.upgrade() else { continue };
             let behind = |b: &crate::buffer::Buffer| b.token == token && b.committed < count;
             let is_done = || !file.buffer.borrow().as_ref().is_some_and(behind);
-            self.wait_for_buffer(&file, is_done).await?;
+            self.wait_for_buffer(&file, is_done).await.inspect_err(|_| {
+                let progress = Some(file.progress.get());
+                file.buffer.borrow_mut().iter_mut().for_each(|it| it.stuck_at = progress);
+            })?;
         }
         Ok(())
     }

@@ -44,6 +44,9 @@ const OPEN_FOR: Duration = Duration::from_millis(250);
 const WRITES_PATIENCE: Duration = Duration::from_secs(1);
 /// And after this the holder is replaced.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
+/// A flusher that sleeps on a barrier starts no other write-back. Reclaim under cgroup v1 waits only for
+/// pages that are being written back, and kills a job whose memory is full of any others.
+const STRANDED_MAX: usize = 4 << 20;
 const ATTR_TTL: Duration = Duration::from_secs(3600);
 
 pub struct Barriers {
@@ -98,7 +101,11 @@ impl Barriers {
 
     /// Has `syncfs` wait for all that is buffered when this returns. If false, that must be committed instead.
     pub async fn cover(self: &Rc<Self>) -> bool {
-        if !self.can_work || self.is_up() {
+        !self.can_work || !self.caches.may_dirty_over(STRANDED_MAX) && self.put_up().await
+    }
+
+    async fn put_up(self: &Rc<Self>) -> bool {
+        if self.is_up() {
             return true;
         }
         let host = &self.caches.host;
@@ -187,9 +194,10 @@ impl Barriers {
         let committed = loop {
             let committed = self.client.await_commits().await;
             // What is still buffered needs another barrier first, or a later `syncfs` would succeed.
-            if committed.is_ok() || self.cover().await {
+            if committed.is_ok() || self.put_up().await {
                 break committed;
             }
+            host.sleep(OPEN_FOR).await;
         };
         let (losses, cause) = self.client.losses();
         let has_lost = self.losses_told.replace(losses) < losses;

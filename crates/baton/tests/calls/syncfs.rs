@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::FileExt},
     ptr,
     sync::{
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -71,7 +71,7 @@ fn it_fails_if_a_crash_has_lost_the_writes() {
     }
 }
 
-/// Nothing interrupts that call, so a wait for the heal could last for ever.
+/// Nothing interrupts that call, so a wait for the heal could last for ever. After that it works again.
 #[test]
 fn on_a_node_that_is_cut_off_it_fails_each_time() {
     let cluster = Cluster::up();
@@ -95,6 +95,47 @@ fn on_a_node_that_is_cut_off_it_fails_each_time() {
     let outcomes = outcomes.recv_timeout(Duration::from_secs(120));
     cluster.dev("heal", &[]);
     assert_eq!(outcomes, Ok([Err(Errno::IO); 3]));
+    let root = File::open(cluster.mount(1)).unwrap();
+    crate::within(Duration::from_secs(120), || rustix::fs::syncfs(&root).ok());
+}
+
+/// `syncfs` returns only once the flusher has been through all dirty files.
+#[test]
+fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping() {
+    const LEN: usize = 8 << 20;
+    let cluster = Cluster::up();
+    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    File::create(cluster.mount(2).join("big")).unwrap().set_len(LEN as u64).unwrap();
+    let big = File::options().read(true).write(true).open(cluster.mount(1).join("big")).unwrap();
+    // SAFETY: the mapping is new, and the file has all of its bytes.
+    let pages = unsafe {
+        let (rights, fd) = (libc::PROT_READ | libc::PROT_WRITE, big.as_raw_fd());
+        let pages = libc::mmap(ptr::null_mut(), LEN, rights, libc::MAP_SHARED, fd, 0);
+        assert_ne!(pages, libc::MAP_FAILED);
+        pages
+    };
+    let log = File::create(cluster.mount(1).join("log")).unwrap();
+    let mut are_cached = vec![0u8; LEN / rustix::param::page_size()];
+    // A node that is late with a renewal loses its pages.
+    while are_cached.iter().any(|it| it & 1 == 0) {
+        rustix::fs::syncfs(&log).unwrap();
+        // SAFETY: the range is the mapping's, and there is a byte for each of its pages.
+        unsafe {
+            assert_eq!(libc::madvise(pages, LEN, libc::MADV_POPULATE_READ), 0);
+            log.write_all_at(&[1; 100_000], 0).unwrap();
+            assert_eq!(libc::mincore(pages, LEN, are_cached.as_mut_ptr()), 0);
+        }
+    }
+    kill_process(daemon, Signal::STOP).unwrap();
+    let (sender, outcome) = mpsc::channel();
+    let call = thread::spawn(move || sender.send(rustix::fs::syncfs(&log)));
+    let outcome = outcome.recv_timeout(Duration::from_secs(60));
+    kill_process(daemon, Signal::KILL).unwrap();
+    let _ = call.join();
+    // SAFETY: it is not used again.
+    unsafe { libc::munmap(pages, LEN) };
+    assert_eq!(outcome, Ok(Ok(())));
+    assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
 }
 
 /// An open bug: the daemon hears of a store only by its write-back, for which `syncfs` does not wait.

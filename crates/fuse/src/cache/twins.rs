@@ -253,6 +253,11 @@ impl Caches {
         !self.twins.borrow().files.is_empty()
     }
 
+    /// Whether programs could dirty more than this many bytes of pages without our hearing of it.
+    pub fn may_dirty_over(&self, bytes: usize) -> bool {
+        self.twins.borrow().files.values().map(BTreeMap::len).sum::<usize>() * page_len() > bytes
+    }
+
     /// Stays the same until we next purge a file that has twins. `None` while we are at it.
     pub fn calm_since(&self) -> Option<u64> {
         let (begun, ended) = self.twins.borrow().purges;
