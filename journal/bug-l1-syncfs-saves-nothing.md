@@ -25,7 +25,7 @@ With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, ag
   and so does `syncfs`. The bytes are still unsaved then, so the next barrier is put up first. The cost: the kernel remembers a
   failure, so the first `syncfs` after the heal can give `EIO` although all has been saved. `on_a_node_that_is_cut_off_it_fails_each_time` shows it.
 - Likewise, one file whose shard had lost its majority kept the flusher asleep, and so a job that filled a mapping of any other file hung in `balance_dirty_pages`. With a new wait of 15 s for each barrier,
-  its longest store still took 23 s. So later barriers fail as soon as they close, until the stuck file makes progress. Such a job can still wait out the first.
+  its longest store still took 23 s. So later barriers fail as soon as they close, until the stuck file makes progress. Such a job can still wait out the first: its longest store took 8 s.
 - A job under a cgroup v1 limit, with 40 MB of dirty mapped pages, was killed for lack of memory when a `syncfs` met a pause of 5 s. Reclaim waits only for pages that are being written back, and the flusher slept on a barrier.
   Now no barrier goes up on a mount whose programs could dirty more than 4 MiB of pages: those cached for files that are open for reading and writing. The cost is high. Each write on such a node is committed before it
   returns, with the slowdown given below. A barrier from the second before the pages were read can still be in the way. `buffered_writes_do_not_keep_the_flusher_from_a_large_mapping` shows it.

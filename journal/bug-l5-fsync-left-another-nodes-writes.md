@@ -19,3 +19,11 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
 **Tests.** `syncs`, in the simulator's `cluster` suite. In the `calls` suite, `an_fsync_saves_another_nodes_writes_and_has_mappings_show_them` and `dead_writers::so_does_an_fsync`.
 
 **Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `it_fails_if_they_have_died_with_their_node` shows it, and is expected to fail.
+The writer's own descriptor fails, if it lives. We have written no fix, for these reasons:
+- Nobody can tell whether a dead holder had anything buffered, since a token is kept after its writes have been saved. So `fsync` would have to fail after the death of any holder.
+- A healthy node that appends to a shared manifest and syncs would then get `EIO` for a record that is saved, and would append it again. The fault trials do just that, and count any error on a healthy node as a breach of promise 5.
+  Sparing a descriptor that has writes of its own would leave out the job whose ranks each write a stripe.
+- The shard forgets how a token ended once it grants the next. Telling each descriptor once, as Linux does, takes a count in the inode's record and in its view, and so a new disk format and wire version.
+- Committing every write leaves nothing to lose, and [failed for L1](bug-l1-syncfs-saves-nothing.md).
+
+A holder whose token has been seized, because the leader could not reach it for 12 s, likewise asks nobody until it hears of that. Nor does `fsync` fetch stores into a mapping on another node.
