@@ -7,7 +7,7 @@ use std::{
     ptr,
     sync::{
         atomic::{AtomicBool, Ordering::SeqCst},
-        mpsc,
+        mpsc::{self, RecvTimeoutError},
     },
     thread,
     time::Duration,
@@ -75,28 +75,32 @@ fn it_fails_if_a_crash_has_lost_the_writes() {
 #[test]
 fn on_a_node_that_is_cut_off_it_fails_each_time() {
     let cluster = Cluster::up();
-    let file = File::create(cluster.mount(1).join("log")).unwrap();
-    // Starting a program closes copies of our descriptors. For a file's only writer, that would
-    // give the token back.
-    let _second_writer = crate::appender(&cluster.mount(1).join("log"));
-    let (is_cut_off, mut writer) = (AtomicBool::new(false), &file);
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_cut_off.load(SeqCst) && writer.write_all(b"a line\n").is_ok() {
-                thread::sleep(Duration::from_millis(10));
-            }
-        });
-        cluster.dev("isolate", &["1"]);
-        thread::sleep(Duration::from_millis(500));
-        is_cut_off.store(true, SeqCst);
+    let path = cluster.mount(1).join("log");
+    let [(begin, has_begun), (cut, is_cut_off)] = [(); 2].map(|()| mpsc::channel());
+    let (end, outcomes) = mpsc::channel();
+    thread::spawn(move || {
+        // Every program that any test starts would close a copy of the descriptor, and wait for that.
+        // SAFETY: this thread gets a table of its own, and uses no descriptor from before.
+        let unshared =
+            unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
+        assert_eq!(unshared, 0);
+        let mut file = File::create(path).unwrap();
+        let mut is_last = false;
+        while file.write_all(b"a line\n").is_ok() && !is_last {
+            let _ = begin.send(());
+            is_last = is_cut_off.recv_timeout(Duration::from_millis(10))
+                != Err(RecvTimeoutError::Timeout);
+        }
+        end.send([(); 3].map(|()| rustix::fs::syncfs(&file)))
     });
-    let (sender, outcomes) = mpsc::channel();
-    thread::spawn(move || sender.send([(); 3].map(|()| rustix::fs::syncfs(&file))));
+    has_begun.recv().unwrap();
+    cluster.dev("isolate", &["1"]);
+    let _ = cut.send(());
     let outcomes = outcomes.recv_timeout(Duration::from_secs(120));
     cluster.dev("heal", &[]);
     assert_eq!(outcomes, Ok([Err(Errno::IO); 3]));
-    let root = File::open(cluster.mount(1)).unwrap();
-    crate::within(Duration::from_secs(120), || rustix::fs::syncfs(&root).ok());
+    let sync_root = || rustix::fs::syncfs(File::open(cluster.mount(1)).ok()?).ok();
+    crate::within(Duration::from_secs(120), sync_root);
 }
 
 /// `syncfs` returns only once the flusher has been through all dirty files.
