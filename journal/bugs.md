@@ -40,6 +40,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished
 - [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded
+- [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores (partly fixed)
+- [K19](bug-k19-unsaved-stores-had-no-blocks.md): `stat` and `futimens` took no account of unsaved stores
 - [Zeros](bug-zeros-for-a-preempted-reader.md): a cached `read` that is preempted while the file grows
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn
@@ -76,6 +78,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 - [M2](bug-m2-memory-pressure-hangs-a-mount.md): memory pressure hung a mount and cost its lease (partly open)
 - [M6](bug-m6-running-program-shows-as-deleted.md): a running program showed as deleted
+- [M10](bug-m10-attribute-names-with-no-namespace.md): an extended attribute with no namespace was stored
 - [M7](bug-m7-any-traffic-slows-a-rebuild.md): any traffic slowed a rebuild without limit
 - [M8](bug-m8-changes-wait-out-a-lifetime.md): unlinks and renames waited 2 s in a directory that others list
 
@@ -103,6 +106,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A7](bug-a7-data-directory-below-the-mount.md): a data directory below the mount point was accepted
 - [A8](bug-a8-clock-before-1975.md): a clock before 1975 cut a node off
 - [A9](bug-a9-a-refused-upgrade-named-one-reason.md): a refused upgrade named one reason, and its remedy stopped the cluster
+- [A10](bug-a10-import-skipped-damaged-copies.md): `import` reported success, and left a damaged copy as it was
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**
@@ -128,6 +132,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [W6](bug-w6-a-long-lock-queue-stalls-its-shard.md): a long queue for one lock failed its waiters, and stalled the shard
 - [W7](bug-w7-a-deep-move-holds-up-all-moves.md): one move in a very deep tree held up every move of a directory
 - [W8](bug-w8-waiting-for-a-dead-nodes-file.md): calls that waited for a dead node's file held up other files (partly open)
+- [W9](bug-w9-a-restarting-reader-slows-each-write.md): a node that keeps restarting holds up each write to a file that it has open (open)
 - [Long waits](bug-long-waits.md): calls on a healthy node's files took about 5 s (partly open)
 - [Shared fetches](bug-a-read-inherits-a-failed-fetch.md): a read gave `EIO` for an outage that was over before it began
 
@@ -137,3 +142,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X6, X7 and X9](bug-x6-x7-x9-attributes-inside-the-kernel.md): old attributes that the kernel serves without asking (partly fixed)
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
+- [X14](bug-x14-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open)

@@ -60,7 +60,7 @@ Examples:
     /// Give up on data whose every copy is on lost disks or on nodes that will never return
     #[command(after_help = "\
 Files with such data give EIO until they are deleted; `baton fsck` lists them. Afterwards the dead
-nodes can be drained. If one does return, it erases what it held.
+nodes can be drained. If one does return first, it gives the others whatever they lack.
 
 Example:
   baton write-off --yes")]

@@ -92,6 +92,14 @@ fn import_keeps_everything_resumes_and_finds_damage() {
 }
 
 #[test]
+fn import_replaces_a_copy_that_differs_only_in_its_contents() {
+    Cluster::up().sh("
+        mkdir tree; echo scene >tree/file; baton import tree mnt/0/tree
+        echo spoil >mnt/1/tree/file; touch -r tree/file mnt/1/tree/file
+        baton import tree mnt/0/tree; cmp tree/file mnt/2/tree/file");
+}
+
+#[test]
 fn selinux_labels_are_refused_and_do_not_stop_an_import() {
     Cluster::up().sh(r#"
         mkdir tree && touch tree/file mnt/0/file

@@ -7,7 +7,11 @@ use std::{
     fs::{self, File},
     io::{IoSlice, Write},
     mem::MaybeUninit,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    },
+    process::Command,
     thread,
     time::Duration,
 };
@@ -130,4 +134,33 @@ fn status_succeeds_only_while_any_two_nodes_may_fail() {
     within(PATIENT, || (!succeeds()).then_some(()));
     cluster.dev("restart", &["4"]);
     within(PATIENT, || succeeds().then_some(()));
+}
+
+#[test]
+fn an_extended_attribute_needs_a_namespace() {
+    Cluster::up().sh("
+        touch mnt/0/file
+        for name in nodot foo.bar user.; do
+            if setfattr -n $name -v x mnt/0/file; then exit 1; fi
+        done
+        test -z \"$(getfattr -d -m - mnt/1/file)\"");
+}
+
+#[test]
+fn a_program_that_runs_on_one_node_cannot_be_opened_for_writing_on_another() {
+    let cluster = Cluster::up();
+    cluster.sh("install /bin/sleep mnt/0/sleep");
+    let mut program = Command::new(cluster.mount(0).join("sleep")).arg("60").spawn().unwrap();
+    let opened = File::options().write(true).open(cluster.mount(1).join("sleep"));
+    program.kill().and_then(|()| program.wait()).unwrap();
+    assert_eq!(opened.unwrap_err().raw_os_error(), Some(libc::ETXTBSY));
+}
+
+#[test]
+fn a_read_lease_is_refused_while_another_node_has_the_file_open_for_writing() {
+    let cluster = Cluster::up();
+    let _writer = File::create(cluster.mount(0).join("file")).unwrap();
+    let reader = File::open(cluster.mount(1).join("file")).unwrap();
+    // SAFETY: the call takes only numbers.
+    assert_eq!(unsafe { libc::fcntl(reader.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) }, -1);
 }

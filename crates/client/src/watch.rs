@@ -176,6 +176,15 @@ impl Client {
         self.settle(file).await
     }
 
+    /// Commits and settles the file's writes. A loss is left for its `fsync` or `close` to report.
+    pub async fn publish(&self, ino: Ino) {
+        if let Some(file) = self.file_if_open(ino)
+            && self.drain(&file).await.is_ok()
+        {
+            let _ = self.settle(&file).await;
+        }
+    }
+
     /// For changes that no caller will wait for. It keeps the record of them until they are settled,
     /// so that an `fsync` through a handle that is opened meanwhile does wait.
     pub(crate) fn settle_in_background(&self, file: &Rc<File>) {

@@ -1,7 +1,7 @@
 //! `baton import`: brings an existing tree in.
 //!
 //! A copy is made under a temporary name, synced, read back and given its attributes, and only then
-//! renamed. So an earlier copy stays until there is a better one, a file whose attributes match is
+//! renamed. So an earlier copy stays until there is a better one, a file that matches is
 //! finished, and resuming needs no state of its own. Both trees are walked [by descriptors](Held).
 
 use std::{
@@ -33,8 +33,8 @@ const DRAFT: &str = ".baton-import-";
 #[derive(clap::Args)]
 #[command(after_help = "\
 It keeps owners, modes, times, links, holes and extended attributes, and reads every file back.
-After an interruption, run it again: finished files are skipped. Files in DEST that differ from
-SRC's are replaced, and others are left alone.
+After an interruption, run it again: finished files are compared, and not copied again. Files in
+DEST that differ from SRC's or cannot be read are replaced, and others are left alone.
 
 Examples:
   baton import /nfs/shows /mnt/farm/shows
@@ -161,7 +161,7 @@ impl Import<'_> {
     fn file(&self, original: &Held, dir: &Held, name: &OsStr) -> io::Result<Identity> {
         if let Some(copy) = dir.child_if_any(name)?
             && copy::compare_attributes(original, &copy).is_ok()
-            && (original.metadata.is_file() || copy::compare_contents(original, &copy).is_ok())
+            && copy::compare_contents(original, &copy).is_ok()
             && self.stands_for(&copy, original)
         {
             self.count_bytes(original);

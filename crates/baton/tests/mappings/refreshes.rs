@@ -281,3 +281,38 @@ fn and_so_do_two_that_lengthen_a_file_through_synchronous_descriptors() {
         rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size).unwrap()
     });
 }
+
+/// Node 0 maps a file, closes it, stores and unmaps, over and over. Node 1 loads after each `munmap`.
+fn count_old_loads(is_written_meanwhile: bool) -> usize {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; 8192]).unwrap();
+    let (watcher, is_over) =
+        (Mapping::to_read(&File::open(path(1)).unwrap(), 8), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while is_written_meanwhile && !is_over.load(SeqCst) {
+                writer(&path(2)).write_all_at(b"other", 5000).unwrap();
+            }
+        });
+        let is_old = |number: &u64| {
+            let mapping = Mapping::to_write(&updater(&path(0)), 8);
+            mapping.store(0, *number);
+            drop(mapping);
+            watcher.load(0) != *number
+        };
+        let count = (1..200).filter(is_old).count();
+        is_over.store(true, SeqCst);
+        count
+    })
+}
+
+#[test]
+fn stores_show_in_another_nodes_mapping_once_munmap_has_returned() {
+    assert_eq!(count_old_loads(false), 0);
+}
+
+#[test]
+fn so_they_do_while_a_third_node_writes_the_file() {
+    assert_eq!(count_old_loads(true), 0);
+}

@@ -3,7 +3,10 @@
 use std::{
     fs::{self, File},
     io,
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     thread,
     time::Duration,
@@ -61,6 +64,33 @@ fn count(offsets: [usize; 2], syncs: bool) {
 #[test]
 fn two_nodes_that_store_into_one_page_keep_each_others_bytes() {
     count([0, 104], true);
+}
+
+/// `tar --sparse` does not read a file that has no blocks.
+#[test]
+fn unsaved_stores_into_a_hole_count_among_the_files_blocks() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(0).join("image");
+    File::create(&path).unwrap().set_len(1 << 30).unwrap();
+    let file = updater(&path);
+    let mapping = Mapping::to_write(&file, 1 << 30);
+    (0..4).for_each(|page| mapping.store(page * PAGE, 1));
+    let allocated = fs::metadata(&path).unwrap().blocks() * 512;
+    assert!((4 * PAGE as u64..1 << 29).contains(&allocated), "{allocated}");
+}
+
+#[test]
+fn a_time_that_is_set_after_a_store_outlasts_its_write_back() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("image");
+    fs::write(path(0), [0; PAGE]).unwrap();
+    let (file, time) = (updater(&path(0)), std::time::UNIX_EPOCH + Duration::from_secs(1 << 30));
+    let mapping = Mapping::to_write(&file, PAGE);
+    mapping.store(0, 1);
+    file.set_modified(time).unwrap();
+    drop((mapping, file));
+    assert_eq!(word_at(&path(1), 0), 1);
+    assert_eq!(fs::metadata(path(1)).unwrap().modified().unwrap(), time);
 }
 
 #[test]

@@ -230,7 +230,7 @@ impl Caches {
         }
     }
 
-    pub(super) fn is_frozen(&self, ino: Ino) -> bool {
+    pub fn is_frozen(&self, ino: Ino) -> bool {
         self.with_refreshes(ino, |it| it.is_frozen) == Some(true)
     }
 

@@ -113,6 +113,8 @@ pub struct Inode {
     pub readers: u32,
     /// Those among them that can write too, and so store into a mapping.
     pub storers: u32,
+    /// A descriptor of one of those has been closed, so no `close` need follow a mapping's end.
+    pub has_closed_storer: bool,
     #[serde(skip)]
     pub seeks: Seeks,
     #[serde(skip)]
@@ -201,6 +203,7 @@ impl Inode {
             handles: 0,
             readers: 0,
             storers: 0,
+            has_closed_storer: false,
             seeks: Seeks::default(),
             fills: Fills::NONE,
             has_stray_appends: false,

@@ -485,6 +485,7 @@ impl Caches {
             inode.storers = inode.storers.saturating_sub(flags.may_store().into());
             if inode.storers == 0 {
                 self.twins.borrow_mut().remove(ino);
+                inode.has_closed_storer = false;
             }
             inode.is_paged &= inode.readers > 0;
             if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0 && is_free) {

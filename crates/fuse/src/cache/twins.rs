@@ -276,6 +276,11 @@ impl Caches {
         self.needs_twins(ino).then(|| Disturbance::begin(self))
     }
 
+    /// The size of the file's pages that may hold unsaved stores. We cannot tell which of them do.
+    pub fn storable_bytes(&self, ino: Ino) -> u64 {
+        (self.twins.borrow().files.get(&ino).map_or(0, BTreeMap::len) * page_len()) as u64
+    }
+
     pub fn needs_twins(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.storers > 0) == Some(true)
     }

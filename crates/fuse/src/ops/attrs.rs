@@ -85,7 +85,8 @@ impl Filesystem {
             self.caches.counted_truly(attr.ino).await;
             attr = self.tellable(attr, since, need).await?;
         }
-        let attr = self.caches.with_newest_permissions(attr);
+        let mut attr = self.caches.with_newest_permissions(attr);
+        attr.allocated = attr.allocated.max(self.caches.storable_bytes(attr.ino).min(attr.size));
         self.caches.telling_attr(request.node, &attr);
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
@@ -108,6 +109,10 @@ impl Filesystem {
             return self.set_size(request, args).await;
         }
         self.lock_ends(request.ino);
+        if set.mtime.is_some() {
+            // Or the write-back of earlier stores would replace this time.
+            self.caches.save_stores(request.ino).await;
+        }
         let attr = self.set_attr_for(request, set).await?;
         let attr = self.tellable(attr, since, Need::Reply).await?;
         self.answering_with(request, &attr);
@@ -132,7 +137,9 @@ impl Filesystem {
         args: &abi::SetXattrIn,
     ) -> Result {
         let mode = match args.flags as i32 {
-            _ if is_foreign(&name) => return Err(Errno::NOTSUP),
+            _ if is_foreign(&name) || value.is_some() && !has_namespace(&name) => {
+                return Err(Errno::NOTSUP);
+            }
             0 => XattrMode::Any,
             libc::XATTR_CREATE => XattrMode::Create,
             libc::XATTR_REPLACE => XattrMode::Replace,
@@ -212,4 +219,9 @@ impl Filesystem {
 
 pub(super) fn is_foreign(name: &[u8]) -> bool {
     name.starts_with(SYSTEM) && !ACLS.contains(&name) || name == SELINUX_LABEL
+}
+
+fn has_namespace(name: &[u8]) -> bool {
+    let is_in = |space: &[u8]| name.strip_prefix(space).is_some_and(|rest| !rest.is_empty());
+    [b"user.", &b"trusted."[..], b"security.", SYSTEM].into_iter().any(is_in)
 }

@@ -1,6 +1,6 @@
 //! Serving the calls that use the kernel's pages and size without asking: mappings and `sendfile`.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use baton_client::{Handle, Stake};
 use baton_host::race;
@@ -10,9 +10,11 @@ use futures::FutureExt;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Freeze, Need},
+    cache::{Freeze, Inode, Need},
     kernel::{abi, request::Request},
 };
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 impl Filesystem {
     /// Saves what has been stored into some dirty pages. A purge may be waiting for this.
@@ -31,7 +33,25 @@ impl Filesystem {
         let patch = self.client.patch(Handle(args.handle), args.offset, &twins, data);
         self.caches.transfer(ino, patch).await?;
         self.caches.raise_stake(ino, Stake::Writes);
+        if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {
+            // A write-back is all that `munmap` waits for.
+            Box::pin(race(self.until_pages_are_needed(ino), self.client.publish(ino))).await;
+        }
         self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
+    }
+
+    /// Ends once a purge, the supervisor or a call that has the file's lock may be waiting for a write-back.
+    /// That must then wait for other nodes no longer, since their refreshes may be waiting for those.
+    async fn until_pages_are_needed(&self, ino: Ino) {
+        let calm = self.caches.calm_since();
+        let is_unlocked = |inode: &mut Inode| inode.late().is_none() && !inode.is_allocating;
+        while calm.is_some_and(|since| self.caches.calm_since() == Some(since))
+            && self.client.is_renewing()
+            && !self.caches.is_frozen(ino)
+            && self.caches.with_inode(ino, is_unlocked) == Some(true)
+        {
+            self.host().sleep(LOOK_EVERY).await;
+        }
     }
 
     /// Gives the kernel an open file's current size, and takes its pages if they may be old. One pass

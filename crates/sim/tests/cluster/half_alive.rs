@@ -68,6 +68,36 @@ fn a_node_that_restarts_every_second_stalls_its_shard_once_and_starves_nobody() 
     });
 }
 
+/// Thirty programs in a queue for the file's lock wait as long as these turns take together.
+#[test]
+fn nor_does_it_hold_up_each_turn_at_a_file_that_it_only_reads() {
+    play(async |s| {
+        let (shared, victim) = (s.quiet_file("shared", text("old")).await, NodeId(3));
+        let crash_loop = async {
+            loop {
+                s.restart(victim);
+                let program = async {
+                    loop {
+                        let _ = s.mount(victim).open(shared, false).await;
+                        s.world.sleep(10 * MILLI).await;
+                    }
+                };
+                s.world.timeout(SECOND, program).await;
+            }
+        };
+        let turns = async {
+            for _ in 0..30 {
+                write_under_lock(s, &s.b, shared).await.unwrap();
+                s.world.sleep(100 * MILLI).await;
+            }
+        };
+        let began = s.world.now();
+        baton_host::race(crash_loop, turns).await;
+        let took = s.world.now() - began;
+        assert!(took < 13 * SECOND, "{took:?}");
+    });
+}
+
 /// Gives the mount of a node that counts as silent because its disk hangs.
 pub async fn mount_on_a_hung_disk(s: &Stage) -> (NodeId, Mount) {
     let (node, latency) = (NodeId(3), 60 * MINUTE..60 * MINUTE);
