@@ -56,4 +56,4 @@ It also used up the kernel's one retry, which a rename may need. Turning the sec
 With the longer wait, the same run failed none. The cost is that a move which can never be followed, such as one into a directory that is covered by another mount, takes 45 s to say so.
 
 A second cause showed once walks waited: after one failed attempt the old parent was forgotten, so later attempts did not bar it, and never got its lock if it was busy. It is now remembered until the move is made.
-The `stuck_move` suite holds the lock for renames for 16 s, and fails without either fix.
+The `stuck_move` suite holds the lock for renames for 16 s, and fails without either fix. `stuck_walk` holds it until the walk gives up, which must not be with `ESTALE`.
