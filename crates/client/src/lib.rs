@@ -64,6 +64,7 @@ pub use kernel::{Kernel, NoKernel};
 pub use listing::Listing;
 pub use names::Expected;
 pub use pieces::Piece;
+pub use session::Contact;
 pub use watch::{REFRESHES_MAX, Unsettled};
 
 type Result<T> = std::result::Result<T, Errno>;

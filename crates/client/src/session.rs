@@ -22,6 +22,10 @@ pub(crate) struct Session {
     window_end: Time,
     /// When the last renewal that was answered was sent.
     renewed: Option<Time>,
+    /// Some call is waiting for the next.
+    is_renewal_awaited: bool,
+    /// How often tokens have been voided.
+    voids: u64,
     /// The revocations that have been acted on.
     revocations: u64,
     /// The map version up to which notices have been acted on in memory.
@@ -47,6 +51,14 @@ enum Stage {
     /// Renewals keep the lease, but open no window.
     WindingDown,
     Left,
+}
+
+/// A moment at which the mount was in touch with the council. Other nodes wait for such a mount to act
+/// on a notice, so only then may its kernel be given pages, which have no lifetime (I5).
+#[derive(Clone, Copy)]
+pub struct Contact {
+    until: Time,
+    voids: u64,
 }
 
 impl Client {
@@ -173,7 +185,38 @@ impl Client {
     }
 
     pub fn is_renewing(&self) -> bool {
-        self.0.session.borrow().renewed.is_some_and(|sent| self.0.host.now() < sent + WINDOW)
+        self.contact().is_some()
+    }
+
+    /// It ends when the window does, or would have if the last renewal had opened one.
+    pub fn contact(&self) -> Option<Contact> {
+        let session = self.0.session.borrow();
+        let until = session.renewed? + WINDOW;
+        (self.0.host.now() < until).then_some(Contact { until, voids: session.voids })
+    }
+
+    pub async fn await_contact(&self) -> Result<Contact> {
+        let mut patience = Patience::new(self);
+        loop {
+            if let Some(contact) = self.contact() {
+                return Ok(contact);
+            }
+            self.0.session.borrow_mut().is_renewal_awaited = true;
+            patience.wait(&self.0.session_changed, "the council").await?;
+        }
+    }
+
+    /// Whether what has been read since then may go into pages that the kernel has kept locked.
+    ///
+    /// Until that contact ends, a later notice settles only by our acknowledgement, which waits for a purge
+    /// of those pages. After that, a notice may have let other nodes go on without us.
+    pub fn has_lasted(&self, contact: Contact) -> bool {
+        self.0.host.now() < contact.until
+            || self.contact().is_some_and(|now| now.voids == contact.voids)
+    }
+
+    pub(crate) fn is_renewal_awaited(&self) -> bool {
+        self.0.session.borrow().is_renewal_awaited
     }
 
     /// Renews once, then waits until the next renewal is due.
@@ -225,6 +268,7 @@ impl Client {
         session.is_inherited = false;
         session.window_end = window_end;
         session.renewed = Some(sent);
+        session.is_renewal_awaited = false;
         session.usage = renewal.usage;
         drop(session);
         self.0.map.heard_at(sent);
@@ -278,6 +322,7 @@ impl Client {
     /// Voids read tokens in memory now, grants in flight included, and starts purging the kernel.
     pub(crate) fn void_tokens(&self, shard: Option<ShardId>) {
         self.0.cache.borrow_mut().void_all(shard);
+        self.0.session.borrow_mut().voids += 1;
         let purge = self.0.kernel.forget_all(shard);
         // The shard may go on to show one name of our rename, so its other name must go too.
         let is_there = |name: &Token| Some(name.ino().shard()) == shard;

@@ -223,6 +223,8 @@ impl Client {
         };
         match self.0.host.timeout(ANSWER_WITHIN, all_shown).await {
             Ok(()) => Refreshed::Done { open: open.iter().map(|(file, _)| file.ino).collect() },
+            // The purge may be behind a read that waits for the council, which can take a whole lease.
+            Err(_) if self.is_renewal_awaited() => Refreshed::NotMine,
             Err(_) => Refreshed::Working,
         }
     }

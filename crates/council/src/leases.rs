@@ -117,9 +117,9 @@ impl Leases {
             if lease.expiring {
                 return false;
             }
+            // That goes for a node in maintenance too, whose kernel has the pages of its open files.
             let closes = arrived + TRUST;
             match lease.windows.back_mut() {
-                _ if !gets_windows(map, session.node) => {}
                 Some(last) if last.version == map.version => last.closes = last.closes.max(closes),
                 _ => lease.windows.push_back(Window { version: map.version, closes }),
             }

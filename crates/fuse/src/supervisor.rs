@@ -5,7 +5,8 @@
 //! shared memory, the end of its window and the files that are open for reading. Once the window
 //! has ended the supervisor drops their pages, and the next touch waits for the daemon. It drops all
 //! attributes too, so that the kernel discards the replies that callers have yet to act on.
-//! And it makes their [sizes] too large, so that no file seems to end early.
+//! And it makes their [sizes] too large, so that no file seems to end early. A node in maintenance
+//! opens no window but has pages all the same, so the end that counts is the one that it would have had.
 //!
 //! When the daemon has gone, the supervisor holds the last descriptor of the connection, so calls
 //! wait. If the daemon left a handover, or a ledger to make one from, both go to its successor.
@@ -48,6 +49,8 @@ use crate::{
 
 /// How often pages are dropped again while the daemon stays outside its window.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
+/// How often we look for a new window meanwhile. One whose renewal was slow can be very short.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long a dead daemon's callers wait for the last purge before they get their error.
 const LAST_PURGE_LIMIT: Duration = Duration::from_millis(200);
 const MOUNTPOINT_VARIABLE: &str = "BATON_SUPERVISED_MOUNT";
@@ -87,19 +90,20 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         .inspect(|_| table.can_keep.store(true.into(), SeqCst))
         .inspect_err(|error| tracing::warn!(%error, "the mount cannot be kept through a restart"));
 
-    let (mut pause, mut purged_for) = (Duration::ZERO, None);
+    let (mut pause, mut purged_for, mut purged_at) = (Duration::ZERO, None, Time(0));
     while !death.happens_within(pause) {
-        let window_end = Time(table.window_end.load(SeqCst));
-        pause = window_end - now();
+        let heard_until = Time(table.heard_until.load(SeqCst));
+        pause = heard_until - now();
         if pause.is_zero() {
-            match purged_for.replace(window_end) == Some(window_end) {
-                true => purger.purge_again(table.open_files()),
-                false => {
-                    purger.purge(table.open_files());
-                    drop_attributes(&table.ledger, &device);
-                }
+            if purged_for.replace(heard_until) != Some(heard_until) {
+                purger.purge(table.open_files());
+                drop_attributes(&table.ledger, &device);
+                purged_at = now();
+            } else if now() - purged_at >= REPEAT_EVERY {
+                purger.purge_again(table.open_files());
+                purged_at = now();
             }
-            pause = REPEAT_EVERY;
+            pause = LOOK_EVERY;
         }
     }
 

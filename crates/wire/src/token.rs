@@ -90,7 +90,7 @@ pub enum Refreshed {
         open: Vec<Ino>,
     },
     Working,
-    /// As [`Progress::NotMine`].
+    /// As [`Progress::NotMine`], or the mount is waiting for the council. Either way, revoke it.
     NotMine,
 }
 

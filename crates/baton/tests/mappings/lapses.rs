@@ -19,6 +19,7 @@ use rustix::{
     fs::{Advice, AtFlags, FallocateFlags, StatxFlags},
     io::ReadWriteFlags,
 };
+use serde_json::Value;
 
 use crate::{
     Mapping, PATIENT,
@@ -67,6 +68,13 @@ fn check_mapping(cluster: &Cluster, also_stopped: Option<u32>, meanwhile: impl F
     };
     let stopped: Vec<_> = also_stopped.into_iter().chain([cluster.pid(NODE)]).collect();
     assert_eq!(look_after(&stopped, change, || mapping.load(FAR)), 1);
+}
+
+#[test]
+fn a_node_in_maintenance_loses_its_pages_when_its_daemon_stops() {
+    let cluster = Cluster::up();
+    cluster.sh(&format!("baton maintenance {NODE}"));
+    check_mapping(&cluster, None, |_| {});
 }
 
 #[test]
@@ -607,5 +615,68 @@ fn sendfile_does_not_end_early_on_a_node_that_a_leader_has_revoked() {
         }
         thread::sleep(LINGER);
         cluster.dev("heal", &[]);
+    });
+}
+
+/// Cuts a node off from the council's seats alone, so that it can still ask the shards by a detour.
+/// Once its window has ended it opens some files whose pages it has. Each then goes through `round`
+/// again and again, with a reader there, a writer elsewhere and the round's number.
+fn without_the_council(round: impl Fn(&File, &File, u64) + Sync) {
+    const BEYOND_THE_WINDOW: Duration = Duration::from_millis(2500);
+    const ROUNDS_LAST: Duration = Duration::from_secs(4);
+    let cluster = Cluster::up_with(&["--nodes=7"]);
+    let (seats, others): (Vec<_>, Vec<_>) = within(PATIENT, || {
+        let status: Value = serde_json::from_str(&cluster.sh("baton status --json")).unwrap();
+        let split = (0..7).partition(|node| status["nodes"][node]["on_council"] == true);
+        Some(split).filter(|(seats, _): &(Vec<usize>, _)| seats.len() == 5)
+    });
+    let (here, there) = (*others.last().unwrap(), seats[0]);
+    let path = |node, name: u32| cluster.mount(node).join(format!("{name}/file"));
+    // Directories are spread over the shards, some of whose leaders it cannot reach.
+    for name in 0..8 {
+        fs::create_dir(cluster.mount(there).join(name.to_string())).unwrap();
+        fs::write(path(there, name), [0; 8]).unwrap();
+        assert_eq!(sent(&File::open(path(here, name)).unwrap(), 0, 8).unwrap(), [0; 8]);
+    }
+    let seats = seats.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+    cluster.dev("cut", &["--from", &here.to_string(), "--to", &seats]);
+    thread::sleep(BEYOND_THE_WINDOW);
+    let (end, round) = (Instant::now() + ROUNDS_LAST, &round);
+    thread::scope(|scope| {
+        for name in 0..8 {
+            scope.spawn(move || {
+                // An error is lawful there.
+                let Ok(reader) = File::open(path(here, name)) else { return };
+                let writer = writer(&path(there, name));
+                for number in (1..).take_while(|_| Instant::now() < end) {
+                    round(&reader, &writer, number);
+                }
+            });
+        }
+        thread::sleep(ROUNDS_LAST);
+        cluster.dev("heal", &[]);
+    });
+}
+
+#[test]
+fn a_node_that_reaches_the_shards_but_not_the_council_serves_no_old_page() {
+    without_the_council(|reader, writer, number| {
+        writer.write_all_at(&number.to_le_bytes(), 0).unwrap();
+        writer.sync_data().unwrap();
+        if let Ok(bytes) = sent(reader, 0, 8) {
+            assert_eq!(bytes, number.to_le_bytes());
+        }
+    });
+}
+
+#[test]
+fn nor_does_it_report_an_old_end() {
+    without_the_council(|reader, writer, number| {
+        let _ = reader.metadata();
+        writer.write_all_at(&number.to_le_bytes(), 8 * number).unwrap();
+        writer.sync_data().unwrap();
+        if let Ok(bytes) = sent(reader, 8 * number, 8) {
+            assert_eq!(bytes, number.to_le_bytes());
+        }
     });
 }

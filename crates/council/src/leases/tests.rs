@@ -1,6 +1,6 @@
 //! Windows, leases and settling, with no cluster around them.
 
-use baton_wire::map::{MapChange, SessionInfo};
+use baton_wire::map::{MapChange, NodeInfo, SessionInfo};
 
 use super::*;
 
@@ -46,6 +46,18 @@ fn a_notice_settles_by_acknowledgement_or_when_the_last_older_window_closes() {
     assert!(leases.has_settled_for(A, notice, at(1000)));
     assert_eq!(leases.settled_through(&map, at(2599)), notice - 1);
     assert_eq!(leases.settled_through(&map, at(2600)), notice);
+}
+
+/// Its kernel has the pages of its open files.
+#[test]
+fn a_notice_waits_for_a_node_in_maintenance_too() {
+    let (mut map, mut leases) = scene();
+    let info = NodeInfo { standing: Standing::Maintenance, ..Default::default() };
+    map.apply(MapChange::Node(A.node, info));
+    assert!(leases.renew(A, at(100), &map));
+    let notice = post_notice(&mut map);
+    assert!(!leases.has_settled_for(A, notice, at(2199)));
+    assert!(leases.has_settled_for(A, notice, at(2200)));
 }
 
 #[test]

@@ -460,6 +460,7 @@ impl Caches {
         if is_first_storer {
             self.start_purge(attr.ino);
         }
+        let was_watched = self.with_inode(attr.ino, |it| it.watch_slot.is_some()) == Some(true);
         self.with_inode(attr.ino, |inode| {
             inode.storers += u32::from(flags.may_store());
             if flags.may_store() {
@@ -473,6 +474,11 @@ impl Caches {
                     inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
             }
         });
+        // The supervisor drops the pages of the files that it knows of when the node loses touch. It
+        // knows of this one now, so only if that moment has passed can it have missed them.
+        if flags.reads() && !was_watched && self.watch.borrow().heard_until() <= self.host.now() {
+            self.start_purge(attr.ino);
+        }
         self.publish_floor(attr.ino);
     }
 

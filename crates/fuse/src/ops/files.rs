@@ -3,9 +3,9 @@
 //! Only a quiet file that is opened just for reading uses the page cache. Every other handle goes
 //! past it, so that each call reaches the client whole and at once. Any handle can be mapped.
 
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, rc::Rc, time::Duration};
 
-use baton_client::{Access, Handle, Stake};
+use baton_client::{Access, Contact, Handle, Stake};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
@@ -244,6 +244,7 @@ impl Filesystem {
         self.caches.with_inode(ino, Inode::read_pages);
         let pages = args.offset..args.offset + u64::from(args.size);
         for restarts in 0..READ_TRIES {
+            let contact = self.contact_for(ino, &pages).await?;
             let mut claim = None;
             if self.caches.needs_twins(ino) {
                 let _waiting = self.caches.hold_read(ino, pages.clone());
@@ -273,6 +274,7 @@ impl Filesystem {
                     .writer_below(ino, args.offset + len)
                     .is_none_or(|it| Some(it) == held_up)
                 && claim.as_ref().is_none_or(|(claim, held)| claim.lasts() && !held.was_spared())
+                && self.client.has_lasted(contact)
                 && self.caches.may_fill(ino, pages.end).await
             {
                 if len < u64::from(args.size) {
@@ -284,6 +286,15 @@ impl Filesystem {
         }
         tracing::error!(%ino, "EIO: the file's size changed during every attempt to read its end");
         Err(Errno::IO)
+    }
+
+    /// Nobody waits for a node that is out of touch, so a page that it filled could be old at once.
+    async fn contact_for(&self, ino: Ino, pages: &Range<u64>) -> Result<Contact> {
+        if let Some(contact) = self.client.contact() {
+            return Ok(contact);
+        }
+        let _waiting = self.caches.hold_read(ino, pages.clone());
+        self.caches.transfer(ino, Box::pin(self.client.await_contact())).await
     }
 
     /// After a crash the door has no attributes to answer with.
@@ -336,6 +347,8 @@ impl Filesystem {
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
             self.caches.writing_pages(ino, args, &data);
+            // The kernel has filled the pages already, so the supervisor finds them as this contact ends.
+            self.caches.transfer(ino, Box::pin(self.client.await_contact())).await?;
         }
         if is_inflated(args.offset) {
             return Box::pin(self.send_back_write(request, args, file.direct)).await;
