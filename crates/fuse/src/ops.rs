@@ -181,6 +181,9 @@ impl Filesystem {
             Op::GetAttr(args) if args.flags & abi::flag::GETATTR_HANDLE != 0 => {
                 (request.ino, Box::pin(self.caches.as_seeker(request.pid)).await)
             }
+            // These use no size, and a stream of them must not keep the supervisor from inflating it.
+            Op::Read(args) if args.io_flags & abi::flag::READ_LOCK_OWNER != 0 => (DOOR, None),
+            Op::GetXattr { .. } | Op::ListXattr { .. } => (DOOR, None),
             _ => (request.ino, None),
         };
         if let Err(error) = self.caches.latched(file, pin!(self.within_fence(&request, op))).await {

@@ -675,7 +675,12 @@ fn nor_does_it_report_an_old_end() {
         let _ = reader.metadata();
         writer.write_all_at(&number.to_le_bytes(), 8 * number).unwrap();
         writer.sync_data().unwrap();
-        if let Ok(bytes) = sent(reader, 8 * number, 8) {
+        // From an inflated size the call would only wait.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let size = rustix::fs::statx(reader, "", flags, StatxFlags::SIZE);
+        if size.is_ok_and(|it| it.stx_size <= 8 * number)
+            && let Ok(bytes) = sent(reader, 8 * number, 8)
+        {
             assert_eq!(bytes, number.to_le_bytes());
         }
     });

@@ -52,13 +52,22 @@ impl Drop for Turn<'_> {
 impl Caches {
     /// Records the attributes as told, unless they need [`Self::settle`] first.
     pub fn try_tell(&self, attr: &Attr, since: Tick, need: Need) -> bool {
-        if self.twins.borrow().cropped_below(attr.ino, attr.size).is_some() {
+        if self.twins.borrow().cropped_below(attr.ino, attr.size).is_some()
+            || self.is_read_out_of_touch(attr.ino)
+        {
             return false;
         }
         let told = self.with_inode(attr.ino, |inode| {
             inode.admits(attr, since, need).then(|| inode.tell(attr, since)).is_some()
         });
         told.unwrap_or(true)
+    }
+
+    /// If so, no size may be told, and no `open` may end that brings the file's pages within reach. The
+    /// kernel would go on using either, and nobody waits for this node.
+    pub fn is_read_out_of_touch(&self, ino: Ino) -> bool {
+        self.with_inode(ino, |inode| inode.readers > 0) == Some(true)
+            && self.watch.borrow().heard_until() <= self.host.now()
     }
 
     pub async fn turn(&self, ino: Ino) -> Turn<'_> {
@@ -460,7 +469,6 @@ impl Caches {
         if is_first_storer {
             self.start_purge(attr.ino);
         }
-        let was_watched = self.with_inode(attr.ino, |it| it.watch_slot.is_some()) == Some(true);
         self.with_inode(attr.ino, |inode| {
             inode.storers += u32::from(flags.may_store());
             if flags.may_store() {
@@ -474,11 +482,6 @@ impl Caches {
                     inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
             }
         });
-        // The supervisor drops the pages of the files that it knows of when the node loses touch. It
-        // knows of this one now, so only if that moment has passed can it have missed them.
-        if flags.reads() && !was_watched && self.watch.borrow().heard_until() <= self.host.now() {
-            self.start_purge(attr.ino);
-        }
         self.publish_floor(attr.ino);
     }
 

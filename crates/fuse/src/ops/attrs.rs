@@ -39,7 +39,9 @@ impl Filesystem {
     async fn settle(&self, mut attr: Attr, mut since: Tick, need: Need) -> Result<Attr> {
         let turn = self.caches.turn(attr.ino).await;
         for _ in 0..SETTLE_TRIES {
-            if self.caches.settle(&turn, &attr, since, need).await? {
+            if self.caches.is_read_out_of_touch(attr.ino) {
+                self.client.await_contact().await?;
+            } else if self.caches.settle(&turn, &attr, since, need).await? {
                 return Ok(attr);
             }
             since = self.caches.now();
