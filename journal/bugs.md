@@ -51,6 +51,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
 - [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
 - [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO` (partly fixed)
+- [K14](bug-k14-pages-filled-out-of-touch.md): a node with no window still filled pages, which were old at once (partly fixed)
 
 **Names and dead mounts**
 

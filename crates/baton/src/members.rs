@@ -41,7 +41,7 @@ Examples:
         #[arg(long, conflicts_with = "keep")]
         cancel: bool,
     },
-    /// Let a node be stopped for a while with no rebuild; meanwhile it leads and caches nothing
+    /// Let a node be stopped for a while with no rebuild; meanwhile it leads nothing and caches little
     #[command(
         after_help = "Example:\n  baton maintenance 7 && ssh node7 reboot\n  baton maintenance 7 --end"
     )]

@@ -214,6 +214,12 @@ impl Filesystem {
         {
             self.caches.expire_name_of(request.ino);
         }
+        // The reply to either gives the kernel a size.
+        if matches!(op, Op::SetAttr(_) | Op::Fallocate(_))
+            && self.caches.is_read_out_of_touch(request.ino)
+        {
+            Box::pin(self.client.await_contact()).await?;
+        }
         if request.pid == UNKNOWN_THREAD {
             match op {
                 Op::Open(_) | Op::SetAttr(_) if self.caches.is_spare(request.node) => {

@@ -56,7 +56,7 @@ pub struct Renewal {
     /// It leads to the council's latest map. If the session has expired in that, there is no
     /// new window.
     pub update: MapUpdate,
-    /// False while the node is in maintenance. It keeps its lease but takes no tokens, so that no
+    /// False while the node is in maintenance. It keeps its lease but takes no read tokens, so that no
     /// recall has to wait when it stops. Notices still do, for the sake of its open files' pages.
     pub opens_window: bool,
     pub usage: Usage,

@@ -618,10 +618,17 @@ fn sendfile_does_not_end_early_on_a_node_that_a_leader_has_revoked() {
     });
 }
 
+/// Descriptors of one file: two on a node that is cut off, and one elsewhere.
+struct Ends {
+    reader: File,
+    near_writer: File,
+    writer: File,
+}
+
 /// Cuts a node off from the council's seats alone, so that it can still ask the shards by a detour.
-/// Once its window has ended it opens some files whose pages it has. Each then goes through `round`
-/// again and again, with a reader there, a writer elsewhere and the round's number.
-fn without_the_council(round: impl Fn(&File, &File, u64) + Sync) {
+/// It has pages of some files, of which every other is open. Once its window has ended it opens the rest,
+/// and each goes through `round` again and again.
+fn without_the_council(round: impl Fn(&Ends, u64) + Sync) {
     const BEYOND_THE_WINDOW: Duration = Duration::from_millis(2500);
     const ROUNDS_LAST: Duration = Duration::from_secs(4);
     let cluster = Cluster::up_with(&["--nodes=7"]);
@@ -630,27 +637,33 @@ fn without_the_council(round: impl Fn(&File, &File, u64) + Sync) {
         let split = (0..7).partition(|node| status["nodes"][node]["on_council"] == true);
         Some(split).filter(|(seats, _): &(Vec<usize>, _)| seats.len() == 5)
     });
-    let (here, there) = (*others.last().unwrap(), seats[0]);
+    let (here, there) = (others[1], seats[0]);
     let path = |node, name: u32| cluster.mount(node).join(format!("{name}/file"));
+    let open = |name| -> io::Result<Ends> {
+        let near_writer = File::options().write(true).open(path(here, name))?;
+        let reader = File::open(path(here, name))?;
+        Ok(Ends { reader, near_writer, writer: writer(&path(there, name)) })
+    };
     // Directories are spread over the shards, some of whose leaders it cannot reach.
-    for name in 0..8 {
+    let files = Vec::from_iter((0..14).map(|name| {
         fs::create_dir(cluster.mount(there).join(name.to_string())).unwrap();
         fs::write(path(there, name), [0; 8]).unwrap();
-        assert_eq!(sent(&File::open(path(here, name)).unwrap(), 0, 8).unwrap(), [0; 8]);
-    }
+        let ends = open(name).unwrap();
+        assert_eq!(sent(&ends.reader, 0, 8).unwrap(), [0; 8]);
+        (name, Some(ends).filter(|_| name % 2 == 0))
+    }));
     let seats = seats.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
     cluster.dev("cut", &["--from", &here.to_string(), "--to", &seats]);
     thread::sleep(BEYOND_THE_WINDOW);
-    let (end, round) = (Instant::now() + ROUNDS_LAST, &round);
+    // A supervisor that is late is another bug.
+    files.iter().flat_map(|(_, ends)| ends).for_each(|ends| _ = await_inflation(&ends.reader));
+    let (end, open, round) = (Instant::now() + ROUNDS_LAST, &open, &round);
     thread::scope(|scope| {
-        for name in 0..8 {
+        for (name, ends) in files {
             scope.spawn(move || {
                 // An error is lawful there.
-                let Ok(reader) = File::open(path(here, name)) else { return };
-                let writer = writer(&path(there, name));
-                for number in (1..).take_while(|_| Instant::now() < end) {
-                    round(&reader, &writer, number);
-                }
+                let Some(ends) = ends.or_else(|| open(name).ok()) else { return };
+                (1..).take_while(|_| Instant::now() < end).for_each(|number| round(&ends, number));
             });
         }
         thread::sleep(ROUNDS_LAST);
@@ -660,7 +673,7 @@ fn without_the_council(round: impl Fn(&File, &File, u64) + Sync) {
 
 #[test]
 fn a_node_that_reaches_the_shards_but_not_the_council_serves_no_old_page() {
-    without_the_council(|reader, writer, number| {
+    without_the_council(|Ends { reader, writer, .. }, number| {
         writer.write_all_at(&number.to_le_bytes(), 0).unwrap();
         writer.sync_data().unwrap();
         if let Ok(bytes) = sent(reader, 0, 8) {
@@ -669,19 +682,61 @@ fn a_node_that_reaches_the_shards_but_not_the_council_serves_no_old_page() {
     });
 }
 
+fn check_end(Ends { reader, writer, .. }: &Ends, number: u64) {
+    writer.write_all_at(&number.to_le_bytes(), 8 * number).unwrap();
+    writer.sync_data().unwrap();
+    // From an inflated size the call would only wait.
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    let size = rustix::fs::statx(reader, "", flags, StatxFlags::SIZE);
+    if size.is_ok_and(|it| it.stx_size <= 8 * number)
+        && let Ok(bytes) = sent(reader, 8 * number, 8)
+    {
+        assert_eq!(bytes, number.to_le_bytes());
+    }
+}
+
 #[test]
-fn nor_does_it_report_an_old_end() {
-    without_the_council(|reader, writer, number| {
-        let _ = reader.metadata();
-        writer.write_all_at(&number.to_le_bytes(), 8 * number).unwrap();
-        writer.sync_data().unwrap();
-        // From an inflated size the call would only wait.
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let size = rustix::fs::statx(reader, "", flags, StatxFlags::SIZE);
-        if size.is_ok_and(|it| it.stx_size <= 8 * number)
-            && let Ok(bytes) = sent(reader, 8 * number, 8)
-        {
-            assert_eq!(bytes, number.to_le_bytes());
+fn nor_does_it_report_an_old_end_after_a_stat() {
+    without_the_council(|ends, number| {
+        if ends.reader.metadata().is_ok() {
+            check_end(ends, number);
         }
     });
+}
+
+#[test]
+fn nor_does_it_report_an_old_end_after_a_truncation() {
+    without_the_council(|ends, number| {
+        if ends.near_writer.set_len(8 * number).is_ok() {
+            check_end(ends, number);
+        }
+    });
+}
+
+/// An open bug: a size is inflated only once its file has had no request for a moment.
+#[test]
+fn sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_syncing() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old").unwrap();
+    let (file, writer) = (updater(&here), writer(&there));
+    let is_over = AtomicBool::new(false);
+    let found = thread::scope(|scope| {
+        scope.spawn(|| {
+            let give_up = Instant::now() + PATIENT;
+            while !is_over.load(SeqCst) && Instant::now() < give_up {
+                let _ = file.sync_data();
+                thread::sleep(Duration::from_millis(2));
+            }
+        });
+        cluster.dev("isolate", &[&NODE.to_string()]);
+        writer.write_all_at(b"new", 3).unwrap();
+        writer.sync_data().unwrap();
+        let look = scope.spawn(|| sent(&file, 3, 100));
+        thread::sleep(LINGER);
+        is_over.store(true, SeqCst);
+        cluster.dev("heal", &[&NODE.to_string()]);
+        look.join().unwrap().ok()
+    });
+    assert!(found.is_none_or(|bytes| bytes == b"new"));
 }

@@ -1,0 +1,37 @@
+# K14: a node with no window still filled pages, which were old at once (partly fixed)
+
+Found by a tester of the operator's tools.
+
+**How it showed.** One node of nine was cut from the council's five seats, but still reached the other three. From the end of its window until the link was mended, a
+mapping there was behind another node's `fsync` for most of every half second, in four cuts of four. It also showed with no fault, for up to 66 ms, when a node in
+maintenance was evicted.
+
+**Cause.** A mount may ask the shards for 8 s after its last renewal, and it answered the kernel's reads of pages with what they said. Those pages stayed until the
+supervisor's next pass. But to everybody else, no window means no pages: a revocation of such a mount settles at once, and the writer's `fsync` returns. For a node in
+maintenance the council recorded no window at all.
+
+**Fix.** A mount is *in touch* until the end that its last renewal's window has, or would have had. The council, the daemon and the supervisor now all go by that time.
+
+- A read of pages waits until the mount is in touch (`read_pages`). If it outlasts that window it is made again, unless there is a new one and no token has been
+  voided since: a purge would remove the old bytes, but only after a waiting program had seen them.
+- The council records windows for a node in maintenance too. The supervisor drops that node's pages when it loses touch, and no longer twice a second.
+- Two more forms turned up on the way. An `open` brought old pages within reach, after the supervisor had passed the closed file by. And a `stat` or a truncation gave the
+  kernel a true size in place of the [inflated one](bug-k3-old-size-and-pages.md), so that `sendfile` reported an old end. So no attributes of a file that is open for
+  reading are told out of touch (`is_read_out_of_touch`). Reads that go past the page cache go on, and no longer put an inflation off.
+- A refresh can be stuck behind a call that waits for the council. The mount then asks to be revoked, or the writer would wait for its lease.
+- The supervisor looks for a new window every 20 ms. At half a second it could overrun a short one.
+
+**Cost.** Those calls wait whenever a node has had no renewal for 2 s, where they used to wait after 8 s. They fail no sooner than before. That befalls healthy nodes too, if the council
+takes over 1.6 s to elect a leader. A node in maintenance that is killed holds notices up for a window, like any other. No message or format has changed, but a node in maintenance
+is safe only once the council's leader has the fix.
+
+**Rejected.** Reading again whenever a token has been voided is simpler. But a new leader waits for our acknowledgement, which waits for the page, whose read would wait for that
+leader. Planned changes of leader would then stall for a window.
+
+**Tests.** `mappings`: `lapses::a_node_that_reaches_the_shards_but_not_the_council_*`, `nor_does_it_report_an_old_end_*` and `a_node_in_maintenance_*`. `council`:
+`a_notice_waits_for_a_node_in_maintenance_too`. No test forces a read to outlast its window. Nor does any cover a `write` through the page cache, which waits in the
+same way, and happens only before Linux 6.6.
+
+**Open.** The supervisor inflates a size only once the file has had no request for 40 ms, since a request may be padding the last page. So on a node that is out of touch, a stream of
+`fsync`, `close` or `write`, or of requests that keep retrying, leaves `sendfile` with the old end. To hold all of those back would keep a node from saving its data while it still can.
+The test is `lapses::sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_syncing`, which is expected to fail.
