@@ -10,11 +10,11 @@ maintenance was evicted.
 supervisor's next pass. But to everybody else, no window means no pages: a revocation of such a mount settles at once, and the writer's `fsync` returns. For a node in
 maintenance the council recorded no window at all.
 
-**Fix.** A mount is *in touch* until the end that its last renewal's window has, or would have had. The council, the daemon and the supervisor now all go by that time.
+**Fix.** A mount is *in touch* until the end of the last window that the council has counted for it. The council, the daemon and the supervisor now all go by that time.
 
 - A read of pages waits until the mount is in touch (`read_pages`). If it outlasts that window it is made again, unless there is a new one and no token has been
   voided since: a purge would remove the old bytes, but only after a waiting program had seen them.
-- The council records windows for a node in maintenance too. The supervisor drops that node's pages when it loses touch, and no longer twice a second.
+- A node in maintenance asks for windows while it has a file open for reading (`RenewWithWindow`), and then caches like any other.
 - Two more forms turned up on the way. An `open` brought old pages within reach, after the supervisor had passed the closed file by. And a `stat` or a truncation gave the
   kernel a true size in place of the [inflated one](bug-k3-old-size-and-pages.md), so that `sendfile` reported an old end. So no attributes of a file that is open for
   reading are told out of touch (`is_read_out_of_touch`). Reads that go past the page cache go on, and no longer put an inflation off.
@@ -22,14 +22,15 @@ maintenance the council recorded no window at all.
 - The supervisor looks for a new window every 20 ms. At half a second it could overrun a short one.
 
 **Cost.** Those calls wait whenever a node has had no renewal for 2 s, where they used to wait after 8 s. They fail no sooner than before. That befalls healthy nodes too, if the council
-takes over 1.6 s to elect a leader. A node in maintenance that is killed holds notices up for a window, like any other. No message or format has changed, but a node in maintenance
-is safe only once the council's leader has the fix.
+takes over 1.6 s to elect a leader. In maintenance the first `open` for reading costs a renewal, and a node that is killed with such a file open holds others up for a window.
+The protocol has a new call. While the council's leader is too old to know it, a node in maintenance keeps its lease, but cannot read files.
 
 **Rejected.** Reading again whenever a token has been voided is simpler. But a new leader waits for our acknowledgement, which waits for the page, whose read would wait for that
-leader. Planned changes of leader would then stall for a window.
+leader. Planned changes of leader would then stall for a window. And at first the council counted windows for every node in maintenance, so that killing even an idle
+one delayed others. The simulator's `a_node_in_maintenance_reboots_slowly_*` caught that.
 
 **Tests.** `mappings`: `lapses::a_node_that_reaches_the_shards_but_not_the_council_*`, `nor_does_it_report_an_old_end_*` and `a_node_in_maintenance_*`. `council`:
-`a_notice_waits_for_a_node_in_maintenance_too`. No test forces a read to outlast its window. Nor does any cover a `write` through the page cache, which waits in the
+`a_notice_waits_for_a_node_in_maintenance_*`. No test forces a read to outlast its window. Nor does any cover a `write` through the page cache, which waits in the
 same way, and happens only before Linux 6.6.
 
 **Open.** The supervisor inflates a size only once the file has had no request for 40 ms, since a request may be padding the last page. So on a node that is out of touch, a stream of

@@ -95,6 +95,14 @@ pub trait Kernel {
     /// Called after each renewal, with the end that its window has or would have had.
     fn renewed(&self, _until: Time) {}
 
+    /// Called first if the council has counted a window for that renewal. Until then notices wait for us.
+    fn heard(&self, _until: Time) {}
+
+    /// Whether a file is open whose pages a program can reach.
+    fn has_readers(&self) -> bool {
+        false
+    }
+
     /// A leader will stop waiting for our refreshes when the window that we have now ends.
     fn revoked(&self) {}
 }

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
 use baton_host::{Time, race};
 use baton_wire::{
     Cast, Errno, Role, SessionId, ShardId,
-    council::{Join, Joined, Leave, Nudge, Renew, Renewal, Usage},
+    council::{Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage},
+    map::Standing,
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
 };
@@ -22,6 +23,8 @@ pub(crate) struct Session {
     window_end: Time,
     /// When the last renewal that was answered was sent.
     renewed: Option<Time>,
+    /// The end of the last window that the council has counted, even if we have closed it since.
+    heard_until: Time,
     /// Some call is waiting for the next.
     is_renewal_awaited: bool,
     /// How often tokens have been voided.
@@ -185,13 +188,12 @@ impl Client {
     }
 
     pub fn is_renewing(&self) -> bool {
-        self.contact().is_some()
+        self.0.session.borrow().renewed.is_some_and(|sent| self.0.host.now() < sent + WINDOW)
     }
 
-    /// It ends when the window does, or would have if the last renewal had opened one.
     pub fn contact(&self) -> Option<Contact> {
         let session = self.0.session.borrow();
-        let until = session.renewed? + WINDOW;
+        let until = session.heard_until;
         (self.0.host.now() < until).then_some(Contact { until, voids: session.voids })
     }
 
@@ -212,6 +214,7 @@ impl Client {
                 return Ok(contact);
             }
             self.0.session.borrow_mut().is_renewal_awaited = true;
+            self.0.renew_now.notify();
             patience.wait(&self.0.session_changed, "the council").await?;
         }
     }
@@ -234,19 +237,33 @@ impl Client {
         let sent = self.0.host.now();
         let acknowledged = self.0.session.borrow().acknowledged;
         let renew = Renew { session: id, have: self.0.map.get().version, acknowledged };
-        let Some(renewal) = self.timing_silence(self.0.map.council().attempt(&renew)).await else {
-            return;
+        let (council, asks) = (self.0.map.council(), self.must_ask_for_window(id));
+        let renewal = match asks {
+            true => self.timing_silence(council.attempt(&RenewWithWindow(renew))).await,
+            false => self.timing_silence(council.attempt(&renew)).await,
         };
+        let Some(renewal) = renewal else { return };
         if self.session_is(id) {
             self.open_window(id, sent, renewal);
         }
         let has_news = || {
             let session = self.0.session.borrow();
             let behind = session.nudged > session.noticed;
-            behind || session.acknowledged > acknowledged || session.id != Some(id)
+            behind
+                || session.acknowledged > acknowledged
+                || session.id != Some(id)
+                || !asks && self.must_ask_for_window(id)
         };
         race(self.0.renew_now.until(has_news), self.0.host.sleep_until(sent + RENEW_EVERY)).await;
         self.0.session.borrow_mut().nudged = 0;
+    }
+
+    /// After a failure the lease comes first, since an older council does not know that call.
+    fn must_ask_for_window(&self, id: SessionId) -> bool {
+        let (session, map) = (self.0.session.borrow(), self.0.map.get());
+        map.nodes.get(&id.node).is_some_and(|info| info.standing == Standing::Maintenance)
+            && session.unanswered.is_zero()
+            && (session.is_renewal_awaited || self.0.kernel.has_readers())
     }
 
     async fn timing_silence<T>(&self, attempt: impl Future<Output = Option<T>>) -> Option<T> {
@@ -278,11 +295,16 @@ impl Client {
         session.is_inherited = false;
         session.window_end = window_end;
         session.renewed = Some(sent);
-        session.is_renewal_awaited = false;
+        if renewal.opens_window {
+            (session.heard_until, session.is_renewal_awaited) = (sent + WINDOW, false);
+        }
         session.usage = renewal.usage;
         drop(session);
         self.0.map.heard_at(sent);
         self.0.kernel.window_moved(window_end);
+        if renewal.opens_window {
+            self.0.kernel.heard(sent + WINDOW);
+        }
         self.0.kernel.renewed(sent + WINDOW);
         self.0.session_changed.notify();
     }

@@ -112,20 +112,25 @@ impl Leases {
     /// must wait until the map shows the session's expiry.
     #[must_use]
     pub fn renew(&mut self, session: SessionId, arrived: Time, map: &ClusterMap) -> bool {
+        if !map.has_expired(session) && self.sessions.entry(session).or_default().expiring {
+            return false;
+        }
+        if gets_windows(map, session.node) {
+            self.open_window(session, arrived, map);
+        }
+        self.show(session.node, map.version);
+        true
+    }
+
+    /// Notes that this renewal opens a window, whatever the node's standing.
+    pub fn open_window(&mut self, session: SessionId, arrived: Time, map: &ClusterMap) {
         if !map.has_expired(session) {
-            let lease = self.sessions.entry(session).or_default();
-            if lease.expiring {
-                return false;
-            }
-            // That goes for a node in maintenance too, whose kernel has the pages of its open files.
-            let closes = arrived + TRUST;
+            let (lease, closes) = (self.sessions.entry(session).or_default(), arrived + TRUST);
             match lease.windows.back_mut() {
                 Some(last) if last.version == map.version => last.closes = last.closes.max(closes),
                 _ => lease.windows.push_back(Window { version: map.version, closes }),
             }
         }
-        self.show(session.node, map.version);
-        true
     }
 
     pub fn show(&mut self, node: NodeId, version: u64) {

@@ -5,8 +5,7 @@
 //! shared memory, the end of its window and the files that are open for reading. Once the window
 //! has ended the supervisor drops their pages, and the next touch waits for the daemon. It drops all
 //! attributes too, so that the kernel discards the replies that callers have yet to act on.
-//! And it makes their [sizes] too large, so that no file seems to end early. A node in maintenance
-//! opens no window but has pages all the same, so the end that counts is the one that it would have had.
+//! And it makes their [sizes] too large, so that no file seems to end early.
 //!
 //! When the daemon has gone, the supervisor holds the last descriptor of the connection, so calls
 //! wait. If the daemon left a handover, or a ledger to make one from, both go to its successor.

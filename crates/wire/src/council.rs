@@ -51,13 +51,19 @@ pub struct Renew {
 }
 call!(101, Council, Renew => Led<Renewal>);
 
+/// The same from a node in maintenance that needs a window all the same, since it has files open for
+/// reading, and its kernel cannot serve those without keeping their pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewWithWindow(pub Renew);
+call!(139, Council, RenewWithWindow => Led<Renewal>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     /// It leads to the council's latest map. If the session has expired in that, there is no
     /// new window.
     pub update: MapUpdate,
-    /// False while the node is in maintenance. It keeps its lease but takes no read tokens, so that no
-    /// recall has to wait when it stops. Notices still do, for the sake of its open files' pages.
+    /// False while the node is in maintenance, unless it asked for a window. It keeps its lease but
+    /// caches nothing, so that nobody has to wait for a window to end when it stops.
     pub opens_window: bool,
     pub usage: Usage,
 }

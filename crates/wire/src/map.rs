@@ -70,7 +70,7 @@ pub enum DiskState {
 pub enum Standing {
     #[default]
     Active,
-    /// Expected back: nothing is rebuilt on its account, and it leads nothing and takes no read tokens.
+    /// Expected back: nothing is rebuilt on its account, and it leads nothing and caches little.
     Maintenance,
     Draining,
     Removed,

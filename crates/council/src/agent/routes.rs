@@ -6,7 +6,7 @@ use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
     Address, Call, NodeId, Role,
-    council::{Join, Led, Redirect, Relay, Renew, ResignCouncil},
+    council::{Join, Led, Redirect, Relay, Renew, RenewWithWindow, ResignCouncil},
     decode, encode,
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
@@ -56,6 +56,7 @@ impl Agent {
         let mut routes = Routes { agent: self.clone(), by_method: Map::default() };
         routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
         routes.add(&[Role::Mount], Leader::renew);
+        routes.add(&[Role::Mount], Leader::renew_with_window);
         routes.add(&[Role::Mount], Leader::leave);
         routes.add(ANYONE, Leader::need_trio);
         routes.add(&[Role::Shard], Leader::announce);

@@ -6,7 +6,10 @@ use baton_consensus::NotLeader;
 use baton_host::{Map, Set, Time};
 use baton_wire::{
     NodeId, SessionId,
-    council::{Announce, FindStraggler, Join, Joined, Leave, Renew, Renewal, Revoke, Straggler},
+    council::{
+        Announce, FindStraggler, Join, Joined, Leave, Renew, RenewWithWindow, Renewal, Revoke,
+        Straggler,
+    },
     timing::LEASE,
 };
 
@@ -53,6 +56,23 @@ impl Leader {
     }
 
     pub async fn renew(self: Rc<Self>, node: NodeId, renew: Renew) -> Answer<Renewal> {
+        self.answer_renewal(node, renew, false).await
+    }
+
+    pub async fn renew_with_window(
+        self: Rc<Self>,
+        node: NodeId,
+        RenewWithWindow(renew): RenewWithWindow,
+    ) -> Answer<Renewal> {
+        self.answer_renewal(node, renew, true).await
+    }
+
+    async fn answer_renewal(
+        self: Rc<Self>,
+        node: NodeId,
+        renew: Renew,
+        needs_window: bool,
+    ) -> Answer<Renewal> {
         let (session, arrived) = (renew.session, self.host().now());
         if session.node != node {
             tracing::warn!(%node, %session, "refused to renew another node's session");
@@ -69,8 +89,11 @@ impl Leader {
         self.council
             .until(|state| self.leases.borrow_mut().renew(session, arrived, state.map()))
             .await;
+        if needs_window {
+            self.leases.borrow_mut().open_window(session, arrived, self.council.state().map());
+        }
         Ok(Renewal {
-            opens_window: gets_windows(self.council.state().map(), node),
+            opens_window: needs_window || gets_windows(self.council.state().map(), node),
             update: self.council.state().history.since(renew.have),
             usage: self.usage.get(),
         })

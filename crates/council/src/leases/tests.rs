@@ -48,13 +48,14 @@ fn a_notice_settles_by_acknowledgement_or_when_the_last_older_window_closes() {
     assert_eq!(leases.settled_through(&map, at(2600)), notice);
 }
 
-/// Its kernel has the pages of its open files.
 #[test]
-fn a_notice_waits_for_a_node_in_maintenance_too() {
+fn a_notice_waits_for_a_node_in_maintenance_only_if_it_has_asked_for_a_window() {
     let (mut map, mut leases) = scene();
     let info = NodeInfo { standing: Standing::Maintenance, ..Default::default() };
     map.apply(MapChange::Node(A.node, info));
     assert!(leases.renew(A, at(100), &map));
+    assert!(leases.has_settled_for(A, map.version + 1, at(100)));
+    leases.open_window(A, at(100), &map);
     let notice = post_notice(&mut map);
     assert!(!leases.has_settled_for(A, notice, at(2199)));
     assert!(leases.has_settled_for(A, notice, at(2200)));

@@ -27,6 +27,7 @@ pub struct Link {
     caches: OnceCell<Weak<Caches>>,
     filesystem: OnceCell<Weak<Filesystem>>,
     window_end: Cell<Time>,
+    renewed_until: Cell<Time>,
     heard_until: Cell<Time>,
 }
 
@@ -160,12 +161,11 @@ impl Kernel for Link {
     }
 
     fn renewed(&self, until: Time) {
-        let before = self.heard_until.replace(until);
+        let before = self.renewed_until.replace(until);
         let Some(caches) = self.caches() else { return };
         if before < caches.host.now() {
             caches.doubt_workplaces();
         }
-        caches.watch.borrow().renewed(until);
         // If a refresh fails, the next read that ends early sets the size.
         let inflated = if until > caches.host.now() { caches.take_inflated() } else { Vec::new() };
         if !inflated.is_empty() {
@@ -173,6 +173,15 @@ impl Kernel for Link {
             let in_turns = stream::iter(refreshes).buffer_unordered(REFRESHES_MAX);
             caches.host.spawn(in_turns.for_each(async |_| {}));
         }
+    }
+
+    fn heard(&self, until: Time) {
+        self.heard_until.set(until);
+        self.caches().inspect(|caches| caches.watch.borrow().renewed(until));
+    }
+
+    fn has_readers(&self) -> bool {
+        self.caches().is_some_and(|caches| caches.watch.borrow().has_files())
     }
 
     fn revoked(&self) {

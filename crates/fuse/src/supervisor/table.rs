@@ -27,7 +27,7 @@ pub struct Table {
     pub owner: AtomicU64,
     pub connection: AtomicU64,
     pub window_end: AtomicU64,
-    /// Until when other nodes wait for this one. It is the window's end, even while none is opened.
+    /// Until when other nodes wait for this one. It is the window's end, unless the daemon has closed that early.
     pub heard_until: AtomicU64,
     /// Not 0 if a size has been inflated since the daemon last looked.
     pub has_inflated: AtomicU64,

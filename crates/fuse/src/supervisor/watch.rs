@@ -74,6 +74,10 @@ impl Watch {
         Some(slot as u32)
     }
 
+    pub fn has_files(&self) -> bool {
+        self.shared.table().slots_used() > self.free.len()
+    }
+
     /// Touch the slot's latch first.
     pub fn remove(&mut self, slot: u32) {
         self.latch(slot).set_floor(None);
