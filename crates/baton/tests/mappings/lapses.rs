@@ -77,6 +77,35 @@ fn a_node_in_maintenance_loses_its_pages_when_its_daemon_stops() {
     check_mapping(&cluster, None, |_| {});
 }
 
+/// If it had no window, writers would go on without it at once.
+#[test]
+fn a_node_in_maintenance_serves_no_old_page_as_it_is_evicted() {
+    let cluster = Cluster::up();
+    cluster.sh(&format!("baton maintenance {NODE}"));
+    cluster.sh("for name in {1..8}; do mkdir mnt/0/$name; truncate -s 8 mnt/0/$name/file; done");
+    let path = |node, name: u32| cluster.mount(node).join(format!("{name}/file"));
+    let files = (1..=8).map(|it| (File::open(path(NODE, it)).unwrap(), writer(&path(0, it))));
+    let files = Vec::from_iter(files);
+    thread::scope(|scope| {
+        let evictions = scope.spawn(|| {
+            cluster.sh(&format!("for _ in {{1..8}}; do baton evict {NODE}; sleep 1; done"))
+        });
+        thread::scope(|scope| {
+            for (reader, writer) in &files {
+                scope.spawn(|| {
+                    for number in (1_u64..).take_while(|_| !evictions.is_finished()) {
+                        writer.write_all_at(&number.to_le_bytes(), 0).unwrap();
+                        writer.sync_data().unwrap();
+                        // An error is lawful there.
+                        let bytes = sent(reader, 0, 8).ok();
+                        assert!(bytes.is_none_or(|bytes| bytes == number.to_le_bytes()));
+                    }
+                });
+            }
+        });
+    });
+}
+
 #[test]
 fn pages_that_are_being_read_do_not_shelter_those_behind_them() {
     check_mapping(&Cluster::up(), None, |reader| {

@@ -6,7 +6,7 @@ use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
     Address, Call, NodeId, Role,
-    council::{Join, Led, Redirect, Relay, Renew, RenewWithWindow, ResignCouncil},
+    council::{Join, Led, Redirect, Relay, Renew, ResignCouncil},
     decode, encode,
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
