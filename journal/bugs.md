@@ -52,6 +52,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
 - [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO` (partly fixed)
 - [K14](bug-k14-pages-filled-out-of-touch.md): a node with no window still filled pages, which were old at once (partly fixed)
+- [K16](bug-k16-appender-with-a-size-limit.md): a pause or cut kills an appender that has a limit on file size (open)
 
 **Names and dead mounts**
 
@@ -82,6 +83,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [M10](bug-m10-attribute-names-with-no-namespace.md): an extended attribute with no namespace was stored
 - [M7](bug-m7-any-traffic-slows-a-rebuild.md): any traffic slowed a rebuild without limit
 - [M8](bug-m8-changes-wait-out-a-lifetime.md): unlinks and renames waited 2 s in a directory that others list
+- [M9](bug-m9-ctime-moves-at-close.md): `ctime` changed at `close`, so git took a clean tree for modified
 
 **Security**
 

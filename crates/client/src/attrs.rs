@@ -108,12 +108,15 @@ impl Client {
     /// the answer may still be from before the commit.
     pub(crate) fn with_unsaved(&self, mut attr: Attr, before: Option<Unsaved>) -> Attr {
         if attr.kind == Kind::File
-            && let Some(Unsaved { size, mtime, bytes, .. }) = self.unsaved(attr.ino).or(before)
+            && let Some(Unsaved { size, written, content_version, bytes, .. }) =
+                self.unsaved(attr.ino).or(before)
         {
             attr.size = size;
             attr.allocated = attr.allocated.saturating_add(bytes).min(size);
-            attr.mtime = mtime;
-            attr.ctime = attr.ctime.max(mtime);
+            if content_version > attr.content_version {
+                attr.mtime = written.mtime;
+                attr.ctime = written.ctime_after(&attr, content_version - attr.content_version);
+            }
         }
         attr
     }

@@ -8,12 +8,13 @@ use std::{cell::RefCell, collections::VecDeque, rc::Rc};
 use baton_host::Permit;
 use baton_wire::{
     Errno, SessionId,
-    fs::{Attr, CHUNK_MAX, Data, Extent, Strip, Times, Timestamp},
+    fs::{Attr, CHUNK_MAX, Data, Extent, Strip, Times},
+    times::Written,
     token::WriteToken,
 };
 use bytes::Bytes;
 
-use crate::runs::Runs;
+use crate::{dating::Dater, runs::Runs};
 
 /// The most writes in one batch, which bounds the extents in one commit.
 const WRITES_MAX: usize = 4096;
@@ -25,6 +26,9 @@ pub(crate) struct Buffer {
     pub(crate) size: u64,
     /// The version of the content when the token was granted. All later ones are ours.
     first_version: u64,
+    /// The version without the buffered writes. Each adds one.
+    pub(crate) content_version: u64,
+    pub(crate) dater: Dater,
     open: Option<Batch>,
     /// Oldest first.
     pub(crate) sealed: VecDeque<Rc<Batch>>,
@@ -47,7 +51,7 @@ pub(crate) struct Buffer {
 #[derive(Default)]
 pub(crate) struct Batch {
     pub(crate) runs: Runs,
-    pub(crate) mtime: Timestamp,
+    pub(crate) written: Written,
     /// What a program set the times to after these writes.
     pub(crate) times: Option<Times>,
     pub(crate) strip: Strip,
@@ -63,17 +67,28 @@ pub(crate) struct Unsaved {
     /// The number of the write token.
     pub(crate) token: u64,
     pub(crate) size: u64,
-    pub(crate) mtime: Timestamp,
+    pub(crate) written: Written,
+    /// What the file's will be once they are committed.
+    pub(crate) content_version: u64,
     pub(crate) bytes: u64,
 }
 
+impl Batch {
+    /// How many writes it has.
+    pub(crate) fn count(&self) -> u32 {
+        self.memory.len() as u32
+    }
+}
+
 impl Buffer {
-    pub(crate) fn new(session: SessionId, token: WriteToken, attr: &Attr) -> Self {
+    pub(crate) fn new(session: SessionId, token: WriteToken, attr: &Attr, dater: Dater) -> Self {
         Self {
             session,
             token,
             size: attr.size,
             first_version: attr.content_version,
+            content_version: attr.content_version,
+            dater,
             open: None,
             sealed: VecDeque::new(),
             committed: 0,
@@ -91,6 +106,12 @@ impl Buffer {
         (!self.returning).then_some(self.first_version)
     }
 
+    /// A change that was not buffered has left the file so.
+    pub(crate) fn follow(&mut self, attr: &Attr) {
+        (self.size, self.content_version) = (attr.size, attr.content_version);
+        self.dater.follow(attr);
+    }
+
     /// Whether the open batch can take this many more bytes and still fit one chunk.
     pub(crate) fn has_room(&self, len: usize) -> bool {
         let fits =
@@ -103,14 +124,14 @@ impl Buffer {
         &mut self,
         offset: u64,
         data: Bytes,
-        now: Timestamp,
+        written: Written,
         strip: Strip,
         memory: Permit,
     ) -> bool {
         self.size = self.size.max(offset + data.len() as u64);
         let batch = self.open.get_or_insert_default();
         batch.bytes += data.len();
-        batch.mtime = now;
+        batch.written = written;
         batch.strip = batch.strip.max(strip);
         batch.memory.push(memory);
         batch.runs.lay(Extent { offset, data: Data::Inline(data) });
@@ -139,9 +160,11 @@ impl Buffer {
     }
 
     pub(crate) fn unsaved(&self) -> Option<Unsaved> {
-        let mtime = self.batches().last()?.mtime;
+        let written = self.batches().last()?.written;
+        let count: u64 = self.batches().map(|batch| u64::from(batch.count())).sum();
+        let content_version = self.content_version + count;
         let bytes = self.batches().map(|batch| batch.bytes as u64).sum();
-        Some(Unsaved { token: self.token.number, size: self.size, mtime, bytes })
+        Some(Unsaved { token: self.token.number, size: self.size, written, content_version, bytes })
     }
 
     /// What is buffered within `from..to`, oldest first.

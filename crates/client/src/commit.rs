@@ -7,8 +7,9 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{Data, Extent, INLINE_MAX, Strip, Times, Timestamp},
+    fs::{Data, Extent, INLINE_MAX, Strip, Times},
     shard::{Answer, Change},
+    times::Written,
     token::{Token, WriteToken},
 };
 use bytes::Bytes;
@@ -31,7 +32,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 struct Ready {
     batches: usize,
     extents: Vec<Extent>,
-    mtime: Timestamp,
+    count: u32,
+    written: Written,
     times: Option<Times>,
     strip: Strip,
     /// Nothing follows them, and the token is to go back.
@@ -230,19 +232,20 @@ impl Client {
         file: &Rc<File>,
         session: SessionId,
         token: WriteToken,
-        Ready { batches, extents, mtime, times, strip, release }: Ready,
+        Ready { batches, extents, count, written, times, strip, release }: Ready,
     ) -> Result<()> {
         let ino = file.ino;
         if batches == 0 {
             let released = self.release_token(session, token).map(Ok::<_, Errno>);
             self.in_line(file, released).await?;
         } else {
-            let write = Change::Write {
+            let write = Change::Flush {
                 ino,
                 extents,
-                mtime,
+                count,
+                written,
                 times,
-                token: Some(token.number),
+                token: token.number,
                 release,
                 strip,
             };
@@ -252,6 +255,7 @@ impl Client {
                 self.upload_again(file, token, batches);
                 return Ok(());
             }
+            file.buffer.borrow_mut().iter_mut().for_each(|it| it.dater.hear(&self.0.host, &answer));
             answer.outcome?;
             self.0.commits.update(|commits| commits + 1);
         }
@@ -259,6 +263,7 @@ impl Client {
         if let Some(buffer) = slot.as_mut().filter(|buffer| buffer.token == token) {
             buffer.sealed.drain(..batches);
             buffer.committed += batches as u64;
+            buffer.content_version += u64::from(count);
             slot.take_if(|_| release);
         }
         file.progress.update(|progress| progress + 1);
@@ -324,7 +329,8 @@ fn ready(file: &File) -> Option<Result<Ready>> {
         match &*batch.stored.borrow() {
             Some(Ok(extents)) if ready.extents.len() < EXTENTS_MAX && ready.times.is_none() => {
                 ready.extents.extend_from_slice(extents);
-                (ready.mtime, ready.times) = (batch.mtime, batch.times);
+                (ready.written, ready.times) = (batch.written, batch.times);
+                ready.count += batch.count();
                 ready.strip = ready.strip.max(batch.strip);
                 ready.batches += 1;
             }

@@ -6,7 +6,7 @@ use baton_wire::{
     shard::Change,
 };
 
-use crate::{Access, Client, Handle, Result, names::made, watch::Unknown};
+use crate::{Access, Client, Handle, Result, dating::Dater, names::made, watch::Unknown};
 
 /// The most unused inode numbers that are kept for one shard.
 const RESERVED_MAX: usize = 64;
@@ -71,10 +71,11 @@ impl Client {
         let session = self.session().await?;
         let write = access.write && !access.sync;
         let change = Change::Create { dir, name: name.clone(), inode, write, reserved };
-        let (attr, token) = made(&self.change_name(session, dir, name, change).await?)?;
+        let answer = self.change_name(session, dir, name, change).await?;
+        let (attr, token) = made(&answer)?;
         let file = self.file(attr.ino);
         if let Some(token) = token {
-            file.start_buffering(session, token, &attr);
+            file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
             file.buffer.borrow_mut().iter_mut().for_each(|buffer| buffer.is_from_birth = true);
             let channel = self.channel(session, dir.shard());
             let mut numbers = channel.reserved.borrow_mut();

@@ -18,8 +18,8 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Client, Hold, OpenHandle, Result, buffer::Buffer, handoff::LockCalls, locks::HeldLocks,
-    read_ahead::ReadAhead, watch::Freshness,
+    Client, Hold, OpenHandle, Result, buffer::Buffer, dating::Dater, handoff::LockCalls,
+    locks::HeldLocks, read_ahead::ReadAhead, watch::Freshness,
 };
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
@@ -137,8 +137,14 @@ impl File {
         self.losses.get().0
     }
 
-    pub(crate) fn start_buffering(&self, session: SessionId, token: WriteToken, attr: &Attr) {
-        self.buffer.replace(Some(Buffer::new(session, token, attr)));
+    pub(crate) fn start_buffering(
+        &self,
+        session: SessionId,
+        token: WriteToken,
+        attr: &Attr,
+        dater: Dater,
+    ) {
+        self.buffer.replace(Some(Buffer::new(session, token, attr, dater)));
         self.changed.notify();
     }
 }

@@ -10,6 +10,7 @@ use baton_wire::{
 
 use crate::{
     Client, Result,
+    dating::Dater,
     files::File,
     request::{attr_of, unexpected},
 };
@@ -73,7 +74,8 @@ impl Client {
             let Ok(Detail::Acquired(Some(token))) = answer.outcome else {
                 return Err(unexpected(&answer));
             };
-            file.start_buffering(session, token, &attr_of(&answer, file.ino)?);
+            let attr = attr_of(&answer, file.ino)?;
+            file.start_buffering(session, token, &attr, Dater::new(&self.0.host, &answer, &attr));
         }
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().expect("nothing was awaited since it was seen or made");

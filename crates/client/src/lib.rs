@@ -19,6 +19,7 @@ mod cache;
 mod claim;
 mod commit;
 mod create;
+mod dating;
 mod detour;
 mod doubt;
 mod files;

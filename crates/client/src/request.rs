@@ -226,8 +226,12 @@ impl Client {
                     if submit.change.rewrites().is_some() {
                         self.note_watchers(&answer);
                     }
-                    if matches!(submit.change, Change::Write { .. } | Change::Append { .. }) {
-                        self.note_own_write(&answer);
+                    match submit.change {
+                        Change::Write { .. } | Change::Append { .. } => {
+                            self.note_own_writes(&answer, 1)
+                        }
+                        Change::Flush { count, .. } => self.note_own_writes(&answer, count.into()),
+                        _ => {}
                     }
                     answer.facts.views.iter().for_each(|view| self.0.kernel.changed(view.attr.ino));
                 } else if answer.outcome == Err(Errno::IO) {
@@ -236,7 +240,7 @@ impl Client {
                 return Ok(answer);
             }
             if std::mem::take(&mut retries.has_advanced)
-                && let Change::Write { ino, .. } = submit.change
+                && let Change::Write { ino, .. } | Change::Flush { ino, .. } = submit.change
             {
                 self.note_advance(ino);
             }

@@ -125,13 +125,15 @@ impl Client {
         }
     }
 
-    /// Call it with the answer to a write. That adds one version, so any more are somebody else's.
-    pub(crate) fn note_own_write(&self, answer: &Answer) {
+    /// Call it with the answer to `count` writes. Each adds one version, so any more are somebody else's.
+    pub(crate) fn note_own_writes(&self, answer: &Answer, count: u64) {
         for View { attr, .. } in &answer.facts.views {
             let Some(file) = self.file_if_open(attr.ino) else { continue };
             file.with_freshness(|Freshness { accounted, .. }| {
                 for version in [&mut accounted.here, &mut accounted.elsewhere] {
-                    *version += u64::from(*version + 1 == attr.content_version);
+                    if *version + count == attr.content_version {
+                        *version += count;
+                    }
                 }
             });
         }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use crate::{
     Client, Handle, Result,
+    dating::Dater,
     files::{File, Open},
     patience::Patience,
     request::{attr_of, unexpected},
@@ -129,7 +130,7 @@ impl Client {
     ) -> Result<Answer> {
         let answer = self.change(session, file.ino, change).await;
         match answer.as_ref().ok().and_then(|answer| attr_of(answer, file.ino).ok()) {
-            Some(attr) => file.buffer.borrow_mut().iter_mut().for_each(|b| b.size = attr.size),
+            Some(attr) => file.buffer.borrow_mut().iter_mut().for_each(|b| b.follow(&attr)),
             // We no longer know the size. Getting the token anew will tell us.
             None => self.give_back_now(file),
         }
@@ -231,7 +232,13 @@ impl Client {
         let answer = self.change(session, file.ino, Change::Acquire { ino: file.ino }).await?;
         match answer.outcome {
             Ok(Detail::Acquired(Some(token))) => {
-                file.start_buffering(session, token, &attr_of(&answer, file.ino)?);
+                let attr = attr_of(&answer, file.ino)?;
+                file.start_buffering(
+                    session,
+                    token,
+                    &attr,
+                    Dater::new(&self.0.host, &answer, &attr),
+                );
                 Ok(true)
             }
             Ok(Detail::Acquired(None)) => {
@@ -253,7 +260,8 @@ impl Client {
         let buffer = slot.as_mut().ok_or(Errno::IO)?;
         let offset = offset.unwrap_or(buffer.size);
         end_of(offset, &data)?;
-        if buffer.write(offset, data, self.0.host.wall_clock(), file.strip.get(), memory) {
+        let written = buffer.dater.date(&self.0.host);
+        if buffer.write(offset, data, written, file.strip.get(), memory) {
             self.seal_later(file, buffer.token, buffer.sealed_count());
         }
         let is_full = !buffer.has_room(1);

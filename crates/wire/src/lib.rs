@@ -15,6 +15,7 @@ mod ids;
 pub mod map;
 pub mod shard;
 pub mod store;
+pub mod times;
 pub mod timing;
 pub mod token;
 

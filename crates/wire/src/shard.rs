@@ -16,6 +16,7 @@ use crate::{
         Attr, Caller, ChunkRef, Data, Entry, Extent, Layout, Lock, Name, NewInode, RenameMode,
         SetAttr, Strip, Times, Timestamp, XattrMode,
     },
+    times::Written,
     token::{Lasting, Stamp, Token, WriteToken},
 };
 
@@ -154,9 +155,8 @@ pub enum Change {
     Release { tokens: Vec<WriteToken> },
     /// Lays extents over the file, in order, and grows it to cover them.
     ///
-    /// With `token` these were buffered: `EIO` unless the session still holds it, and `release`
-    /// gives it back; `EAGAIN` if a chunk has been condemned, and must be stored anew. Without, they are written through, after recalling any other holder.
-    /// `times` are set afterwards, as by `tar` and `cp -p`, which saves them a commit.
+    /// They are written through, after recalling any other holder. Mounts now send no `token`, `release`
+    /// or `times`. Those mean what they do in [`Change::Flush`], and remain for the logs of disk format 4.
     Write {
         ino: Ino,
         extents: Vec<Extent>,
@@ -180,6 +180,22 @@ pub enum Change {
     Lock { ino: Ino, lock: Lock, wait: bool, handoff: Handoff },
     /// Leaves the queue. Gives [`Detail::Cancelled`], or nothing if the lock was granted first.
     CancelLock { ino: Ino, ticket: u64 },
+    /// Lays the extents of `count` buffered writes over the file, and gives it the times that their mount
+    /// has shown. Both versions advance by `count`, which tells that mount whether a view has them.
+    ///
+    /// `EIO` unless the session still holds `token`, and `release` gives it back; `EAGAIN` if a chunk has
+    /// been condemned, and must be stored anew. `times` are set afterwards, as by `tar` and `cp -p`, which
+    /// saves them a commit.
+    Flush {
+        ino: Ino,
+        extents: Vec<Extent>,
+        count: u32,
+        written: Written,
+        times: Option<Times>,
+        token: u64,
+        release: bool,
+        strip: Strip,
+    },
 }
 
 /// What lets a waiter have a lock before the unlock that frees it has been logged. See
@@ -199,6 +215,7 @@ impl Change {
     pub fn rewrites(&self) -> Option<Ino> {
         match self {
             Self::Write { ino, .. }
+            | Self::Flush { ino, .. }
             | Self::Append { ino, .. }
             | Self::Punch { ino, .. }
             | Self::Grow { ino, .. } => Some(*ino),
@@ -210,7 +227,7 @@ impl Change {
     /// Whether it commits writes whose calls have returned. Its write token orders it against
     /// everything else, so it may land however late.
     pub fn is_buffered(&self) -> bool {
-        matches!(self, Self::Write { token: Some(_), .. })
+        matches!(self, Self::Flush { .. } | Self::Write { token: Some(_), .. })
     }
 }
 
@@ -241,6 +258,8 @@ pub struct Answer {
     pub stamp: Stamp,
     /// The highest expiry number that the shard has logged.
     pub expiry: u64,
+    /// The leader's clock.
+    pub now: Timestamp,
     /// An inode that no longer exists gives `ESTALE`.
     pub outcome: Result<Detail, Errno>,
     pub facts: Facts,

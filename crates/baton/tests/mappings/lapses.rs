@@ -374,6 +374,25 @@ fn an_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
     assert_eq!(look_after(&[cluster.pid(NODE)], || _ = await_inflation(&log), append).unwrap(), 3);
 }
 
+/// The kernel compares the inflated size with the limit, and sends `SIGXFSZ` instead of a request.
+#[test]
+fn an_append_at_an_inflated_size_does_not_exceed_a_limit_on_file_size() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(NODE).join("file");
+    let log = File::options().read(true).append(true).create(true).open(&path).unwrap();
+    let mut shell = Command::new("bash");
+    shell.args(["-c", "ulimit -c 0 -f 100000000; echo one; read; echo two"]).stdin(Stdio::piped());
+    let mut shell = shell.stdout(log.try_clone().unwrap()).spawn().unwrap();
+    within(PATIENT, || (log.metadata().unwrap().len() == 4).then_some(()));
+    let append = move || {
+        shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+        shell.wait().unwrap()
+    };
+    let status = look_after(&[cluster.pid(NODE)], || _ = await_inflation(&log), append);
+    assert!(status.success(), "{status}");
+    assert_eq!(fs::read(path).unwrap(), b"one\ntwo\n");
+}
+
 /// The shell's `echo` uses `stdio`. One appender is stopped during its call, and one is killed.
 #[test]
 fn shells_that_append_at_an_inflated_size_lose_no_line_and_still_get_their_signals() {

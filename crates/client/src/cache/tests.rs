@@ -39,7 +39,13 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         is_mapped: false,
     };
     let facts = Facts { views: vec![view], names, page };
-    Answer { stamp: Stamp::default(), expiry: 0, outcome: Ok(Detail::Done), facts }
+    Answer {
+        stamp: Stamp::default(),
+        expiry: 0,
+        now: Default::default(),
+        outcome: Ok(Detail::Done),
+        facts,
+    }
 }
 
 #[test]

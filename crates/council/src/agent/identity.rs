@@ -16,7 +16,7 @@ const PATH: &str = "identity";
 const SLOT_BYTES: usize = 4096;
 /// Stands for the whole data directory, which no role opens before this file has been read. Raise it
 /// with any change to what any of them stores.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 /// The formats since this one have only added kinds of record.
 const FORMAT_OLDEST: u32 = 3;
 /// As many peers as fit in a slot, with the longest endpoints.

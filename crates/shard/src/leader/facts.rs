@@ -61,7 +61,8 @@ impl<'a> Report<'a> {
 
     pub fn finish(self, outcome: Result<Detail, Errno>) -> Answer {
         let stamp = Stamp { term: self.leader.term, serial: self.serial };
-        Answer { stamp, expiry: self.records.expiries().fenced, outcome, facts: self.facts }
+        let (expiry, now) = (self.records.expiries().fenced, self.leader.host().wall_clock());
+        Answer { stamp, expiry, now, outcome, facts: self.facts }
     }
 
     /// Adds the view of an inode that the request is about.

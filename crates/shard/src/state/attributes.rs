@@ -4,6 +4,7 @@ use baton_wire::{
     Errno, Ino, SessionId,
     fs::{CAPABILITIES, Kind, SetAttr, SetTime, Strip, Timestamp, XattrMode},
     shard::Detail,
+    times::{NANOS_PER_SECOND, advance},
     token::Token,
 };
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use super::{
     acl, content,
     draft::{Draft, Halt},
-    inode::{NANOS_PER_SECOND, PERMISSION_BITS, SET_GID, SET_UID, advance},
+    inode::{PERMISSION_BITS, SET_GID, SET_UID},
     records::{Space, Xattrs},
 };
 

@@ -4,7 +4,8 @@ use baton_wire::{
     Errno, Ino, SessionId, ShardId,
     fs::{Attr, Data, Entry, Kind, Timestamp},
     shard::{Change, Detail, ticket},
-    token::Token,
+    times::advance,
+    token::{Token, WriteToken},
 };
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +175,16 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
                 attributes::set_attr(draft, session, *ino, &times.into())
             })
         }
+        Change::Flush { ino, extents, count, written, times, token, release, strip } => {
+            let (token, count) = (WriteToken { ino: *ino, number: *token }, u64::from(*count));
+            content::flush(draft, session, token, extents, (count, *written), *release)?;
+            attributes::strip(draft, *ino, *strip)?;
+            let Some(times) = *times else { return Ok(Detail::Done) };
+            // Setting them is one more change, made since the mount showed that ctime.
+            let attr = &mut draft.modify(*ino)?.attr;
+            attr.ctime = advance(attr.ctime, order.now);
+            attributes::set_attr(draft, session, *ino, &times.into())
+        }
         Change::Append { ino, data, strip } => {
             let detail = content::append(draft, session, *ino, data)?;
             attributes::strip(draft, *ino, *strip).map(|()| detail)
@@ -202,7 +213,9 @@ fn takes_room(change: &Change) -> bool {
         Change::Create { .. } | Change::Link { .. } => true,
         Change::SetXattr { value, .. } => value.is_some(),
         Change::Append { data, .. } => is_inline(data),
-        Change::Write { extents, .. } => extents.iter().any(|extent| is_inline(&extent.data)),
+        Change::Write { extents, .. } | Change::Flush { extents, .. } => {
+            extents.iter().any(|extent| is_inline(&extent.data))
+        }
         _ => false,
     }
 }

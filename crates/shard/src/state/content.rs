@@ -6,13 +6,14 @@ use baton_wire::{
     Errno, Ino, SessionId,
     fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Kind, Timestamp},
     shard::Detail,
+    times::{NANOS_PER_SECOND, Written},
     token::{Token, WriteToken},
 };
 
 use super::{
     draft::{Draft, Halt},
     extents::{Piece, Splice},
-    inode::{NANOS_PER_SECOND, Writer},
+    inode::Writer,
 };
 
 /// Once this many appended bytes are inline, an appender is asked to move them into a chunk.
@@ -72,6 +73,26 @@ pub fn write(
         release(draft, session, token);
     }
     Ok(Detail::Done)
+}
+
+/// Writes under a token, and leaves the times as the writer's mount has shown them.
+pub fn flush(
+    draft: &mut Draft,
+    session: SessionId,
+    WriteToken { ino, number }: WriteToken,
+    extents: &[Extent],
+    (count, written): (u64, Written),
+    then_release: bool,
+) -> Result<(), Halt> {
+    let before = draft.load(ino)?.attr;
+    write(draft, session, ino, extents, written.mtime, Some(number), then_release)?;
+    if count == 0 {
+        return Err(Errno::INVAL.into());
+    }
+    let attr = &mut draft.modify(ino)?.attr;
+    (attr.mtime, attr.ctime) = (written.mtime, written.ctime_after(&before, count));
+    (attr.version, attr.content_version) = (before.version + count, before.content_version + count);
+    Ok(())
 }
 
 pub fn append(

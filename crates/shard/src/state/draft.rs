@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use baton_wire::{
     Errno, Ino, SessionId, ShardId, encode,
     fs::{Entry, Kind, Name, Timestamp},
+    times::advance,
     token::Token,
 };
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Outcome,
     extents::{self, Splice},
-    inode::{Inode, Writer, advance},
+    inode::{Inode, Writer},
     records::{Key, Records, Space},
     steps::Step,
 };

@@ -1,4 +1,4 @@
-//! The record of one inode, and the rules for its times and versions.
+//! The record of one inode, and what a new one starts as.
 
 use baton_wire::{
     Ino, SessionId,
@@ -12,7 +12,6 @@ pub const PERMISSION_BITS: u16 = 0o7777;
 pub const SET_UID: u16 = 0o4000;
 pub const SET_GID: u16 = 0o2000;
 pub const STICKY: u16 = 0o1000;
-pub const NANOS_PER_SECOND: u32 = 1_000_000_000;
 
 /// What `stat` shows for any directory, as on most local file systems.
 const DIRECTORY_SIZE: u64 = 4096;
@@ -99,20 +98,5 @@ impl Inode {
     /// Some prepared transaction may already have changed the name with this cookie.
     pub fn is_name_in_doubt(&self, cookie: u64) -> bool {
         self.claimed || self.claimed_names.contains(&cookie)
-    }
-}
-
-/// The time to record for something that happens `now` and last happened at `old`.
-///
-/// Kernels and build tools detect changes by comparing times, so a coarse clock, or clocks that
-/// differ a little between nodes, must not make one repeat. A time far in the future was set on
-/// purpose, and is simply replaced.
-pub fn advance(old: Timestamp, now: Timestamp) -> Timestamp {
-    if now > old || old.secs.saturating_sub(now.secs) > 1 {
-        now
-    } else if old.nanos < NANOS_PER_SECOND - 1 {
-        Timestamp { secs: old.secs, nanos: old.nanos + 1 }
-    } else {
-        Timestamp { secs: old.secs.saturating_add(1), nanos: 0 }
     }
 }

@@ -241,6 +241,21 @@ proptest! {
     }
 }
 
+/// Replicas apply an entry at different times, and so perhaps with different releases.
+#[test]
+fn a_buffered_write_in_a_log_of_format_4_still_gets_the_leaders_ctime() {
+    let mut shard = Shard::new();
+    let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
+    let Ok(Detail::Acquired(Some(token))) = shard.change(Change::Acquire { ino }) else { panic!() };
+    let [mtime, now] = [5, 7].map(|secs| Timestamp { secs, nanos: 0 });
+    let extents = vec![Extent { offset: 0, data: Data::Inline("x".into()) }];
+    let logged = encode(&(9u8, ino, extents, mtime, None::<()>, Some(token.number), true, 0u8));
+    let order = Order { now, ..*shard.rehearse(decode(&logged).unwrap()) };
+    shard.apply(Command::Change(Box::new(order)));
+    let attr = shard.inode(ino).attr;
+    assert_eq!((attr.size, attr.mtime, attr.ctime, attr.content_version), (1, mtime, now, 2));
+}
+
 #[test]
 fn a_change_that_touches_more_than_was_recalled_has_no_effect() {
     let mut shard = Shard::new();

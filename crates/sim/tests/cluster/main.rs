@@ -24,6 +24,7 @@ mod slow_links;
 mod space;
 mod succession;
 mod syncs;
+mod times;
 mod tokens;
 mod trust;
 mod waits;
