@@ -34,5 +34,5 @@ one delayed others. The simulator's `a_node_in_maintenance_reboots_slowly_*` cau
 same way, and happens only before Linux 6.6.
 
 **Open.** The supervisor inflates a size only once the file has had no request for 40 ms, since a request may be padding the last page. So on a node that is out of touch, a stream of
-`fsync`, `close` or `write`, or of requests that keep retrying, leaves `sendfile` with the old end. To hold all of those back would keep a node from saving its data while it still can.
-The test is `lapses::sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_syncing`, which is expected to fail.
+`close` or `write`, or of requests that keep retrying, leaves `sendfile` with the old end. To hold all of those back would keep a node from saving its data while it still can.
+The test is `lapses::sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_closing_it`, which is expected to fail.

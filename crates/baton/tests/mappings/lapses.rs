@@ -763,7 +763,7 @@ fn nor_does_it_report_an_old_end_after_a_truncation() {
 
 /// An open bug: a size is inflated only once its file has had no request for a moment.
 #[test]
-fn sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_syncing() {
+fn sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_closing_it() {
     let cluster = Cluster::up();
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, "old").unwrap();
@@ -773,7 +773,7 @@ fn sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_syncing
         scope.spawn(|| {
             let give_up = Instant::now() + PATIENT;
             while !is_over.load(SeqCst) && Instant::now() < give_up {
-                let _ = file.sync_data();
+                drop(file.try_clone());
                 thread::sleep(Duration::from_millis(2));
             }
         });
