@@ -11,6 +11,10 @@ and this walk began below `B`.
 **Cost.** Each check of a directory looks for tokens that vouch for its ancestors' places. If one is missing, or there are over 32 ancestors, it reads the caller's stack. A rename then asks
 about those ancestors, and may wait up to 5 s at each step for their shards or for the move.
 
+**A first version stalled.** With nine threads on three nodes renaming nested directories, a rename waited out those 5 s in about one run of 18 s in six. Nothing keeps an ancestor in the kernel once its child has been
+moved away, and it could be forgotten while we waited for its move. A forgotten id maps to no inode, so we asked about one that no shard has. Now the inode is noted before the wait, and each attempt starts afresh.
+There was no stall in 30 such runs after that. We found this cause by reading, and the race is too rare for a test of its own.
+
 **Left.** After those 5 s the rename goes on, since few renames depend on the answer, and one that does is refused as before. So it is for a chrooted caller, and for one whose stack the daemon cannot see:
 every walk of theirs would have to ask about every ancestor.
 

@@ -72,18 +72,32 @@ impl Filesystem {
             return;
         }
         let follow = async {
-            let mut dir = request.node;
-            // Records of different ages may form a ring.
-            let mut seen = Set::default();
-            while let Some(parent) = self.caches.parent_of(dir).filter(|it| seen.insert(*it)) {
-                dir = parent;
-                while !self.is_vouched_for(dir) && !self.try_to_follow(request, dir).await? {
-                    self.host().sleep(RETRY_AFTER).await;
-                }
+            while !self.try_to_follow_ancestors(request).await? {
+                self.host().sleep(RETRY_AFTER).await;
             }
             Result::Ok(())
         };
-        let _ = self.host().timeout(MOVE_LIMIT, follow).await;
+        if self.host().timeout(MOVE_LIMIT, follow).await.is_err() {
+            tracing::warn!(ino = %request.ino, "a rename goes on before an ancestor's move is followed");
+        }
+    }
+
+    /// True if nothing is left to do. Each attempt starts from the caller's directory: the kernel
+    /// forgets an ancestor from which that has been moved away meanwhile, and could never move it.
+    async fn try_to_follow_ancestors(&self, request: &Request) -> Result<bool> {
+        // Records of different ages may form a ring.
+        let (mut dir, mut seen) = (request.node, Set::default());
+        while let Some(parent) = self.caches.parent_of(dir).filter(|it| seen.insert(*it)) {
+            dir = parent;
+            // An id that the kernel has forgotten stands for no inode, and no shard would answer for it.
+            if self.caches.with_inode(self.caches.ino_of(dir), |_| ()).is_none() {
+                break;
+            }
+            if !self.is_vouched_for(dir) && !self.try_to_follow(request, dir).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether a token shows that the kernel has the directory in its true parent.
@@ -99,9 +113,11 @@ impl Filesystem {
 
     /// True if nothing is left to do.
     async fn try_to_follow(&self, request: &Request, dir: Node) -> Result<bool> {
+        // Before any wait, in which the kernel may forget an ancestor's id.
+        let ino = self.caches.ino_of(dir);
         self.caches.at_rest(dir).await;
         let place = self.caches.place_of(dir);
-        let attr = self.client.stat(self.caches.ino_of(dir)).await?;
+        let attr = self.client.stat(ino).await?;
         if !self.caches.is_astray(dir, &attr) {
             return Ok(true);
         }
