@@ -32,6 +32,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [F10](bug-f10-flock-on-a-directory.md): `flock` on a directory does not exclude other nodes (open)
 - [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
 - [F12](bug-f12-a-write-under-flock-was-buffered.md): a write under `flock` was only buffered
+- [F13](bug-f13-a-job-read-on-after-losing-its-lock.md): a job that had lost its lock went on reading (partly fixed)
 
 **The kernel's caches**
 
@@ -41,6 +42,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished
 - [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded
 - [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores (partly fixed)
+- [K18](bug-k18-a-synchronous-append-did-not-settle.md): a synchronous append returned before other nodes showed it (partly fixed)
 - [K19](bug-k19-unsaved-stores-had-no-blocks.md): `stat` and `futimens` took no account of unsaved stores
 - [Zeros](bug-zeros-for-a-preempted-reader.md): a cached `read` that is preempted while the file grows
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records

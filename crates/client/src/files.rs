@@ -414,11 +414,10 @@ impl Client {
         self.settle(&file).await
     }
 
-    /// The same after one piece of a write. While the call keeps the token for its next piece, other
-    /// mounts' reads wait for it, and so would their refreshes.
-    pub async fn sync_piece(&self, handle: Handle) -> Result<()> {
+    /// The same after one piece of a write. If another is sure to follow, the settling is left to that.
+    pub async fn sync_piece(&self, handle: Handle, has_sequel: bool) -> Result<()> {
         let file = self.save(handle).await?;
-        if file.is_kept_for_call() { Ok(()) } else { self.settle(&file).await }
+        if has_sequel { Ok(()) } else { self.settle_piece(&file).await }
     }
 
     async fn save(&self, handle: Handle) -> Result<Rc<File>> {

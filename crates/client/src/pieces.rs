@@ -4,7 +4,7 @@
 //! sends them has ended. Only the kernel knows when that is, and it is asked only if the token is
 //! wanted back. A token can still be lost, so each later piece names the offset that it must get.
 
-use std::{rc::Rc, time::Duration};
+use std::{pin::pin, rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::CHUNK_MAX};
@@ -14,6 +14,8 @@ use crate::{Client, Handle, Hold, Result, buffer::Buffer, files::File};
 
 /// A call that sends no piece for this long loses the token. A leader would soon seize it anyway.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
+/// How long a piece waits for refreshes that may be waiting for its call's token. It is well below that.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Piece {
@@ -75,6 +77,21 @@ impl Client {
             open.check()?;
         }
         placed
+    }
+
+    /// Settles a piece that may be its call's last. If the call keeps the token in case it is not, a refresh
+    /// can be stuck behind a read or a write-back that needs the token. Letting go could tear the record for
+    /// good, so that refresh is left to end after the call.
+    pub(crate) async fn settle_piece(&self, file: &File) -> Result<()> {
+        let is_wanted_back = || file.buffer.borrow().as_ref().is_some_and(|it| it.is_wanted_back);
+        let mut settling = pin!(self.settle(file));
+        loop {
+            match self.0.host.timeout(REFRESH_PATIENCE, &mut settling).await {
+                Ok(settled) => return settled,
+                Err(_) if file.is_kept_for_call() && is_wanted_back() => return Ok(()),
+                Err(_) => {}
+            }
+        }
     }
 
     /// The call that sent the file's latest piece will send no more.

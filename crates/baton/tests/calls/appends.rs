@@ -3,14 +3,17 @@
 use std::{
     fs::{self, File},
     io::{self, IoSlice, Seek, Write},
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, OpenOptionsExt},
+    },
     sync::Barrier,
     thread,
     time::Duration,
 };
 
 use rustix::{
-    fs::{AtFlags, StatxFlags},
+    fs::{AtFlags, MemfdFlags, StatxFlags, memfd_create},
     process::{Pid, Signal, kill_process},
 };
 
@@ -37,7 +40,6 @@ fn race(
     (name, len, flags): (&str, usize, i32),
     append: impl Fn(&File, &[u8]) -> io::Result<usize> + Sync,
 ) {
-    use std::os::unix::fs::OpenOptionsExt;
     fs::write(cluster.mount(0).join(name), "").unwrap();
     let open = |node| {
         let path = cluster.mount(node).join(name);
@@ -84,6 +86,94 @@ fn they_stay_whole_where_the_daemon_cannot_see_its_callers() {
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     race_with_large_records(&cluster);
+}
+
+/// How many bytes `sendfile` finds from this offset on. It goes by the kernel's size and pages.
+fn sendable(file: &File, from: u64) -> u64 {
+    let (sink, mut offset) = (memfd_create("sink", MemfdFlags::CLOEXEC).unwrap(), from);
+    while rustix::fs::sendfile(&sink, file, Some(&mut offset), LARGE).unwrap() > 0 {}
+    offset - from
+}
+
+/// No request shows that these calls have ended: each one's last piece is full, or in many buffers.
+fn synchronous_appends_show_at_once(cluster: &Cluster) {
+    let room = vec![b'a'; 3 << 20];
+    let aligned = &room[room.as_ptr().align_offset(rustix::param::page_size())..];
+    let whole = |len| vec![IoSlice::new(&aligned[..len])];
+    let records =
+        [whole(1 << 20), whole(2 << 20), in_pieces(&room[..2000]), in_pieces(&room[..5000])];
+    for (name, record) in records.iter().enumerate() {
+        let [here, there] = [1, 2].map(|node| cluster.mount(node).join(name.to_string()));
+        save(&here, b"");
+        let reader = File::open(there).unwrap();
+        let mut log = File::options().append(true).custom_flags(libc::O_SYNC).open(here).unwrap();
+        let len: u64 = record.iter().map(|buffer| buffer.len() as u64).sum();
+        for round in 0..3 {
+            assert_eq!(log.write_vectored(record).unwrap() as u64, len);
+            assert_eq!(sendable(&reader, round * len), len, "record {name}, round {round}");
+        }
+    }
+}
+
+#[test]
+fn a_synchronous_append_shows_elsewhere_once_it_returns_however_it_was_cut() {
+    synchronous_appends_show_at_once(&Cluster::up());
+}
+
+#[test]
+fn so_it_does_where_the_daemon_cannot_see_its_callers() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    synchronous_appends_show_at_once(&cluster);
+}
+
+/// Runs the calls while node 0 keeps reading the file's pages, and so keeps asking for its token.
+fn while_pages_are_read(cluster: &Cluster, name: &str, calls: impl FnOnce(&File) + Send) {
+    save(&cluster.mount(0).join(name), b"");
+    let reader = File::open(cluster.mount(0).join(name)).unwrap();
+    thread::scope(|scope| {
+        let calls = scope.spawn(|| calls(&reader));
+        while !calls.is_finished() {
+            sendable(&reader, 0);
+        }
+    });
+}
+
+#[test]
+fn synchronous_records_stay_whole_while_a_refresh_waits_for_their_token() {
+    const LEN: usize = 4000;
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    let append = |node: usize| {
+        let path = cluster.mount(node).join("log");
+        let mut log = File::options().append(true).custom_flags(libc::O_SYNC).open(path).unwrap();
+        for _ in 0..2 {
+            assert_eq!(log.write_vectored(&in_pieces(&[node as u8; LEN])).unwrap(), LEN);
+        }
+    };
+    while_pages_are_read(&cluster, "log", |_| {
+        thread::scope(|scope| {
+            scope.spawn(|| append(1));
+            append(2);
+        })
+    });
+    let log = fs::read(cluster.mount(0).join("log")).unwrap();
+    assert_eq!(log.chunks(LEN).filter(|it| *it == [it[0]; LEN]).count(), 4);
+}
+
+/// An open bug: the call keeps the token in case it has another piece, and the refresh needs that.
+#[test]
+fn a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    while_pages_are_read(&cluster, "log", |reader| {
+        let path = cluster.mount(1).join("log");
+        let mut log = File::options().append(true).custom_flags(libc::O_SYNC).open(path).unwrap();
+        for round in 0..10 {
+            log.write_all(&vec![b'a'; 2 << 20]).unwrap();
+            assert_eq!(sendable(reader, round << 21), 2 << 20);
+        }
+    });
 }
 
 #[test]

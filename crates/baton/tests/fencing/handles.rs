@@ -2,7 +2,9 @@
 
 use std::{
     fs::{self, File},
+    io::Read,
     os::unix::fs::FileExt,
+    process::{Command, Stdio},
     thread,
     time::Duration,
 };
@@ -11,7 +13,7 @@ use crate::{
     SOON,
     common::within,
     farm::Farm,
-    rig::{Mapping, end_lease, is_eio, lock, open},
+    rig::{Mapping, end_lease, is_eio, open},
 };
 
 /// After this long without a change, a file is read through the page cache.
@@ -58,12 +60,21 @@ fn a_reader_that_has_lost_its_lock_cannot_read_on_from_anothers_pages() {
     let [here, there] = [0, 1].map(|node| farm.mount(node).join("table"));
     fs::write(&there, "old").unwrap();
     thread::sleep(QUIET_AFTER);
-    let old = File::open(&here).unwrap();
-    lock(&old, libc::F_OFD_SETLK, libc::F_RDLCK).unwrap();
+    // It is a process of its own, or the other reader could not open the file.
+    let program = "import errno, fcntl, os, struct, sys
+old = os.open(sys.argv[1], os.O_RDONLY)
+fcntl.fcntl(old, fcntl.F_OFD_SETLK, struct.pack('hhqqq', fcntl.F_RDLCK, 0, 0, 0, 0))
+print(flush=True); sys.stdin.read()
+try: print(os.pread(old, 3, 0))
+except OSError as error: print(errno.errorcode[error.errno])";
+    let mut old = Command::new("python3");
+    old.args(["-c", program]).arg(&here).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut old = old.spawn().unwrap();
+    old.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
     end_lease(&farm);
     open(&there).write_all_at(b"new", 0).unwrap();
     thread::sleep(QUIET_AFTER);
 
     assert_eq!(fs::read(&here).unwrap(), b"new");
-    assert!(is_eio(old.read_at(&mut [0; 3], 0)));
+    assert_eq!(String::from_utf8_lossy(&old.wait_with_output().unwrap().stdout), "EIO\n");
 }

@@ -92,6 +92,60 @@ fn a_lock_that_went_with_the_lease_is_remembered_through_a_reload_and_a_crash() 
     only_the_old_holder_is_refused(&farm, old);
 }
 
+/// Neither the locked file nor any other, since the lock may guard that.
+fn only_the_old_holder_cannot_read(farm: &Farm, mut old: Job) {
+    let mut other = Job::start(farm, &["bash"]);
+    for read in ["cat $tree/lock >/dev/null", "cat $tree/list >/dev/null 9<&-"] {
+        // This leaves the file in the node's caches.
+        assert!(other.can(read));
+        assert!(!old.can(read), "{read}");
+    }
+    assert!(old.can("exec 9<&-; exec 9<$tree/lock && flock 9 && cat $tree/list >/dev/null"));
+}
+
+#[test]
+fn a_job_that_has_lost_a_lock_opens_no_file_to_read_it() {
+    let farm = farm_with_list();
+    let old = Job::with_lock(&farm);
+    end_lease(&farm);
+    only_the_old_holder_cannot_read(&farm, old);
+}
+
+#[test]
+fn nor_does_one_whose_lock_went_with_the_mount() {
+    let farm = farm_with_list();
+    let old = Job::with_lock(&farm);
+    farm.run("baton dev restart . 0");
+    only_the_old_holder_cannot_read(&farm, old);
+}
+
+#[test]
+fn an_open_that_was_queued_during_a_pause_is_refused_to_the_old_holder_alone() {
+    let farm = farm_with_list();
+    let lock = farm.mount(0).join("lock");
+    let mut old = Job::start(&farm, &["flock", "--close", lock.to_str().unwrap(), "bash"]);
+    let (mut other, read) = (Job::start(&farm, &["bash"]), "cat $tree/list >/dev/null");
+    assert!(old.can(read));
+    farm.run("baton dev pause . 0");
+    farm.run("flock mnt/1/lock true");
+    old.begin(read);
+    other.begin(read);
+    farm.run("baton dev resume . 0");
+    assert!(!old.has_succeeded());
+    assert!(other.has_succeeded());
+}
+
+/// Open: the kernel serves cached pages to any descriptor, and does not ask the daemon.
+#[test]
+fn a_job_that_has_lost_a_lock_cannot_read_another_file_that_it_had_open() {
+    let farm = farm_with_list();
+    let mut old = Job::with_lock(&farm);
+    assert!(old.can("exec 8<$tree/list"));
+    end_lease(&farm);
+    farm.run("flock mnt/1/lock sh -c 'echo half > mnt/1/list'; cat mnt/0/list");
+    assert!(!old.can("grep -q half <&8"));
+}
+
 #[test]
 fn a_change_that_was_queued_during_a_pause_is_refused() {
     let farm = farm_with_list();
@@ -247,6 +301,17 @@ fn so_is_one_whose_job_opened_the_file_before_a_reload_or_cannot_be_marked() {
     start_orphan(&farm, &mut limited, "limited", "");
     end_lease(&farm);
     assert_eq!(released(&farm, "limited"), "saved\n");
+}
+
+#[test]
+fn an_orphan_of_a_program_that_has_lost_a_lock_cannot_read_either() {
+    let farm = farm_with_list();
+    let mut old = Job::with_lock(&farm);
+    let dir = farm.dir().display();
+    start_orphan(&farm, &mut old, "reader", &format!("mv() {{ cat $tree/list >{dir}/seen; }};"));
+    end_lease(&farm);
+    released(&farm, "reader");
+    assert_eq!(farm.run("cat seen"), "");
 }
 
 #[test]
@@ -464,6 +529,30 @@ fn a_holder_outside_the_nodes_pid_namespace_is_remembered_until_its_dead_mount_i
     within(SOON, || old.can("rm $tree/list").then_some(()));
 }
 
+/// Whether such a holder can open this file once it has lost its lock.
+fn a_hidden_holder_can_read(name: &str) -> bool {
+    let farm = farm_with_list();
+    farm.end(0, "TERM");
+    let node = Confined::start(&farm);
+    let mut old = Job::start(&farm, &["bash"]);
+    assert!(old.can(&format!("exec 9<{}/lock && flock 9", node.mount())));
+    drop(node);
+    let node = Confined::start(&farm);
+    assert!(old.can(&format!("tree={}; test -e $tree/list", node.mount())));
+    old.can(&format!("cat $tree/{name} >/dev/null"))
+}
+
+#[test]
+fn a_holder_outside_the_nodes_pid_namespace_cannot_read_the_file_whose_lock_it_has_lost() {
+    assert!(!a_hidden_holder_can_read("lock"));
+}
+
+/// Open: the daemon cannot tell it from any other program outside.
+#[test]
+fn nor_can_it_read_another_file() {
+    assert!(!a_hidden_holder_can_read("list"));
+}
+
 #[test]
 fn a_lock_that_only_a_mapping_has_kept_is_remembered_until_that_is_unmapped() {
     let farm = farm_with_list();
@@ -524,8 +613,9 @@ fn no_call_of_a_process_that_has_lost_a_lock_changes_anything() {
     for (call, outcome) in outcomes {
         assert!(is_eio(outcome), "{call}");
     }
-    assert_eq!(fs::read(at("list")).unwrap(), b"saved\n");
+    assert!(is_eio(File::open(at("list"))));
     drop(lock);
+    assert_eq!(fs::read(at("list")).unwrap(), b"saved\n");
     fs::rename(at("draft"), at("list")).unwrap();
 }
 

@@ -20,7 +20,7 @@ const AIO_WRITE: u16 = 1;
 const AIO_READ_VECTOR: u16 = 7;
 const AIO_WRITE_VECTOR: u16 = 8;
 
-/// What a call's arguments say of the memory that it fills.
+/// What a call's arguments say of the memory that it fills or writes out.
 #[derive(Clone, Copy)]
 pub enum Target {
     One {
@@ -33,6 +33,16 @@ pub enum Target {
         count: u64,
     },
     Submitted(Batch),
+}
+
+impl Target {
+    /// How many bytes the call moves, unless it fails on the way.
+    pub fn size(self, thread: u32) -> Option<u64> {
+        // The kernel's `MAX_RW_COUNT`.
+        let most = (1 << 31) - rustix::param::page_size() as u64;
+        let lengths = parts_of(thread, self)?.into_iter().map(|part| part.end - part.start);
+        Some(lengths.fold(0, u64::saturating_add).min(most))
+    }
 }
 
 /// The array of pointers to `struct iocb` that `io_submit` takes. The kernel makes each of those

@@ -91,6 +91,16 @@ impl Call {
         Some(Write { flags, length })
     }
 
+    /// Where the call finds what it writes.
+    pub fn source(self) -> Option<Target> {
+        let Self(_, [_, address, ..]) = self;
+        match self.as_write()?.length {
+            Length::Bytes(len) => Some(Target::One { address, len }),
+            Length::Buffers(count) => Some(Target::Vector { address, count }),
+            Length::Unknown => None,
+        }
+    }
+
     /// Where the call puts what it reads.
     pub fn as_read(self) -> Option<Target> {
         let Self(number, [_, second, third, ..]) = self;

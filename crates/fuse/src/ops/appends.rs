@@ -40,6 +40,10 @@ pub struct Sequel {
     /// The offset that the kernel would give it, and the one that it must get.
     offset: u64,
     at: u64,
+    /// How much the call has sent, if it is known where it began.
+    sent: Option<u64>,
+    /// The call is known to have more.
+    is_sure: bool,
 }
 
 /// Where the caller wants its bytes.
@@ -80,7 +84,9 @@ impl Filesystem {
             if !is_last {
                 let (thread, len) = (request.pid, u64::from(args.size));
                 let (offset, at) = (args.offset + len, offset + len);
-                let sequel = Sequel { handle: args.handle, thread, offset, at };
+                let earlier = sequel.map_or(Some(0), |it| it.sent.filter(|_| it.is_sure));
+                let (handle, sent) = (args.handle, earlier.map(|earlier| earlier + len));
+                let sequel = Sequel { handle, thread, offset, at, sent, is_sure: false };
                 self.sequels.borrow_mut().insert(ino, sequel);
             }
             Ok(Some(offset))
@@ -117,6 +123,31 @@ impl Filesystem {
             return Box::pin(self.refuse(ino, is_direct)).await;
         }
         Ok(placed)
+    }
+
+    /// Whether another piece is sure to follow the one that has just been placed. If none can, the call's
+    /// hold on the token ends, since other nodes' refreshes may need that.
+    pub(super) async fn is_sure_of_sequel(&self, request: &Request, args: &abi::IoIn) -> bool {
+        let (ino, thread) = (request.ino, request.pid);
+        let Some(Sequel { sent, .. }) = self.sequels.borrow().get(&ino).copied() else {
+            return false;
+        };
+        let Some(call) = Call::of(self.host(), thread).await else { return false };
+        let Some((write, source)) = call.as_write().zip(call.source()) else { return false };
+        if write.appends(args.flags as i32 & libc::O_APPEND != 0) {
+            let total = self.lookers.run(move |_| source.size(thread)).await.flatten();
+            let Some(total) = total else { return false };
+            if sent.is_some_and(|sent| sent < total) {
+                self.sequels.borrow_mut().entry(ino).and_modify(|it| it.is_sure = true);
+                return true;
+            }
+            if sent != Some(total) && u64::from(args.size) != total {
+                return false;
+            }
+        }
+        self.sequels.borrow_mut().remove(&ino);
+        self.client.end_call(ino);
+        false
     }
 
     /// Answers a write that may have its offset from an inflated size. The kernel would make the

@@ -123,6 +123,15 @@ impl Filesystem {
     pub(super) async fn open(&self, request: &Request, args: &abi::OpenIn) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
         let (_, opened) = self.open_file(request, self.own_file(request)?, flags).await?;
+        // This is the last that we are sure to hear of a reader. The open has had an answer or a token of
+        // some session, so the locks of any earlier one are known to be lost. Checking first, as for a
+        // change, would tie the open to one session, and so fail it for other programs too.
+        if !flags.writes()
+            && let Err(error) = self.check_reader(request).await
+        {
+            self.close(request.ino, opened.handle).await;
+            return Err(error);
+        }
         self.settle_end(opened.handle, request.ino, flags).await;
         self.answer(request, &opened)
     }
@@ -365,7 +374,8 @@ impl Filesystem {
         let is_synchronous =
             asks_for_sync || !self.will_be_flushed(request, args) || !self.barriers.cover().await;
         if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
-            synced = self.client.sync_piece(handle).await;
+            let has_sequel = Box::pin(self.is_sure_of_sequel(request, args)).await;
+            synced = self.client.sync_piece(handle, has_sequel).await;
         }
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.

@@ -11,6 +11,9 @@
 //!
 //! `/proc` may hide a process from us, as it hides `init` from a daemon that is not root. A hidden
 //! caller is refused. So are the descendants of a hidden process that may belong to such a job.
+//!
+//! A lock guards reads too, so such a caller may not open a file for reading either. But there a mere
+//! doubt about descent is no bar: on some nodes that is every new program, and none could read at all.
 
 use std::{
     cell::RefCell,
@@ -199,14 +202,13 @@ impl Filesystem {
 
     /// Fails if the caller has lost a lock, or if that cannot be told. `handle` has passed its check.
     pub(super) async fn check_caller(&self, request: &Request, handle: Option<Handle>) -> Result {
-        let Holders { dead, cleared, .. } = &self.holders;
+        let cleared = &self.holders.cleared;
         let writer = handle.map(|handle| (handle, request.pid));
-        if self.client.lost_locks().is_empty() && dead.borrow().is_empty()
-            || writer.is_some_and(|writer| cleared.borrow().contains(&writer))
+        if !self.has_lost_locks() || writer.is_some_and(|writer| cleared.borrow().contains(&writer))
         {
             return Ok(());
         }
-        Box::pin(self.inspect(request.pid)).await?;
+        Box::pin(self.inspect(request.pid, false)).await?;
         let mut cleared = cleared.borrow_mut();
         if cleared.len() >= CLEARED_MAX {
             cleared.clear();
@@ -215,7 +217,25 @@ impl Filesystem {
         Ok(())
     }
 
-    async fn inspect(&self, caller: u32) -> Result {
+    /// The same for an open for reading. A caller outside our pid namespace is kept only from the files
+    /// whose locks were lost.
+    pub(super) async fn check_reader(&self, request: &Request) -> Result {
+        let was_locked = || {
+            let dead = self.holders.dead.borrow();
+            self.client.lost_locks().values().any(|ino| *ino == request.ino)
+                || dead.iter().flat_map(|it| &it.claims).any(|claim| claim.ino == request.ino)
+        };
+        if self.has_lost_locks() && (processes::is_visible(request.pid) || was_locked()) {
+            Box::pin(self.inspect(request.pid, true)).await?;
+        }
+        Ok(())
+    }
+
+    fn has_lost_locks(&self) -> bool {
+        !self.client.lost_locks().is_empty() || !self.holders.dead.borrow().is_empty()
+    }
+
+    async fn inspect(&self, caller: u32, is_reader: bool) -> Result {
         let files: Set<_> = self.client.lost_locks().values().copied().collect();
         let dead = self.holders.dead.borrow().clone();
         let mut claims = Vec::new();
@@ -223,8 +243,8 @@ impl Filesystem {
         for handle in files.iter().flat_map(|ino| self.client.fenced_handles(*ino)) {
             claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
         }
-        let connection = self.holders.connection;
-        let inspection = Inspection { connection, files, dead, claims, sharers: self.sharers() };
+        let (connection, sharers) = (self.holders.connection, self.sharers());
+        let inspection = Inspection { connection, files, dead, claims, sharers, is_reader };
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
             descent::catch_up();
@@ -284,6 +304,8 @@ struct Inspection {
     /// The jobs that took the lost locks of this mount.
     claims: Vec<Claim>,
     sharers: Sharers,
+    /// The caller counts as a job's orphan only if it is known to be one.
+    is_reader: bool,
 }
 
 impl Inspection {
@@ -356,15 +378,20 @@ impl Inspection {
                     return Ok(Some(process));
                 }
             }
+            let is_sure_enough = |forebear: Option<Process>| {
+                !self.is_reader || forebear.is_some_and(|it| pedigree.leads_to(it))
+            };
             for sharer in self.sharers(|file| is_live(file) || is_dead(file))? {
                 if sharer.is_alive()
+                    && is_sure_enough(Some(sharer))
                     && pedigree.may_lead_to(sharer)
                     && visible_descriptors(sharer.pid).iter().any(&mut has_lost_lock)
                 {
                     return Ok(Some(sharer.pid));
                 }
             }
-            let has_stray = |claim: &&Claim| claim.has_stray(&pedigree, &lineage);
+            let has_stray =
+                |claim: &&Claim| is_sure_enough(claim.job) && claim.has_stray(&pedigree, &lineage);
             let of_dead = self.dead.iter().flat_map(|locks| {
                 locks
                     .claims

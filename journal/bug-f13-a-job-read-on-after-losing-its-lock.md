@@ -1,0 +1,25 @@
+# F13: a job that had lost its lock went on reading (partly fixed)
+
+Found by a tester of the mount.
+
+**How it showed.** `flock -s db sh -c '...; cat db'` ran on a node that was paused past its lease. Another node took the lock and began an update. The job printed the half-done file, and exited with 0.
+
+**Cause.** The fence failed the descriptors from before the loss, and [the job's changes](bug-f2-a-job-went-on-after-losing-its-lock.md). A new open for reading was neither.
+
+**Fix.** Such an open now gives `EIO` to a job that has lost a lock and not closed it (`check_reader` in `fuse/src/ops/holders.rs`). That goes for every file, since a lock file guards others.
+The check comes after the open, by when any earlier session's locks are known to be lost. So other programs' opens still pass from one session into the next.
+
+**Tests.** `fencing`: `holders::a_job_that_has_lost_a_lock_opens_no_file_to_read_it`, and those beside it for a restart, a pause, an orphan and a hidden holder. Two older tests had the holder's own process
+read a file. In one the holder is now a process of its own, and the other reads after closing the lock.
+
+**Cost.** While a lost lock is open on a node, each open there costs a walk through `/proc`, as each change does. The job cannot start a program or load a library from the mount until it has closed the lock.
+Callers outside the daemon's pid namespace cannot open the locked file meanwhile, whether they are the job's or not.
+
+**What failed.** Refusing everybody who is refused a change. On a node that is not root or is in a container, that is nearly every new program, so one lost lock left the whole tree unreadable there.
+`mount_point::a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_locks` showed it.
+
+**Still open,** with an expected failure for each of the first two.
+
+- The job can read on through a descriptor or mapping of another file that it opened before the loss, and can `stat` and list. The kernel serves those from caches that all programs share, and does not ask the daemon.
+- A job outside the daemon's pid namespace can open other files than the locked one. The daemon cannot tell it from other programs there.
+- An orphan that has closed the descriptor can open any file, if its birth was not reported.
