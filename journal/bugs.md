@@ -28,6 +28,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [F6](bug-f6-a-failed-write-back-was-not-reported.md): a mapped page whose write-back failed was dropped, and `close` succeeded
 - [F7](bug-f7-files-land-beneath-the-mount.md): in a restart, files landed on the local disk beneath the mount
 - [F8](bug-f8-a-dead-process-kept-its-lock.md): a dead process kept its `fcntl` lock
+- [F14](bug-f14-a-failed-close-keeps-a-lock.md): a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held (open)
 - [F9 and K13](bug-f9-k13-path-descriptors.md): an `O_PATH` descriptor did not keep an unlinked file
 - [F10](bug-f10-flock-on-a-directory.md): `flock` on a directory does not exclude other nodes (open)
 - [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
@@ -138,6 +139,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [W7](bug-w7-a-deep-move-holds-up-all-moves.md): one move in a very deep tree held up every move of a directory
 - [W8](bug-w8-waiting-for-a-dead-nodes-file.md): calls that waited for a dead node's file held up other files (partly open)
 - [W9](bug-w9-a-restarting-reader-slows-each-write.md): a node that keeps restarting holds up each write to a file that it has open (open)
+- [W10](bug-w10-a-detached-mount-was-kept.md): a mount that nobody could take over was kept for a minute
 - [Long waits](bug-long-waits.md): calls on a healthy node's files took about 5 s (partly open)
 - [Shared fetches](bug-a-read-inherits-a-failed-fetch.md): a read gave `EIO` for an outage that was over before it began
 

@@ -112,7 +112,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     if let Ok(keeper) = keeper
         && device.is_connected()
         && let Some(handover) = legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
-        && keeper.pass_on(&device, &handover, stand_in, || inflater.stop())
+        && keeper.pass_on((&device, connection), &handover, stand_in, || inflater.stop())
     {
         return Ok(());
     }

@@ -14,7 +14,7 @@ use crate::{
     SOON,
     common::within,
     farm::Farm,
-    rig::{Mapping, SURVIVE_CRASHES, await_service, close, open},
+    rig::{Mapping, SURVIVE_CRASHES, await_service, close, lock, open},
 };
 
 /// The file is left to settle first, or a recall would have the page saved at once.
@@ -44,6 +44,28 @@ fn a_page_that_an_outage_kept_from_being_saved_is_reported_and_not_served() {
     let (is_confirmed, saved) =
         (file.sync_all().is_ok() || is_synced, within(SOON, || fs::read(&there).ok()));
     assert!(saved == b"new" || (!is_confirmed && close(file).is_err() && seen == saved));
+}
+
+#[test]
+fn a_close_that_is_given_such_a_failure_still_ends_its_callers_locks() {
+    let farm = Farm::up();
+    let [here, there] = [0, 1].map(|node| farm.mount(node).join("canvas"));
+    fs::write(&here, "old").unwrap();
+    let _keeps_the_inode =
+        rustix::fs::open(&here, rustix::fs::OFlags::PATH, rustix::fs::Mode::empty()).unwrap();
+    let mapping = Mapping::writable(&open(&here));
+    mapping.load().unwrap();
+    thread::sleep(WINDOW);
+    mapping.store(b"new").unwrap();
+    farm.run("baton dev pause . 2 3 4");
+    drop(mapping);
+    farm.run("baton dev resume . 2 3 4");
+    await_service(&farm);
+
+    let holder = within(SOON, || File::options().write(true).open(&here).ok());
+    lock(&holder, libc::F_SETLK, libc::F_WRLCK).unwrap();
+    let _reports_the_failure = close(File::open(&here).unwrap());
+    lock(&open(&there), libc::F_SETLK, libc::F_WRLCK).unwrap();
 }
 
 #[test]

@@ -105,3 +105,15 @@ fn a_change_in_flight_fails_rather_than_be_made_twice_and_a_second_crash_ends_th
     let is_dead = |error: io::Error| error.raw_os_error() == Some(libc::ENOTCONN);
     within(SOON, || fs::read_dir(&dir).is_err_and(is_dead).then_some(()));
 }
+
+#[test]
+fn a_mount_that_has_been_detached_is_not_kept_for_a_daemon_that_could_not_find_it() {
+    let farm = Farm::up();
+    farm.run(START);
+    let file = open(&farm.mount(0).join("scene"));
+    farm.run("umount -l mnt/0");
+    farm.end(0, "KILL");
+    let began = std::time::Instant::now();
+    assert!(file.read_at(&mut [0], 0).is_err());
+    assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
+}

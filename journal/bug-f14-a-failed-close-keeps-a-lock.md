@@ -1,0 +1,12 @@
+# F14: a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held (open)
+
+Found by a tester who followed other testers' leads.
+
+**How it shows.** A mapped page could not be saved during an outage, and its program exited. Later another program on that node locked the file, and closed a second descriptor of it. That gave `EIO`,
+and other nodes were still refused the lock. It stayed held until the last descriptor or mapping of the locking `open` had gone, even after its owner had exited. Nothing is lost, and no lock has two holders.
+
+**Cause.** The kernel keeps a failed write-back's error for the file's next `close`, [whoever's that is](bug-f6-a-failed-write-back-was-not-reported.md). As far as we can tell it then returns without sending `FLUSH`, which is all that tells the daemon to end such locks.
+
+**What might mend it.** The daemon reports such a loss by itself, so it could answer the write-back with success. But then `sync_file_range` would no longer report it, nor `syncfs` always, and hiding a loss is worse than a wait. That was not tried.
+
+**Test.** `fencing`: `write_back::a_close_that_is_given_such_a_failure_still_ends_its_callers_locks` is expected to fail.
