@@ -9,8 +9,8 @@ It caught up a moment later. A `read` was right, and nothing was lost.
 
 **Fix.** Once a descriptor that can store into the file has been closed on the node, a write-back is answered only when it has been committed and settled (`ops/mappings.rs`).
 
-**Cost.** Each such write-back, of up to 1 MiB, waits for a commit and for the other nodes that have the file open, which takes 2 s if one has just died. With the descriptor closed,
-`msync` of 64 MiB took 0.56 s in a debug build on a loaded machine. That was not compared with the time before.
+**Cost.** Each such write-back, of up to 1 MiB, waits for a commit and for the other nodes that have the file open, which takes 2 s if one has just died. It is paid even if no other node has the file open.
+With the descriptor closed, `msync` of 24,576 scattered pages took 13.7 s instead of 0.84, and of 64 MiB in one piece 0.56 s (debug builds, a loaded machine, one run each).
 
 **Test.** `mappings`: `refreshes::stores_show_in_another_nodes_mapping_once_munmap_has_returned`.
 

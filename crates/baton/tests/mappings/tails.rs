@@ -1,6 +1,14 @@
-//! Bytes that another node's unsynced append has put beyond the end that this node's kernel knows.
+//! Bytes that another node's append has put beyond the end that this node's kernel knows.
 
-use std::{fs::File, io::Write, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs::{File, Permissions},
+    io::Write,
+    os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt},
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::{Duration, Instant},
+};
 
 use crate::{Mapping, common::Cluster, sent, updater, word_at};
 
@@ -70,4 +78,44 @@ fn so_is_it_if_only_the_mapping_has_shown_that_record() {
         let (mapping, _other) = (Mapping::to_write(&file, PAGE), append_elsewhere(path));
         mark_done(&mapping, 8, path);
     });
+}
+
+/// The race showed in one file of a hundred or so.
+#[test]
+fn a_change_of_mode_that_races_the_first_fault_zeroes_no_record() {
+    let cluster = Cluster::up();
+    for number in 0..450 {
+        let path = |node| cluster.mount(node).join(format!("records-{number}"));
+        let mut log = File::options()
+            .append(true)
+            .create(true)
+            .custom_flags(libc::O_DSYNC)
+            .open(path(1))
+            .unwrap();
+        log.write_all(&PENDING).unwrap();
+        let (file, is_over) = (updater(&path(0)), AtomicBool::new(false));
+        let mapping = Mapping::to_write(&file, PAGE);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                rustix::process::nice(19).unwrap();
+                while !is_over.load(SeqCst) {
+                    file.set_permissions(Permissions::from_mode(0o644)).unwrap();
+                }
+            });
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    log.write_all(&PENDING).unwrap();
+                }
+            });
+            thread::sleep(Duration::from_micros(2000 + number % 150 * 100));
+            mapping.store(0, DONE);
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_millis(10) {
+                mapping.store(0, DONE);
+            }
+            is_over.store(true, SeqCst);
+        });
+        mapping.sync();
+        assert!(!std::fs::read(path(2)).unwrap().contains(&0), "file {number}");
+    }
 }

@@ -165,7 +165,23 @@ impl Freeze<'_> {
 
     /// Raises the kernel's size to one that has been told. No padded page may be left below that.
     pub async fn raise(&self, size: u64) -> Result<(), Errno> {
-        self.0.raise_size(self.1, size).await
+        let &Self(caches, ino) = self;
+        caches.with_inode(ino, |inode| inode.is_rising = true);
+        // Once it has set the size, it may wait for a held read.
+        let mut raising = pin!(caches.page_threads.run(move |it| it.raise_size(ino, size)));
+        let give_up = caches.host.now() + PATIENCE;
+        let has_risen = loop {
+            let has_ended = caches.host.timeout(LOOK_EVERY, &mut raising).await.is_ok();
+            let has_risen = caches.door.peek(ino).await.is_some_and(|seen| seen.size >= size);
+            if has_risen || has_ended || caches.host.now() > give_up {
+                break has_risen;
+            }
+        };
+        caches.with_inode(ino, |inode| inode.risen(size));
+        if !has_risen {
+            tracing::error!(%ino, "EIO: cannot raise the kernel's size for a file");
+        }
+        has_risen.then_some(()).ok_or(Errno::IO)
     }
 }
 
@@ -180,54 +196,6 @@ impl Caches {
     pub fn freeze(self: &Rc<Self>, ino: Ino) -> Freeze<'_> {
         self.with_refreshes(ino, |it| it.is_frozen = true);
         Freeze(self, ino)
-    }
-
-    /// Unlike a knock, this sets the size before it waits for any page.
-    async fn raise_size(&self, ino: Ino, size: u64) -> Result<(), Errno> {
-        self.with_inode(ino, |inode| inode.is_rising = true);
-        // Once it has set the size, it may wait for a held read.
-        let mut raising = pin!(self.bypass_threads.run(move |it| it.raise_size(ino, size)));
-        let give_up = self.host.now() + PATIENCE;
-        let has_risen = loop {
-            let has_ended = self.host.timeout(LOOK_EVERY, &mut raising).await.is_ok();
-            let has_risen = self.door.peek(ino).await.is_some_and(|seen| seen.size >= size);
-            if has_risen || has_ended || self.host.now() > give_up {
-                break has_risen;
-            }
-        };
-        self.with_inode(ino, |inode| inode.risen(size));
-        self.progress.notify();
-        if !has_risen {
-            tracing::error!(%ino, "EIO: cannot raise the kernel's size for a file");
-        }
-        has_risen.then_some(()).ok_or(Errno::IO)
-    }
-
-    /// Call it before the kernel may be given a lower size, or a rise could never be seen to have landed.
-    /// A rise waits for nothing until then.
-    pub async fn await_rise(&self, ino: Ino) {
-        self.progress.until(|| self.with_inode(ino, |it| it.is_rising) != Some(true)).await;
-    }
-
-    /// A read is about to fill pages that programs may store into, with these bytes, which it fetched after
-    /// `since`. If some lie beyond every size that the kernel has been told, no write-back would reach them.
-    ///
-    /// The read has the kernel's last page locked, so no padded page is left below the new size.
-    pub async fn raise_for_read(
-        &self,
-        ino: Ino,
-        bytes: Range<u64>,
-        since: Tick,
-    ) -> Result<(), Errno> {
-        let now = self.tick();
-        let grow = |it: &mut Inode| {
-            let may_rise = !it.refreshes.is_frozen && it.may_rise_for(&bytes, since);
-            may_rise.then(|| it.grow(bytes.end, now))
-        };
-        match self.with_inode(ino, grow).flatten() {
-            Some(()) => self.transfer(ino, self.raise_size(ino, bytes.end)).await,
-            None => Ok(()),
-        }
     }
 
     pub fn is_frozen(&self, ino: Ino) -> bool {

@@ -371,15 +371,6 @@ impl Inode {
         self.knocked_down_to.is_none_or(|cap| cap >= end)
     }
 
-    /// Whether the kernel's size surely ends among these bytes, and no call or knock is about to move it.
-    pub fn may_rise_for(&self, bytes: &Range<u64>, since: Tick) -> bool {
-        let is_still =
-            self.late.is_none() && self.knocks == 0 && !self.is_allocating && !self.is_rising;
-        let has_no_padding = self.padded_from.is_none_or(|from| from >= bytes.start);
-        let ends_there = bytes.start < self.floor && self.ceiling < bytes.end;
-        is_still && has_no_padding && ends_there && self.cut_at <= since
-    }
-
     /// These attributes will be told after a purge.
     pub fn expect(&mut self, attr: &Attr) {
         self.newest = Content::of(attr);

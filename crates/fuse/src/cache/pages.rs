@@ -311,7 +311,6 @@ impl Caches {
 
     /// The knock is counted until it returns, whether or not anyone still waits for it.
     pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
-        self.await_rise(ino).await;
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
         let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));

@@ -116,7 +116,8 @@ impl Filesystem {
             self.caches.save_stores(request.ino).await;
         }
         let attr = self.set_attr_for(request, set).await?;
-        let attr = self.tellable(attr, since, Need::Reply).await?;
+        // If this reply raised the size, its caller would clear a page that a first fault may just have filled.
+        let attr = self.tellable(attr, since, Need::Size).await?;
         self.answering_with(request, &attr);
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }

@@ -261,7 +261,6 @@ impl Filesystem {
                     self.caches.transfer(ino, Box::pin(self.client.claim_pages(ino, restarts)));
                 claim = Some((claimed.await?, self.caches.hold_read(ino, pages.clone())));
             }
-            let since = self.caches.now();
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
@@ -270,10 +269,6 @@ impl Filesystem {
                 Box::pin(self.make_known(ino)).await?;
                 let measure = Box::pin(self.caches.measure_for_twins(ino, args.offset + len));
                 held_up = self.caches.transfer(ino, measure).await?;
-                if len > 0 && claim.as_ref().is_some_and(|(_, held)| !held.was_spared()) {
-                    let filled = args.offset..args.offset + len;
-                    Box::pin(self.caches.raise_for_read(ino, filled, since)).await?;
-                }
             }
             self.check_pages(ino)?;
             if (len == u64::from(args.size)

@@ -25,7 +25,6 @@ impl Filesystem {
         let ends = self.lock_ends(request.ino);
         let ino = self.own_file(request)?;
         let freeze = self.caches.freeze(ino);
-        self.caches.await_rise(ino).await;
         let mut hold = self.hold_if_paged(ino).await?;
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
