@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [C3](bug-c3-verifying-the-page-cache.md): `fsck` and the scrub verified the page cache
 - [C4](bug-c4-deleted-directory-of-chunks.md): a store whose directory was deleted stayed in service
 - [C5](bug-c5-open-files-freed-in-an-outage.md): a long outage of the council freed open, unlinked files
+- [C6](bug-c6-last-copies-after-a-write-off.md): after a write-off, `status` said "safe" of last copies, and `drain` gave them up (partly open)
 
 **Old, empty and foreign disks**
 
@@ -114,6 +115,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A8](bug-a8-clock-before-1975.md): a clock before 1975 cut a node off
 - [A9](bug-a9-a-refused-upgrade-named-one-reason.md): a refused upgrade named one reason, and its remedy stopped the cluster
 - [A10](bug-a10-import-skipped-damaged-copies.md): `import` reported success, and left a damaged copy as it was
+- [A11](bug-a11-a-seed-with-a-former-number.md): a reinstalled machine did not mount once its other seeds were retired
+- [A12](bug-a12-a-reload-with-a-rack-down.md): with a rack down, a reload of one more node stopped the tree
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**

@@ -17,6 +17,8 @@ pub const DEFAULT_PATH: &str = "/etc/baton/node.toml";
 pub const FILE_NAME: &str = "node.toml";
 /// The file, within the directory of a `baton dev` cluster, that lets commands reach it.
 pub const IN_DEV_CLUSTER: &str = "conf/admin/node.toml";
+/// The number in that file's certificate. No node has it, and the file's endpoint is node 0's.
+pub const DEV_COMMANDS: NodeId = NodeId(4094);
 const TEMPLATE: &str = include_str!("node.toml");
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -186,8 +188,10 @@ impl Config {
     /// A storage node's own agent remembers the council, even once all the seeds have been retired.
     pub fn seeds_for(&self, Identity { node, rights }: Identity) -> Vec<Seed> {
         let mut seeds = self.seeds();
-        if rights == Rights::Storage && seeds.iter().all(|seed| seed.1 != self.endpoint.0) {
-            seeds.retain(|seed| seed.0 != node);
+        let is_node = node != DEV_COMMANDS || seeds.iter().all(|seed| seed.1 != self.endpoint.0);
+        if rights == Rights::Storage && is_node {
+            // A machine that has been reinstalled may be listed under its former number.
+            seeds.retain(|seed| seed.0 != node && seed.1 != self.endpoint.0);
             seeds.insert(0, (node, self.endpoint.0.clone()));
         }
         seeds
@@ -219,6 +223,17 @@ mod tests {
         let seeds = [(0, listen.into()), (12, listen.into())].into();
         let config = Config::new(listen.into(), listen, "../a \"b\"".into(), seeds);
         Config { rack: Some("http = {http}".into()), ..config }
+    }
+
+    #[test]
+    fn a_seed_with_our_address_and_a_former_number_gives_way_to_our_own() {
+        let [ours, theirs] = ["127.0.0.9:7447", "127.0.0.1:7447"];
+        let at = |address: &str| address.parse::<SocketAddr>().unwrap().into();
+        let config = Config { seeds: [(0, at(theirs)), (4, at(ours))].into(), ..example() };
+        let seeds = config.seeds_for(Identity { node: NodeId(5), rights: Rights::Storage });
+        assert_eq!(seeds, [(NodeId(5), ours.into()), (NodeId(0), theirs.into())]);
+        let commands = Identity { node: DEV_COMMANDS, rights: Rights::Storage };
+        assert_eq!(config.seeds_for(commands), config.seeds());
     }
 
     #[test]

@@ -40,6 +40,9 @@ Examples:
         /// Put the node back into service
         #[arg(long, conflicts_with = "keep")]
         cancel: bool,
+        /// Remove a silent node even if it may have the last copies of lost or written-off data
+        #[arg(long, conflicts_with_all = ["keep", "cancel"])]
+        give_up: bool,
     },
     /// Let a node be stopped for a while with no rebuild; meanwhile it leads nothing and caches little
     #[command(
@@ -60,7 +63,8 @@ Examples:
     /// Give up on data whose every copy is on lost disks or on nodes that will never return
     #[command(after_help = "\
 Files with such data give EIO until they are deleted; `baton fsck` lists them. Afterwards the dead
-nodes can be drained. If one does return first, it gives the others whatever they lack.
+nodes can be removed with `baton drain --give-up`. If one does return first, it gives the others
+whatever they lack.
 
 Example:
   baton write-off --yes")]
@@ -102,8 +106,8 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
         Verb::Drain { chosen, cancel: true, .. } | Verb::Maintenance { chosen, end: true } => {
             chosen.run(reinstate)
         }
-        Verb::Drain { chosen, keep, .. } => {
-            chosen.run(async |admin, node| drain(admin, node, keep).await)
+        Verb::Drain { chosen, keep, give_up, .. } => {
+            chosen.run(async |admin, node| drain(admin, node, keep, give_up).await)
         }
         Verb::Maintenance { chosen, .. } => chosen.run(set_aside),
         Verb::Evict(chosen) => chosen.run(evict),
@@ -129,7 +133,7 @@ async fn reinstate(admin: &Admin, node: NodeId) -> Result<()> {
     Ok(())
 }
 
-async fn drain(admin: &Admin, node: NodeId, keep: bool) -> Result<()> {
+async fn drain(admin: &Admin, node: NodeId, keep: bool, give_up: bool) -> Result<()> {
     let drain = SetStanding { node, standing: Standing::Draining };
     admin.ask(&drain).await?.with_context(|| format!("will not drain node {node}"))?;
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(BAR)?);
@@ -143,6 +147,12 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool) -> Result<()> {
         // A store drops each copy only once the trio's new members have verified theirs.
         let is_empty = !row.info.stores || row.info.silent || (row.has_reported && row.stored == 0);
         if row.holds_nothing() && is_empty {
+            ensure!(
+                give_up || !row.may_have_last_copies,
+                "node {node} is silent, and may have the last copies of data that is lost or written \
+                 off, so it has not been removed. Start it, and run this again. If it will never \
+                 return, --give-up removes it, and gives those copies up for good"
+            );
             break;
         }
         let left = (row.trios + row.shard_replicas + usize::from(row.on_council)) as u64;

@@ -26,6 +26,7 @@ use futures::{FutureExt, channel::mpsc, future::select_all};
 
 use self::ending::Node;
 use crate::{
+    admin::Admin,
     config::{self, Config},
     logging, places,
 };
@@ -104,6 +105,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         web::start(&rpc, &machine, &config);
         let (orders, obeyed) = mpsc::channel(0);
         let node = Node {
+            admin: Admin::new(rpc.clone(), &config.seeds_for(machine.identity())),
             rpc,
             orders,
             stores: machine.identity().rights == Rights::Storage,

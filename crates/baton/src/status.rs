@@ -162,7 +162,8 @@ fn print_nodes(status: &Status, nodes: &[&NodeStatus]) {
 }
 
 fn needs_attention(node: &NodeStatus) -> bool {
-    node.info.stores && (!node.info.is_serving() || node.info.full || is_in_doubt(node))
+    node.may_have_last_copies
+        || node.info.stores && (!node.info.is_serving() || node.info.full || is_in_doubt(node))
 }
 
 fn state(node: &NodeStatus) -> String {
@@ -226,7 +227,17 @@ fn advice(status: &Status) -> Vec<String> {
             "silent. Start again if you can; after a minute the others make new copies.",
         ),
         about(
-            |node| is_missing(node) && node.holds_nothing(),
+            |node| node.may_have_last_copies && !node.info.silent,
+            "may have the last copies of some data, until the others have taken them over. Keep it \
+             running.",
+        ),
+        about(
+            |node| node.may_have_last_copies && node.info.silent && node.holds_nothing(),
+            "silent, and may have the last copies of data that is lost or written off. Start again \
+             if you can. `baton drain NODE --give-up` gives them up for good.",
+        ),
+        about(
+            |node| is_missing(node) && node.holds_nothing() && !node.may_have_last_copies,
             "silent, and no longer needed. Start again, or retire with `baton drain NODE`.",
         ),
         (serving < VOTERS && short_groups > 0).then(|| {
@@ -303,6 +314,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "shards_led": node.shards_led,
             "trios": node.trios,
             "trios_in_doubt": node.trios_in_doubt,
+            "may_have_last_copies": node.may_have_last_copies,
             "capacity_bytes": node.info.capacity,
             "stored_bytes": node.stored,
             "free_bytes": node.free,

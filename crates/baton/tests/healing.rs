@@ -192,4 +192,17 @@ fn when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them() {
         baton fsck --lost > listed && exit 1
         test -s failed && test $(wc -l < failed) -lt 20
         diff <(sort failed) <(sort listed)"#);
+
+    // The dead still have those files, so they are removed only by one who has been told that.
+    let status = status(&cluster);
+    let mut rows = status["nodes"].as_array().unwrap().iter();
+    let dead = &rows
+        .find(|row| row["may_have_last_copies"] == true && row["silent_seconds"].is_u64())
+        .unwrap()["node"];
+    cluster.sh(&format!(
+        "[[ $(baton status) = *'may have the last copies'* ]]
+        if baton drain {dead} 2>said; then exit 1; fi
+        grep 'has not been removed' said
+        baton drain {dead} --give-up"
+    ));
 }

@@ -80,6 +80,10 @@ pub struct NodeStatus {
     pub trios_in_doubt: usize,
     /// Whether its store is running, and has told this council leader what it holds.
     pub has_reported: bool,
+    /// It may have chunks that no other node in touch has, of a trio that it is no holder of.
+    pub may_have_last_copies: bool,
+    /// If it restarted now, one of its replicas would not vote until an absent node had returned.
+    pub restart_would_wait: bool,
     pub stored: u64,
     pub free: u64,
 }

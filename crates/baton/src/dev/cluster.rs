@@ -120,7 +120,7 @@ impl Cluster {
     /// Commands have a certificate of their own, so that they outlast the removal of any node.
     fn set_up_commands(&self, authority: &Authority) -> Result<()> {
         let path = self.dir.join(config::IN_DEV_CLUSTER);
-        let identity = Identity { node: id(Self::NODES_MAX), rights: Rights::Storage };
+        let identity = Identity { node: config::DEV_COMMANDS, rights: Rights::Storage };
         if !path.exists() {
             authority.issue(identity)?.save(path.parent().unwrap_or(&self.dir))?;
         }

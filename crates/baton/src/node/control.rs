@@ -37,7 +37,8 @@ const RETURN_POLL: Duration = Duration::from_millis(10);
 #[derive(clap::Args)]
 #[command(after_help = "\
 Programs only wait meanwhile: their open files, mappings and locks keep working. If the new binary
-or the configuration would not do, the node carries on as it is, and this command fails.
+or the configuration would not do, or too many other nodes are away, the node carries on as it is,
+and this command fails.
 
 Examples:
   baton reload                          after installing a release, or editing node.toml

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use baton_fuse::Order;
 use baton_rpc::Rpc;
 use baton_wire::{
+    admin::GetStatus,
     council::{ResignCouncil, WatchMap},
     shard::ResignShards,
     timing::{HOLD, RESIGN_DELAY_MAX},
@@ -29,6 +30,7 @@ use super::{
     control::{self, Answerer, Request},
     successor,
 };
+use crate::admin::Admin;
 
 /// Without a handover the others elect new leaders anyway, so it is not worth a long wait.
 const RESIGN_LIMIT: Duration = Duration::from_secs(1);
@@ -36,6 +38,11 @@ const RESIGN_LIMIT: Duration = Duration::from_secs(1);
 const PROBE_LIMIT: Duration = Duration::from_secs(20);
 /// A mount that is stuck must not keep the node from quitting.
 const QUIT_LIMIT: Duration = Duration::from_secs(1);
+/// Long enough for an election and the new leader's roll call.
+const STATUS_LIMIT: Duration = Duration::from_secs(10);
+/// Voters that are only being reloaded too are back within this time.
+const VOTERS_PATIENCE: Duration = Duration::from_secs(15);
+const VOTERS_POLL: Duration = Duration::from_millis(500);
 const PROBE: &str = "probe";
 const REJOIN_LIMIT: Duration = Duration::from_secs(30);
 const REJOIN_POLL: Duration = Duration::from_millis(20);
@@ -43,6 +50,7 @@ const REJOIN_POLL: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub struct Node {
     pub rpc: Rpc,
+    pub admin: Admin,
     /// Closed if there is no mount.
     pub orders: mpsc::Sender<Order>,
     pub stores: bool,
@@ -145,7 +153,34 @@ impl Node {
             (binary.to_owned(), self.account.clone(), self.mountpoint.clone());
         let vet = move || successor::vet(&binary, &account, mountpoint.as_deref());
         self.rpc.host().blocking(vet).await?;
+        if self.stores {
+            self.await_other_voters().await?;
+        }
         self.hand_over().await
+    }
+
+    /// A restarted replica needs three others that vote, or else all of them. If the council does not
+    /// answer, nothing is known against the reload: all its seats may be reloading too.
+    async fn await_other_voters(&self) -> Result<()> {
+        let host = self.rpc.host();
+        let deadline = host.now() + VOTERS_PATIENCE;
+        let mut is_needed = false;
+        loop {
+            let asked = host.timeout(STATUS_LIMIT, self.admin.council.call(&GetStatus)).await;
+            if let Ok(status) = asked {
+                let mut rows = status.nodes.iter();
+                is_needed = rows.any(|row| row.node == host.node() && row.restart_would_wait);
+            }
+            if !is_needed {
+                return Ok(());
+            }
+            ensure!(
+                host.now() < deadline,
+                "too many other nodes are away. If this one restarted, part of the tree would stop \
+                 until they return. Reload it once they are back or replaced; see `baton status`"
+            );
+            host.sleep(VOTERS_POLL).await;
+        }
     }
 
     /// `exec` waits for every thread, and one that is in a hung disk would outlast the mount. A disk

@@ -69,10 +69,34 @@ fn an_operator_can_go_on_without_two_nodes_after_a_blackout() {
 #[test]
 fn a_reload_is_not_done_while_the_nodes_replicas_do_not_vote() {
     let cluster = Cluster::up_with(&["--nodes", "8"]);
-    cluster.sh("baton dev kill . 6 7
-        baton reload -c conf/5/node.toml >said 2>&1 &
+    // Two nodes fail once the reload has been agreed to, since it is refused if they are known to have.
+    cluster.sh(r#"cat >ill-timed <<END
+#!/bin/bash
+[[ "\$*" = *--could-succeed* ]] || kill -STOP $(cat pid/node-6.pid) $(cat pid/node-7.pid)
+exec $(which baton) "\$@"
+END
+        chmod +x ill-timed
+        baton reload -c conf/5/node.toml --binary ill-timed >said 2>&1 &
         timeout 60 sh -c 'until baton status | grep -q carry-on; do sleep 0.2; done'
         if grep 'now runs' said; then exit 1; fi
+        baton dev kill . 6 7
         baton dev restart . 6 7
-        wait");
+        wait"#);
+}
+
+#[test]
+fn a_reload_is_refused_if_its_replicas_would_wait_for_dead_nodes() {
+    let cluster = Cluster::up();
+    cluster.sh(r#"echo saved > mnt/1/frame
+        await() { timeout 120 sh -c "until $1; do sleep 0.2; done"; }
+        await 'baton status'
+        baton dev kill . 4
+        await 'baton status | grep -q "only one more"'
+        baton reload -c conf/1/node.toml
+        baton dev kill . 3
+        await 'baton status | grep -q "Nodes 3, 4: silent"'
+        if baton reload -c conf/1/node.toml 2>said; then exit 1; fi
+        grep 'carries on as it was: too many other nodes are away' said
+        grep -q saved mnt/2/frame
+        echo more > mnt/1/next"#);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use baton_host::Time;
 
 use baton_wire::{
-    NodeId, SessionId, ShardId,
+    NodeId, ReplicaId, SessionId, ShardId, TrioId,
     admin::{NodeStatus, Safety, Status},
     council::Soundness,
     map::{ClusterMap, DiskState, ShardInfo, Standing, VOTERS},
@@ -13,7 +13,7 @@ use baton_wire::{
 };
 
 use crate::{
-    plan::{may_hold_last_copy, stranded_trios},
+    plan::{may_have_strays, may_hold_last_copy, stranded_trios},
     roster::Roster,
     state::{GroupId, QUORUM, State, holders},
 };
@@ -81,10 +81,19 @@ pub fn status(
         awaited.extend(waits.filter(|node| !in_touch(node)));
     }
     let (mut trios_by_copies, mut lost_trios) = ([0; 4], Vec::new());
+    // The trios whose holders may lack chunks that a former holder still has.
+    let mut short_trios = state.written_off.clone();
     for (&trio, info) in &map.trios {
         let copies = holders(info).filter(in_touch).map(|node| roster.soundness(node, trio, info));
         let copies = Vec::from_iter(copies);
-        trios_by_copies[count_copies(&copies, !holders(info).all(|it| in_touch(&it)))] += 1;
+        let count = count_copies(&copies, !holders(info).all(|it| in_touch(&it)));
+        short_trios.extend((count == 0).then_some(trio));
+        // A store drops a stray only once three members have verified theirs. Until then it may be
+        // the only copy, whatever the members vouch for.
+        let has_strays =
+            |node: &NodeId| in_touch(node) && may_have_strays(state, roster, *node, trio);
+        let is_handing_over = state.written_off.contains(&trio) && map.nodes.keys().any(has_strays);
+        trios_by_copies[if is_handing_over { count.min(1) } else { count }] += 1;
         let may_return = holders(info).any(|node| !in_touch(&node) && !lacks_disk(node));
         let is_lost = !may_return && (copies.is_empty() || copies.contains(&Soundness::Ruined));
         lost_trios.extend(is_lost.then_some(trio));
@@ -118,7 +127,7 @@ pub fn status(
         bytes_to_copy: bytes_to_copy(map, roster),
         copy_rate: progress.rate(),
         rebuild_cap: map.rebuild_cap,
-        nodes: node_statuses(state, roster),
+        nodes: node_statuses(state, roster, &short_trios),
     }
 }
 
@@ -145,7 +154,24 @@ fn safety(groups_by_voters: &[usize], trios_by_copies: &[usize]) -> Safety {
     }
 }
 
-fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
+/// The voters that could not end their probation if they restarted now. That takes answers from three
+/// others that are past theirs, or else from every voter that has anything.
+fn unsparable_voters(state: &State, roster: &Roster, group: GroupId) -> Vec<NodeId> {
+    let is_absent = |voter: &ReplicaId| {
+        let info = state.map().nodes.get(&voter.node).filter(|info| info.has(*voter));
+        info.is_some_and(|info| info.silent || roster.last_report(voter.node).is_none())
+    };
+    let proven = state.working_voters(group).filter(|node| roster.vouches_for_vote(*node, group));
+    let proven = Vec::from_iter(proven);
+    let has_none_to_spare = proven.len() <= QUORUM && state.voters(group).iter().any(is_absent);
+    if has_none_to_spare { proven } else { Vec::new() }
+}
+
+fn node_statuses(
+    state: &State,
+    roster: &Roster,
+    short_trios: &BTreeSet<TrioId>,
+) -> Vec<NodeStatus> {
     let map = state.map();
     let mut rows = BTreeMap::new();
     for (&node, info) in map.nodes.iter().filter(|(_, info)| info.standing != Standing::Removed) {
@@ -165,6 +191,10 @@ fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
             trios_in_doubt: 0,
             has_reported: roster.trios(node).is_some()
                 && roster.last_report(node).is_some_and(|report| report.copies.is_some()),
+            may_have_last_copies: short_trios
+                .iter()
+                .any(|it| may_have_strays(state, roster, node, *it)),
+            restart_would_wait: false,
             stored: stored.fold(0, u64::saturating_add),
             free: roster.last_report(node).map_or(0, |report| report.free),
         };
@@ -172,6 +202,9 @@ fn node_statuses(state: &State, roster: &Roster) -> Vec<NodeStatus> {
     }
     let mut count = |node: NodeId, add: fn(&mut NodeStatus)| rows.get_mut(&node).map_or((), add);
     for (group, seats) in state.groups() {
+        for node in unsparable_voters(state, roster, group) {
+            count(node, |row| row.restart_would_wait = true);
+        }
         let arriving = seats.wanted.iter().filter(|replica| !seats.members.contains(replica));
         for replica in seats.members.iter().chain(arriving) {
             match group {

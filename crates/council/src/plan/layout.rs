@@ -51,6 +51,8 @@ pub struct Site<'a> {
     pub bytes: u64,
     /// How many of its trios it is still copying.
     pub incoming: usize,
+    /// It may have chunks that were written off, and has yet to hand them over.
+    pub has_strays: bool,
 }
 
 impl Site<'_> {
@@ -249,6 +251,10 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
         partners: Vec::new(),
         bytes: 0,
         incoming: 0,
+        has_strays: state
+            .written_off
+            .iter()
+            .any(|it| super::may_have_strays(state, roster, node, *it)),
     };
     nodes.enumerate().map(site).collect()
 }

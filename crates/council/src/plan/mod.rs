@@ -16,7 +16,7 @@ use baton_consensus::{Machine, Table};
 use baton_wire::{
     NodeId, TrioId,
     council::Soundness,
-    map::{DiskState, TrioInfo},
+    map::{DiskState, Standing, TrioInfo},
 };
 use layout::Layout;
 use spread::Evening;
@@ -48,10 +48,16 @@ impl Planner {
         layout.add_trios();
         if calm {
             layout.spread_groups_over_racks();
-            layout.spread_trios_over_racks();
+            // A member hands nothing over, so a node must do that before it is given trios again.
+            let moves_trios = layout.sites.iter().all(|site| site.info.silent || !site.has_strays);
+            if moves_trios {
+                layout.spread_trios_over_racks();
+            }
             layout.even_out_replicas();
             layout.even_out_leaders();
-            self.evening.even_out_trios(&mut layout);
+            if moves_trios {
+                self.evening.even_out_trios(&mut layout);
+            }
         }
         layout.steps
     }
@@ -115,6 +121,14 @@ pub fn may_hold_last_copy(
     state.disk_state(node) == DiskState::Missing
         && !cfg!(sabotage = "needed-disk")
         && held.any(|(trio, info)| !is_accounted_for(*trio, info))
+}
+
+/// Whether the node may have chunks of a trio that it is no holder of. It may, until it says what it has.
+pub fn may_have_strays(state: &State, roster: &Roster, node: NodeId, trio: TrioId) -> bool {
+    let map = state.map();
+    map.nodes.get(&node).is_some_and(|info| info.stores && info.standing != Standing::Removed)
+        && roster.trios(node).is_none_or(|held| held.iter().any(|it| it.0 == trio && it.1 > 0))
+        && map.trios.get(&trio).is_some_and(|info| holders(info).all(|it| it != node))
 }
 
 /// Puts those of these trios that are stranded back to work, without the chunks that they lack.

@@ -110,6 +110,7 @@ impl Layout<'_> {
     /// A rebuild lasts as long as its busiest target's share, so a node that is copying comes last.
     /// Then the node in the fewest trios for its size, and then the one that shares least with the
     /// others: the more partners a node has, the more disks take part in its rebuild.
+    /// A node with strays is a last resort, since a member does not hand them over.
     pub(super) fn pick_member(
         &self,
         others: &[At],
@@ -121,7 +122,7 @@ impl Layout<'_> {
         }
         self.pick(others, PER_RACK, |at, site| {
             (site.takes_chunks() && allow(at, site))
-                .then(|| (site.incoming, site.trio_load().floor(), shared[at]))
+                .then(|| (site.has_strays, site.incoming, site.trio_load().floor(), shared[at]))
         })
     }
 

@@ -1,6 +1,9 @@
 //! Keeps the state in memory, and each of its parts in a row of the replica's table.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+};
 
 use baton_consensus::Table;
 use baton_wire::{
@@ -25,6 +28,9 @@ pub struct State {
     /// The version of the notice of each shard's term.
     pub announced_at: BTreeMap<ShardId, u64>,
     pub seated: BTreeMap<GroupId, Seated>,
+    /// The trios whose members were once called complete without all their chunks. The mark stays,
+    /// since a disk with the rest may turn up at any time.
+    pub written_off: BTreeSet<TrioId>,
     pub last_serial: u32,
 }
 
@@ -37,6 +43,7 @@ enum Row {
     RevokedAt(NodeId, u64),
     AnnouncedAt(ShardId, u64),
     Seated(GroupId, Seated),
+    WrittenOff(TrioId),
 }
 
 impl Row {
@@ -56,6 +63,7 @@ impl Row {
             Self::AnnouncedAt(ShardId(shard), _) => (b'a', *shard),
             Self::Seated(GroupId::Council, _) => (b'g', 0),
             Self::Seated(GroupId::Shard(ShardId(shard)), _) => (b'm', *shard),
+            Self::WrittenOff(TrioId(trio)) => (b'w', *trio),
             Self::Counters { .. } => (b'z', 0),
         };
         let [a, b, c, d] = number.to_be_bytes();
@@ -66,8 +74,17 @@ impl Row {
 impl Default for State {
     fn default() -> Self {
         let history = History::new(ClusterMap::default(), HISTORY_DEPTH);
-        let (disks, nonces, revoked_at, announced_at, seated) = Default::default();
-        Self { history, disks, nonces, revoked_at, announced_at, seated, last_serial: 0 }
+        let (disks, nonces, revoked_at, announced_at, seated, written_off) = Default::default();
+        Self {
+            history,
+            disks,
+            nonces,
+            revoked_at,
+            announced_at,
+            seated,
+            written_off,
+            last_serial: 0,
+        }
     }
 }
 
@@ -93,6 +110,7 @@ impl State {
             Row::RevokedAt(node, version) => drop(self.revoked_at.insert(node, version)),
             Row::AnnouncedAt(shard, version) => drop(self.announced_at.insert(shard, version)),
             Row::Seated(group, seated) => drop(self.seated.insert(group, seated)),
+            Row::WrittenOff(trio) => drop(self.written_off.insert(trio)),
         }
     }
 
@@ -194,6 +212,10 @@ impl<'a> Writer<'a> {
 
     pub fn set_seated(&mut self, group: GroupId, seated: Seated) {
         self.write(Row::Seated(group, seated));
+    }
+
+    pub fn mark_written_off(&mut self, trio: TrioId) {
+        self.write(Row::WrittenOff(trio));
     }
 
     /// The replica must go into the map within the same command.

@@ -155,6 +155,7 @@ impl Writer<'_> {
         {
             info.members.iter_mut().for_each(|member| member.complete = true);
             info.epoch += 1;
+            self.mark_written_off(trio);
             self.set_trio(trio, info);
         }
     }

@@ -12,7 +12,7 @@ use baton_wire::{
     fs::{Name, RenameMode},
     map::{DiskState, Seats, Standing},
     shard::{Detour, Submit},
-    store::{ListChunks, PutChunk, ReadBlocks},
+    store::{HandOver, ListChunks, PutChunk, ReadBlocks},
     timing::ORPHAN_GRACE,
 };
 use baton_world::{Envelope, Snapshot, Verdict};
@@ -248,6 +248,71 @@ fn after_a_write_off_the_members_count_once_they_have_compared_and_a_dead_holder
         cluster.heal_and_check(MINUTE).await.unwrap();
         scene.await_safe().await;
     });
+}
+
+#[test]
+fn after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over() {
+    play(async |scene, cluster| {
+        let back = scene.holders[0];
+        let is_needed = async || cluster.status().await.nodes[back.0 as usize].may_have_last_copies;
+        scene.holders.into_iter().for_each(|node| cluster.world.kill(node));
+        cluster.world.sleep(3 * MINUTE).await;
+        cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
+        cluster.until(|status| status.safety == Safety::Safe).await;
+        assert!(is_needed().await);
+
+        // A new leader of the council knows of the write-off too.
+        let leader = cluster.status().await.council_leader;
+        cluster.world.kill(leader);
+        cluster.world.sleep(10 * SECOND).await;
+        cluster.start(leader);
+        scene.drop_packets(HandOver::METHOD);
+        cluster.start(back);
+        cluster.until(|status| !status.nodes[back.0 as usize].info.silent).await;
+        for _ in 0..120 {
+            assert_ne!(scene.safety_after(1).await, Safety::Safe);
+        }
+        assert!(is_needed().await);
+
+        cluster.world.clear_filter();
+        scene.await_safe().await;
+        assert!(!is_needed().await);
+        assert_eq!(
+            scene.problems(false).await.iter().find(|it| matches!(it, Problem::LostData { .. })),
+            None
+        );
+    });
+}
+
+/// Of five nodes, it is the only one that can replace a member. A long hand-over is cut short by that.
+#[test]
+fn and_though_a_repair_has_made_it_a_member_again() {
+    let cluster = Cluster::new(0, 5);
+    let world = &cluster.world;
+    let script = async {
+        let mount = cluster.mount(cluster.add(None));
+        let ino = mount.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        world.sleep(5 * SECOND).await;
+        let (holders, others): (Vec<_>, Vec<_>) =
+            (0..5).map(NodeId).partition(|node| !segments(&cluster, *node).is_empty());
+        let holders: [_; 3] = holders.try_into().unwrap();
+        let [_, back, lost] = holders;
+        let scene = Scene { cluster: cluster.clone(), mount, ino, holders };
+        // The groups keep their majority through the restart, and the holder cannot compare lists.
+        scene.restart_one_and_lose_two(FILES).await;
+        scene.drop_packets(HandOver::METHOD);
+        world.sleep(3 * MINUTE).await;
+        cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
+        cluster.start(back);
+        world.sleep(10 * SECOND).await;
+        world.kill(others[0]);
+        cluster.until(|status| !status.nodes[back.0 as usize].may_have_last_copies).await;
+        world.wipe(lost);
+        [lost, others[0]].into_iter().for_each(|node| cluster.start(node));
+        scene.await_safe().await;
+    };
+    world.block_on(world.timeout(30 * MINUTE, script)).expect("the script hangs");
+    world.shutdown();
 }
 
 #[test]

@@ -1,0 +1,28 @@
+# C6: after a write-off, `status` said "safe" of last copies, and `drain` gave them up
+
+**How it showed.** Found by a tester of the operator's tools. A trio's three holders died and were written off, and one returned. `status` said
+that any two nodes may fail, but killing that one made 13 files unreadable. It also called the three "no longer needed". And if the one that had
+returned died during its drain, it was removed for good, with the last copies on its disk.
+
+**Cause.** A write-off called the new members complete, and left no trace. `status` counted only a trio's present holders, and `drain` took a
+silent node for an empty one.
+
+**Fix.** The council marks a trio that has been written off, for good. A *stray* is a chunk on a node that is no holder of its trio. A store drops one
+only when three members have verified theirs, so until then it may be the only copy. A node that has not said what it stores may have any.
+
+- While a node in touch may have strays of a marked trio, that trio counts as having one copy, and `status` names the node.
+- `drain` does not remove a silent node that may have strays of a marked trio, or of one with no usable copy. `--give-up` does, and `status` says what that costs.
+- A member hands nothing over, and the planner likes an empty node. So trios are not balanced while such a node is in touch, and repairs choose it last.
+
+`status` still says "safe" after a write-off while the former holders are away: it speaks of the data in reach, and `fsck --lost` lists the rest.
+
+**Still open.** If a repair has no other node to choose, it makes that one a member, with its strays. Once it is complete it counts as an ordinary holder,
+and the others learn what they lack only when they next compare lists, within minutes. `and_though_a_repair_has_made_it_a_member_again` shows that.
+A new member should offer the holders whatever it has that was on none of their lists, before it reports. That changes every rebuild on an old disk, and has not been tried.
+
+**Tests.** `after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over`, and the end of
+`when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them`.
+
+**Cost.** A new kind of row in the council's table, in disk format 5, and a field of the status, in wire version 5. A write-off by an earlier release has no mark.
+Any later move or rebuild of a marked trio shows as "at risk" until it is over. A new leader of the council does not know what a silent node stores, so in a cluster
+that has ever had a write-off, draining a dead node may take `--give-up` though it has nothing of value.
