@@ -6,7 +6,7 @@ size 0, and once node 1 was killed the file was empty for good. A supervisor tha
 **Cause.** `fsync` drained only its own mount's buffer. `open` and `read` recall another node's write token, but it did not.
 
 **Fix.** After its own writes, `fsync` recalls the write token as a read does (`Client::save_others`). It asks nobody if its mount has the file's token, or its write token and a session that cannot have expired.
-Then it waits until every kernel, its own included, shows the version that it has learnt, since the writer may never settle that. A mount counts the versions that its own writes have made, so those cost its kernel no pages.
+Then it waits until every kernel, its own included, shows the version that it has learnt, since the writer may never settle that. A mount counts the versions that its own changes have made, so those cost its kernel no pages.
 `close`, `fallocate` and synchronous writes still answer only for their own node.
 
 The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a dead node gives the file's name the same treatment as a write that does ([W8](bug-w8-waiting-for-a-dead-nodes-file.md)).
@@ -14,9 +14,19 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
 **Cost.**
 - Without a token, `fsync` is one more request, and up to two more and a refresh of its own kernel if another node has written. That is the case for each `fsync` of a shared manifest.
 - It takes the write token from another node, which then writes through for a while. It waits about 10 s for a dead holder.
-- On a node that is cut off it waits and gives `EIO`, even with nothing of its own to save, unless that node has both the write token and a lock on the file. Writers that honour the lock buffer nothing.
+- On a node that is cut off it waits and gives `EIO`, even with nothing of its own to save, unless that node has both the write token and a lock on the whole file. Writers that honour the lock buffer nothing.
 
 **Tests.** `syncs`, in the simulator's `cluster` suite. In the `calls` suite, `an_fsync_saves_another_nodes_writes_and_has_mappings_show_them` and `dead_writers::so_does_an_fsync`.
+
+**Two bugs in that fix,** both found by its tester.
+
+- *An `fsync` or `msync` purged the writer's own mapping,* though no other node had changed the file, and direct I/O into it was lost [as in K4](bug-k4-read-into-a-mapping.md). A mount took its own truncations
+  and holes for another node's changes, forgot its count at a reload, and gave itself no credit when another node's `fsync` had the leader ask for a refresh. Now it counts every change of content that it makes, and
+  refreshes, for an `fsync` here or elsewhere, only if some version is neither its own nor shown already. A change counts as its own only if the answer's version exceeds one that was known beforehand by exactly what the
+  change adds. An append that lands elsewhere than the kernel thinks still takes a refresh. This costs one `stat` at a reload for each file that is open for writing.
+  The tests are `syncs::truncations_and_holes_*`, `an_fsync_elsewhere_*` and `a_reload_costs_*`.
+- *A node whose lease was over trusted its write token under any lock,* so its `fsync` gave 0 and fetched nothing of a living writer of other bytes. Now only a lock on the whole file will do, and under a
+  smaller one `fsync` waits and gives `EIO`. The test is `syncs::nor_does_it_under_a_lock_on_other_bytes`.
 
 **Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `it_fails_if_they_have_died_with_their_node` shows it, and is expected to fail.
 The writer's own descriptor fails, if it lives. We have written no fix, for these reasons:
@@ -25,5 +35,8 @@ The writer's own descriptor fails, if it lives. We have written no fix, for thes
   Sparing a descriptor that has writes of its own would leave out the job whose ranks each write a stripe.
 - The shard forgets how a token ended once it grants the next. Telling each descriptor once, as Linux does, takes a count in the inode's record and in its view, and so a new disk format and wire version.
 - Committing every write leaves nothing to lose, and [failed for L1](bug-l1-syncfs-saves-nothing.md).
+
+Locks are advisory, so a cut-off node that has the token and a lock on the whole file still misses the writes of a node that ignores the lock. `syncs::nor_under_a_lock_that_the_writer_ignores` is expected to fail.
+The fault trials' sentry calls `fsync` in just that state, and takes any error for a lost lease, so an `fsync` that gave up waiting for the council would be a false alarm.
 
 A holder whose token has been seized, because the leader could not reach it for 12 s, likewise asks nobody until it hears of that. Nor does `fsync` fetch stores into a mapping on another node.

@@ -396,9 +396,9 @@ impl Client {
     /// Has other mounts commit their writes. Gives a version of the content that includes them all.
     async fn save_others(&self, file: &File) -> Result<u64> {
         let _sync = file.syncs.enter(1).await;
-        // A write token lasts only as long as its session. That is no concern under a lock: whoever
-        // has taken the lock since leaves nothing in a buffer.
-        if file.locks.borrow().is_empty() {
+        // A write token lasts only as long as its session. That is no concern under a lock on the
+        // whole file: whoever has locked any of it since leaves nothing in a buffer.
+        if !file.locks.borrow().covers_all() {
             self.session().await?;
         }
         let granted_at = file.buffer.borrow().as_ref().and_then(Buffer::version_if_kept);

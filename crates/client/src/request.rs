@@ -208,6 +208,7 @@ impl Client {
         change: Change,
     ) -> std::result::Result<Answer, Abandoned> {
         let (channel, shard) = (&pending.channel, pending.channel.shard);
+        let own = self.own_change(&change);
         let mut submit = Submit { header: self.header(channel), seq: pending.seq, change };
         let mut retries = Retries::new(self, WORKING_MAX);
         while self.session_is(channel.session)
@@ -226,13 +227,7 @@ impl Client {
                     if submit.change.rewrites().is_some() {
                         self.note_watchers(&answer);
                     }
-                    match submit.change {
-                        Change::Write { .. } | Change::Append { .. } => {
-                            self.note_own_writes(&answer, 1)
-                        }
-                        Change::Flush { count, .. } => self.note_own_writes(&answer, count.into()),
-                        _ => {}
-                    }
+                    own.inspect(|own| self.note_own(*own, &answer));
                     answer.facts.views.iter().for_each(|view| self.0.kernel.changed(view.attr.ino));
                 } else if answer.outcome == Err(Errno::IO) {
                     tracing::warn!(%shard, "EIO: a change came too late, after its write token or its chunks were gone");

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, rc::Rc, time::Duration};
 use baton_wire::{
     Ino, ShardId,
     fs::Attr,
-    shard::{Answer, Query, View},
+    shard::{Answer, Change, Query},
     timing::WINDOW,
     token::{Refresh, Refreshed, Token},
 };
@@ -52,17 +52,47 @@ pub(crate) struct Freshness {
 }
 
 /// Up to these versions, each change is ours or is shown: by our kernel, and by all the others.
+/// Our own changes must cost no refresh, since its purge would orphan pages that direct I/O has pinned.
 #[derive(Clone, Copy)]
 struct Accounted {
+    /// 0 if nothing is known of what the kernel shows.
     here: u64,
     elsewhere: u64,
+    /// The versions after the first, up to the second, are all ours. They join `here` once it has
+    /// reached the first, which a refresh that is under way may bring about.
+    own: (u64, u64),
+    /// How often `here` has been set back. A refresh that began before that vouches for nothing.
+    doubts: u64,
 }
 
 impl Default for Accounted {
     /// A file is born with this version.
     fn default() -> Self {
-        Self { here: 1, elsewhere: 1 }
+        Self { here: 1, elsewhere: 1, own: (1, 1), doubts: 0 }
     }
+}
+
+impl Accounted {
+    fn raise_here(&mut self, version: u64) {
+        self.here = self.here.max(version);
+        if self.here >= self.own.0 {
+            self.here = self.here.max(self.own.1);
+        }
+    }
+
+    /// The newest version that is known to have been committed.
+    fn newest(&self) -> u64 {
+        self.here.max(self.own.1)
+    }
+}
+
+/// A change of content that is about to be sent.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnChange {
+    ino: Ino,
+    /// A version that was committed earlier, and how many the change will add.
+    before: u64,
+    adds: u64,
 }
 
 impl File {
@@ -78,12 +108,17 @@ impl File {
 
     /// Nothing else here has the file open, so the kernel will show nothing older than this.
     pub(crate) fn note_first_open(&self, attr: &Attr) {
-        self.with_freshness(|it| it.accounted.here = attr.content_version);
+        self.with_freshness(|it| it.accounted.raise_here(attr.content_version));
     }
 
-    /// The node's last process may have left any change unsettled.
+    /// The node's last process may have left any change unsettled, or not shown.
     pub(crate) fn inherit_unsettled(&self) {
-        self.with_freshness(|it| it.unsettled = Some(u64::MAX));
+        self.with_freshness(|it| (it.unsettled, it.accounted.here) = (Some(u64::MAX), 0));
+    }
+
+    fn shows(&self, version: u64) -> bool {
+        let Freshness { shown, accounted, .. } = self.freshness.get();
+        shown.max(accounted.here) >= version
     }
 
     fn is_refreshing(&self) -> bool {
@@ -125,18 +160,55 @@ impl Client {
         }
     }
 
-    /// Call it with the answer to `count` writes. Each adds one version, so any more are somebody else's.
-    pub(crate) fn note_own_writes(&self, answer: &Answer, count: u64) {
-        for View { attr, .. } in &answer.facts.views {
-            let Some(file) = self.file_if_open(attr.ino) else { continue };
-            file.with_freshness(|Freshness { accounted, .. }| {
-                for version in [&mut accounted.here, &mut accounted.elsewhere] {
-                    if *version + count == attr.content_version {
-                        *version += count;
-                    }
-                }
-            });
-        }
+    pub(crate) fn own_change(&self, change: &Change) -> Option<OwnChange> {
+        let file = self.file_if_open(change.rewrites()?)?;
+        let under_token = file.buffer.borrow().as_ref().map(|buffer| buffer.content_version);
+        let adds = match change {
+            Change::Flush { count, .. } => u64::from(*count),
+            // It may add none, and only a write token keeps others from adding one in its place.
+            Change::Grow { .. } => u64::from(under_token.is_some()),
+            _ => 1,
+        };
+        let before = file.freshness.get().accounted.newest().max(under_token.unwrap_or(0));
+        Some(OwnChange { ino: file.ino, before, adds })
+    }
+
+    /// Call it if the change has succeeded. Any versions beyond its own are somebody else's.
+    pub(crate) fn note_own(&self, OwnChange { ino, before, adds }: OwnChange, answer: &Answer) {
+        let view = answer.facts.views.iter().find(|view| view.attr.ino == ino);
+        let (Some(view), Some(file)) = (view, self.file_if_open(ino)) else { return };
+        let after = view.attr.content_version;
+        file.with_freshness(|Freshness { accounted, .. }| {
+            let from = if before + adds == after { before } else { after };
+            let (first, last) = accounted.own;
+            if after > last {
+                accounted.own = (if from == last { first } else { from }, after);
+                accounted.raise_here(0);
+            }
+            if accounted.elsewhere == from {
+                accounted.elsewhere = after;
+            }
+        });
+    }
+
+    /// A change of ours has left the kernel with the wrong size, so it does need a refresh.
+    pub fn doubt_kernel(&self, ino: Ino) {
+        let Some(file) = self.file_if_open(ino) else { return };
+        file.with_freshness(|Freshness { accounted: it, .. }| {
+            (it.here, it.doubts) = (0, it.doubts + 1)
+        });
+    }
+
+    /// Has the kernel show this version, which has been committed.
+    async fn refresh_kernel(&self, file: &File, version: u64) -> Result<()> {
+        let before = file.freshness.get().accounted;
+        self.0.kernel.refresh(file.ino).await?;
+        file.with_freshness(|Freshness { accounted, .. }| {
+            if accounted.doubts == before.doubts {
+                accounted.raise_here(version.max(before.newest()));
+            }
+        });
+        Ok(())
     }
 
     /// Call it with the answer to any change.
@@ -164,16 +236,14 @@ impl Client {
 
     /// The same for other mounts' commits up to this version, which our own kernel must show too.
     pub(crate) async fn settle_with_others(&self, file: &File, version: u64) -> Result<()> {
-        let Freshness { accounted, shown, .. } = file.freshness.get();
-        if accounted.here.max(shown) < version {
-            self.0.kernel.refresh(file.ino).await?;
+        if !file.shows(version) {
+            self.refresh_kernel(file, version).await?;
         }
         file.with_freshness(|it| {
             if it.accounted.elsewhere < version {
                 it.unsettled = it.unsettled.max(Some(version));
                 it.accounted.elsewhere = version;
             }
-            it.accounted.here = it.accounted.here.max(version);
         });
         self.settle(file).await
     }
@@ -213,7 +283,9 @@ impl Client {
         let open: Vec<_> = files.into_iter().filter_map(is_open).collect();
         for (file, version) in &open {
             file.with_freshness(|it| it.wanted = it.wanted.max(*version));
-            if file.freshness.get().shown < *version && !file.is_refreshing() {
+            if file.shows(*version) {
+                file.with_freshness(|it| it.shown = it.shown.max(*version));
+            } else if !file.is_refreshing() {
                 file.with_freshness(|it| it.is_refreshing = true);
                 self.spawn(|client| client.refresh(file.clone()));
             }
@@ -235,10 +307,10 @@ impl Client {
     async fn refresh(self, file: Rc<File>) {
         while let Freshness { wanted, shown, .. } = file.freshness.get()
             && shown < wanted
-            && self.0.kernel.refresh(file.ino).await.is_ok()
+            && (file.shows(wanted) || self.refresh_kernel(&file, wanted).await.is_ok())
         {
             // That version was committed before the attributes were fetched.
-            file.with_freshness(|it| it.shown = wanted);
+            file.with_freshness(|it| it.shown = it.shown.max(wanted));
             file.changed.notify();
         }
         file.with_freshness(|it| it.is_refreshing = false);
@@ -302,9 +374,14 @@ impl Client {
     /// Refreshes those of these files that are open, and gives those for which that failed.
     async fn refresh_in_turns(&self, inos: Vec<Ino>) -> Vec<Ino> {
         let refresh = async |ino| {
-            let has_failed =
-                self.file_if_open(ino).is_some() && self.0.kernel.refresh(ino).await.is_err();
-            has_failed.then_some(ino)
+            let is_unknown = self.file_if_open(ino)?.freshness.get().accounted.here == 0;
+            if !is_unknown {
+                return self.0.kernel.refresh(ino).await.is_err().then_some(ino);
+            }
+            // Without a version to go by, the next `fsync` would have to refresh it again.
+            let version = self.stat(ino).await.map_or(0, |attr| attr.content_version);
+            let file = self.file_if_open(ino)?;
+            self.refresh_kernel(&file, version).await.is_err().then_some(ino)
         };
         let outcomes = stream::iter(inos).map(refresh).buffer_unordered(REFRESHES_MAX);
         outcomes.filter_map(std::future::ready).collect().await

@@ -364,6 +364,7 @@ impl Filesystem {
         self.caches.raise_stake(ino, Stake::Writes);
         if appended.is_some_and(|offset| offset != args.offset) {
             self.caches.with_inode(ino, |inode| inode.has_stray_appends = true);
+            self.client.doubt_kernel(ino);
         }
         let mut synced = Ok(());
         let is_synchronous =

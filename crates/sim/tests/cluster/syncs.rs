@@ -1,7 +1,10 @@
 //! `fsync` on one mount, of what has been written on another.
 
 use baton_sim::Mount;
-use baton_wire::{Errno, Ino};
+use baton_wire::{
+    Errno, Ino,
+    fs::{Lock, LockMode},
+};
 
 use crate::script::*;
 
@@ -66,5 +69,74 @@ fn a_write_token_that_has_passed_on_vouches_for_nothing() {
         let writer = s.b.open(ino, true).await.unwrap();
         s.b.write(ino, writer, 0, big(1)).await.unwrap();
         assert_eq!(s.a.sync(stale).await, Err(Errno::IO));
+    });
+}
+
+#[test]
+fn nor_does_it_under_a_lock_on_other_bytes() {
+    sync_cut_off_under(Lock { end: 3, ..whole_file(1, LockMode::Exclusive) });
+}
+
+/// An open bug.
+#[test]
+fn nor_under_a_lock_that_the_writer_ignores() {
+    sync_cut_off_under(whole_file(1, LockMode::Exclusive));
+}
+
+fn sync_cut_off_under(lock: Lock) {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("")).await;
+        let stale = s.a.open(ino, true).await.unwrap();
+        s.a.write(ino, stale, 0, text("old")).await.unwrap();
+        s.a.sync(stale).await.unwrap();
+        s.a.lock(stale, lock, SECOND).await.unwrap();
+        s.intercept(baton_world::Verdict::Drop, |it| (it.from.node == A) != (it.to.node == A));
+        let writer = s.b.open(ino, true).await.unwrap();
+        s.b.write(ino, writer, 4096, big(1)).await.unwrap();
+        assert_eq!(s.a.sync(stale).await, Err(Errno::IO));
+    });
+}
+
+/// Direct I/O into the pages that it drops would be lost.
+#[test]
+fn truncations_and_holes_cost_their_own_mount_no_refresh() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let (handle, refreshes) = (s.a.open(ino, true).await.unwrap(), s.a.stall_refreshes());
+        s.a.truncate(ino, 100).await.unwrap();
+        s.within(SECOND, s.a.sync(handle)).await.unwrap();
+        s.a.punch(ino, handle, 0, 1).await.unwrap();
+        s.a.write(ino, handle, 0, text("new")).await.unwrap();
+        s.within(SECOND, s.a.sync(handle)).await.unwrap();
+        assert_eq!(refreshes.get(), 0);
+    });
+}
+
+#[test]
+fn an_fsync_elsewhere_refreshes_a_writer_only_for_the_changes_of_others() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let other = s.b.open(ino, true).await.unwrap();
+        let (handle, refreshes) = (s.a.open(ino, true).await.unwrap(), s.a.stall_refreshes());
+        s.a.write(ino, handle, 0, text("new")).await.unwrap();
+        s.within(SECOND, s.b.sync(other)).await.unwrap();
+        assert_eq!(refreshes.get(), 0);
+        s.b.write(ino, other, 0, text("b")).await.unwrap();
+        s.a.write(ino, handle, 1, text("a")).await.unwrap();
+        assert_eq!(s.world.timeout(SECOND, s.b.sync(other)).await, None);
+    });
+}
+
+#[test]
+fn a_reload_costs_the_next_fsync_no_refresh() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let handle = s.a.open(ino, true).await.unwrap();
+        s.reload(A, 300 * MILLI).await;
+        s.world.sleep(5 * SECOND).await;
+        let refreshes = s.a.stall_refreshes();
+        s.a.write(ino, handle, 0, text("new")).await.unwrap();
+        s.within(SECOND, s.a.sync(handle)).await.unwrap();
+        assert_eq!(refreshes.get(), 0);
     });
 }
