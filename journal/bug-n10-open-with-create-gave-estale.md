@@ -10,12 +10,20 @@ we gave `ESTALE`, to have the kernel walk again and decide. It does that once, a
 
 **Cost.** An `open` that has lost this race, and that the mode does not plainly allow, fetches the list and the attributes, and reads `/proc`.
 
+**The first version let a stranger in.** A program used an `io_uring` as root, became another user, and then opened a third user's file of mode 0600 through the ring, if it lost this race.
+Found by a tester of this fix. We took capabilities and groups from `/proc`, which shows a thread's own. A ring's worker keeps those that it was started with, and acts under the submitter's.
+Now `/proc` is believed only if it is our pid namespace's, the thread is no such worker, and its ids are the request's (`caller::credentials`). Any other caller counts as hidden.
+That holds wherever the daemon asks for capabilities or groups. [P8](bug-p8-root-without-capabilities.md) is an older hole of the same kind.
+
+It costs one more read of `/proc` for each such question. And a call through a ring is treated as a hidden caller's: see below for `open`. Its `CAP_FOWNER` does not count unless it is root,
+and its write clears the set-group-id bit unless the file is of its primary group.
+
 **Left.** Two lost races in a row still give `ESTALE`, with no effect:
 
 - If the name has become a symbolic link, a FIFO, a socket or a device. The kernel takes only a regular file as the answer to `CREATE`.
-- If the daemon cannot see the caller in `/proc`, unless the caller's user and primary group are enough to allow it.
+- If the daemon cannot see the caller in `/proc`, or the call comes through an `io_uring`, unless the caller's user and primary group are enough to allow it.
 
 Two cures for the first were considered, and neither was built. The second try's `LOOKUP` could be given the link that the first try met. But we cannot tell a second try from a new call, to which that would be a
 stale answer. Or the name could be kept from changing between `LOOKUP` and `CREATE`. That is a reservation, which [has been tried for renames](kernel-coherence.md) and proved to be only a likelihood.
 
-**Tests.** `coherence/creates.rs`. The last shows what is left, and is expected to fail.
+**Tests.** `coherence/creates.rs`. The last shows what is left, and is expected to fail. The ring is in `calls/credentials.rs`.

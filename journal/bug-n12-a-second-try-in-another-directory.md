@@ -15,5 +15,9 @@ Rejected: going by the spelling alone. A directory of that name on the path, or 
 
 **Left.** A caller whose stack the daemon cannot see is refused as before, with no effect. So is one whose two tries lie on either side of a reload.
 
+So is a rename of `a/d` over `b/d` when `a` and `b` trade places between its tries: 1 to 3 in a hundred, while other nodes kept replacing both names. Found by a tester of this fix.
+The second try's source is then the first try's target, so it is taken for that, and the real target gets no spare id. No fix has been tried. The lookups could be told apart by their order,
+but the kernel may look one name up several times. Both names could be given spare ids, but the source survives the rename, and would lose its path.
+
 **Tests.** `retries::nor_while_a_directory_on_the_path_is_exchanged` in the `coherence` suite, and a unit test in `cache/retries.rs`.
-The first in `calls/renames.rs` shows what is left, and is expected to fail.
+The first and the last in `calls/renames.rs` show what is left, and are expected to fail.

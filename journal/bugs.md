@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [P7b](bug-p7b-control-socket-impostor.md): `baton reload` believed a user who had taken the control socket
 - [P7c](bug-p7c-new-owner-is-refused.md): a file's new owner got `EPERM` from `chmod` (partly fixed)
 - [P7d](bug-p7d-unbounded-listings.md): open directories cost the daemon memory without limit
+- [P8](bug-p8-root-without-capabilities.md): root without capabilities opened another user's private file
 
 **Admin commands**
 

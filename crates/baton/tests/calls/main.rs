@@ -4,6 +4,7 @@
 mod appends;
 #[path = "../common/mod.rs"]
 mod common;
+mod credentials;
 mod dead_writers;
 mod fsyncs;
 mod locked_writes;

@@ -1,7 +1,10 @@
-//! A walk does not say that it is a rename's. These are the open bugs of callers whose stacks cannot be seen.
+//! A walk does not say that it is a rename's. These are the cases in which the daemon cannot see that, or cannot act on it.
 
 use std::{
-    fs, thread,
+    fs, io,
+    os::unix::fs::symlink,
+    path::Path,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -45,4 +48,73 @@ fn a_hidden_caller_can_move_a_former_ancestor_into_an_open_directory() {
     let shot = fs::File::open(here.join("wip/seq/shot")).unwrap();
     fs::rename(there.join("wip/seq"), there.join("seq")).unwrap();
     rustix::fs::renameat(CWD, here.join("wip"), &shot, "wip").unwrap();
+}
+
+/// Node 1 has `wip/seq/shot` open, and node 2 moves `seq` into a directory that is covered on node 1.
+fn rename_below_a_covered_move(
+    rename: impl FnOnce(&Path, &fs::File) -> io::Result<()>,
+) -> Duration {
+    let cluster = Cluster::up();
+    let [here, there] = [1, 2].map(|node| cluster.mount(node));
+    cluster.sh("mkdir -p mnt/1/wip/seq/shot/takes/old mnt/1/final");
+    let shot = fs::File::open(here.join("wip/seq/shot")).unwrap();
+    cluster.sh("mount -t tmpfs cover mnt/1/final");
+    let moved = fs::rename(there.join("wip/seq"), there.join("final/seq"));
+    let began = Instant::now();
+    let outcome = moved.and_then(|()| rename(&here, &shot));
+    let took = began.elapsed();
+    cluster.sh("umount -l mnt/1/final || true");
+    outcome.unwrap();
+    took
+}
+
+/// It waited 5 s at each of its four steps.
+#[test]
+fn a_rename_does_not_wait_for_an_ancestors_move_that_cannot_be_followed() {
+    let took = rename_below_a_covered_move(|_, shot| {
+        Ok(rustix::fs::renameat(shot, "takes/old", shot, "takes/new")?)
+    });
+    assert!(took < Duration::from_secs(18), "{took:?}");
+}
+
+/// An open bug.
+#[test]
+fn nor_is_it_refused_for_that_former_ancestor() {
+    rename_below_a_covered_move(|here, shot| {
+        Ok(rustix::fs::renameat(CWD, here.join("wip"), shot, "wip")?)
+    });
+}
+
+/// An open bug: the second try's source is taken for the first try's target.
+#[test]
+fn a_second_try_goes_ahead_though_its_two_directories_have_traded_places() {
+    let cluster = Cluster::up();
+    let at = |node, name: &str| cluster.mount(node).join(name);
+    for (link, dir) in [("a", "blue"), ("b", "green")] {
+        fs::create_dir(at(0, dir)).and_then(|()| symlink(dir, at(0, link))).unwrap();
+    }
+    let end = Instant::now() + Duration::from_secs(15);
+    let replace = |node, from: &str, to: &str| {
+        let _ = fs::create_dir(at(node, from));
+        fs::rename(at(node, from), at(node, to))
+    };
+    thread::scope(|scope| {
+        for node in 1..4 {
+            scope.spawn(move || {
+                for to in ["blue/d", "green/d"].iter().cycle().take_while(|_| Instant::now() < end)
+                {
+                    let _ = replace(node, &node.to_string(), to);
+                }
+            });
+        }
+        scope.spawn(|| {
+            while Instant::now() < end {
+                renameat_with(CWD, at(4, "a"), CWD, at(4, "b"), RenameFlags::EXCHANGE).unwrap();
+            }
+        });
+        while Instant::now() < end {
+            let error = replace(0, "a/d", "b/d").err().and_then(|it| it.raw_os_error());
+            assert_ne!(error, Some(libc::ESTALE));
+        }
+    });
 }

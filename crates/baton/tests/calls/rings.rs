@@ -1,6 +1,7 @@
 //! Files that only an `io_uring` has open.
 
 use std::{
+    ffi::CStr,
     fs::{self, File},
     io::{self, Write},
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
@@ -15,6 +16,7 @@ use rustix::{
 
 use crate::Cluster;
 
+const OPEN_AT: u64 = 18;
 const CLOSE: u64 = 19;
 const READ: u64 = 22;
 const WRITE: u64 = 23;
@@ -40,6 +42,16 @@ impl Ring {
             let files = files.as_ptr();
             assert_eq!(libc::syscall(libc::SYS_io_uring_register, fd, REGISTER_FILES, files, 1), 0);
             Ok(Self { fd: OwnedFd::from_raw_fd(fd), params })
+        }
+    }
+
+    /// The path must be absolute.
+    pub fn open(&self, path: &CStr, flags: i32) -> io::Result<File> {
+        let (place, how) = (path.as_ptr().expose_provenance() as u64, 0o666 | (flags as u64) << 32);
+        match self.call([OPEN_AT, 0, place, how, 0, 0, 0, 0]) {
+            // SAFETY: the descriptor is new.
+            fd @ 0.. => Ok(unsafe { File::from_raw_fd(fd) }),
+            error => Err(io::Error::from_raw_os_error(-error)),
         }
     }
 

@@ -8,7 +8,7 @@ use std::{fs::File, io::Read, sync::LazyLock};
 
 use baton_wire::fs::Attr;
 
-use super::request::UNKNOWN_THREAD;
+use super::request::{Request, UNKNOWN_THREAD};
 
 /// Room for the deepest stack that the kernel shows.
 const HEAD_LEN: usize = 4096;
@@ -74,21 +74,44 @@ pub enum Capability {
     KeepSetId = 4,
 }
 
-/// Whether [`is_capable`] can tell for this thread.
-pub fn is_visible(thread: u32) -> bool {
-    read(thread, "status").is_some()
+/// The calling thread's status, if the credentials in it are those of the request.
+///
+/// `/proc` shows a thread's own, and the kernel can make a call under others. An `io_uring`'s worker
+/// always does: it keeps those that it was started with, and acts under the submitter's.
+fn credentials(request: &Request) -> Option<String> {
+    if !is_programs_own(request.pid) {
+        return None;
+    }
+    // The groups can fill more than a page. The thread's name can be any bytes.
+    let status = std::fs::read(format!("/proc/{}/status", request.pid)).ok()?;
+    let status = String::from_utf8_lossy(&status).into_owned();
+    // The fourth id is the one for file systems.
+    let id = |name| field(&status, name)?.split_whitespace().nth(3)?.parse().ok();
+    ((id("Uid:")?, id("Gid:")?) == (request.caller.uid, request.caller.gid)).then_some(status)
 }
 
-/// Whether the thread has the capability over this inode. Anyone can have them all in a user
+fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.split('\n').find_map(|line| line.strip_prefix(name))
+}
+
+/// Whether [`is_capable`] can tell for this caller.
+pub fn is_visible(request: &Request) -> bool {
+    credentials(request).is_some()
+}
+
+/// A request carries only its caller's primary group. `None` if we cannot see the others.
+pub fn is_in_group(request: &Request, gid: u32) -> Option<bool> {
+    let status = credentials(request)?;
+    Some(field(&status, "Groups:")?.split_whitespace().any(|group| group.parse() == Ok(gid)))
+}
+
+/// Whether the caller has the capability over this inode. Anyone can have them all in a user
 /// namespace of their own, where they count only over the users and groups that it maps.
-pub fn is_capable(thread: u32, capability: Capability, attr: &Attr) -> bool {
-    if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
-        return false;
-    }
-    let read = |file| std::fs::read(format!("/proc/{thread}/{file}")).unwrap_or_default();
+pub fn is_capable(request: &Request, capability: Capability, attr: &Attr) -> bool {
+    let Some(status) = credentials(request) else { return false };
+    let read = |file| std::fs::read(format!("/proc/{}/{file}", request.pid)).unwrap_or_default();
     let text = |file| String::from_utf8_lossy(&read(file)).into_owned();
-    let status = text("status");
-    let effective = status.split('\n').find_map(|line| line.strip_prefix("CapEff:"));
+    let effective = field(&status, "CapEff:");
     let effective = effective.and_then(|bits| u64::from_str_radix(bits.trim(), 16).ok());
     let maps = |file, id: u32| {
         text(file).lines().any(|line| {

@@ -13,7 +13,7 @@ use super::{
     Filesystem, Result,
     files::OpenFlags,
     names::{Occasion, new_inode},
-    rights::{READ, WRITE, is_in_group},
+    rights::{READ, WRITE},
 };
 use crate::kernel::{
     abi,
@@ -151,14 +151,14 @@ impl Filesystem {
         if (now.mode, now.uid, now.gid) != (file.mode, file.uid, file.gid) {
             return Err(Errno::STALE);
         }
-        let has = |capability| caller::is_capable(request.pid, capability, file);
+        let has = |capability| caller::is_capable(request, capability, file);
         if verdict == Some(true)
             || has(Capability::IgnoreModes)
             || wanted == READ && has(Capability::ReadAnything)
         {
             return Ok(Some(true));
         }
-        Ok(verdict.filter(|_| caller::is_visible(request.pid)))
+        Ok(verdict.filter(|_| caller::is_visible(request)))
     }
 }
 
@@ -169,12 +169,13 @@ fn rights_to_open(flags: OpenFlags) -> u16 {
 
 fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
     let [owner, group, others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
-    match request.caller.uid {
-        0 => true,
+    let by_mode = match request.caller.uid {
         uid if uid == attr.uid => owner,
         // There may be an access control list among them.
         _ if attr.has_xattrs => false,
         _ if group == others || request.caller.gid == attr.gid => group,
-        _ => is_in_group(request.pid, attr.gid) == Some(group),
-    }
+        _ => caller::is_in_group(request, attr.gid) == Some(group),
+    };
+    // Root may have given its capabilities up.
+    by_mode || request.caller.uid == 0 && caller::is_capable(request, Capability::IgnoreModes, attr)
 }

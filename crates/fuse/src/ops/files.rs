@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Filesystem, Result, rights::is_in_group};
+use super::{Filesystem, Result};
 use crate::{
     cache::{Inode, Need},
     kernel::{
@@ -416,8 +416,9 @@ impl Filesystem {
             None => Box::pin(self.client.stat(ino)).await?,
         };
         let has = |bits: u32| u32::from(attr.mode) & bits == bits;
-        let is_member =
-            || request.caller.gid == attr.gid || is_in_group(request.pid, attr.gid) == Some(true);
+        let is_member = || {
+            request.caller.gid == attr.gid || caller::is_in_group(request, attr.gid) == Some(true)
+        };
         let drop_set_group =
             unprivileged && has(libc::S_ISGID) && (has(libc::S_IXGRP) || !is_member());
         if drop_set_group || unprivileged && has(libc::S_ISUID) {

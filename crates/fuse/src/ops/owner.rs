@@ -10,15 +10,11 @@ use baton_wire::{
     token::Lasting,
 };
 
-use super::{
-    Filesystem, Result,
-    attrs::ACLS,
-    rights::{WRITE, is_in_group},
-};
+use super::{Filesystem, Result, attrs::ACLS, rights::WRITE};
 use crate::{
     cache::Need,
     kernel::{
-        caller::{self, Capability},
+        caller::{self, Capability, is_in_group},
         request::Request,
     },
 };
@@ -36,7 +32,7 @@ impl Filesystem {
         match change(caller).await {
             Err(Errno::PERM) if caller.is_some() => {
                 let attr = self.client.stat(request.ino).await?;
-                match caller::is_capable(request.pid, instead, &attr) {
+                match caller::is_capable(request, instead, &attr) {
                     true => change(Some(attr.uid)).await,
                     false => Err(Errno::PERM),
                 }
@@ -48,17 +44,17 @@ impl Filesystem {
     /// Makes a change that leaves the size alone, if the caller may.
     pub(super) async fn set_attr_for(&self, request: &Request, mut set: SetAttr) -> Result<Attr> {
         let (ino, caller) = (request.ino, request.caller);
-        let is_capable = |it, attr: &Attr| caller::is_capable(request.pid, it, attr);
+        let is_capable = |it, attr: &Attr| caller::is_capable(request, it, attr);
         // The kernel's group may be as old as its owner.
         if caller.uid != 0 && set.mode.is_some_and(|mode| u32::from(mode) & libc::S_ISGID != 0) {
             let attr = self.client.stat(ino).await?;
             set.drop_set_group = caller.gid != attr.gid
-                && is_in_group(request.pid, attr.gid) == Some(false)
+                && is_in_group(request, attr.gid) == Some(false)
                 && !is_capable(Capability::KeepSetId, &attr);
         }
         // The kernel lets an owner keep the group that it knows, member or not.
         if let Some(group) = set.gid.filter(|group| caller.uid != 0 && *group != caller.gid)
-            && is_in_group(request.pid, group) == Some(false)
+            && is_in_group(request, group) == Some(false)
         {
             let attr = self.client.stat(ino).await?;
             if !is_capable(Capability::Chown, &attr) {

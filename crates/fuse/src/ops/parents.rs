@@ -1,6 +1,12 @@
 //! Finding where another node has moved a directory that a walk is in, for `cache::parents`.
 
-use std::{ffi::OsStr, iter::successors, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+use std::{
+    ffi::OsStr,
+    iter::successors,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use baton_host::Set;
 use baton_wire::{
@@ -23,6 +29,9 @@ const WALK_LIMIT: Duration = Duration::from_secs(45);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// Each step of a walk looks at no more ancestors than this, so that a deep walk takes linear time.
 const GLANCE_MAX: usize = 32;
+/// How often a rename has the same move tried. An attempt waits for locks by itself, so one that keeps
+/// failing cannot reach the new parent: another mount covers it, for example.
+const SAME_MOVE_TRIES: usize = 3;
 /// No path can name more directories than this.
 const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
 
@@ -35,7 +44,7 @@ impl Filesystem {
             return Ok(());
         }
         let follow = async {
-            while !self.try_to_follow(request, request.node).await? {
+            while !self.try_to_follow(request, request.node, |_| true).await? {
                 self.host().sleep(RETRY_AFTER).await;
             }
             Ok(())
@@ -72,7 +81,8 @@ impl Filesystem {
             return;
         }
         let follow = async {
-            while !self.try_to_follow_ancestors(request).await? {
+            let mut tried = Vec::new();
+            while !self.try_to_follow_ancestors(request, &mut tried).await? {
                 self.host().sleep(RETRY_AFTER).await;
             }
             Result::Ok(())
@@ -84,7 +94,11 @@ impl Filesystem {
 
     /// True if nothing is left to do. Each attempt starts from the caller's directory: the kernel
     /// forgets an ancestor from which that has been moved away meanwhile, and could never move it.
-    async fn try_to_follow_ancestors(&self, request: &Request) -> Result<bool> {
+    async fn try_to_follow_ancestors(
+        &self,
+        request: &Request,
+        tried: &mut Vec<(Node, PathBuf)>,
+    ) -> Result<bool> {
         // Records of different ages may form a ring.
         let (mut dir, mut seen) = (request.node, Set::default());
         while let Some(parent) = self.caches.parent_of(dir).filter(|it| seen.insert(*it)) {
@@ -93,7 +107,15 @@ impl Filesystem {
             if self.caches.with_inode(self.caches.ino_of(dir), |_| ()).is_none() {
                 break;
             }
-            if !self.is_vouched_for(dir) && !self.try_to_follow(request, dir).await? {
+            let is_worth_trying = |path: &Path| {
+                let attempt = (dir, path.to_owned());
+                let failures = tried.iter().filter(|it| **it == attempt).count();
+                tried.push(attempt);
+                failures < SAME_MOVE_TRIES
+            };
+            if !self.is_vouched_for(dir)
+                && !self.try_to_follow(request, dir, is_worth_trying).await?
+            {
                 return Ok(false);
             }
         }
@@ -111,8 +133,13 @@ impl Filesystem {
             || self.client.cached_attr(ino).is_some_and(|it| !self.caches.is_astray(dir, &it))
     }
 
-    /// True if nothing is left to do.
-    async fn try_to_follow(&self, request: &Request, dir: Node) -> Result<bool> {
+    /// True if nothing is left to do, or a move into the parent at that path is not worth trying.
+    async fn try_to_follow(
+        &self,
+        request: &Request,
+        dir: Node,
+        is_worth_trying: impl FnOnce(&Path) -> bool,
+    ) -> Result<bool> {
         // Before any wait, in which the kernel may forget an ancestor's id.
         let ino = self.caches.ino_of(dir);
         self.caches.at_rest(dir).await;
@@ -128,6 +155,9 @@ impl Filesystem {
             // The path may lead to another id for its root, at which `..` would not stop.
             if caller::is_chrooted(request.pid) {
                 return Err(Errno::STALE);
+            }
+            if !is_worth_trying(&path) {
+                return Ok(true);
             }
             self.caches.start_move(dir, &attr, path);
         }

@@ -3,7 +3,7 @@
 use baton_wire::fs::Attr;
 
 use super::{Filesystem, Result, attrs::ACLS};
-use crate::kernel::request::Request;
+use crate::kernel::{caller::is_in_group, request::Request};
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
@@ -39,7 +39,7 @@ impl Filesystem {
         };
         // The group's bits in the mode are the list's mask.
         let allows = |rights: u16| covers(rights & attr.mode >> 3);
-        let (mut is_member, mut is_in_doubt) = (false, false);
+        let (mut is_member, mut is_in_doubt, mut may_be_barred) = (false, false, false);
         for (tag, rights, id) in entries {
             let group = match tag {
                 TAG_USER if id == caller.uid => return Ok(Some(allows(rights))),
@@ -47,23 +47,18 @@ impl Filesystem {
                 TAG_GROUP => id,
                 _ => continue,
             };
-            match (group == caller.gid).then_some(true).or_else(|| is_in_group(request.pid, group))
-            {
+            match (group == caller.gid).then_some(true).or_else(|| is_in_group(request, group)) {
                 Some(true) if allows(rights) => return Ok(Some(true)),
                 Some(true) => is_member = true,
                 Some(false) => {}
-                None => is_in_doubt = true,
+                None => {
+                    is_in_doubt = true;
+                    may_be_barred |= !allows(rights);
+                }
             }
         }
-        Ok((!is_in_doubt).then_some(!is_member && covers(attr.mode)))
+        let is_allowed = !is_member && covers(attr.mode);
+        // A group that allows as much as the others get cannot take that away.
+        Ok((!is_in_doubt || is_allowed && !may_be_barred).then_some(is_allowed))
     }
-}
-
-/// A request carries only its caller's primary group.
-pub(super) fn is_in_group(pid: u32, gid: u32) -> Option<bool> {
-    // The caller's name is in there too, and can be any bytes.
-    let status = std::fs::read(format!("/proc/{pid}/status")).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:"))?;
-    Some(groups.split_whitespace().any(|group| group.parse() == Ok(gid)))
 }
