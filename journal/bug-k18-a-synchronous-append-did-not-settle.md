@@ -17,6 +17,9 @@ Where it cannot tell, the piece is settled with the token still held (`client/sr
 
 **What failed.** Waiting until the hold timed out, and so letting the refresh have the token. Each piece then took 5 s, a rival's append came between two pieces, and most records were cut short.
 
+**What the fix broke,** as its tester found. Each piece waited that second anew, so a hidden append of 100 MiB took 101 s, and other nodes' calls on the file gave `EIO` after 75. A call now waits it out
+once (`appends::a_long_one_waits_for_such_a_refresh_only_once`).
+
 **Still open.** A refresh needs the token if its node is reading the file's pages at that moment, or has dirty ones. A call whose end cannot be told then returns after that second, and the node catches up just afterwards.
 Such calls are the hidden and the asynchronous ones, and one that directly follows an unsynced append of the same thread. No request says that it is its call's last, so the choice is between this and a torn record. The test is
 `appends::a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read`, which is expected to fail. By the code, a call whose later piece fails also returns its short count unsettled.

@@ -69,6 +69,8 @@ pub(crate) struct File {
     pub(crate) contended_until: Cell<Time>,
     /// Keeps the token for a system call that may have more pieces to append.
     pub(crate) call: RefCell<Option<Hold>>,
+    /// The token under which a piece last gave up waiting for other nodes' refreshes.
+    pub(crate) stuck_under: Cell<Option<baton_wire::token::WriteToken>>,
     /// See [`Client::strip_with_writes`].
     pub(crate) strip: Cell<Strip>,
     pub(crate) freshness: Cell<Freshness>,
@@ -285,6 +287,7 @@ impl Client {
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             call: RefCell::default(),
+            stuck_under: Cell::default(),
             strip: Cell::default(),
             freshness: Cell::default(),
             claims: Cell::default(),

@@ -83,13 +83,25 @@ impl Client {
     /// can be stuck behind a read or a write-back that needs the token. Letting go could tear the record for
     /// good, so that refresh is left to end after the call.
     pub(crate) async fn settle_piece(&self, file: &File) -> Result<()> {
-        let is_wanted_back = || file.buffer.borrow().as_ref().is_some_and(|it| it.is_wanted_back);
+        let withheld = || {
+            let buffer = file.buffer.borrow();
+            buffer
+                .as_ref()
+                .filter(|it| it.is_wanted_back && file.is_kept_for_call())
+                .map(|it| it.token)
+        };
+        // That refresh stays stuck for the rest of the call.
+        if withheld().is_some_and(|token| file.stuck_under.get() == Some(token)) {
+            return Ok(());
+        }
         let mut settling = pin!(self.settle(file));
         loop {
-            match self.0.host.timeout(REFRESH_PATIENCE, &mut settling).await {
-                Ok(settled) => return settled,
-                Err(_) if file.is_kept_for_call() && is_wanted_back() => return Ok(()),
-                Err(_) => {}
+            if let Ok(settled) = self.0.host.timeout(REFRESH_PATIENCE, &mut settling).await {
+                return settled;
+            }
+            if let Some(token) = withheld() {
+                file.stuck_under.set(Some(token));
+                return Ok(());
             }
         }
     }

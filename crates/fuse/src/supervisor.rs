@@ -109,10 +109,12 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     inflater.free_latches();
     purger.purge(table.open_files());
     drop_attributes(&table.ledger, &device);
+    let is_in_place =
+        || mount::connection_at(&mountpoint).map_or(true, |it| it == Some(connection));
     if let Ok(keeper) = keeper
         && device.is_connected()
         && let Some(handover) = legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
-        && keeper.pass_on((&device, connection), &handover, stand_in, || inflater.stop())
+        && keeper.pass_on(&device, is_in_place, &handover, stand_in, || inflater.stop())
     {
         return Ok(());
     }

@@ -161,6 +161,21 @@ fn synchronous_records_stay_whole_while_a_refresh_waits_for_their_token() {
     assert_eq!(log.chunks(LEN).filter(|it| *it == [it[0]; LEN]).count(), 4);
 }
 
+/// Forty pieces, each of which waited a second.
+#[test]
+fn a_long_one_waits_for_such_a_refresh_only_once() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    while_pages_are_read(&cluster, "log", |_| {
+        let path = cluster.mount(1).join("log");
+        let mut log = File::options().append(true).custom_flags(libc::O_SYNC).open(path).unwrap();
+        log.write_all(&vec![b'a'; 8 << 20]).unwrap();
+        let began = std::time::Instant::now();
+        log.write_all(&vec![b'a'; 40 << 20]).unwrap();
+        assert!(began.elapsed() < Duration::from_secs(25), "{:?}", began.elapsed());
+    });
+}
+
 /// An open bug: the call keeps the token in case it has another piece, and the refresh needs that.
 #[test]
 fn a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read() {

@@ -455,6 +455,17 @@ fn a_job_is_refused_though_only_a_hidden_process_has_its_descriptor() {
     assert!(other.can(&format!("{BLIND} rm $tree/other")));
 }
 
+#[test]
+fn a_hidden_program_that_began_after_such_a_job_can_still_read() {
+    let farm = farm_with_list();
+    farm.run(&format!("{BLIND} baton dev restart . 0"));
+    let mut old = Job::start(&farm, &["bash"]);
+    assert!(old.can(&format!("exec 9<$tree/lock && {BLIND} flock 9")));
+    end_lease(&farm);
+    assert!(Job::start(&farm, &["bash"]).can("cat $tree/list >/dev/null"));
+    assert!(!old.can(&format!("{BLIND} cat $tree/list >/dev/null 9<&-")));
+}
+
 /// Only the record of who opened the file leads from the taker to its hidden grandparent.
 fn hidden_opener_is_refused_after(interruption: impl FnOnce(&Farm)) {
     let farm = farm_with_list();

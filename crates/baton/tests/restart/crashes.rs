@@ -111,9 +111,11 @@ fn a_mount_that_has_been_detached_is_not_kept_for_a_daemon_that_could_not_find_i
     let farm = Farm::up();
     farm.run(START);
     let file = open(&farm.mount(0).join("scene"));
-    farm.run("umount -l mnt/0");
+    farm.run("mkdir bound; mount --bind mnt/0 bound; mount --make-private bound; umount -l mnt/0");
     farm.end(0, "KILL");
     let began = std::time::Instant::now();
-    assert!(file.read_at(&mut [0], 0).is_err());
-    assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
+    let outcome = file.read_at(&mut [0], 0);
+    let waited = began.elapsed();
+    farm.run("umount -l bound");
+    assert!(outcome.is_err() && waited < Duration::from_secs(30), "{outcome:?} after {waited:?}");
 }

@@ -108,7 +108,7 @@ impl Door {
         let Some(held) = lock(&self.way).held.clone() else { return false };
         let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
         rustix::fs::statx(&held.door, "", flags, StatxFlags::empty())
-            .is_ok_and(|it| mount::is_attached(it.stx_dev_major, it.stx_dev_minor).unwrap_or(false))
+            .is_ok_and(|it| mount::is_attached(it.stx_dev_major, it.stx_dev_minor))
     }
 
     /// Call it regularly. While the door is held, the mount is busy.

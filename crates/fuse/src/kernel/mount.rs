@@ -245,10 +245,11 @@ pub fn detached_copy(root: &OwnedFd, path: &Path) -> Option<OwnedFd> {
 }
 
 /// Whether the file system with this device number is mounted anywhere that we can see.
-pub fn is_attached(major: u32, minor: u32) -> io::Result<bool> {
+pub fn is_attached(major: u32, minor: u32) -> bool {
     let device = format!("{major}:{minor}");
     let is_it = |line: &[u8]| line.split(|&byte| byte == b' ').nth(2) == Some(device.as_bytes());
-    Ok(fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n').any(is_it))
+    fs::read("/proc/self/mountinfo")
+        .is_ok_and(|table| table.split(|&byte| byte == b'\n').any(is_it))
 }
 
 fn find_connections(table: &[u8], path: &Path) -> Vec<u32> {

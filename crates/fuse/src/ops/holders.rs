@@ -364,9 +364,14 @@ impl Inspection {
             let pedigree = Pedigree::of(lineage[0])?.ok_or(io::ErrorKind::NotFound)?;
             let mut estranged = pedigree.living_forebears()?;
             estranged.retain(|it| !lineage.contains(it));
+            let is_sure_enough = |forebear: Option<Process>| {
+                !self.is_reader || forebear.is_some_and(|it| pedigree.leads_to(it))
+            };
             for (generation, process) in lineage.iter().copied().chain(estranged).enumerate() {
-                let is_bystander =
-                    || generation > 0 && !self.all_claims().any(|it| it.may_cover(process));
+                let is_bystander = || {
+                    self.is_reader && !self.all_claims().any(|it| is_sure_enough(it.job))
+                        || generation > 0 && !self.all_claims().any(|it| it.may_cover(process))
+                };
                 let descriptors = match processes::descriptors(process) {
                     Err(error) if processes::is_refusal(&error) && is_bystander() => continue,
                     descriptors => descriptors?,
@@ -378,9 +383,6 @@ impl Inspection {
                     return Ok(Some(process));
                 }
             }
-            let is_sure_enough = |forebear: Option<Process>| {
-                !self.is_reader || forebear.is_some_and(|it| pedigree.leads_to(it))
-            };
             for sharer in self.sharers(|file| is_live(file) || is_dead(file))? {
                 if sharer.is_alive()
                     && is_sure_enough(Some(sharer))

@@ -58,15 +58,16 @@ impl Keeper {
     /// nothing until `let_go` has returned.
     pub fn pass_on(
         self,
-        (device, connection): (&Device, u32),
+        device: &Device,
+        is_in_place: impl Fn() -> bool,
         handover: &[u8],
         mut stand_in: Command,
         let_go: impl FnOnce(),
     ) -> bool {
         let (give_up, mut stand_in_at) = (now() + KEEP_LIMIT, now() + STAND_IN_AFTER);
         let mut standing_in = None::<Child>;
-        // A daemon finds a connection only by its mount, though open files keep a detached one alive.
-        while device.is_connected() && mount::is_attached(0, connection).unwrap_or(true) {
+        // A daemon finds a connection only at its mount point, though open files keep a detached one alive.
+        while device.is_connected() && is_in_place() {
             if poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1) {
                 match self.0.accept().and_then(|(daemon, _)| offer(daemon, device, handover)) {
                     Ok(_hung_up_last) => {
