@@ -33,6 +33,21 @@ one delayed others. The simulator's `a_node_in_maintenance_reboots_slowly_*` cau
 `a_notice_waits_for_a_node_in_maintenance_*`. No test forces a read to outlast its window. Nor does any cover a `write` through the page cache, which waits in the
 same way, and happens only before Linux 6.6.
 
+**Calls that outlast the window.** The tester of this fix found three more forms, all older than it. Each replaced the inflated size by an old one, after a daemon had been stopped for 3 s.
+
+- A truncation was tested for contact only as it arrived (21 to 32 files of 60, and now none). If its contact has not lasted, it now waits for the next, and stands in for a refresh before it answers (`catch_up`).
+- An `unlink` or `rename` knocks to raise the kernel's link count, and that brought the size told last (8 to 43 of 96, and now none). Such a knock is now a *tap*, which the kernel is made to discard while the size is inflated.
+  So is the one that brings new permissions.
+- A `link` could tell attributes from before the lapse, once contact was back (6 of 96, and now 1). An inflation now supersedes all attributes that were fetched before it.
+
+The cost falls only on calls that meet a lapse, on a file that is open for reading. They wait for a renewal and a `stat`, and a truncation for a purge too. A truncation that has been made fails if no renewal comes.
+If the file is open for reading and writing it is answered as before instead, also when dirty pages have held the purge up for two windows: after an error those pages would outlive it.
+
+The tests are `lapses::nor_after_truncations_that_*`, `nor_after_an_unlink_of_a_second_name_*` and, in `fuse`, `attributes_that_were_fetched_before_an_inflation_*`. Without its fix the second fails in about half of its runs.
+
 **Open.** The supervisor inflates a size only once the file has had no request for 40 ms, since a request may be padding the last page. So on a node that is out of touch, a stream of
 `close` or `write`, or of requests that keep retrying, leaves `sendfile` with the old end. To hold all of those back would keep a node from saving its data while it still can.
 The test is `lapses::sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_closing_it`, which is expected to fail.
+
+A truncation that is answered as before, for its dirty pages' sake, leaves the old end until the next refresh or inflation. And a daemon can be stopped between its last check and a reply, or while a knock for the size is out.
+That probably explains the one `link` in 96, whose size was old for 19 ms. We did not try to fix it. `lapses::nor_after_a_reply_that_a_pause_has_held_up` repeats that case and is listed as expected to fail, but the gap is so narrow that it passed four runs of four.

@@ -673,6 +673,15 @@ struct Ends {
     writer: File,
 }
 
+/// Gives the nodes that have a seat on the council, and the rest.
+fn seats_and_others(cluster: &Cluster, nodes: usize) -> (Vec<usize>, Vec<usize>) {
+    within(PATIENT, || {
+        let status: Value = serde_json::from_str(&cluster.sh("baton status --json")).unwrap();
+        let split = (0..nodes).partition(|node| status["nodes"][node]["on_council"] == true);
+        Some(split).filter(|(seats, _): &(Vec<usize>, _)| seats.len() == 5)
+    })
+}
+
 /// Cuts a node off from the council's seats alone, so that it can still ask the shards by a detour.
 /// It has pages of some files, of which every other is open. Once its window has ended it opens the rest,
 /// and each goes through `round` again and again.
@@ -680,11 +689,7 @@ fn without_the_council(round: impl Fn(&Ends, u64) + Sync) {
     const BEYOND_THE_WINDOW: Duration = Duration::from_millis(2500);
     const ROUNDS_LAST: Duration = Duration::from_secs(4);
     let cluster = Cluster::up_with(&["--nodes=7"]);
-    let (seats, others): (Vec<_>, Vec<_>) = within(PATIENT, || {
-        let status: Value = serde_json::from_str(&cluster.sh("baton status --json")).unwrap();
-        let split = (0..7).partition(|node| status["nodes"][node]["on_council"] == true);
-        Some(split).filter(|(seats, _): &(Vec<usize>, _)| seats.len() == 5)
-    });
+    let (seats, others) = seats_and_others(&cluster, 7);
     let (here, there) = (others[1], seats[0]);
     let path = |node, name: u32| cluster.mount(node).join(format!("{name}/file"));
     let open = |name| -> io::Result<Ends> {
@@ -759,6 +764,116 @@ fn nor_does_it_report_an_old_end_after_a_truncation() {
             check_end(ends, number);
         }
     });
+}
+
+/// A node is cut off from the council's seats. Each unlink begins within its window, and waits beyond that for
+/// a stopped node which has the file open too.
+#[test]
+fn nor_after_an_unlink_of_a_second_name_that_has_outlasted_the_window() {
+    let cluster = Cluster::up_with(&["--nodes=8", "--mounts=9"]);
+    let (seats, others) = seats_and_others(&cluster, 8);
+    let (watcher, here, there) = (8, others[1], seats[0]);
+    let path = |node, name: u32| cluster.mount(node).join(format!("{name}/second"));
+    let files = Vec::from_iter((0..32).map(|name| {
+        fs::create_dir(cluster.mount(there).join(name.to_string())).unwrap();
+        fs::write(path(there, name), [0; 8]).unwrap();
+        fs::hard_link(path(there, name), path(there, name).with_file_name("first")).unwrap();
+        let [reader, watched] = [here, watcher].map(|it| File::open(path(it, name)).unwrap());
+        let near_writer = writer(&path(here, name));
+        (
+            path(here, name),
+            watched,
+            Ends { reader, near_writer, writer: writer(&path(there, name)) },
+        )
+    }));
+    let seats = seats.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+    cluster.dev("cut", &["--from", &here.to_string(), "--to", &seats]);
+    thread::sleep(LINGER);
+    files.iter().for_each(|(_, watched, _)| _ = watched.metadata());
+    let paused = Paused::new(cluster.pid(watcher));
+    let is_inflated = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        for (path, _, ends) in &files {
+            scope.spawn(move || {
+                // An error is lawful there, and a supervisor that is late is another bug.
+                if fs::remove_file(path).is_ok() && is_inflated.load(SeqCst) {
+                    check_end(ends, 2);
+                }
+            });
+        }
+        files.iter().for_each(|(.., ends)| _ = await_inflation(&ends.reader));
+        is_inflated.store(true, SeqCst);
+        drop(paused);
+        thread::sleep(4 * LINGER);
+        cluster.dev("heal", &[]);
+    });
+}
+
+/// Stops a daemon while `call` is being repeated on each of some files, and lengthens those elsewhere.
+/// Counts the files whose old end `sendfile` reports once that call has returned.
+fn old_ends_after(
+    cluster: &Cluster,
+    round: usize,
+    call: fn(&File, &Path) -> io::Result<()>,
+) -> usize {
+    let path = |node, name: usize| cluster.mount(node).join(format!("{round}.{name}/file"));
+    let files = Vec::from_iter((0..16).map(|name| {
+        fs::create_dir(path(0, name).parent().unwrap()).unwrap();
+        fs::write(path(0, name), [0; 16]).unwrap();
+        let reader = File::open(path(NODE, name)).unwrap();
+        // Every other one could be stored into.
+        let near_writer = [writer, updater][name % 2](&path(NODE, name));
+        (path(NODE, name), Ends { reader, near_writer, writer: writer(&path(0, name)) })
+    }));
+    let is_over = AtomicBool::new(false);
+    let found = thread::scope(|scope| {
+        let looks = Vec::from_iter(files.iter().map(|(path, ends)| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    call(&ends.near_writer, path).ok()?;
+                }
+                sent(&ends.reader, 16, 8).ok()
+            })
+        }));
+        thread::sleep(LINGER);
+        let paused = Paused::new(cluster.pid(NODE));
+        // A supervisor that is late is another bug.
+        files.iter().for_each(|(_, ends)| _ = await_inflation(&ends.reader));
+        let written = files.iter().try_for_each(|(_, Ends { writer, .. })| {
+            writer.write_all_at(b"new data", 16).and_then(|()| writer.sync_data())
+        });
+        is_over.store(true, SeqCst);
+        drop(paused);
+        written.unwrap();
+        Vec::from_iter(looks.into_iter().map(|look| look.join().unwrap()))
+    });
+    // An error is lawful there, and so is a truncation that came last.
+    let is_old = |name, bytes: &Vec<u8>| *bytes != fs::read(path(0, name)).unwrap()[16..];
+    found
+        .iter()
+        .enumerate()
+        .filter(|(name, it)| it.as_ref().is_some_and(|it| is_old(*name, it)))
+        .count()
+}
+
+/// The daemon has one thread, so it can be stopped between the last check and the reply of only one.
+#[test]
+fn nor_after_truncations_that_have_outlasted_the_window() {
+    let cluster = Cluster::up();
+    for round in 0..2 {
+        assert!(old_ends_after(&cluster, round, |file, _| file.set_len(16)) <= 1);
+    }
+}
+
+/// An open bug: nothing takes back a reply that the daemon was about to send when it was stopped.
+#[test]
+fn nor_after_a_reply_that_a_pause_has_held_up() {
+    let cluster = Cluster::up();
+    let link = |_: &File, path: &Path| {
+        let second = path.with_file_name("second");
+        fs::remove_file(&second).or_else(|_| fs::hard_link(path, &second))
+    };
+    (0..6).for_each(|round| assert_eq!(old_ends_after(&cluster, round, link), 0));
 }
 
 /// An open bug: a size is inflated only once its file has had no request for a moment.

@@ -30,6 +30,7 @@ use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
 const PEEK: &str = ".peek";
+const TAP: &str = ".tap";
 const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub struct Door {
@@ -152,6 +153,11 @@ impl Door {
         self.look_up(&self.threads, ino, "")
     }
 
+    /// A knock that is not for the size's sake. While that is inflated it is only a peek.
+    pub fn tap(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
+        self.look_up(&self.threads, ino, TAP)
+    }
+
     /// Gives what the kernel believes, and never waits: we make it discard our reply.
     pub fn peek(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
         self.look_up(&self.peekers, ino, PEEK)
@@ -172,6 +178,10 @@ impl Door {
 
     pub fn is_peek(name: &Name) -> bool {
         name.0.ends_with(PEEK.as_bytes())
+    }
+
+    pub fn is_tap(name: &Name) -> bool {
+        name.0.ends_with(TAP.as_bytes())
     }
 
     fn look_up(

@@ -539,6 +539,13 @@ impl Inode {
         (self.ceiling, self.resizes) = (u64::MAX, self.resizes + 1);
     }
 
+    /// The supervisor has inflated it. Other nodes may have gone on without us, so attributes fetched before
+    /// now are not to be told.
+    pub fn inflated(&mut self, now: Tick) {
+        self.cut_at = now;
+        self.doubt_size();
+    }
+
     pub fn least_size(&self) -> u64 {
         self.floor
     }

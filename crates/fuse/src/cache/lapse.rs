@@ -134,7 +134,8 @@ impl Caches {
         };
         let touched = self.watch.borrow().latch(slot).touch();
         if touched == Some(true) {
-            self.with_inode(ino, Inode::doubt_size);
+            let now = self.tick();
+            self.with_inode(ino, |inode| inode.inflated(now));
             self.inflated.borrow_mut().insert(ino);
         }
         touched.is_some()

@@ -309,11 +309,32 @@ impl Caches {
         self.progress.notify();
     }
 
+    async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+        self.counted(ino, || self.door.knock(ino)).await
+    }
+
+    /// Gives the kernel the attributes that were told last, unless their size may be older than an
+    /// inflation. Then the refresh that ends the inflation brings them, so try again.
+    pub(super) async fn tap(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+        if self.is_read_inflated(ino) {
+            self.host.sleep(KNOCK_PATIENCE).await;
+        }
+        self.counted(ino, || self.door.tap(ino)).await
+    }
+
+    pub fn is_read_inflated(&self, ino: Ino) -> bool {
+        self.with_inode(ino, |it| it.readers > 0 && it.largest_size() == u64::MAX) == Some(true)
+    }
+
     /// The knock is counted until it returns, whether or not anyone still waits for it.
-    pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+    async fn counted<F: Future<Output = Option<Seen>> + 'static>(
+        self: &Rc<Self>,
+        ino: Ino,
+        knock: impl FnOnce() -> F,
+    ) -> Option<Seen> {
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
-        let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
+        let (disturbance, knock) = (self.disturb(ino), knock());
         self.host.spawn(async move {
             let _ = sender.send(knock.await);
             drop(disturbance);

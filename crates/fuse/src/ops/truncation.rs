@@ -2,16 +2,16 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_client::{Hold, Unsettled};
+use baton_client::{Contact, Hold, Unsettled};
 use baton_wire::{
-    Ino,
+    Errno, Ino,
     fs::{Attr, SetAttr},
 };
 use futures::FutureExt;
 
 use super::{Filesystem, OpenFlags, Result};
 use crate::{
-    cache::Inode,
+    cache::{Freeze, Inode},
     kernel::{abi, call::Call, convert, request::Request},
 };
 
@@ -25,6 +25,7 @@ impl Filesystem {
         let ends = self.lock_ends(request.ino);
         let ino = self.own_file(request)?;
         let freeze = self.caches.freeze(ino);
+        let mut contact = self.client.contact();
         let mut hold = self.hold_if_paged(ino).await?;
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
@@ -34,9 +35,42 @@ impl Filesystem {
             hold = None;
             self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
         }
+        let mut attr = self.outcome((ino, &freeze), own, &mut hold).await?;
+        // The reply replaces an inflated size, so no other node may have gone on without us.
+        let is = |test: fn(&mut Inode) -> bool| self.caches.with_inode(ino, test) == Some(true);
+        while is(|it| it.readers > 0) && !contact.is_some_and(|it| self.client.has_lasted(it)) {
+            hold = None;
+            let renewed = self.catch_up((ino, &freeze)).await;
+            contact = match renewed {
+                // An error would let dirty pages outlive the truncation, which is worse than an old end.
+                Err(_) if is(|it| it.storers > 0) => None,
+                renewed => Some(renewed?),
+            };
+            attr = self.outcome((ino, &freeze), own, &mut hold).await?;
+            if contact.is_none() {
+                break;
+            }
+        }
+        self.answering_with(request, &attr);
+        let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
+        self.caches.with_inode(ino, Inode::answered_truncation);
+        if hold.is_some() || crop.is_some() {
+            self.host().spawn(self.caches.await_caller(ino).map(|()| drop((hold, crop))));
+        }
+        // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
+        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
+    }
+
+    /// Gives the attributes with which to answer a truncation that has left the file with `own`.
+    async fn outcome(
+        &self,
+        (ino, freeze): (Ino, &Freeze<'_>),
+        own: Attr,
+        hold: &mut Option<Hold>,
+    ) -> Result<Attr> {
         let mut held = None;
         if hold.is_none() {
-            hold = self.hold_if_paged(ino).await?;
+            *hold = self.hold_if_paged(ino).await?;
             if hold.is_some() {
                 let attr = self.client.stat(ino).await?;
                 // A held read must not hold out for a smaller size that the file has had meanwhile.
@@ -51,23 +85,28 @@ impl Filesystem {
             held.filter(|held| held.size < newest.size).unwrap_or(newest)
         };
         // Each wait may have let another size be told, or a knock begin.
-        let attr = loop {
+        loop {
             let attr = outcome();
             self.tell_cut(&attr);
             freeze.purge_last_page(attr.size).await;
             self.cut(&attr).await;
             if attr == outcome() {
-                break attr;
+                return Ok(attr);
             }
-        };
-        self.answering_with(request, &attr);
-        let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
-        self.caches.with_inode(ino, Inode::answered_truncation);
-        if hold.is_some() || crop.is_some() {
-            self.host().spawn(self.caches.await_caller(ino).map(|()| drop((hold, crop))));
         }
-        // Older kernels keep this reply even if a recall has overtaken it, so it has no lifetime.
-        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
+    }
+
+    /// Waits until the mount is in touch, and then stands in for a refresh, which the reply cannot undo.
+    async fn catch_up(self: &Rc<Self>, (ino, freeze): (Ino, &Freeze<'_>)) -> Result<Contact> {
+        let mut contact = None;
+        let refreshed = async {
+            contact = Some(self.client.await_contact().await?);
+            let (_, stood_in) = self.caches.want_refresh(ino);
+            stood_in.await;
+            Ok(())
+        };
+        self.settle_frozen((ino, freeze), refreshed).await?;
+        contact.ok_or(Errno::IO)
     }
 
     /// Until a truncation's caller has finished, the kernel takes no other size and waits for every
