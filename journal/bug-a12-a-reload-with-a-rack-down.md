@@ -12,7 +12,10 @@ If so, it waits 15 s, since the others may only be reloading too, and then refus
 This guards against a mistake, and is no lock. The reload goes ahead if the council does not answer, as when all nodes reload at once. Nor can it know of a
 node that fails or restarts at the same moment. Then the group waits as after any restart, and `status` says for whom. `systemctl restart` is never refused.
 
+The tester of the fix found that a stall of 3 s during the wait let the reload through: a node that has been silent has no vote that counts, and so none to miss. Such a status no longer ends the wait
+(`and_though_the_node_stalls_while_it_waits_for_them`).
+
 **Tests.** `a_reload_is_refused_if_its_replicas_would_wait_for_dead_nodes`. `a_reload_is_not_done_while_the_nodes_replicas_do_not_vote` now has its two nodes
 fail after the reload has been agreed to.
 
-**Cost.** One call to the council for each reload, or 10 s without a council, in which programs do not wait. A field of the status, in wire version 5.
+**Cost.** One call to the council for each reload, or 10 s without a council, in which programs do not wait. A field of the status, in wire version 6.

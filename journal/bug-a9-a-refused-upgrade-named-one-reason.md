@@ -11,3 +11,5 @@ But the releases could not talk either. Each upgraded machine had no mount, and 
 that has the bug. The runbook says which remedy to follow if several apply. It costs nothing.
 
 **Test.** `restart`: `failures::a_refusal_names_the_wire_version_although_the_handover_format_differs_too`.
+
+A later tester found that several fixes had changed messages without raising the wire version. Builds from before and after them talked, and the older called their logs corrupt. The version is now 6.

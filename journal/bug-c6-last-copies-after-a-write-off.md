@@ -18,11 +18,12 @@ only when three members have verified theirs, so until then it may be the only c
 
 **Still open.** If a repair has no other node to choose, it makes that one a member, with its strays. Once it is complete it counts as an ordinary holder,
 and the others learn what they lack only when they next compare lists, within minutes. `and_though_a_repair_has_made_it_a_member_again` shows that.
+The tester of the fix reached the same by putting a member's old disk back after a write-off: `status` said "safe" at once, and killing that node within 9 s left up to 16 files unreadable.
 A new member should offer the holders whatever it has that was on none of their lists, before it reports. That changes every rebuild on an old disk, and has not been tried.
 
 **Tests.** `after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over`, and the end of
 `when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them`.
 
-**Cost.** A new kind of row in the council's table, in disk format 5, and a field of the status, in wire version 5. A write-off by an earlier release has no mark.
+**Cost.** A new kind of row in the council's table, in disk format 5, and a field of the status, in wire version 6. A write-off by an earlier release has no mark.
 Any later move or rebuild of a marked trio shows as "at risk" until it is over. A new leader of the council does not know what a silent node stores, so in a cluster
 that has ever had a write-off, draining a dead node may take `--give-up` though it has nothing of value.

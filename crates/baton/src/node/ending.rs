@@ -168,8 +168,11 @@ impl Node {
         loop {
             let asked = host.timeout(STATUS_LIMIT, self.admin.council.call(&GetStatus)).await;
             if let Ok(status) = asked {
-                let mut rows = status.nodes.iter();
-                is_needed = rows.any(|row| row.node == host.node() && row.restart_would_wait);
+                let own = status.nodes.iter().find(|row| row.node == host.node());
+                // After a stall of ours the council counts none of our votes, and so would miss none.
+                let is_unheard = own.is_some_and(|row| row.info.silent || !row.has_reported);
+                is_needed =
+                    own.is_some_and(|row| row.restart_would_wait) || is_needed && is_unheard;
             }
             if !is_needed {
                 return Ok(());

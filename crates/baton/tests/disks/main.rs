@@ -100,3 +100,19 @@ fn a_reload_is_refused_if_its_replicas_would_wait_for_dead_nodes() {
         grep -q saved mnt/2/frame
         echo more > mnt/1/next"#);
 }
+
+/// A node that has just been silent counts as no voter, and so as one that could be spared.
+#[test]
+fn and_though_the_node_stalls_while_it_waits_for_them() {
+    Cluster::empty().sh(r#"
+        trap 'baton dev down home' EXIT
+        baton dev up home --nodes 9 --racks 3
+        await() { timeout 120 sh -c "until $1; do sleep 0.2; done"; }
+        await 'baton status -c home'
+        baton dev kill home 2 5 8
+        await 'baton status -c home | grep -q "Nodes 2, 5, 8: silent"'
+        baton reload -c home/conf/7/node.toml 2>said & reload=$!
+        sleep 4; baton dev pause home 7; sleep 3; baton dev resume home 7
+        if wait $reload; then exit 1; fi
+        grep 'carries on as it was: too many other nodes are away' said"#);
+}
