@@ -16,6 +16,9 @@ only when three members have verified theirs, so until then it may be the only c
 
 `status` still says "safe" after a write-off while the former holders are away: it speaks of the data in reach, and `fsck --lost` lists the rest.
 
+At first a silent node's last report was believed. The tester of the fix killed three holders just after their trio's first write, before they had reported it, and a plain `drain` removed them. No such report now counts for a marked trio
+(`a_silent_nodes_last_report_does_not_clear_it_of_written_off_data`).
+
 **Still open.** If a repair has no other node to choose, it makes that one a member, with its strays. Once it is complete it counts as an ordinary holder,
 and the others learn what they lack only when they next compare lists, within minutes. `and_though_a_repair_has_made_it_a_member_again` shows that.
 The tester of the fix reached the same by putting a member's old disk back after a write-off: `status` said "safe" at once, and killing that node within 9 s left up to 16 files unreadable.
@@ -25,5 +28,5 @@ A new member should offer the holders whatever it has that was on none of their 
 `when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them`.
 
 **Cost.** A new kind of row in the council's table, in disk format 5, and a field of the status, in wire version 6. A write-off by an earlier release has no mark.
-Any later move or rebuild of a marked trio shows as "at risk" until it is over. A new leader of the council does not know what a silent node stores, so in a cluster
-that has ever had a write-off, draining a dead node may take `--give-up` though it has nothing of value.
+Any later move or rebuild of a marked trio shows as "at risk" until it is over. In a cluster
+that has ever had a write-off, draining a dead node takes `--give-up` though it has nothing of value.

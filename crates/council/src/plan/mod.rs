@@ -126,8 +126,12 @@ pub fn may_hold_last_copy(
 /// Whether the node may have chunks of a trio that it is no holder of. It may, until it says what it has.
 pub fn may_have_strays(state: &State, roster: &Roster, node: NodeId, trio: TrioId) -> bool {
     let map = state.map();
-    map.nodes.get(&node).is_some_and(|info| info.stores && info.standing != Standing::Removed)
-        && roster.trios(node).is_none_or(|held| held.iter().any(|it| it.0 == trio && it.1 > 0))
+    let Some(info) = map.nodes.get(&node) else { return false };
+    // A silent node's last report may be older than its last write.
+    let report = roster.trios(node).filter(|_| !(info.silent && state.written_off.contains(&trio)));
+    info.stores
+        && info.standing != Standing::Removed
+        && report.is_none_or(|held| held.iter().any(|it| it.0 == trio && it.1 > 0))
         && map.trios.get(&trio).is_some_and(|info| holders(info).all(|it| it != node))
 }
 

@@ -1,7 +1,7 @@
 //! `status` counts a copy only while its store vouches for it, and `fsck` calls data lost only when
 //! every holder has answered.
 
-use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use baton_fsck::{Options, Problem};
 use baton_sim::{Cluster, Mount, name};
@@ -32,9 +32,14 @@ struct Scene {
 }
 
 fn play(script: impl AsyncFnOnce(&Scene, &Cluster)) {
+    play_after(5 * SECOND, script)
+}
+
+/// The script begins this long after the file has been saved.
+fn play_after(pause: Duration, script: impl AsyncFnOnce(&Scene, &Cluster)) {
     for seed in 0.. {
         let cluster = Cluster::new(seed, 12);
-        let scene = cluster.world.block_on(Scene::set(&cluster));
+        let scene = cluster.world.block_on(Scene::set(&cluster, pause));
         if let Some(scene) = scene {
             let played = cluster.world.timeout(30 * MINUTE, script(&scene, &cluster));
             cluster.world.block_on(played).expect("the script hangs");
@@ -45,10 +50,13 @@ fn play(script: impl AsyncFnOnce(&Scene, &Cluster)) {
 }
 
 impl Scene {
-    async fn set(cluster: &Cluster) -> Option<Self> {
+    async fn set(cluster: &Cluster, pause: Duration) -> Option<Self> {
         let mount = cluster.mount(cluster.add(None));
+        if pause < 5 * SECOND {
+            cluster.until(|status| status.safety == Safety::Safe).await;
+        }
         let ino = mount.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
-        cluster.world.sleep(5 * SECOND).await;
+        cluster.world.sleep(pause).await;
         let mut holders = cluster.nodes();
         holders.retain(|node| !segments(cluster, *node).is_empty());
         let map = cluster.map().await;
@@ -281,6 +289,19 @@ fn after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over() 
             scene.problems(false).await.iter().find(|it| matches!(it, Problem::LostData { .. })),
             None
         );
+    });
+}
+
+/// The holders die before they have reported their trio's first chunk.
+#[test]
+fn a_silent_nodes_last_report_does_not_clear_it_of_written_off_data() {
+    play_after(MILLI, async |Scene { holders, .. }, cluster| {
+        holders.iter().for_each(|node| cluster.world.kill(*node));
+        cluster.world.sleep(3 * MINUTE).await;
+        cluster.ask(WriteOff { trios: cluster.status().await.stranded_trios }).await;
+        cluster.world.sleep(MINUTE).await;
+        let rows = cluster.status().await.nodes;
+        assert!(holders.iter().all(|node| rows[node.0 as usize].may_have_last_copies));
     });
 }
 
