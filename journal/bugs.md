@@ -154,4 +154,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X6, X7 and X9](bug-x6-x7-x9-attributes-inside-the-kernel.md): old attributes that the kernel serves without asking (partly fixed)
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
-- [X14](bug-x14-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open)
+- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open)

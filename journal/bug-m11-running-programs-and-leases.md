@@ -1,4 +1,4 @@
-# X14: `ETXTBSY` and file leases know only of one node (open)
+# M11: `ETXTBSY` and file leases know only of one node (open)
 
 Found by a tester of the mount.
 
