@@ -28,6 +28,13 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
 - *A node whose lease was over trusted its write token under any lock,* so its `fsync` gave 0 and fetched nothing of a living writer of other bytes. Now only a lock on the whole file will do, and under a
   smaller one `fsync` waits and gives `EIO`. The test is `syncs::nor_does_it_under_a_lock_on_other_bytes`.
 
+**What that broke in turn,** as the next tester found.
+- An `fallocate` that changed nothing took another node's write for its own, if the write token was on its way back. The refresh was skipped, so a mapping stayed old in 7 rounds of 40, and a store beyond the old size was lost.
+  It now counts only if the same token has lasted until the answer (`refreshes::an_fallocate_that_changes_nothing_is_not_taken_for_another_nodes_write`).
+- If a mount's first opens overlapped, none vouched for its version, and the next `msync` purged. The first to end now does (`syncs::nor_do_first_opens_that_overlap`).
+- An `fallocate` that lengthens a file with no write token still passes for another node's change, and costs one purge. That is one more trigger of [K4](bug-k4-read-into-a-mapping.md), and has an expected failure. The mount cannot tell it
+  from a call that changed nothing beside another's write. The shard could say, but it keeps its answers in a replicated table, where replicas that replay an older log would then differ. That was not tried.
+
 **Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `it_fails_if_they_have_died_with_their_node` shows it, and is expected to fail.
 The writer's own descriptor fails, if it lives. We have written no fix, for these reasons:
 - Nobody can tell whether a dead holder had anything buffered, since a token is kept after its writes have been saved. So `fsync` would have to fail after the death of any holder.

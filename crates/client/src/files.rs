@@ -57,6 +57,9 @@ pub(crate) struct Files {
 /// What all of this mount's handles on one inode share.
 pub(crate) struct File {
     pub(crate) ino: Ino,
+    handles: Cell<usize>,
+    /// The content's version when a handle was last opened with no other beside it.
+    first_opened_at: Cell<u64>,
     /// Held while the content is being changed, so that such changes have one order.
     pub(crate) turn: Gate,
     /// Entered by each `fsync` that may be waiting for another node's writer. It keeps nobody out.
@@ -175,6 +178,7 @@ impl Files {
     }
 
     pub(crate) fn insert(&mut self, handle: Handle, file: Rc<File>, access: Access) {
+        file.handles.update(|handles| handles + 1);
         file.writers.update(|writers| writers + usize::from(access.write));
         let (fenced, appends, has_written, read_ahead) = Default::default();
         let losses_before = Cell::new(file.losses.get().0);
@@ -281,6 +285,8 @@ impl Client {
         }
         let file = Rc::new(File {
             ino,
+            handles: Cell::default(),
+            first_opened_at: Cell::default(),
             turn: Gate::new(1),
             syncs: Gate::new(u32::MAX.into()),
             buffer: RefCell::default(),
@@ -373,8 +379,13 @@ impl Client {
         };
         // From here on a census counts the file as open.
         let file = self.file(ino);
-        let attr = self.attr_by(ino, query).await?;
-        if Rc::strong_count(&file) == 1 {
+        let mut attr = self.attr_by(ino, query.clone()).await?;
+        // An open that overtook this one has vouched that the kernel will show nothing older.
+        if attr.content_version < file.first_opened_at.get() {
+            attr = self.attr_by(ino, query).await?;
+        }
+        if file.handles.get() == 0 {
+            file.first_opened_at.set(attr.content_version);
             file.note_first_open(&attr);
         }
         Ok((attr, self.0.files.borrow_mut().open(file, access)))
@@ -473,6 +484,7 @@ impl Client {
     pub async fn release(&self, handle: Handle) {
         let Some(open) = self.0.files.borrow_mut().handles.remove(&handle) else { return };
         let file = &open.file;
+        file.handles.update(|handles| handles - 1);
         self.0.files.borrow_mut().lost_locks.remove(&handle);
         file.fenced.borrow_mut().retain(|fenced| *fenced != handle);
         if open.access.write {

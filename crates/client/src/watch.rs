@@ -92,7 +92,16 @@ pub(crate) struct OwnChange {
     ino: Ino,
     /// A version that was committed earlier, and how many the change will add.
     before: u64,
-    adds: u64,
+    adds: Adds,
+}
+
+#[derive(Clone, Copy)]
+enum Adds {
+    Exactly(u64),
+    /// One or none. Only a write token that lasts throughout keeps others from adding one in its place.
+    OneAtMost {
+        token: Option<u64>,
+    },
 }
 
 impl File {
@@ -106,7 +115,7 @@ impl File {
         self.with_freshness(|it| it.is_mapped_here = true);
     }
 
-    /// Nothing else here has the file open, so the kernel will show nothing older than this.
+    /// No handle here is open on the file, so the kernel will show nothing older than this.
     pub(crate) fn note_first_open(&self, attr: &Attr) {
         self.with_freshness(|it| it.accounted.raise_here(attr.content_version));
     }
@@ -114,6 +123,11 @@ impl File {
     /// The node's last process may have left any change unsettled, or not shown.
     pub(crate) fn inherit_unsettled(&self) {
         self.with_freshness(|it| (it.unsettled, it.accounted.here) = (Some(u64::MAX), 0));
+    }
+
+    /// The number of the write token, unless that is on its way back.
+    fn kept_token(&self) -> Option<u64> {
+        self.buffer.borrow().as_ref().filter(|it| !it.returning).map(|it| it.token.number)
     }
 
     fn shows(&self, version: u64) -> bool {
@@ -164,10 +178,9 @@ impl Client {
         let file = self.file_if_open(change.rewrites()?)?;
         let under_token = file.buffer.borrow().as_ref().map(|buffer| buffer.content_version);
         let adds = match change {
-            Change::Flush { count, .. } => u64::from(*count),
-            // It may add none, and only a write token keeps others from adding one in its place.
-            Change::Grow { .. } => u64::from(under_token.is_some()),
-            _ => 1,
+            Change::Flush { count, .. } => Adds::Exactly(u64::from(*count)),
+            Change::Grow { .. } => Adds::OneAtMost { token: file.kept_token() },
+            _ => Adds::Exactly(1),
         };
         let before = file.freshness.get().accounted.newest().max(under_token.unwrap_or(0));
         Some(OwnChange { ino: file.ino, before, adds })
@@ -178,6 +191,12 @@ impl Client {
         let view = answer.facts.views.iter().find(|view| view.attr.ino == ino);
         let (Some(view), Some(file)) = (view, self.file_if_open(ino)) else { return };
         let after = view.attr.content_version;
+        let adds = match adds {
+            Adds::Exactly(count) => count,
+            Adds::OneAtMost { token } => u64::from(
+                token.is_some_and(|it| it >= view.write_floor) && token == file.kept_token(),
+            ),
+        };
         file.with_freshness(|Freshness { accounted, .. }| {
             let from = if before + adds == after { before } else { after };
             let (first, last) = accounted.own;

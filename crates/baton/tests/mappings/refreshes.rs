@@ -316,3 +316,49 @@ fn stores_show_in_another_nodes_mapping_once_munmap_has_returned() {
 fn so_they_do_while_a_third_node_writes_the_file() {
     assert_eq!(count_old_loads(true), 0);
 }
+
+/// The race showed in one file of a hundred or so.
+#[test]
+fn an_fallocate_that_changes_nothing_is_not_taken_for_another_nodes_write() {
+    let cluster = Cluster::up();
+    for number in 0..400 {
+        let path = |node| cluster.mount(node).join(format!("file-{number}"));
+        fs::write(path(1), [0; 65536]).unwrap();
+        let (near, far, is_over) = (writer(&path(0)), writer(&path(1)), AtomicBool::new(false));
+        let mapping = Mapping::to_read(&File::open(path(0)).unwrap(), 65536);
+        near.write_all_at(b"header", 0).and_then(|()| near.sync_all()).unwrap();
+        assert_eq!(mapping.load(8192), 0);
+        let written = thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    rustix::fs::fallocate(&near, FallocateFlags::empty(), 0, 65536).unwrap();
+                }
+            });
+            thread::sleep(std::time::Duration::from_micros(10_000 + number % 100 * 100));
+            let written = far.write_all_at(&version(1), 8192);
+            is_over.store(true, SeqCst);
+            written
+        });
+        written.and_then(|()| far.sync_all()).unwrap();
+        assert_eq!(mapping.load(8192), 1, "file {number}");
+    }
+}
+
+/// An open bug: direct I/O into the pages that the purge drops would be lost.
+#[test]
+fn msync_purges_no_page_after_the_nodes_own_fallocate_through_a_write_only_descriptor() {
+    let cluster = Cluster::up();
+    let path = cluster.mount(0).join("image");
+    fs::write(&path, [1]).unwrap();
+    let grower = writer(&path);
+    rustix::fs::fallocate(&grower, FallocateFlags::empty(), 0, 1 << 20).unwrap();
+    let file = updater(&path);
+    let mapping = Mapping::to_write(&file, 1 << 20);
+    mapping.load(1 << 19);
+    mapping.store(0, 2);
+    mapping.sync();
+    let mut is_resident = 0;
+    // SAFETY: it fills in one byte, for one page of the mapping.
+    unsafe { libc::mincore(mapping.word(1 << 19).cast(), 1, &mut is_resident) };
+    assert_eq!(is_resident & 1, 1);
+}

@@ -128,6 +128,19 @@ fn an_fsync_elsewhere_refreshes_a_writer_only_for_the_changes_of_others() {
 }
 
 #[test]
+fn nor_do_first_opens_that_overlap() {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let (first, _second) =
+            futures::future::join(s.a.open(ino, true), s.a.open(ino, false)).await;
+        let (handle, refreshes) = (first.unwrap(), s.a.stall_refreshes());
+        s.a.write(ino, handle, 0, text("new")).await.unwrap();
+        s.within(SECOND, s.a.sync(handle)).await.unwrap();
+        assert_eq!(refreshes.get(), 0);
+    });
+}
+
+#[test]
 fn a_reload_costs_the_next_fsync_no_refresh() {
     play(async |s| {
         let ino = s.quiet_file("f", text("old")).await;
