@@ -19,6 +19,7 @@ Callers outside the daemon's pid namespace cannot open the locked file meanwhile
 `mount_point::a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_locks` showed it.
 The tester of the fix found that this still befell readers that were hidden from the daemon, or had a hidden ancestor younger than the job, as under `ssh` or `cron` on a node that is not root. A hidden process now bars a reader only if that is
 known to descend from the job (`holders::a_hidden_program_that_began_after_such_a_job_can_still_read`). That tester measured about 5 ms an open while a lost lock is open, and 45 ms for a process with 5,000 descriptors.
+The next tester found that this let a hidden orphan read the locked file itself, so for that file a hidden process is still a bar.
 
 **Still open,** with an expected failure for each of the first two.
 

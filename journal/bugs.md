@@ -47,6 +47,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K18](bug-k18-a-synchronous-append-did-not-settle.md): a synchronous append returned before other nodes showed it (partly fixed)
 - [K19](bug-k19-unsaved-stores-had-no-blocks.md): `stat` and `futimens` took no account of unsaved stores
 - [K20](bug-k20-chmod-zeroed-a-record.md): an `fchmod` that raced a file's first page fault overwrote another node's record with zeros
+- [K21](bug-k21-sendfile-gives-zeros-beside-stores.md): `sendfile` gives zeros for new records while its node stores into the last page (open)
 - [Zeros](bug-zeros-for-a-preempted-reader.md): a cached `read` that is preempted while the file grows
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn

@@ -462,8 +462,11 @@ fn a_hidden_program_that_began_after_such_a_job_can_still_read() {
     let mut old = Job::start(&farm, &["bash"]);
     assert!(old.can(&format!("exec 9<$tree/lock && {BLIND} flock 9")));
     end_lease(&farm);
-    assert!(Job::start(&farm, &["bash"]).can("cat $tree/list >/dev/null"));
+    let mut hidden = Job::start(&farm, &["bash"]);
+    assert!(hidden.can("cat $tree/list >/dev/null"));
     assert!(!old.can(&format!("{BLIND} cat $tree/list >/dev/null 9<&-")));
+    // It might be an orphan that has the descriptor.
+    assert!(!hidden.can("cat $tree/lock >/dev/null"));
 }
 
 /// Only the record of who opened the file leads from the taker to its hidden grandparent.

@@ -91,6 +91,17 @@ assert regroup(77, 88, USER) == (0, USER)
 }
 
 #[test]
+fn nor_by_taking_the_name_of_a_rings_worker() {
+    python(
+        r#"
+def pose(fd): ctypes.CDLL(None).prctl(15, b"iou-wrk-1", 0, 0, 0)  # PR_SET_NAME
+error, path = trial(lambda it: os.chown(it, -1, 0), lambda fd: os.chmod(fd, 0o2755), pose)
+assert (error, os.stat(path).st_mode) == (0, 0o100755)
+"#,
+    );
+}
+
+#[test]
 fn a_write_takes_away_privileges_that_another_node_gave_and_no_later_ones() {
     python(
         r#"

@@ -202,6 +202,10 @@ fn read_into_a_mapping_from(
     const MEDDLINGS: usize = 30;
     const PIECE: usize = 1 << 20;
     const LEN: usize = 16 * PIECE;
+    // Other tests' children must not get the file. Their `close` or exit would write its pages back,
+    // which is the subject of a test of its own.
+    // SAFETY: it closes only this thread's own copies, and the thread has used none of them.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
     let cluster = Cluster::up();
     let bytes: Vec<_> = (0..LEN).map(|offset| (offset % 251) as u8 + 1).collect();
     fs::write(cluster.mount(0).join("source"), &bytes).unwrap();
@@ -211,6 +215,8 @@ fn read_into_a_mapping_from(
         File::create(path(0)).unwrap().set_len((LEN + PAGE) as u64).unwrap();
         let (target, elsewhere) = (updater(&path(0)), updater(&path(1)));
         let mapping = Mapping::to_write(&target, LEN);
+        // SAFETY: it changes nothing in this process.
+        unsafe { libc::madvise(mapping.address as _, LEN, libc::MADV_DONTFORK) };
         let copy = || {
             let mut offset = 0;
             while offset < LEN {
@@ -275,6 +281,24 @@ fn a_read_into_a_mapping_outlasts_looks_at_the_file() {
 #[test]
 fn a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes() {
     read_into_a_mapping(|file, buffer, offset| pread(file, buffer, offset), write_footer);
+}
+
+/// An open bug. Each `close` has the kernel write the file's pages back, pinned or not.
+#[test]
+fn so_does_one_while_another_thread_keeps_closing_the_file() {
+    read_into_a_mapping(read_vector, |here, elsewhere| {
+        let is_over = AtomicBool::new(false);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_over.load(SeqCst) {
+                    drop(here.try_clone());
+                }
+            });
+            thread::sleep(Duration::from_millis(10));
+            write_footer(here, elsewhere);
+            is_over.store(true, SeqCst);
+        });
+    });
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::{
     io::Write,
     os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt},
     path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     thread,
     time::{Duration, Instant},
 };
@@ -118,4 +118,37 @@ fn a_change_of_mode_that_races_the_first_fault_zeroes_no_record() {
         mapping.sync();
         assert!(!std::fs::read(path(2)).unwrap().contains(&0), "file {number}");
     }
+}
+
+/// An open bug.
+#[test]
+fn sendfile_gives_no_zeros_for_new_records_while_its_node_stores_into_the_last() {
+    let cluster = Cluster::up();
+    let end = Instant::now() + Duration::from_secs(15);
+    let race = |number: usize| {
+        let path = |node| cluster.mount(node).join(format!("records-{number}"));
+        std::fs::write(path(0), PENDING).unwrap();
+        let (file, reader) = (updater(&path(0)), File::open(path(0)).unwrap());
+        let (mapping, last) = (Mapping::to_write(&file, 1 << 24), AtomicU64::new(0));
+        let repeat = |step: &dyn Fn()| {
+            while Instant::now() < end {
+                step();
+            }
+        };
+        thread::scope(|scope| {
+            for path in [path(1), path(2)] {
+                let log =
+                    File::options().append(true).custom_flags(libc::O_DSYNC).open(path).unwrap();
+                scope.spawn(move || repeat(&|| (&log).write_all(&PENDING).unwrap()));
+            }
+            scope.spawn(|| {
+                repeat(&|| {
+                    last.store(file.metadata().unwrap().len() - 8, SeqCst);
+                    mapping.store(last.load(SeqCst) as usize, DONE);
+                })
+            });
+            repeat(&|| assert!(!sent(&reader, last.load(SeqCst), 2 * PAGE).unwrap().contains(&0)));
+        });
+    };
+    thread::scope(|scope| (0..12).for_each(|number| _ = scope.spawn(move || race(number))));
 }

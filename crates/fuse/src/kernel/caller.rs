@@ -79,7 +79,7 @@ pub enum Capability {
 /// `/proc` shows a thread's own, and the kernel can make a call under others. An `io_uring`'s worker
 /// always does: it keeps those that it was started with, and acts under the submitter's.
 fn credentials(request: &Request) -> Option<String> {
-    if !is_programs_own(request.pid) {
+    if !is_programs_own(request.pid) && may_be_worker(request.pid) {
         return None;
     }
     // The groups can fill more than a page. The thread's name can be any bytes.
@@ -88,6 +88,15 @@ fn credentials(request: &Request) -> Option<String> {
     // The fourth id is the one for file systems.
     let id = |name| field(&status, name)?.split_whitespace().nth(3)?.parse().ok();
     ((id("Uid:")?, id("Gid:")?) == (request.caller.uid, request.caller.gid)).then_some(status)
+}
+
+/// Any thread can take a worker's name, but only the kernel sets this flag.
+fn may_be_worker(thread: u32) -> bool {
+    const FLAGS_FIELD: usize = 6;
+    const PF_IO_WORKER: u64 = 0x10;
+    let flags =
+        |stat: String| stat.rsplit_once(") ")?.1.split(' ').nth(FLAGS_FIELD)?.parse::<u64>().ok();
+    read(thread, "stat").and_then(flags).is_none_or(|flags| flags & PF_IO_WORKER != 0)
 }
 
 fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {

@@ -208,7 +208,7 @@ impl Filesystem {
         {
             return Ok(());
         }
-        Box::pin(self.inspect(request.pid, false)).await?;
+        Box::pin(self.inspect(request.pid, Purpose::Change)).await?;
         let mut cleared = cleared.borrow_mut();
         if cleared.len() >= CLEARED_MAX {
             cleared.clear();
@@ -225,8 +225,10 @@ impl Filesystem {
             self.client.lost_locks().values().any(|ino| *ino == request.ino)
                 || dead.iter().flat_map(|it| &it.claims).any(|claim| claim.ino == request.ino)
         };
-        if self.has_lost_locks() && (processes::is_visible(request.pid) || was_locked()) {
-            Box::pin(self.inspect(request.pid, true)).await?;
+        if self.has_lost_locks() && was_locked() {
+            Box::pin(self.inspect(request.pid, Purpose::ReadLocked)).await?;
+        } else if self.has_lost_locks() && processes::is_visible(request.pid) {
+            Box::pin(self.inspect(request.pid, Purpose::ReadOther)).await?;
         }
         Ok(())
     }
@@ -235,7 +237,7 @@ impl Filesystem {
         !self.client.lost_locks().is_empty() || !self.holders.dead.borrow().is_empty()
     }
 
-    async fn inspect(&self, caller: u32, is_reader: bool) -> Result {
+    async fn inspect(&self, caller: u32, purpose: Purpose) -> Result {
         let files: Set<_> = self.client.lost_locks().values().copied().collect();
         let dead = self.holders.dead.borrow().clone();
         let mut claims = Vec::new();
@@ -244,7 +246,7 @@ impl Filesystem {
             claims.extend(self.holders.noted.borrow().get(&handle.0).into_iter().flatten());
         }
         let (connection, sharers) = (self.holders.connection, self.sharers());
-        let inspection = Inspection { connection, files, dead, claims, sharers, is_reader };
+        let inspection = Inspection { connection, files, dead, claims, sharers, purpose };
         let (sender, verdict) = oneshot::channel();
         drop(self.holders.inspectors.run(move |_| {
             descent::catch_up();
@@ -304,8 +306,17 @@ struct Inspection {
     /// The jobs that took the lost locks of this mount.
     claims: Vec<Claim>,
     sharers: Sharers,
-    /// The caller counts as a job's orphan only if it is known to be one.
-    is_reader: bool,
+    purpose: Purpose,
+}
+
+/// How much doubt is enough to refuse the caller.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Change,
+    /// To read a file whose lock was lost. The caller counts as a job's orphan only if it is known to be one.
+    ReadLocked,
+    /// Nor does a hidden process count, unless the caller is known to descend from a job.
+    ReadOther,
 }
 
 impl Inspection {
@@ -365,11 +376,12 @@ impl Inspection {
             let mut estranged = pedigree.living_forebears()?;
             estranged.retain(|it| !lineage.contains(it));
             let is_sure_enough = |forebear: Option<Process>| {
-                !self.is_reader || forebear.is_some_and(|it| pedigree.leads_to(it))
+                self.purpose == Purpose::Change || forebear.is_some_and(|it| pedigree.leads_to(it))
             };
             for (generation, process) in lineage.iter().copied().chain(estranged).enumerate() {
                 let is_bystander = || {
-                    self.is_reader && !self.all_claims().any(|it| is_sure_enough(it.job))
+                    self.purpose == Purpose::ReadOther
+                        && !self.all_claims().any(|it| is_sure_enough(it.job))
                         || generation > 0 && !self.all_claims().any(|it| it.may_cover(process))
                 };
                 let descriptors = match processes::descriptors(process) {
