@@ -35,7 +35,7 @@ With the refusal none was lost. So it stays: the old bug lost data although `rea
 - if the buffer cannot be found and the kernel drops the pages unasked, as `fuse_file_mmap` does at each new mapping;
 - if the kernel drops them at the instant of our reply, or another thread maps them again, or has a hidden read answered, before the request has reached us.
 - if a write-back has cleaned the pinned pages before the request reached us, and a purge comes after our reply but before the caller has woken and dirtied them again. Any `close` of the file starts such a write-back.
-  `stores::so_does_one_while_another_thread_keeps_closing_the_file` shows it in about three runs of four. It was found because `a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes` failed now and then, when other tests'
+  `stores::so_does_one_while_another_thread_keeps_closing_the_file` showed it in 25 runs of 32 on a very busy machine, and in none of 28 when run alone. It was written because `a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes` failed now and then, most likely when other tests'
   children closed their copies of its file; those tests now keep their descriptors to themselves. The order of events is from reading the code. Purges would have to wait for the caller of the last read, and that has not been tried.
 
 **What failed.** Writing other nodes' changes into the pages, rather than purging them, would need no look. We tried it on Linux 7.3 with two small FUSE servers, one holding a read into a mapping of the other's file.

@@ -6,7 +6,7 @@
 A warm `stat` takes 35 times as long, and a cached read of 4 KiB 134 times. More threads hardly help: 16 of them made 19,000 such reads a second, where they had made 18 million.
 
 *Before* is commit 6737554, and *after* is the commit "Show that three full disks still stop the tree once their ballast is used up (R10)".
-Later commits have not been timed. The two took turns, three times each, and nothing was tuned. No run of either had a failed call, and `baton bench` found no wrong answer.
+[Later commits](#the-last-fixes) were timed apart. The two took turns, three times each, and nothing was tuned. No run of either had a failed call, and `baton bench` found no wrong answer.
 The last column compares the medians. It is in bold where the median after is worse than every run before.
 
 | Median (lowest–highest) | Before | After | Times worse |
@@ -70,6 +70,25 @@ The last five rows come from a small C program, run as root on that cluster. Eac
 The files are in the mount's top directory, so `stat` has the shortest path possible. Each reader on node 0 has its own read-only descriptor. The small reads go round one file of 1 MiB, and the large file is read 128 KiB at a time.
 In the last row nodes 0 and 1 each map the file, and in a pass store their own word into each of its 256 pages, with no lock and no `msync` until the end. The figure is the sum of both.
 
+## The last fixes
+
+The commit "Give EIO, not ESTALE, to a walk that cannot follow a move in time (K8)" took turns with those of the last fixes, three times each, on the same kind of machine with eight nodes. Each run was short: 8 s of `shot`,
+then 6 s of `render` on the same cluster, and 200 repeats of each call. The ranges overlap in every row, so a cost of a sixth could hide in them.
+
+| Median (lowest–highest) | Before | After |
+|---|---|---|
+| `shot --fsync`, tasks/s | 20.0 (18.1–20.0) | 17.0 (16.2–20.0) |
+| `render --fsync`, tasks/s | 172 (93–210) | 201 (184–210) |
+| create, write 4 KiB and close, p50 ms | 2.73 (2.16–3.11) | 2.62 (2.26–3.01) |
+| two nodes append and `fsync` in turn, p50 ms | 1.62 (1.50–1.97) | 1.82 (1.81–1.85) |
+
+Their larger costs lie elsewhere, and are in their own files:
+
+- A node with over 4 MiB of pages that a mapping could dirty [commits every write before it returns](bug-l1-syncfs-saves-nothing.md), which is 4 to 35 times slower.
+- `msync` of scattered pages is [about 15 times slower](bug-k17-munmap-did-not-settle.md) once the mapping's descriptor has been closed.
+- An `import` that resumes [reads every file on both sides](bug-a10-import-skipped-damaged-copies.md).
+- `fsync` [waits for another node's write token](bug-l5-fsync-left-another-nodes-writes.md), for 10 s if that node has died. A node that has had no renewal for 2 s [fills no pages](bug-k14-pages-filled-out-of-touch.md).
+
 ## Other costs in speed
 
 These come from the bugs' own files, and were not measured here.
@@ -129,7 +148,8 @@ These are the larger ones that the bugs' own files record. They were not measure
   The data directory's format went to 4 in the same way, for [a shard's floor under a trio's chunks](bug-c2-status-vouches-for-missing-copies.md).
   Wire version 4 also has [two messages for moved directories](bug-k8-dot-dot-is-the-old-parent.md), and new fields for [`fsck`](bug-a6-fsck-calls-whole-files-lost.md) and
   [restarted nodes](bug-w4-a-restarting-node-keeps-its-locks.md). Nodes of versions 3 and 4 refuse each other.
-- **The wire version is now 5**, for [claims to a file's pages](bug-k2-pages-written-back-whole.md), so there is no rolling upgrade from 4 either. The disk formats stay at 4.
+- **The wire version then went to 5**, for [claims to a file's pages](bug-k2-pages-written-back-whole.md), so there is no rolling upgrade from 4 either.
+- **The wire version is now 6, and the disk format 5**, for [the times of buffered writes](bug-m9-ctime-moves-at-close.md) and [write-offs](bug-c6-last-copies-after-a-write-off.md). Formats 3 and 4 are read, with no way back.
 - **[The handover's format changed](bug-f2-a-job-went-on-after-losing-its-lock.md)**, so an old mount cannot be reloaded into the new release. So did that of the record of locks under `/run`.
 - **[Root's default ports are now 447, and 448 for `join`](bug-p6-port-taken-at-a-reload.md)**, which firewalls must let through. Nodes that exist keep theirs.
 - While a program keeps a lock that it has lost, [younger programs whose births the daemon missed](bug-f2-a-job-went-on-after-losing-its-lock.md) can be refused with it. A node in a container, or without root, misses them all.

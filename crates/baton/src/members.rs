@@ -40,6 +40,9 @@ Examples:
         /// Put the node back into service
         #[arg(long, conflicts_with = "keep")]
         cancel: bool,
+        // This lets a node go that will never return; there is no gain to measure. It is off because
+        // the node can never rejoin, so its copies are gone for good. Turn it on only once its disk is
+        // known to be lost. See journal/bug-c6-last-copies-after-a-write-off.md.
         /// Remove a silent node even if it may have the last copies of lost or written-off data
         #[arg(long, conflicts_with_all = ["keep", "cancel"])]
         give_up: bool,

@@ -79,9 +79,10 @@ pub enum Capability {
 /// `/proc` shows a thread's own, and the kernel can make a call under others. An `io_uring`'s worker
 /// always does: it keeps those that it was started with, and acts under the submitter's.
 fn credentials(request: &Request) -> Option<String> {
-    if !is_programs_own(request.pid) && may_be_worker(request.pid) {
-        return None;
-    }
+    (!may_be_worker(request.pid)).then(|| status_of(request))?
+}
+
+fn status_of(request: &Request) -> Option<String> {
     // The groups can fill more than a page. The thread's name can be any bytes.
     let status = std::fs::read(format!("/proc/{}/status", request.pid)).ok()?;
     let status = String::from_utf8_lossy(&status).into_owned();
@@ -90,7 +91,8 @@ fn credentials(request: &Request) -> Option<String> {
     ((id("Uid:")?, id("Gid:")?) == (request.caller.uid, request.caller.gid)).then_some(status)
 }
 
-/// Any thread can take a worker's name, but only the kernel sets this flag.
+/// Any thread can be given any name, but only the kernel sets this flag. The thread must be waiting
+/// for us: reading `stat` waits for an `execve`.
 fn may_be_worker(thread: u32) -> bool {
     const FLAGS_FIELD: usize = 6;
     const PF_IO_WORKER: u64 = 0x10;
@@ -110,8 +112,16 @@ pub fn is_visible(request: &Request) -> bool {
 
 /// A request carries only its caller's primary group. `None` if we cannot see the others.
 pub fn is_in_group(request: &Request, gid: u32) -> Option<bool> {
-    let status = credentials(request)?;
-    Some(field(&status, "Groups:")?.split_whitespace().any(|group| group.parse() == Ok(gid)))
+    has_group(&credentials(request)?, gid)
+}
+
+/// The same for a write, whose thread need not be waiting.
+pub fn is_writer_in_group(request: &Request, gid: u32) -> Option<bool> {
+    has_group(&is_programs_own(request.pid).then(|| status_of(request))??, gid)
+}
+
+fn has_group(status: &str, gid: u32) -> Option<bool> {
+    Some(field(status, "Groups:")?.split_whitespace().any(|group| group.parse() == Ok(gid)))
 }
 
 /// Whether the caller has the capability over this inode. Anyone can have them all in a user

@@ -417,7 +417,8 @@ impl Filesystem {
         };
         let has = |bits: u32| u32::from(attr.mode) & bits == bits;
         let is_member = || {
-            request.caller.gid == attr.gid || caller::is_in_group(request, attr.gid) == Some(true)
+            request.caller.gid == attr.gid
+                || caller::is_writer_in_group(request, attr.gid) == Some(true)
         };
         let drop_set_group =
             unprivileged && has(libc::S_ISGID) && (has(libc::S_IXGRP) || !is_member());
