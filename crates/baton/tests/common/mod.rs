@@ -174,3 +174,16 @@ pub fn process_figure(pid: u32, name: &str) -> u64 {
     let line = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
     line.unwrap().split_whitespace().next().unwrap().parse().unwrap()
 }
+
+pub const SHARD_REQUESTS: &str = "baton_mount_shard_requests_total";
+
+/// How far one of the first mount's counters rises during `work`.
+pub fn rise_of(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> u64 {
+    let read = || {
+        let metrics = http_get(&cluster.web_address(0), "/metrics");
+        metrics.lines().find_map(|line| line.strip_prefix(counter)?.trim().parse::<u64>().ok())
+    };
+    let before = read().unwrap();
+    work();
+    read().unwrap() - before
+}
