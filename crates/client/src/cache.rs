@@ -69,6 +69,8 @@ pub(crate) struct Inode {
     pub(crate) attr: Attr,
     pub(crate) layouts: Vec<Rc<Layout>>,
     pub(crate) xattrs: Option<Xattrs>,
+    /// Another mount owns the file's pages.
+    pub(crate) is_mapped: bool,
     pub(crate) entries: Option<Entries>,
     /// The directory whose page brought this inode.
     pub(crate) listed_in: Option<Ino>,
@@ -423,8 +425,9 @@ impl Landing<'_> {
         }
         let (layouts, xattrs, entries, small_reads, cold_reads) = Default::default();
         let listed_in = self.answer.facts.page.as_ref().map(|page| page.dir);
+        let is_mapped = view.is_mapped;
         let mut inode =
-            Inode { attr, layouts, xattrs, entries, listed_in, small_reads, cold_reads };
+            Inode { attr, layouts, xattrs, is_mapped, entries, listed_in, small_reads, cold_reads };
         if let Some(old) = self.cache.take_inode(attr.ino) {
             inode.xattrs = old.xattrs.filter(|_| old.attr.version == attr.version);
             if old.attr.content_version == attr.content_version {

@@ -1,21 +1,21 @@
 //! Being the only mount with pages of a file that programs may store into.
 //!
-//! The leader has them *yielded* before another mount reads such pages or changes the file. So what
+//! The leader has each *yielded* before another mount reads such pages or changes its bytes. So what
 //! differs in a page is laid over the very bytes that the page was read with.
 //!
 //! A yield never waits long for a read, which may itself be waiting for another mount. The times here
 //! only share the pages out: a read whose claim has ended starts again.
 
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_host::Time;
 use baton_wire::{
-    Ino,
+    Ino, SessionId,
     shard::Query,
     token::{Progress, YieldPages},
 };
 
-use crate::{Client, Result, files::File, recall::ANSWER_WITHIN, watch::Unknown};
+use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
 
 /// How long reads may put off a yield. One that is cut short gets twice as long the next time.
 const READ_PATIENCE: Duration = Duration::from_millis(20);
@@ -30,8 +30,11 @@ pub(crate) struct Claims {
     /// That of the latest claim that was asked for.
     number: u64,
     is_asking: bool,
-    is_granted: bool,
+    /// The session that it was granted to, until the next yield.
+    granted: Option<SessionId>,
     is_yielding: bool,
+    /// The first and last of the bytes that the yield has yet to begin on.
+    wanted: Option<(u64, u64)>,
     reads: usize,
     /// The most times that one of those has started again.
     restarts: usize,
@@ -74,7 +77,7 @@ impl Claim {
     /// If not, the bytes that were read must not be given to the kernel.
     pub fn lasts(&self) -> bool {
         let claims = self.file.claims.get();
-        claims.is_granted && claims.number == self.number
+        claims.granted.is_some_and(|it| self.client.session_is(it)) && claims.number == self.number
     }
 }
 
@@ -108,20 +111,26 @@ impl Client {
     /// Call it before reading pages that programs may store into.
     pub async fn claim_pages(&self, ino: Ino, restarts: usize) -> Result<Claim> {
         let file = self.file(ino);
+        let is_granted = |it: Claims| it.granted.is_some_and(|session| self.session_is(session));
         loop {
-            file.until_claims(|it| it.is_granted || !it.is_asking && !it.is_yielding).await;
-            if file.claims.get().is_granted {
+            file.until_claims(|it| is_granted(it) || !it.is_asking && !it.is_yielding).await;
+            if is_granted(file.claims.get()) {
                 break;
             }
             // The leader may remember a claim from when the file was last open.
             let number = self.0.host.now().0.max(file.claims.get().number + 1);
             file.with_claims(|it| (it.number, it.is_asking) = (number, true));
-            let asked = self.ask(ino.shard(), Query::Claim { ino, number }).await;
+            let asked = async {
+                let session = self.session().await?;
+                self.ask(ino.shard(), Query::Claim { ino, number }).await.map(|_| session)
+            };
+            let asked = asked.await;
             // A yield that began meanwhile would answer for this claim too.
-            let counts = |it: &Claims| asked.is_ok() && it.number == number && !it.is_yielding;
-            file.with_claims(|it| (it.is_asking, it.is_granted) = (false, counts(it)));
+            let counts = |it: &Claims| it.number == number && !it.is_yielding;
+            file.with_claims(|it| {
+                (it.is_asking, it.granted) = (false, asked.ok().filter(|_| counts(it)))
+            });
             asked?;
-            file.note_mapped_here();
         }
         file.with_claims(|it| {
             it.restarts = if it.reads == 0 { restarts } else { it.restarts.max(restarts) };
@@ -130,24 +139,21 @@ impl Client {
         Ok(Claim { client: self.clone(), number: file.claims.get().number, file })
     }
 
-    /// The file's leader does not know of our claim, so no grant counts, not even one that is on its way.
-    /// A new leader that we hear of late may have granted another mount's. Our pages then went as our
-    /// window ended, and we read no more without asking.
-    pub(crate) fn doubt_claim(&self, file: &Rc<File>, why: Unknown) {
-        let must_yield = why == Unknown::NoLonger && self.has_claim(file);
-        file.with_claims(|it| (it.is_granted, it.number) = (false, it.number + 1));
-        if must_yield {
-            self.start_yield(file);
-        }
+    /// No handle is left that can store. Until the leader knows, our death would hold up the file's writers.
+    pub fn disown(&self, ino: Ino) {
+        let Some(file) = self.file_if_open(ino).filter(|it| it.claims.get().number > 0) else {
+            return;
+        };
+        let number = file.claims.get().number;
+        file.with_claims(|it| (it.granted, it.number) = (None, number + 1));
+        self.spawn(|client| async move {
+            // The record keeps the numbers rising until then.
+            let _ = client.ask(file.ino.shard(), Query::Disown { ino, number }).await;
+        });
     }
 
-    /// The kernel may also have pages from the node's last process.
-    pub(crate) fn has_claim(&self, file: &File) -> bool {
-        let claims = file.claims.get();
-        claims.is_granted || claims.is_yielding || self.0.kernel.has_storable_pages(file.ino)
-    }
-
-    pub(crate) async fn on_yield(self, YieldPages { session, ino, claim }: YieldPages) -> Progress {
+    pub(crate) async fn on_yield(self, request: YieldPages) -> Progress {
+        let YieldPages { session, ino, claim, bytes } = request;
         if !self.session_is(session) {
             return Progress::NotMine;
         }
@@ -156,7 +162,7 @@ impl Client {
         let yielded = async {
             // The grant may still be on its way to us.
             file.until_claims(|it| !(it.is_asking && it.number == claim)).await;
-            self.start_yield(&file);
+            self.start_yield(&file, bytes);
             file.until_claims(|it| !it.is_yielding).await;
         };
         match self.0.host.timeout(ANSWER_WITHIN, yielded).await {
@@ -165,7 +171,9 @@ impl Client {
         }
     }
 
-    fn start_yield(&self, file: &Rc<File>) {
+    fn start_yield(&self, file: &Rc<File>, Range { start, end }: Range<u64>) {
+        let widen = |(from, to): (u64, u64)| (from.min(start), to.max(end));
+        file.with_claims(|it| it.wanted = Some(it.wanted.map_or((start, end), widen)));
         if !file.is_yielding() {
             file.with_claims(|it| (it.is_yielding, it.written_back) = (true, 0));
             self.spawn(|client| client.yield_pages(file.clone()));
@@ -173,30 +181,27 @@ impl Client {
     }
 
     async fn yield_pages(self, file: Rc<File>) {
-        let mut is_last_try = false;
-        loop {
-            let before = self.stop_reads(&file).await;
-            if self.0.kernel.yield_pages(file.ino).await {
-                break;
-            }
-            if is_last_try {
-                tracing::warn!(ino = %file.ino, "another node goes ahead of stores that a truncation holds back");
-                self.0.kernel.drop_pages(file.ino);
-                break;
-            }
-            // The truncation may be waiting for a read. The claim is ours until we have answered.
-            file.with_claims(|it| it.is_granted = before.is_granted && it.number == before.number);
-            is_last_try = !self.0.kernel.outwait_truncation(file.ino).await;
+        self.stop_reads(&file).await;
+        while let Some((from, to)) = file.claims.get().wanted {
+            file.with_claims(|it| it.wanted = None);
+            self.0.kernel.yield_pages(file.ino, from..to).await;
+            self.finish_write_backs(&file).await;
         }
-        file.until_claims(|it| it.write_backs == 0).await;
-        // Otherwise the rival would wait for the write token, and meanwhile lose the pages to us again.
-        self.give_back(&file);
-        file.changed.until(|| file.buffer.borrow().as_ref().is_none_or(|it| !it.returning)).await;
         file.with_claims(|it| it.is_yielding = false);
     }
 
-    /// Gives the claim as it was until then.
-    async fn stop_reads(&self, file: &File) -> Claims {
+    async fn finish_write_backs(&self, file: &Rc<File>) {
+        file.until_claims(|it| it.write_backs == 0).await;
+        // Otherwise the rival would wait for the write token, and meanwhile lose the pages to us again.
+        self.give_back(file);
+        file.changed.until(|| file.buffer.borrow().as_ref().is_none_or(|it| !it.returning)).await;
+    }
+
+    async fn stop_reads(&self, file: &File) {
+        // Reads whose grant has ended will start again anyway.
+        if file.claims.get().granted.is_none() {
+            return;
+        }
         let host = &self.0.host;
         let used_at = || file.claims.get().last_read + TENURE;
         let is_quiet = async {
@@ -207,9 +212,7 @@ impl Client {
         };
         let patience = READ_PATIENCE * (1 << file.claims.get().restarts.min(DOUBLINGS_MAX));
         let _ = host.timeout(patience, is_quiet).await;
-        let before = file.claims.get();
-        file.with_claims(|it| it.is_granted = false);
+        file.with_claims(|it| it.granted = None);
         host.sleep_until(used_at()).await;
-        before
     }
 }

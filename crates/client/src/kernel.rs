@@ -1,5 +1,7 @@
 //! The second cache that tokens must keep coherent.
 
+use std::ops::Range;
+
 use baton_host::Time;
 use baton_wire::{
     Errno, Ino, ShardId,
@@ -33,24 +35,11 @@ pub trait Kernel {
         Box::pin(ready(Ok(())))
     }
 
-    /// Whether it may have pages of the file that programs can store into.
-    fn has_storable_pages(&self, _ino: Ino) -> bool {
-        false
+    /// Saves what has been stored into the pages that have these bytes, and drops them. Reads of pages
+    /// that have yet to be answered are not waited for.
+    fn yield_pages(&self, _ino: Ino, _bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
     }
-
-    /// Saves what has been stored into the file's pages, and drops them. Reads of pages that have
-    /// yet to be answered are not waited for. False if a truncation is holding dirty pages back.
-    fn yield_pages(&self, _ino: Ino) -> LocalBoxFuture<'static, bool> {
-        Box::pin(ready(true))
-    }
-
-    /// Waits for that truncation. False if it may be waiting for the mount that wants the pages.
-    fn outwait_truncation(&self, _ino: Ino) -> LocalBoxFuture<'static, bool> {
-        Box::pin(ready(true))
-    }
-
-    /// Has the file's pages saved and dropped as soon as that is possible.
-    fn drop_pages(&self, _ino: Ino) {}
 
     /// Fetches the inode's owner or place, and gives it to the kernel if that may need it.
     fn push(&self, _ino: Ino, _what: Lasting) -> LocalBoxFuture<'static, ()> {

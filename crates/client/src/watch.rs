@@ -44,8 +44,6 @@ pub(crate) struct Freshness {
     wanted: u64,
     shown: u64,
     is_refreshing: bool,
-    /// The leader has been told that programs here may store into the file's pages.
-    is_mapped_here: bool,
     /// What the answer to our last change said.
     is_mapped_elsewhere: bool,
     accounted: Accounted,
@@ -109,10 +107,6 @@ impl File {
         let mut freshness = self.freshness.get();
         change(&mut freshness);
         self.freshness.set(freshness);
-    }
-
-    pub(crate) fn note_mapped_here(&self) {
-        self.with_freshness(|it| it.is_mapped_here = true);
     }
 
     /// No handle here is open on the file, so the kernel will show nothing older than this.
@@ -340,7 +334,6 @@ impl Client {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for file in self.0.files.borrow().all() {
             if shard.is_none_or(|shard| file.ino.shard() == shard) {
-                self.doubt_claim(&file, why);
                 by_shard.entry(file.ino.shard()).or_default().push(file.ino);
             }
         }
@@ -358,19 +351,7 @@ impl Client {
         let host = self.0.host.clone();
         self.delay_acknowledgement(async move { _ = host.timeout(WINDOW, is_over).await });
         self.spawn(|client| async move {
-            let is_mapped = |ino: &Ino| {
-                client.file_if_open(*ino).is_some_and(|file| file.freshness.get().is_mapped_here)
-            };
-            // A leader that has revoked us may have granted another mount's claim since.
-            let is_claimed = |ino: &Ino| {
-                why == Unknown::NotYet
-                    && client.file_if_open(*ino).is_some_and(|file| client.has_claim(&file))
-            };
-            let query = |inos: &[Ino]| Query::Watch {
-                inos: inos.to_vec(),
-                mapped: inos.iter().copied().filter(is_mapped).collect(),
-                claimed: inos.iter().copied().filter(is_claimed).collect(),
-            };
+            let query = |inos: &[Ino]| Query::Watch { inos: inos.to_vec() };
             while client.ask(shard, query(&inos)).await.is_err() {
                 client.0.host.sleep(RETRY_PAUSE).await;
                 inos.retain(|ino| client.file_if_open(*ino).is_some());

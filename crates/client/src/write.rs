@@ -43,10 +43,10 @@ impl Client {
         self.write_at(handle, Some(offset), data).await.map(drop)
     }
 
-    /// Whether a token shows that no other node has the file's write token.
+    /// Whether a token shows that no other node has the file's write token, or owns its pages.
     pub fn excludes_writers(&self, ino: Ino) -> bool {
         self.file_if_open(ino).is_some_and(|file| file.buffer.borrow().is_some())
-            || self.cached(ino, |_| Some(())).is_some()
+            || self.cached(ino, |inode| Some(inode.is_mapped)) == Some(false)
     }
 
     /// Whether a change to the file's content, or an `fsync`, may be waiting for another node's writer,

@@ -104,6 +104,13 @@ impl Barriers {
         !self.can_work || !self.caches.may_dirty_over(STRANDED_MAX) && self.put_up().await
     }
 
+    /// Has `syncfs` report a loss that the kernel will not hear of otherwise.
+    pub async fn tell_loss(self: &Rc<Self>) {
+        if self.can_work {
+            self.put_up().await;
+        }
+    }
+
     async fn put_up(self: &Rc<Self>) -> bool {
         if self.is_up() {
             return true;

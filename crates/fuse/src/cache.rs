@@ -72,7 +72,7 @@ const WAKE_MARGIN: Duration = Duration::from_millis(100);
 const AFTERLIFE: Duration = Duration::from_secs(1);
 /// How long we wait for a caller to finish in the kernel. Its lock may have passed to another call,
 /// which is in turn waiting for us.
-const STEP_LIMIT: Duration = Duration::from_secs(1);
+pub const STEP_LIMIT: Duration = Duration::from_secs(1);
 
 pub struct Caches {
     pub host: Host,

@@ -24,4 +24,4 @@ pub use errno::Errno;
 pub use ids::*;
 
 /// Peers with different versions refuse each other when they connect.
-pub const WIRE_VERSION: u32 = 6;
+pub const WIRE_VERSION: u32 = 7;

@@ -86,8 +86,7 @@ pub enum Query {
     /// Restarts the grace period of those that are orphans, and gives them.
     KeepAlive { inos: Vec<Ino> },
     /// Names the sender's open files to a leader that has not heard of them, or has revoked it.
-    /// Those that are `mapped` have had pages that programs may store into. The `claimed` may have now.
-    Watch { inos: Vec<Ino>, mapped: Vec<Ino>, claimed: Vec<Ino> },
+    Watch { inos: Vec<Ino> },
     /// Succeeds once no other mount's kernel can show less than this version of the file's content.
     Settle { ino: Ino, version: u64 },
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
@@ -96,8 +95,11 @@ pub enum Query {
     /// Sends a [`Push`](crate::token::Push) to the other mounts that have had the inode lately, and
     /// succeeds once those that answer have done it.
     Push { ino: Ino, what: Lasting },
-    /// Succeeds once no other mount has pages of the file that programs may store into.
+    /// Succeeds once the log names the sender as the file's owner: the only mount that may have pages
+    /// of it that programs can store into. That lasts until another claims it, or the session ends.
     Claim { ino: Ino, number: u64 },
+    /// Ends that, unless the sender has made a claim with a higher number.
+    Disown { ino: Ino, number: u64 },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and
@@ -288,7 +290,7 @@ pub struct View {
     pub write_floor: u64,
     /// In the answer to a change: another mount may have the file open. See [`Query::Settle`].
     pub is_watched: bool,
-    /// Likewise: another mount has said that it has the file mapped.
+    /// Another mount owns the file's pages, so a change may have to wait for it.
     pub is_mapped: bool,
 }
 

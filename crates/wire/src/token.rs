@@ -111,13 +111,15 @@ pub struct Push {
 }
 call!(309, Mount, Push => bool);
 
-/// Ends a [`Claim`](crate::shard::Query::Claim): the mount saves its stores and drops its pages.
+/// The file's owner saves and drops the pages that have any of `bytes`. It must make another
+/// [`Claim`](crate::shard::Query::Claim) before it reads any page.
 /// It is repeated until the answer is [`Progress::Done`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct YieldPages {
     pub session: SessionId,
     pub ino: Ino,
     pub claim: u64,
+    pub bytes: std::ops::Range<u64>,
 }
 call!(319, Mount, YieldPages => Progress);
 

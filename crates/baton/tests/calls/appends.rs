@@ -176,7 +176,7 @@ fn a_long_one_waits_for_such_a_refresh_only_once() {
     });
 }
 
-/// An open bug: the call keeps the token in case it has another piece, and the refresh needs that.
+/// The call keeps the token in case it has another piece, and a read there is waiting for that.
 #[test]
 fn a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read() {
     let cluster = Cluster::up();

@@ -89,6 +89,23 @@ fn so_does_a_write_through_a_descriptor_that_was_open_already() {
     save_beside(&cluster, held, &[vec![&write], vec![&remove]]);
 }
 
+/// The same if the dead node has only loaded from a mapping that could store.
+#[test]
+fn so_does_a_write_to_a_file_whose_pages_it_owned() {
+    let cluster = cluster();
+    let path = |node| cluster.mount(node).join("mapped");
+    save(&path(1), b"x");
+    let file = open_to_write(&path(1));
+    let owner = File::options().read(true).write(true).open(path(VICTIM)).unwrap();
+    // `sendfile` uses the same pages, and raises no signal when the node dies.
+    let sink = rustix::fs::memfd_create("sink", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+    assert_eq!(rustix::fs::sendfile(sink, &owner, None, 1), Ok(1));
+    file.metadata().unwrap();
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let remove = || fs::remove_file(path(1)).unwrap();
+    save_beside(&cluster, Vec::new(), &[vec![&write], vec![&remove]]);
+}
+
 /// So does an `fsync`, even through a descriptor that cannot write.
 #[test]
 fn so_does_an_fsync() {

@@ -344,7 +344,7 @@ fn an_fallocate_that_changes_nothing_is_not_taken_for_another_nodes_write() {
     }
 }
 
-/// An open bug: direct I/O into the pages that the purge drops would be lost.
+/// Direct I/O into the pages that a purge dropped would be lost.
 #[test]
 fn msync_purges_no_page_after_the_nodes_own_fallocate_through_a_write_only_descriptor() {
     let cluster = Cluster::up();

@@ -292,7 +292,7 @@ fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
     }
 }
 
-/// An open bug: a node goes ahead of another's stores that a truncation holds back, so both have dirty pages.
+/// The node with the dirty page must be refreshed without a purge, and the others while they wait for it.
 #[test]
 fn so_can_three_whose_other_threads_go_on_storing() {
     const LASTS: Duration = Duration::from_secs(20);

@@ -283,7 +283,7 @@ fn a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes() {
     read_into_a_mapping(|file, buffer, offset| pread(file, buffer, offset), write_footer);
 }
 
-/// An open bug. Each `close` has the kernel write the file's pages back, pinned or not.
+/// Each `close` has the kernel write the file's pages back, pinned or not.
 #[test]
 fn so_does_one_while_another_thread_keeps_closing_the_file() {
     read_into_a_mapping(read_vector, |here, elsewhere| {
@@ -433,7 +433,7 @@ fn nor_are_stores_on_either_side_of_a_reload_of_every_node() {
     assert_eq!(word_at(&path(2), 0), second);
 }
 
-/// The claimant's node leads the file's shard, so the next leader does not hear of the claim in time.
+/// The claimant's node leads the file's shard, so the next leader knows of the claim only from the log.
 #[test]
 fn nor_are_stores_after_a_claimant_has_slept_through_a_change_of_leader() {
     let [old, first, second] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
@@ -447,8 +447,12 @@ fn nor_are_stores_after_a_claimant_has_slept_through_a_change_of_leader() {
     let [here, there] = [0, 1].map(|node| Mapping::to_write(&updater(&path(node)), 8));
     assert_eq!(here.load(0), old);
     signal(cluster.pid(sleeper), libc::SIGSTOP);
-    there.load(0);
-    signal(cluster.pid(sleeper), libc::SIGCONT);
+    thread::scope(|scope| {
+        // This waits for the sleeper, which wakes well within its lease.
+        scope.spawn(|| there.load(0));
+        thread::sleep(Duration::from_secs(5));
+        signal(cluster.pid(sleeper), libc::SIGCONT);
+    });
     // The shard goes back to its former leader, if that is to happen soon.
     thread::sleep(Duration::from_secs(3));
     there.store(0, first);
@@ -458,7 +462,7 @@ fn nor_are_stores_after_a_claimant_has_slept_through_a_change_of_leader() {
     assert_eq!(word_at(&path(2), 0), second);
 }
 
-/// An open bug: the kernel writes no page back during a truncation, so another node goes ahead of a long one.
+/// The kernel writes no page back during a truncation, so the other node has to wait for its end.
 #[test]
 fn nor_is_a_store_that_a_waiting_truncation_holds_back() {
     let [old, written, stored] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
@@ -485,22 +489,49 @@ fn nor_is_a_store_that_a_waiting_truncation_holds_back() {
     }
 }
 
-/// An open bug: a mount that has been revoked writes its pages back when it returns.
-#[test]
-fn nor_is_a_store_on_a_node_that_is_out_of_touch() {
+/// Another node writes a word that has an unsaved store on a node which is stopped, for that long or
+/// until the write has been saved. Gives whether `msync` succeeded afterwards.
+fn write_over_a_sleepers_store(pause: Option<Duration>, leads: bool) -> bool {
     let [old, written, stored] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
     let cluster = Cluster::up();
-    let path = |node| cluster.mount(node).join("word");
-    fs::write(path(0), old.to_le_bytes()).unwrap();
-    let (mapping, other) = (Mapping::to_write(&updater(&path(4)), 8), writer(&path(1)));
+    let status = cluster.status();
+    let leads_root =
+        |node: &usize| status["nodes"][node]["shards_led"].as_array().unwrap().contains(&0.into());
+    let sleeper = (0..5).find(|node| leads_root(node) == leads).unwrap_or(0);
+    let path = |node| cluster.mount((sleeper + node) % 5).join("word");
+    fs::write(path(2), old.to_le_bytes()).unwrap();
+    let (file, other) = (updater(&path(0)), writer(&path(1)));
+    let mapping = Mapping::to_write(&file, 8);
     thread::sleep(Duration::from_secs(1));
     mapping.store(0, stored);
-    signal(cluster.pid(4), libc::SIGSTOP);
-    let saved = other.write_all_at(&written.to_le_bytes(), 0).and_then(|()| other.sync_data());
-    signal(cluster.pid(4), libc::SIGCONT);
+    signal(cluster.pid(sleeper), libc::SIGSTOP);
+    let saved = thread::scope(|scope| {
+        if let Some(pause) = pause {
+            let pid = cluster.pid(sleeper);
+            scope.spawn(move || (thread::sleep(pause), signal(pid, libc::SIGCONT)));
+        }
+        other.write_all_at(&written.to_le_bytes(), 0).and_then(|()| other.sync_data())
+    });
+    signal(cluster.pid(sleeper), libc::SIGCONT);
     saved.unwrap();
-    mapping.sync();
-    assert!([written, stored].contains(&word_at(&path(2), 0)));
+    // SAFETY: it is the whole of the mapping.
+    let is_synced = unsafe { libc::msync(mapping.address as _, 8, libc::MS_SYNC) } == 0;
+    assert_eq!(word_at(&path(2), 0), written);
+    is_synced
+}
+
+#[test]
+fn nor_is_a_store_on_a_node_that_is_out_of_touch() {
+    for leads in [false, true] {
+        assert!(write_over_a_sleepers_store(Some(Duration::from_secs(5)), leads));
+    }
+}
+
+#[test]
+fn a_store_that_outlasts_its_lease_is_refused() {
+    for leads in [false, true] {
+        assert!(!write_over_a_sleepers_store(None, leads));
+    }
 }
 
 /// One instruction needs both pages at once, and each node keeps taking them from the other.

@@ -120,7 +120,6 @@ fn a_change_of_mode_that_races_the_first_fault_zeroes_no_record() {
     }
 }
 
-/// An open bug.
 #[test]
 fn sendfile_gives_no_zeros_for_new_records_while_its_node_stores_into_the_last() {
     let cluster = Cluster::up();

@@ -35,8 +35,6 @@ pub struct Refreshes {
     wanted: Tick,
     done: Tick,
     is_frozen: bool,
-    /// The call has gone on to wait for other nodes.
-    is_settling: bool,
     /// The newest attributes that the kernel has been given during this freeze.
     shown: Option<Box<Attr>>,
     /// The pages of each held read, and whether a purge has gone round them.
@@ -48,9 +46,7 @@ pub struct Freeze<'a>(&'a Rc<Caches>, Ino);
 
 impl Drop for Freeze<'_> {
     fn drop(&mut self) {
-        self.0.with_refreshes(self.1, |it| {
-            (it.is_frozen, it.is_settling, it.shown) = (false, false, None)
-        });
+        self.0.with_refreshes(self.1, |it| (it.is_frozen, it.shown) = (false, None));
         self.0.progress.notify();
     }
 }
@@ -89,7 +85,6 @@ impl Freeze<'_> {
         stat: impl AsyncFn() -> Result<Attr, Errno>,
     ) -> Result<(), Errno> {
         let (Self(caches, ino), mut others) = (self, pin!(others));
-        caches.with_refreshes(*ino, |it| it.is_settling = true);
         let is_wanted = || caches.with_refreshes(*ino, |it| it.wanted > it.done) == Some(true);
         loop {
             let cleared = async {
@@ -133,7 +128,9 @@ impl Freeze<'_> {
         loop {
             // While this size stays told, no page is padded below it.
             let (attr, resizes) = look().ok_or(Errno::IO)?;
-            self.purge_all().await?;
+            if !caches.owns_pages(ino) {
+                self.purge_all().await?;
+            }
             if attr.size <= frozen {
                 return Ok((attr, None));
             }
@@ -151,12 +148,24 @@ impl Freeze<'_> {
         let is_cleared =
             self.0.with_inode(self.1, |inode| inode.may_reach_past(size)) == Some(true);
         if is_cleared && !size.is_multiple_of(rustix::param::page_size() as u64) {
-            self.0.purge_around_reads(self.1, Some(size), LAST_PAGE_PATIENCE).await;
+            self.0.purge_around_reads(self.1, size..size + 1, LAST_PAGE_PATIENCE).await;
+        }
+    }
+
+    /// Raises the kernel's size ahead of a truncation's reply, for which the kernel would drop every page.
+    /// Only the last page has to go, in case something has been stored beyond the end.
+    pub async fn lengthen(&self, from: u64) {
+        let &Self(caches, ino) = self;
+        if caches.owns_pages(ino)
+            && (from.is_multiple_of(rustix::param::page_size() as u64)
+                || caches.purge_around_reads(ino, from..from + 1, LAST_PAGE_PATIENCE).await)
+        {
+            caches.raise_size(ino).await;
         }
     }
 
     async fn purge_all(&self) -> Result<(), Errno> {
-        if !self.0.purge_around_reads(self.1, None, DIRTY_PATIENCE).await {
+        if !self.0.purge_around_reads(self.1, 0..u64::MAX, DIRTY_PATIENCE).await {
             tracing::warn!(ino = %self.1, "EIO: two nodes with unsaved stores are truncating at once");
             return Err(Errno::IO);
         }
@@ -202,27 +211,26 @@ impl Caches {
         self.with_refreshes(ino, |it| it.is_frozen) == Some(true)
     }
 
-    pub(super) fn is_frozen_for_others(&self, ino: Ino) -> bool {
-        self.with_refreshes(ino, |it| it.is_settling) == Some(true)
-    }
-
-    /// Drops all pages, or only the one at this offset, but for those of held reads. It starts again when
+    /// Drops the pages that have these bytes, but for those of held reads. It starts again when
     /// it may have met another of those. False if a dirty page seems to be in the way.
     pub(super) async fn purge_around_reads(
         self: &Rc<Self>,
         ino: Ino,
-        only: Option<u64>,
+        bytes: Range<u64>,
         patience: Duration,
     ) -> bool {
         let is = |test: &dyn Fn(&Inode) -> bool| self.with_inode(ino, |i| test(i)) == Some(true);
         let mut busy_at = self.host.now();
         while is(&Inode::has_pages) {
             let spared = self.with_refreshes(ino, Refreshes::spare).unwrap_or_default();
-            let stretches = match only {
-                Some(offset) if spared.iter().any(|pages| pages.contains(&offset)) => return true,
-                Some(offset) => vec![(offset, 1)],
-                None => gaps(spared.clone()),
+            let page = rustix::param::page_size() as u64;
+            let below = 0..bytes.start - bytes.start % page;
+            let outside = std::iter::once(below).chain(spared.clone());
+            let clip = |(from, len): (u64, u64)| {
+                let to = if len == 0 { bytes.end } else { bytes.end.min(from + len) };
+                (from < to).then(|| (from, if to == u64::MAX { 0 } else { to - from }))
             };
+            let stretches = gaps(outside.collect()).into_iter().filter_map(clip).collect();
             let mut purge = self.purge_stretches(ino, stretches);
             while is(&|inode| inode.refreshes.held.iter().all(|(it, _)| spared.contains(it))) {
                 if self.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
@@ -237,6 +245,40 @@ impl Caches {
             }
         }
         true
+    }
+
+    /// Does a refresh's work without waiting for any read, or for any page that this mount owns. A size
+    /// that is too high is left so.
+    pub async fn refresh_around_reads(
+        self: &Rc<Self>,
+        attr: &Attr,
+        since: Tick,
+        is_overdue: bool,
+    ) -> bool {
+        let ino = attr.ino;
+        let look = || self.with_inode(ino, |it| (it.size_check().resizes, it.is_short()));
+        if self.with_inode(ino, |it| it.supersedes(attr, since)) != Some(false)
+            || self.is_read_out_of_touch(ino)
+            || self.is_read_inflated(ino)
+        {
+            return false;
+        }
+        self.with_inode(ino, |inode| inode.tell(attr, since));
+        let Some((resizes, is_short)) = look() else { return false };
+        if !self.owns_pages(ino) && !self.purge_around_reads(ino, 0..u64::MAX, WINDOW).await {
+            return false;
+        }
+        // While this size stays told, no page is padded below it.
+        look().is_some_and(|(now, _)| now == resizes)
+            && (!is_short
+                || self.raise_size(ino).await
+                || is_overdue && self.owns_pages(ino) && self.raise_size_past_cuts(ino).await)
+    }
+
+    /// Whether a refresh may be waiting for something that is waiting for another node.
+    pub fn may_hold_refresh_up(&self, ino: Ino) -> bool {
+        self.owns_pages(ino)
+            || self.with_refreshes(ino, |it| it.is_frozen || !it.held.is_empty()) == Some(true)
     }
 
     pub fn hold_read(&self, ino: Ino, pages: Range<u64>) -> HeldRead<'_> {
@@ -262,7 +304,7 @@ impl Caches {
     }
 
     /// Keeps the reply to a call that has frozen the file from taking these attributes back.
-    fn show(&self, attr: &Attr) {
+    pub fn show(&self, attr: &Attr) {
         self.with_refreshes(attr.ino, |it| {
             if it.is_frozen && it.shown.as_ref().is_none_or(|shown| shown.version < attr.version) {
                 it.shown = Some(Box::new(*attr));

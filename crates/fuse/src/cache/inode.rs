@@ -113,6 +113,15 @@ pub struct Inode {
     pub readers: u32,
     /// Those among them that can write too, and so store into a mapping.
     pub storers: u32,
+    /// Pages from before the first of those have yet to be purged.
+    #[serde(skip)]
+    pub has_unclaimed_pages: bool,
+    /// How many threads of ours are raising the size outside a freeze.
+    #[serde(skip)]
+    rises: u32,
+    /// The largest size that one of them is to see. No knock takes that away before it has.
+    #[serde(skip)]
+    rising_to: u64,
     /// A descriptor of one of those has been closed, so no `close` need follow a mapping's end.
     pub has_closed_storer: bool,
     #[serde(skip)]
@@ -203,6 +212,9 @@ impl Inode {
             handles: 0,
             readers: 0,
             storers: 0,
+            has_unclaimed_pages: false,
+            rises: 0,
+            rising_to: 0,
             has_closed_storer: false,
             seeks: Seeks::default(),
             fills: Fills::NONE,
@@ -284,11 +296,59 @@ impl Inode {
         self.storers > 0 && self.pages.is_some()
     }
 
-    /// Whether the pages must go before these attributes are told. Those that are spared are kept
-    /// right by the refreshes that follow other nodes' changes.
-    pub fn must_purge_for(&self, attr: &Attr, need: Need) -> bool {
-        let are_spared = self.spares_pages() && need != Need::Pages && attr.size == self.told.size;
-        self.has_pages_older_than(attr) && !are_spared
+    pub fn owns_pages(&self) -> bool {
+        self.storers > 0 && !self.has_unclaimed_pages
+    }
+
+    /// Whether the pages must go before these attributes are told. Those that are spared are never old.
+    pub fn must_purge_for(&self, attr: &Attr) -> bool {
+        self.has_pages_older_than(attr) && !self.spares_pages()
+    }
+
+    /// Whether a reply is on its way that would take the kernel's size below the one that was told.
+    pub fn may_be_set_back(&self) -> bool {
+        self.is_late_short() || !self.may_grow_to(self.told.size)
+    }
+
+    pub fn is_late_short(&self) -> bool {
+        self.late.is_some_and(|late| late.sizes.0 < self.told.size)
+    }
+
+    pub fn has_knocks(&self) -> bool {
+        self.knocks > 0
+    }
+
+    /// Keeps later knocks from setting the size back. Gives that from which an earlier one may clear bytes.
+    pub fn overtake_knocks(&mut self) -> Option<u64> {
+        let lowest = self.knocked_down_to.filter(|size| *size < self.told.size);
+        self.outgrow_knocks(self.told.size);
+        lowest
+    }
+
+    /// Whether the kernel's size may be below the one that was told.
+    pub fn is_short(&self) -> bool {
+        self.floor < self.told.size
+    }
+
+    pub fn has_rises(&self) -> bool {
+        self.rises > 0
+    }
+
+    pub fn begin_rise(&mut self, size: u64) {
+        (self.rises, self.rising_to) = (self.rises + 1, self.rising_to.max(size));
+        self.ceiling = self.ceiling.max(size);
+        self.ends.told(size);
+    }
+
+    pub fn end_rise(&mut self, check: SizeCheck, seen: u64) {
+        self.rises = self.rises.saturating_sub(1);
+        if self.rises == 0 {
+            self.rising_to = 0;
+        }
+        if self.raise_floor(check, seen) && self.owns_pages() {
+            // Up to there the padding is a hole, or its page would have been yielded.
+            self.padded_from = self.padded_from.map(|from| from.max(self.floor));
+        }
     }
 
     /// Call it when the read arrives, not when it is answered: its pages are locked already.
@@ -335,7 +395,7 @@ impl Inode {
         !self.settling
             && self.purging == 0
             && !self.supersedes(attr, since)
-            && !self.must_purge_for(attr, need)
+            && !self.must_purge_for(attr)
             && (size_is_known || !self.needs_size(need))
     }
 
@@ -353,6 +413,7 @@ impl Inode {
     /// stay beyond the end.
     pub fn size_for_knock(&mut self) -> u64 {
         let size = self.knocked_down_to.map_or(self.told.size, |cap| cap.min(self.told.size));
+        let size = size.max(self.rising_to);
         self.floor = self.floor.min(size);
         self.ends.told(size);
         if self.knocks > 0 && self.is_paged {
@@ -447,6 +508,10 @@ impl Inode {
 
     pub fn late(&self) -> Option<Late> {
         self.late
+    }
+
+    pub fn is_late_truncation(&self) -> bool {
+        self.late.is_some_and(|late| late.is_truncation)
     }
 
     /// Whether a write has been answered that takes the size no further than `end`.
@@ -566,7 +631,10 @@ impl Inode {
     /// The kernel has shown its size, after all replies from before `check` were made void. Only
     /// our own changes can move it further.
     pub fn confirm_size(&mut self, check: SizeCheck, seen: u64) -> bool {
-        let stands = check.resizes == self.resizes && !self.is_rising && seen <= self.told.size;
+        let stands = check.resizes == self.resizes
+            && !self.is_rising
+            && self.rises == 0
+            && seen <= self.told.size;
         if stands {
             let (least, most) = check.late.map_or((seen, seen), |late| late.sizes);
             self.floor = seen.min(least).min(check.cap.unwrap_or(seen));

@@ -91,7 +91,7 @@ impl Caches {
         }
         let has_old_pages = self.with_inode(ino, |inode| {
             inode.expect(attr);
-            inode.must_purge_for(attr, need)
+            inode.must_purge_for(attr)
         });
         if has_old_pages == Some(true) {
             self.start_purge(ino);
@@ -227,6 +227,12 @@ impl Caches {
                 // No reply with an earlier size can land after this.
                 self.device.drop_attr(ino.into());
             }
+            // A knock that raised the size would wait for every page and drop it, and no other size could
+            // land meanwhile.
+            let is_short = |it: &mut Inode| it.is_paged && it.is_short() && it.least_size() < size;
+            if self.with_inode(ino, is_short) == Some(true) && self.raise_size(ino).await {
+                peeks = true;
+            }
             looks.push(async move {
                 let seen = if peeks { self.door.peek(ino).await } else { self.knock(ino).await }?;
                 self.with_inode(ino, |inode| inode.confirm_size(check, seen.size))
@@ -255,6 +261,19 @@ impl Caches {
                 caches.outwait(ino, late).await;
             }
         }
+    }
+
+    /// Waits a moment for the reply that [`Inode::may_be_set_back`] tells of. False if its caller may be
+    /// waiting for a page.
+    pub async fn await_set_back(self: &Rc<Self>, ino: Ino) -> bool {
+        let look = |it: &mut Inode| it.late().filter(|_| it.may_grow_to(it.told().size));
+        let Some(late) = self.with_inode(ino, look).flatten() else { return false };
+        let is_truncation = self.with_inode(ino, |it| it.is_late_truncation()) == Some(true);
+        if is_truncation && caller::is_held_up(late.thread()) != Some(false) {
+            return false;
+        }
+        let _ = self.host.timeout(KNOCK_PATIENCE, self.outwait(ino, late)).await;
+        true
     }
 
     /// Waits until the caller of a change has woken and let go of the file. False if it has not
@@ -372,20 +391,13 @@ impl Caches {
             drop(disturbance);
             caches.with_inode(ino, |inode| {
                 inode.purging = inode.purging.saturating_sub(1);
+                inode.has_unclaimed_pages &= inode.purging > 0;
                 fills.inspect(|before| inode.fills.purged(*before));
             });
             caches.publish_floor(ino);
             caches.progress.notify();
             caches.forget_twins(ino, 0..u64::MAX, began).await;
         });
-    }
-
-    /// Has the kernel write back whatever has been stored into mappings of the file.
-    pub async fn save_stores(self: &Rc<Self>, ino: Ino) {
-        if self.with_inode(ino, |inode| inode.storers > 0) == Some(true) {
-            self.start_purge(ino);
-            self.purged(ino).await;
-        }
     }
 
     pub(super) async fn purged(&self, ino: Ino) {
@@ -490,6 +502,7 @@ impl Caches {
             self.start_purge(attr.ino);
         }
         self.with_inode(attr.ino, |inode| {
+            inode.has_unclaimed_pages |= is_first_storer && inode.purging > 0;
             inode.storers += u32::from(flags.may_store());
             if flags.may_store() {
                 // Its writes may fill pages, with no read.

@@ -5,6 +5,7 @@
 
 use std::{
     cell::{Cell, OnceCell},
+    ops::Range,
     rc::{Rc, Weak},
 };
 
@@ -74,26 +75,11 @@ impl Kernel for Link {
         }
     }
 
-    fn has_storable_pages(&self, ino: Ino) -> bool {
-        self.caches().is_some_and(|caches| caches.twins.borrow().has_any_of(ino))
-    }
-
-    fn yield_pages(&self, ino: Ino) -> LocalBoxFuture<'static, bool> {
+    fn yield_pages(&self, ino: Ino, bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {
         match self.caches() {
-            Some(caches) => Box::pin(caches.yield_pages(ino)),
-            None => Box::pin(async { true }),
+            Some(caches) => Box::pin(caches.yield_pages(ino, bytes)),
+            None => Box::pin(async {}),
         }
-    }
-
-    fn outwait_truncation(&self, ino: Ino) -> LocalBoxFuture<'static, bool> {
-        match self.caches() {
-            Some(caches) => Box::pin(caches.outwait_truncation(ino)),
-            None => Box::pin(async { true }),
-        }
-    }
-
-    fn drop_pages(&self, ino: Ino) {
-        self.caches().inspect(|caches| caches.start_purge(ino));
     }
 
     fn push(&self, ino: Ino, what: Lasting) -> LocalBoxFuture<'static, ()> {

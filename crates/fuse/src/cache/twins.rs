@@ -176,10 +176,6 @@ impl Twins {
         self.cropped.get(&ino)?.keys().next().copied().filter(|at| *at < end)
     }
 
-    pub fn has_any_of(&self, ino: Ino) -> bool {
-        self.files.get(&ino).is_some_and(|twins| !twins.is_empty())
-    }
-
     pub fn take_over(&mut self) {
         for (ino, twins) in &self.files {
             let crops = twins.iter().filter_map(|(at, it)| Some((at + it.cropped_at? as u64, 0)));

@@ -98,6 +98,7 @@ pub mod flag {
     pub const OPEN_KILL_SUIDGID: u32 = 1 << 0;
     pub const OPENED_DIRECT_IO: u32 = 1 << 0;
     pub const OPENED_KEEP_CACHE: u32 = 1 << 1;
+    pub const OPENED_NO_FLUSH: u32 = 1 << 5;
     pub const READ_LOCK_OWNER: u32 = 1 << 1;
     pub const WRITE_CACHE: u32 = 1 << 0;
     pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;

@@ -12,7 +12,7 @@ use baton_wire::{Errno, Ino, SessionId};
 
 use super::{Filesystem, Result, attrs::is_foreign, files::OpenFlags};
 use crate::kernel::{
-    abi::{flag, set},
+    abi::{SizeOut, flag, set},
     request::{Op, Request},
 };
 
@@ -77,6 +77,10 @@ impl Filesystem {
         if let Some(answered) = self.answer_inspection(request, &op) {
             return answered;
         }
+        if let Some(answered) = self.answer_own_write_back(request, &op) {
+            return answered;
+        }
+        let size = if let Op::Write(io, _) = &op { io.size } else { 0 };
         let author = author(&op);
         let serving = pin!(self.dispatch(request, op));
         let Some(author) = author else { return serving.await };
@@ -85,10 +89,13 @@ impl Filesystem {
             Err(error) => Err(error),
         };
         if let (Author::Mapping(_), Err(cause)) = (author, outcome) {
-            // The kernel takes the pages for clean now, and tells only the next `close` of the
-            // file, which may be anyone's.
+            // The kernel would give an error to the file's next `close`, which may be anyone's, and then
+            // send no `FLUSH`. So we report the loss ourselves, as for buffered writes.
             self.client.lose_writes(request.ino, cause);
             self.caches.raise_stake(request.ino, Stake::Writes);
+            tracing::warn!(ino = %request.ino, %cause, "stores into a mapping have been lost");
+            Box::pin(self.barriers.tell_loss()).await;
+            return self.answer(request, &SizeOut { size, padding: 0 });
         }
         outcome
     }

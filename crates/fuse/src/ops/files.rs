@@ -5,7 +5,7 @@
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
-use baton_client::{Access, Contact, Handle, Stake};
+use baton_client::{Access, Claim, Contact, Handle, Stake};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
@@ -259,14 +259,19 @@ impl Filesystem {
                 let _waiting = self.caches.hold_read(ino, pages.clone());
                 let claimed =
                     self.caches.transfer(ino, Box::pin(self.client.claim_pages(ino, restarts)));
-                claim = Some((claimed.await?, self.caches.hold_read(ino, pages.clone())));
+                claim = Some(claimed.await?);
             }
+            // It may have to wait for another node's write token.
+            let held = self.caches.hold_read(ino, pages.clone());
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
             let mut held_up = None;
             if self.caches.needs_twins(ino) {
                 Box::pin(self.make_known(ino)).await?;
+                if len > 0 {
+                    Box::pin(self.cover_fill(ino, args.offset + len)).await?;
+                }
                 let measure = Box::pin(self.caches.measure_for_twins(ino, args.offset + len));
                 held_up = self.caches.transfer(ino, measure).await?;
             }
@@ -277,7 +282,8 @@ impl Filesystem {
                     .caches
                     .writer_below(ino, args.offset + len)
                     .is_none_or(|it| Some(it) == held_up)
-                && claim.as_ref().is_none_or(|(claim, held)| claim.lasts() && !held.was_spared())
+                && claim.as_ref().map_or(!self.caches.needs_twins(ino), Claim::lasts)
+                && !held.was_spared()
                 && self.client.has_lasted(contact)
                 && self.caches.may_fill(ino, pages.end).await
             {
@@ -505,6 +511,12 @@ impl Filesystem {
         settled?;
         if must_rise {
             self.purge_for_allocation(ino, end).await;
+            // Or the caller would clear the last page from a size that a fault may be about to raise.
+            if self.caches.owns_pages(ino) {
+                let now = self.caches.tick();
+                self.caches.with_inode(ino, |inode| inode.grow(end, now));
+                self.caches.raise_size(ino).await;
+            }
         }
         if grows {
             let now = self.caches.tick();
@@ -569,6 +581,9 @@ impl Filesystem {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);
             self.note_close(ino, handle);
+            if file.flags.may_store() && !self.caches.needs_twins(ino) {
+                self.client.disown(ino);
+            }
         }
         self.client.release(Handle(handle)).await;
     }

@@ -1,6 +1,6 @@
 //! `fcntl` and `flock` locks, and the signals that end a wait for one.
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use baton_client::{Handle, Stake};
 use baton_host::Signal;
@@ -44,7 +44,12 @@ impl PageReads {
 }
 
 impl Filesystem {
-    pub(super) async fn lock(&self, request: &Request, args: &abi::LockIn, wait: bool) -> Result {
+    pub(super) async fn lock(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::LockIn,
+        wait: bool,
+    ) -> Result {
         let lock = convert::lock(args)?;
         if lock.mode != LockMode::Unlock
             && let Some(file) = self.files.borrow_mut().get_mut(&args.handle)

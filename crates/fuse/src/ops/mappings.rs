@@ -6,15 +6,25 @@ use baton_client::{Handle, Stake};
 use baton_host::race;
 use baton_wire::{Errno, Ino, fs::Attr};
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Freeze, Inode, Need},
-    kernel::{abi, request::Request},
+    cache::{Freeze, Inode, Need, STEP_LIMIT},
+    kernel::{
+        abi::{self, flag},
+        convert,
+        request::{Op, Request},
+    },
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// How long a refresh waits for reads, before it goes round them.
+const READS_PATIENCE: Duration = Duration::from_millis(20);
+/// How long it waits for a knock or a truncation that has lowered the size, and is behind such a read.
+const CUTS_PATIENCE: Duration = Duration::from_millis(100);
+/// The handle through which we have pages written back. The client's count from 1.
+const OWN_HANDLE: u64 = 0;
 
 impl Filesystem {
     /// Saves what has been stored into some dirty pages. A purge may be waiting for this.
@@ -35,35 +45,104 @@ impl Filesystem {
         self.caches.raise_stake(ino, Stake::Writes);
         if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {
             // A write-back is all that `munmap` waits for.
-            Box::pin(race(self.until_pages_are_needed(ino), self.client.publish(ino))).await;
+            Box::pin(race(self.until_out_of_touch(), self.client.publish(ino))).await;
         }
         self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
     }
 
-    /// Ends once a purge, the supervisor or a call that has the file's lock may be waiting for a write-back.
-    /// That must then wait for other nodes no longer, since their refreshes may be waiting for those.
-    async fn until_pages_are_needed(&self, ino: Ino) {
-        let calm = self.caches.calm_since();
-        let is_unlocked = |inode: &mut Inode| inode.late().is_none() && !inode.is_allocating;
-        while calm.is_some_and(|since| self.caches.calm_since() == Some(since))
-            && self.client.is_renewing()
-            && !self.caches.is_frozen(ino)
-            && self.caches.with_inode(ino, is_unlocked) == Some(true)
-        {
+    /// The supervisor's purge may then be waiting for a write-back.
+    async fn until_out_of_touch(&self) {
+        while self.client.is_renewing() {
             self.host().sleep(LOOK_EVERY).await;
         }
     }
 
+    /// Serves the `open` and `close` of [`Door::write_back`](crate::cache::Door::write_back), which must wait for nothing.
+    pub(super) fn answer_own_write_back(&self, request: &Request, op: &Op) -> Option<Result> {
+        let is_ours =
+            || self.caches.needs_twins(request.ino) && self.caches.door.is_writer(request.pid);
+        match op {
+            Op::Open(_) if self.caches.door.is_writer(request.pid) => {
+                let flags =
+                    flag::OPENED_KEEP_CACHE | flag::OPENED_DIRECT_IO | flag::OPENED_NO_FLUSH;
+                Some(self.answer(request, &abi::OpenOut { handle: OWN_HANDLE, flags, padding: 0 }))
+            }
+            Op::GetAttr(_) if is_ours() => {
+                let attr = self.caches.with_inode(request.ino, |inode| *inode.told())?;
+                self.caches.device.drop_attr(request.node);
+                Some(self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO)))
+            }
+            Op::GetXattr { .. } if is_ours() => {
+                self.caches.device.drop_attr(request.node);
+                Some(Err(Errno::NODATA))
+            }
+            Op::Flush(abi::FlushIn { handle: OWN_HANDLE, .. })
+            | Op::Release { handle: OWN_HANDLE } => Some(self.done(request)),
+            _ => None,
+        }
+    }
+
+    /// A read is about to fill pages that programs may store into, up to `end`. The kernel would clear
+    /// whatever lies beyond its size, and save no store there. So the size rises first.
+    pub(super) async fn cover_fill(&self, ino: Ino, end: u64) -> Result {
+        let is = |test: &dyn Fn(&Inode) -> bool| {
+            self.caches.with_inode(ino, |it| test(it)) == Some(true)
+        };
+        let give_up = self.host().now() + STEP_LIMIT;
+        while is(&|it| it.owns_pages() && it.least_size() < end) && self.host().now() < give_up {
+            if is(&|it| it.told().size < end) {
+                let since = self.caches.now();
+                let attr = self.client.stat(ino).await?;
+                if attr.size < end {
+                    break;
+                }
+                if !is(&|it| it.supersedes(&attr, since)) {
+                    self.caches.with_inode(ino, |inode| inode.tell(&attr, since));
+                    self.caches.show(&attr);
+                }
+            } else if is(&Inode::may_be_set_back) {
+                // Whoever has lowered the size may be waiting for these pages, and will drop them.
+                if !self.caches.await_set_back(ino).await {
+                    break;
+                }
+            } else if !self.caches.raise_size(ino).await {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives the kernel an open file's current size, and takes its pages if they may be old. One pass
     /// is enough, since whatever is read afterwards is at least as new.
-    pub async fn refresh(&self, ino: Ino) -> Result {
+    pub async fn refresh(self: &Rc<Self>, ino: Ino) -> Result {
         let (began, stood_in) = self.caches.want_refresh(ino);
-        let in_person = async {
-            let attr = self.bring_up_to_date(ino, Need::Pages).await?;
-            attr.inspect(|attr| self.caches.refreshed(attr, began));
+        let filesystem = self.clone();
+        let in_person = async move {
+            let attr = filesystem.bring_up_to_date(ino, Need::Pages).await?;
+            attr.inspect(|attr| filesystem.caches.refreshed(attr, began));
             Ok(())
         };
-        let refreshed = race(in_person, stood_in.map(Ok)).await.into_inner();
+        // A read may be waiting for the very node that is waiting for us.
+        let around_reads = async {
+            let overdue_at = self.host().now() + CUTS_PATIENCE;
+            loop {
+                self.host().sleep(READS_PATIENCE).await;
+                let is_overdue = self.host().now() > overdue_at;
+                let since = self.caches.now();
+                if self.caches.may_hold_refresh_up(ino)
+                    && let Ok(attr) = self.client.stat(ino).await
+                    && self.caches.refresh_around_reads(&attr, since, is_overdue).await
+                {
+                    self.caches.refreshed(&attr, began);
+                    return;
+                }
+            }
+        };
+        // That goes on in any case, since only it can lower the size.
+        let (sender, outcome) = oneshot::channel();
+        self.host().spawn(in_person.map(|outcome| _ = sender.send(outcome)));
+        let otherwise = race(stood_in, Box::pin(around_reads)).map(|_| Ok(Ok(())));
+        let refreshed = race(outcome, otherwise).await.into_inner().unwrap_or(Err(Errno::IO));
         refreshed.map(|()| self.caches.vouch_for_size(ino, began))
     }
 

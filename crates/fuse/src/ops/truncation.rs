@@ -90,6 +90,10 @@ impl Filesystem {
             self.tell_cut(&attr);
             freeze.purge_last_page(attr.size).await;
             self.cut(&attr).await;
+            if let Some(from) = self.caches.size_below(ino, attr.size).await {
+                freeze.lengthen(from).await;
+            }
+            self.caches.outwait_rises(ino).await;
             if attr == outcome() {
                 return Ok(attr);
             }

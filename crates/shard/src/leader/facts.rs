@@ -153,7 +153,7 @@ impl<'a> Report<'a> {
         }
         let is_watched =
             is_file && self.answers_change && self.leader.is_watched(attr.ino, self.session);
-        let is_mapped = is_watched && self.leader.is_mapped(attr.ino, self.session);
+        let is_mapped = is_file && self.records.other_owner(attr.ino, self.session).is_some();
         let view =
             View { attr, layout, granted, grants_access, write_floor, is_watched, is_mapped };
         self.facts.views.push(view);

@@ -1,27 +1,32 @@
 //! Letting one mount at a time have pages of a file that programs may store into.
 //!
 //! A store of the byte that a page has already cannot be seen, so a page must not outlive another
-//! mount's change. A mount *claims* the file before it reads such pages. It is made to *yield* them,
-//! which saves their stores, before another mount claims the file, changes it or gets its write token.
+//! mount's change. A mount *claims* the file before it reads such pages, and the log then names it as the
+//! owner. It is made to *yield* them, which saves their stores: all of them before another mount claims the
+//! file, truncates it or gets its write token, and before any other change just those that it touches.
 //!
 //! Claims and changes take turns at that. The owner of the turn waits only for yields, and for changes
 //! that are under way. Neither of those waits for the turn: the changes of a mount that is yielding go
 //! straight through, and a change that must wait for the write token steps aside.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, ops::Range, rc::Rc};
 
 use baton_host::{Either, Gate, Map, Permit, Set, race};
 use baton_wire::{
     Ino, SessionId,
     shard::{Change, Detail, Refusal},
-    token::{Progress, YieldPages},
+    token::{Progress, Token, YieldPages},
 };
 
 use super::{
-    Leader, Phase,
+    Leader,
     recall::RETRY,
+    tokens::Sender,
     waits::{Flights, Waiting, Waits},
 };
+use crate::state::{Command, draft::Footprint, owners::Owner};
+
+const ALL: Range<u64> = 0..u64::MAX;
 
 #[derive(Default)]
 pub struct Pages {
@@ -72,6 +77,19 @@ pub fn file_at_stake(change: &Change) -> Option<Ino> {
     }
 }
 
+/// The bytes that it may change in a file of this size. The last page counts if the end moves.
+fn bytes_at_stake(change: &Change, size: u64) -> Range<u64> {
+    match change {
+        Change::Write { extents, .. } => {
+            let from = extents.iter().map(|it| it.offset).min().unwrap_or(0);
+            from.min(size)..extents.iter().map(|it| it.end()).max().unwrap_or(0)
+        }
+        Change::Punch { from, to, .. } => *from..*to,
+        Change::Append { .. } | Change::Grow { .. } => size..u64::MAX,
+        _ => ALL,
+    }
+}
+
 impl Leader {
     pub(super) async fn claim(
         self: &Rc<Self>,
@@ -80,7 +98,7 @@ impl Leader {
         number: u64,
     ) -> Result<Detail, Refusal> {
         // If the answer was lost, whoever has the turn may be waiting for the asker to get it.
-        if !self.claims_on(ino).contains(&(asker, number)) {
+        if self.records().owner(ino) != Some(Owner { session: asker, number }) {
             let work = Box::pin(self.clone().grant_claim(asker, ino, number));
             self.pages.claims.join_or_start(self, (ino, asker, number), work).await?;
         }
@@ -93,22 +111,49 @@ impl Leader {
         ino: Ino,
         number: u64,
     ) -> Result<(), Refusal> {
-        // An earlier leader's claims come with the names of the open files.
-        let may_go_on = || self.knows_watchers(ino) || self.phase.get() == Phase::Ended;
-        self.phase_changed.until(may_go_on).await;
-        self.check()?;
-        let _turn = self.pages.turn(ino).await;
-        self.take_pages(ino, asker).await;
-        let waiting = self.pages.progress.join(ino);
-        waiting.signal.until(|| !self.pages.changing.has(&ino)).await;
-        self.watch(asker, &[ino], &[ino], &[]);
-        self.set_claim(ino, asker, Some(number));
-        Ok(())
+        self.nearly_ready().await?;
+        let writer = || self.records().other_writer(&self.records().inode(ino)?, asker);
+        // The asker could read nothing yet, and the token's holder may be waiting for a page of its own.
+        let _turn = loop {
+            let turn = self.pages.turn(ino).await;
+            if writer().is_none() {
+                self.take_pages(ino, asker, ALL).await;
+                let waiting = self.pages.progress.join(ino);
+                waiting.signal.until(|| !self.pages.changing.has(&ino)).await;
+            }
+            let Some(writer) = writer() else { break turn };
+            drop(turn);
+            self.await_writer(ino, writer).await;
+            self.check()?;
+        };
+        self.watch(asker, &[ino]);
+        // Other mounts' views say who a change would wait for.
+        let mut pins = self.pins();
+        if self.records().owner(ino).is_none_or(|it| it.session != asker) {
+            let views = Footprint { changed: vec![Token::Inode(ino)], ..Footprint::default() };
+            self.clear(Sender::keeping_all(asker), &views, &mut pins).await;
+        }
+        // Even if it is the owner already: a leader that has been deposed must grant nothing.
+        let owner = Owner { session: asker, number };
+        self.propose(Command::Own { ino, owner }).await.map(drop)
+    }
+
+    pub(super) async fn disown(&self, ino: Ino, owner: Owner) -> Result<Detail, Refusal> {
+        self.nearly_ready().await?;
+        if self.records().owner(ino).is_some_and(|it| it.session == owner.session) {
+            self.propose(Command::Disown { ino, owner }).await?;
+        }
+        Ok(Detail::Done)
     }
 
     /// Keep the result until the change has been applied, but not while waiting for a write token: its
     /// holder may be waiting for a page.
-    pub(super) async fn make_way(self: &Rc<Self>, author: SessionId, ino: Ino) -> Changing<'_> {
+    pub(super) async fn make_way(
+        self: &Rc<Self>,
+        author: SessionId,
+        ino: Ino,
+        change: &Change,
+    ) -> Changing<'_> {
         let pages = &self.pages;
         // Nobody else can have read a page since the write token was granted.
         let has_token = || {
@@ -117,37 +162,36 @@ impl Leader {
         };
         let is_yielding = || pages.yielding.borrow().contains(&(ino, author));
         let is_contested = pages.turns.borrow().contains_key(&ino)
-            || self.claims_on(ino).iter().any(|(session, _)| *session != author);
+            || self.records().other_owner(ino, author).is_some();
         if is_contested && !has_token() {
             let waiting = pages.progress.join(ino);
             let way = race(waiting.signal.until(is_yielding), pages.turn(ino)).await;
             if let Either::Right(_turn) = way {
-                self.take_pages(ino, author).await;
+                let size = self.records().inode(ino).map_or(0, |inode| inode.attr.size);
+                self.take_pages(ino, author, bytes_at_stake(change, size)).await;
             }
         }
         Changing(pages, ino, pages.changing.join(ino))
     }
 
-    async fn take_pages(self: &Rc<Self>, ino: Ino, taker: SessionId) {
-        while let Some((session, claim)) = self.claims_on(ino).into_iter().find(|it| it.0 != taker)
-        {
-            let serial = self.tokens.borrow_mut().next_serial();
-            let voided = self.recalls.voided.until(|| self.is_void(session, serial));
-            let request = YieldPages { session, ino, claim };
-            self.pages.yielding.borrow_mut().insert((ino, session));
-            self.pages.progress.notify(&ino);
-            race(voided, self.ask_to_yield(&request, serial)).await;
-            self.pages.yielding.borrow_mut().remove(&(ino, session));
-            self.set_claim(ino, session, None);
-        }
+    /// A silent owner is waited for until its session has been released, and its stores can no longer be saved.
+    async fn take_pages(self: &Rc<Self>, ino: Ino, taker: SessionId, bytes: Range<u64>) {
+        let Some(Owner { session, number }) = self.records().other_owner(ino, taker) else {
+            return;
+        };
+        let released = self.recalls.voided.until(|| self.records().is_released(session));
+        let request = YieldPages { session, ino, claim: number, bytes };
+        self.pages.yielding.borrow_mut().insert((ino, session));
+        self.pages.progress.notify(&ino);
+        race(released, self.ask_to_yield(&request)).await;
+        self.pages.yielding.borrow_mut().remove(&(ino, session));
     }
 
-    /// As with a refresh, a mount that is at work is waited for, and a silent one is revoked.
-    async fn ask_to_yield(self: &Rc<Self>, request: &YieldPages, serial: u64) {
+    async fn ask_to_yield(&self, request: &YieldPages) {
         let mut written_back = 0;
         loop {
             let pause = self.host().now() + RETRY;
-            match self.call_or_revoke(request.session, serial, request).await {
+            match self.routes.call(request.session.node, request).await {
                 Some(Progress::Done { .. } | Progress::Watching { .. }) => return,
                 Some(Progress::Working(count)) => {
                     // There may be a great many dirty pages, and those who wait must not give up.
@@ -155,7 +199,7 @@ impl Leader {
                         self.advanced_at.set(Some(self.host().now()));
                     }
                 }
-                Some(Progress::NotMine) | None => self.revoke(request.session, serial),
+                Some(Progress::NotMine) | None => {}
             }
             self.host().sleep_until(pause).await;
         }

@@ -15,6 +15,7 @@ use crate::state::{
     draft::{Draft, Halt, Stall, verdict},
     inode::Inode,
     locks::Claim,
+    owners::Owner,
 };
 
 /// How long a lock's waiter stays behind others in the queue while no holder is in its way.
@@ -47,10 +48,11 @@ impl Leader {
             Query::KeepAlive { inos } => Ok(self.keep_alive(inos).await?),
             Query::Return { tokens } => Ok(self.take_back(session, &tokens)),
             Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
-            Query::Watch { inos, mapped, claimed } => {
-                Ok(self.watch(session, &inos, &mapped, &claimed))
-            }
+            Query::Watch { inos } => Ok(self.watch(session, &inos)),
             Query::Claim { ino, number } => Ok(self.claim(session, ino, number).await?),
+            Query::Disown { ino, number } => {
+                Ok(self.disown(ino, Owner { session, number }).await?)
+            }
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             Query::Push { ino, what } => Ok(self.push(session, Push { ino, what }).await),
             query => return self.describe(session, !ask.confirm, &query).await,

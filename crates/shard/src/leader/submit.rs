@@ -58,7 +58,7 @@ impl Leader {
                 return Err(Refusal::Unavailable);
             }
             if let Some(ino) = file.filter(|_| changing.is_none()) {
-                changing = Some(Box::pin(self.make_way(order.session, ino)).await);
+                changing = Some(Box::pin(self.make_way(order.session, ino, &order.change)).await);
                 continue;
             }
             order.now = self.host().wall_clock();
@@ -74,7 +74,7 @@ impl Leader {
             // Transactions are left until the notice has settled.
             let is_local = matches!(stall, None | Some(Stall::Writer(..)));
             if self.phase.get() != Phase::Serving && !(is_local && self.may_carry_out(&footprint)) {
-                // More claims may come to light.
+                // Claims need not wait for the notice.
                 changing = None;
                 self.ready().await?;
                 continue;
@@ -145,7 +145,8 @@ impl Leader {
         // If a stray copy of the request later gets the token, it is recalled like any other.
         match order.change {
             Change::Acquire { ino }
-                if !self.heat.borrow().favours_buffering(ino, self.host().now()) =>
+                if !self.heat.borrow().favours_buffering(ino, self.host().now())
+                    || self.records().other_owner(ino, order.session).is_some() =>
             {
                 let subjects = vec![Token::Inode(ino)];
                 Some(Receipt { outcome: Ok(Detail::Acquired(None)), subjects })

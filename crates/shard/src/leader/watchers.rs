@@ -53,9 +53,6 @@ struct Watch {
     is_refreshing: bool,
     /// It may have a handle that can read. Only a watch of the leader's own mount is sure to say so.
     may_read: bool,
-    is_mapped: bool,
-    /// It may have pages that programs can store into. The number is 0 if an earlier leader had it.
-    claim: Option<u64>,
 }
 
 impl Watchers {
@@ -86,42 +83,11 @@ impl Watchers {
 }
 
 impl Leader {
-    pub(super) fn watch(
-        &self,
-        session: SessionId,
-        inos: &[Ino],
-        mapped: &[Ino],
-        claimed: &[Ino],
-    ) -> Detail {
+    pub(super) fn watch(&self, session: SessionId, inos: &[Ino]) -> Detail {
         let serial = self.tokens.borrow_mut().next_serial();
         let exists = |ino: &&Ino| self.records().inode(**ino).is_some();
         inos.iter().filter(exists).for_each(|ino| self.watchers.add(*ino, session, serial, true));
-        let mut watches = self.watchers.watches.borrow_mut();
-        for ino in mapped.iter().chain(claimed) {
-            watches.entry((*ino, session)).and_modify(|watch| watch.is_mapped = true);
-        }
-        for ino in claimed {
-            watches.entry((*ino, session)).and_modify(|watch| _ = watch.claim.get_or_insert(0));
-        }
         Detail::Done
-    }
-
-    pub(super) fn claims_on(&self, ino: Ino) -> Vec<(SessionId, u64)> {
-        let watches = self.watchers.watches.borrow();
-        let live = watches
-            .range(keys_of(ino))
-            .filter(|((_, it), watch)| watch.claim.is_some() && !self.is_void(*it, watch.serial));
-        live.filter_map(|((_, session), watch)| Some((*session, watch.claim?))).collect()
-    }
-
-    pub(super) fn set_claim(&self, ino: Ino, session: SessionId, claim: Option<u64>) {
-        self.watchers.watches.borrow_mut().entry((ino, session)).and_modify(|it| it.claim = claim);
-    }
-
-    pub(super) fn is_mapped(&self, ino: Ino, asker: SessionId) -> bool {
-        self.watchers.watches.borrow().range(keys_of(ino)).any(|((_, session), watch)| {
-            *session != asker && watch.is_mapped && !self.is_void(*session, watch.serial)
-        })
     }
 
     /// Shows a file to a mount that is opening it for reading, once no promise says otherwise.

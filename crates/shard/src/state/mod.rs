@@ -15,6 +15,7 @@ pub mod inode;
 pub mod intents;
 pub mod locks;
 mod namespace;
+pub mod owners;
 pub mod promises;
 pub mod reclaim;
 pub mod records;
@@ -36,6 +37,7 @@ use self::{
     draft::Draft,
     inode::Inode,
     intents::{Prepare, TxnId},
+    owners::Owner,
     records::Records,
     sessions::Expired,
 };
@@ -79,6 +81,10 @@ pub enum Command {
     Cut { ino: Ino, limit: usize },
     /// Makes sure that no chunk of this trio with a lower `seq` can be committed, unless it already is.
     RaiseTrioFloor { trio: TrioId, floor: u64 },
+    /// Gives a file's pages to an owner. The last one has yielded them all, or has been released.
+    Own { ino: Ino, owner: Owner },
+    /// The owner has no such pages left.
+    Disown { ino: Ino, owner: Owner },
 }
 
 /// What the leader learns from an applied command.
@@ -122,6 +128,8 @@ impl Machine for ShardMachine {
             Command::RaiseTrioFloor { trio, floor } => draft.records.raise_trio_floor(trio, floor),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
+            Command::Own { ino, owner } => owners::own(draft.records, ino, owner),
+            Command::Disown { ino, owner } => owners::disown(draft.records, ino, owner),
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
         }
         draft.commit()

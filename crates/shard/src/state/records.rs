@@ -56,6 +56,8 @@ pub enum Space {
     Cut = 18,
     /// Trio: the least `seq` that a new chunk of it may have. Few trios have one.
     TrioFloor = 19,
+    /// Inode: the session that may have pages of it that programs can store into.
+    Owner = 20,
 }
 
 const NUMBERS_MAX: usize = 4;
