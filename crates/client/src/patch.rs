@@ -104,6 +104,7 @@ impl Client {
             times: None,
             token: None,
             strip: Strip::Nothing,
+            claim: None,
             release: false,
         };
         self.change_drained(session, file, write).await.map(drop)

@@ -6,6 +6,7 @@ use baton_wire::{
     timing::PUSH_LIMIT,
     token::{Lasting, Push},
 };
+use futures::{FutureExt, future::join_all};
 
 use crate::{Client, recall::ANSWER_WITHIN};
 
@@ -18,8 +19,9 @@ impl Client {
         let _ = self.0.host.timeout(PUSH_LIMIT, pushed).await;
     }
 
-    pub(crate) async fn on_push(self, Push { ino, what }: Push) -> bool {
-        let mut pushed = self.0.kernel.push(ino, what);
+    pub(crate) async fn on_push(self, Push(list): Push) -> bool {
+        let pushes = list.into_iter().map(|(ino, what)| self.0.kernel.push(ino, what));
+        let mut pushed = join_all(pushes).map(drop);
         let is_done = self.0.host.timeout(ANSWER_WITHIN, &mut pushed).await.is_ok();
         if !is_done {
             self.0.host.spawn(pushed);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
 
 use baton_host::{Time, race};
 use baton_wire::{
-    Cast, Errno, Role, SessionId, ShardId,
+    Cast, Errno, Level, Role, SessionId, ShardId,
     council::{Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage},
     map::Standing,
     timing::{LEASE, RENEW_EVERY, WINDOW},
@@ -174,12 +174,16 @@ impl Client {
     async fn join(&self, mut after: u32) -> SessionId {
         let (nonce, endpoint) = (self.0.host.random(), &self.0.config.endpoint);
         loop {
-            let join = Join { after, nonce, endpoint: endpoint.clone() };
+            let join = Join { after, nonce, endpoint: endpoint.clone(), level: Level::NEWEST };
             match self.timing_silence(self.0.map.council().attempt(&join)).await {
                 Some(Joined::Session(id)) => return id,
                 Some(Joined::Behind(latest)) => after = latest,
                 Some(Joined::Removed) => {
                     tracing::error!("this node was removed from the cluster and cannot mount it");
+                    self.0.host.sleep(LEASE).await;
+                }
+                Some(Joined::Outdated(format)) => {
+                    tracing::error!("this node cannot mount the cluster, which is in {format}");
                     self.0.host.sleep(LEASE).await;
                 }
                 None => {}

@@ -288,7 +288,7 @@ impl Client {
         tokens.iter().any(|it| matches!(it, Token::Inode(ino) if self.file_if_open(*ino).is_some()))
     }
 
-    pub(crate) async fn on_refresh(self, Refresh { session, files }: Refresh) -> Refreshed {
+    pub(crate) async fn on_refresh(self, Refresh { session, files, .. }: Refresh) -> Refreshed {
         if !self.session_is(session) {
             return Refreshed::NotMine;
         }

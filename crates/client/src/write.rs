@@ -293,6 +293,7 @@ impl Client {
                 token: None,
                 release: false,
                 strip,
+                claim: None,
             };
             return self.change_drained(session, file, write).await.map(|_| offset);
         }

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_host::Signal;
 use baton_rpc::Rpc;
-use baton_wire::{NodeId, ReplicaId, encode};
+use baton_wire::{Level, NodeId, ReplicaId};
 use futures::TryFutureExt;
 
 use crate::{
@@ -153,7 +153,7 @@ impl<M: Machine> Group<M> {
         command: &M::Command,
     ) -> impl Future<Output = Result<M::Outcome, NotLeader>> + use<M> {
         self.engine.flush_soon();
-        self.replica.propose(term, encode(command).into()).map_err(|_| NotLeader)
+        self.replica.propose(term, Level::NEWEST.encode(command).into()).map_err(|_| NotLeader)
     }
 
     /// Succeeds if this replica still led after the call, once the table holds everything that

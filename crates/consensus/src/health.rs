@@ -3,6 +3,7 @@
 use std::{cell::OnceCell, fmt::Display, io, rc::Rc};
 
 use baton_host::Signal;
+use baton_wire::{DecodeError, OtherFormat};
 
 /// Why this disk's replicas cannot be trusted any more.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,8 +13,9 @@ pub enum Error {
     Disk(String),
     #[error("the metadata on this disk is corrupt: {0}")]
     Corrupt(String),
-    #[error("the metadata on this disk is not in format {0}")]
-    OtherFormat(u32),
+    /// Nothing is wrong with the disk, and no replica may be given up for it.
+    #[error("some metadata on this disk is in {0}")]
+    OtherFormat(#[from] OtherFormat),
     #[error(
         "group {group} has committed other entries than this disk holds, at or before index \
          {index}. That takes an old copy of a disk while two more nodes were away, and changes \
@@ -25,6 +27,13 @@ pub enum Error {
 impl Error {
     pub(crate) fn corrupt(cause: impl Display) -> Self {
         Self::Corrupt(cause.to_string())
+    }
+
+    pub(crate) fn undecodable(what: impl Display, error: DecodeError) -> Self {
+        match error {
+            DecodeError::OtherFormat(format) => format.into(),
+            _ => Self::corrupt(format!("{what}: {error}")),
+        }
     }
 }
 

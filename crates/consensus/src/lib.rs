@@ -47,7 +47,7 @@ pub trait Machine: 'static {
     type Outcome: 'static;
 
     /// Must be deterministic. After a restart, the commands since the last checkpoint are applied
-    /// again, to the table as it was then.
+    /// again, to the table as it was then, and perhaps by a later release: see [`Table::level`].
     fn apply(&self, table: &Table, index: u64, command: Self::Command) -> Self::Outcome;
 
     /// Called when the group starts, and after a snapshot has replaced the table's contents.

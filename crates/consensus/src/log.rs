@@ -11,6 +11,8 @@ use crate::{Error, membership::Membership};
 
 /// No honest index or term gets here, and below it no sum overflows.
 pub(crate) const NUMBER_MAX: u64 = 1 << 62;
+/// What an entry costs in memory beside its data. A stored log has the sum, so it can never change.
+const ENTRY_OVERHEAD: u64 = 48;
 
 /// A place in a log. Of two logs, the one that ends at the greater is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +65,7 @@ pub(crate) struct Log {
 
 impl Entry {
     pub fn size(&self) -> u64 {
-        (self.data().len() + size_of::<Self>()) as u64
+        self.data().len() as u64 + ENTRY_OVERHEAD
     }
 
     pub fn data(&self) -> &[u8] {

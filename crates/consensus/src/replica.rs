@@ -8,7 +8,7 @@ use std::{
 };
 
 use baton_host::{Host, Signal};
-use baton_wire::{NodeId, ReplicaId, decode};
+use baton_wire::{Level, NodeId, ReplicaId};
 use bytes::Bytes;
 use futures::channel::oneshot;
 
@@ -184,14 +184,14 @@ impl<M: Machine> Replica<M> {
     fn apply(&self, index: u64, entry: Entry) -> Result<(), Error> {
         let group = self.stored.group;
         let undecodable =
-            |error| Error::corrupt(format!("entry {index} of group {group}: {error}"));
+            |error| Error::undecodable(format_args!("entry {index} of group {group}"), error);
         self.node.borrow_mut().applied(index, &entry);
         match entry.content {
             Content::Blank => {}
             Content::Command(_) if self.stored.is_hollow() => {}
             Content::Command(bytes) => {
-                let command = decode(&bytes).map_err(undecodable)?;
-                let outcome = self.machine.apply(&self.stored.table, index, command);
+                let outcome = self.stored.table.apply(&*self.machine, index, &bytes);
+                let outcome = outcome.map_err(undecodable)?;
                 // The outcome is worthless if the table was poisoned on the way.
                 if self.is_running()
                     && let Some(reign) = &mut *self.reign.borrow_mut()
@@ -201,7 +201,7 @@ impl<M: Machine> Replica<M> {
                 }
             }
             Content::Membership(bytes) => {
-                let next = Membership { index, ..decode(&bytes).map_err(undecodable)? };
+                let next = Membership { index, ..Level::decode(&bytes).map_err(undecodable)? };
                 tracing::debug!(group, ?next, "membership changed");
                 self.node.borrow_mut().change_membership(next)?;
                 self.changed.notify();

@@ -9,10 +9,11 @@ use std::{
 };
 
 use baton_host::Map;
+use baton_wire::{DecodeError, Level};
 use bytes::Bytes;
 
 use crate::{
-    Error,
+    Error, Machine,
     health::Health,
     view::{Base, Key, Layer, Order, View},
 };
@@ -36,6 +37,7 @@ struct Contents {
     /// What `view` gave for keys that have not been written since.
     remembered: RefCell<Map<Key, Option<Bytes>>>,
     recent_bytes: Cell<usize>,
+    level: Cell<Level>,
     health: Health,
 }
 
@@ -43,6 +45,28 @@ impl Table {
     /// A table with no disk behind it, for unit tests of machines.
     pub fn in_memory() -> Self {
         Self::new(None, Health::default())
+    }
+
+    /// Gives the machine an entry of its log.
+    pub fn apply<M: Machine>(
+        &self,
+        machine: &M,
+        index: u64,
+        entry: &[u8],
+    ) -> Result<M::Outcome, DecodeError> {
+        let command = Level::decode(entry)?;
+        let outside = self.0.level.replace(Level::split(entry)?.0);
+        let outcome = machine.apply(self, index, command);
+        self.0.level.set(outside);
+        Ok(outcome)
+    }
+
+    /// The level of the entry that is being applied, or else the one at which entries are proposed.
+    ///
+    /// A machine writes its values at this level, and behaves as that level's release did. Replicas
+    /// then stay equal byte for byte, whichever release each of them applied the entry with.
+    pub fn level(&self) -> Level {
+        self.0.level.get()
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
@@ -87,7 +111,12 @@ impl Table {
         self.scan(from, to, Order::Descending, 1).pop()
     }
 
-    /// Reports contents that make no sense, such as a value that does not decode.
+    /// Reports a value that does not decode. It may be sound, and from a later release.
+    pub fn reject(&self, what: &str, error: DecodeError) {
+        self.0.health.fail(Error::undecodable(what, error));
+    }
+
+    /// Reports contents that make no sense.
     pub fn poison(&self, cause: &str) {
         self.0.health.fail(Error::corrupt(cause));
     }
@@ -121,6 +150,7 @@ impl Table {
             view,
             remembered: RefCell::default(),
             recent_bytes: Cell::new(0),
+            level: Cell::new(Level::NEWEST),
             health,
         }))
     }

@@ -2,7 +2,7 @@
 
 use baton_consensus::Table;
 use baton_fuzz::{calls, fuzz, parts, values, zeros};
-use baton_wire::{NodeId, encode};
+use baton_wire::{Level, NodeId, encode};
 use baton_world::World;
 
 use crate::{
@@ -34,7 +34,7 @@ fn fuzz_council_rows_and_messages() {
 fn fuzz_identity_and_founders() {
     let founder = Founder { node: NodeId(1), endpoint: "a:1".into(), rack: "r".into() };
     let identity = Identity { peers: vec![(NodeId(1), "a:1".into())], ..Identity::default() };
-    fuzz(&[encode(&(1, 1, identity)), encode(&vec![founder; 5])], 2_000, |input| {
+    fuzz(&[encode(&(Level::NEWEST, 1, identity)), encode(&vec![founder; 5])], 2_000, |input| {
         let (disk, mut slot) = (World::new(0).disk(NodeId(0)), input.to_vec());
         slot.resize(4092, 0);
         disk.open("identity", true).unwrap().write_at(&with_checksum(slot), 0).unwrap();

@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::VecDeque};
 
 use baton_wire::{
-    encode,
+    Level,
     map::{ClusterMap, MapChange, MapUpdate, News},
 };
 use bytes::Bytes;
@@ -31,7 +31,7 @@ impl History {
         if self.recent.len() >= self.depth {
             self.recent.pop_front();
         }
-        self.recent.push_back(encode(&change).into());
+        self.recent.push_back(Level::NEWEST.encode(&change).into());
         self.map.apply(change);
         if self.whole.get().is_some_and(|it| self.map.version - it.after > self.depth as u64 / 8) {
             self.whole.take();

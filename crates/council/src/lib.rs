@@ -24,11 +24,11 @@ mod state;
 use std::io;
 
 pub use agent::{
-    identity::{FORMAT as DISK_FORMAT, check_format, check_owner},
+    identity::{check_format, check_owner},
     run, salvage, stand_aside,
 };
 use baton_rpc::Seed;
-use baton_wire::NodeId;
+use baton_wire::{NodeId, OtherFormat};
 pub use confirm::confirm_safety;
 pub use founding::{Founder, found};
 
@@ -59,6 +59,8 @@ pub enum Error {
     Removed,
     #[error("another disk has been registered under this node's name")]
     Superseded,
+    #[error("the cluster is in {0}")]
+    Outdated(OtherFormat),
     #[error("the endpoint and the rack label must each be at most {LABEL_MAX} bytes long")]
     LongLabel,
 }

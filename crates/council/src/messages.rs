@@ -2,7 +2,7 @@
 
 use baton_rpc::Seed;
 use baton_wire::{
-    Address, NodeId, ReplicaId, TrioId, call,
+    Address, Level, NodeId, OtherFormat, ReplicaId, TrioId, call,
     council::{Copies, Led, Relay},
     map::MapUpdate,
 };
@@ -57,6 +57,8 @@ pub struct Register {
     pub endpoint: String,
     pub rack: String,
     pub capacity: u64,
+    /// The newest level that the sender's release speaks.
+    pub level: Level,
 }
 call!(121, Council, Register => Led<Result<(), Unwelcome>>);
 
@@ -66,6 +68,8 @@ pub enum Unwelcome {
     OtherDisk,
     /// A group or a trio needs the recorded disk.
     Needed,
+    /// The cluster has gone on to a level that the sender does not speak.
+    Outdated(OtherFormat),
 }
 
 /// An agent's sign of life. It is answered from a read-index taken after it arrived.

@@ -8,9 +8,8 @@ use std::{
 
 use baton_host::{Either, Map, Signal, Time, race};
 use baton_wire::{
-    Call, NodeId,
+    Call, Level, NodeId,
     council::{Led, Redirect, Relay},
-    decode, encode,
     map::ClusterMap,
     timing::HOLD,
 };
@@ -158,9 +157,10 @@ impl CouncilLink {
         let (node, reply) = match route {
             Route::Direct(node) => (node, rpc.call(node, request, ATTEMPT).await.map(Some)),
             Route::Through { seat, .. } => {
-                let relay = Relay { method: C::METHOD, request: encode(request).into() };
+                let relay =
+                    Relay { method: C::METHOD, request: Level::NEWEST.encode(request).into() };
                 let reply = rpc.call(seat, &relay, ATTEMPT).await;
-                (seat, reply.map(|bytes| decode(&bytes?).ok()))
+                (seat, reply.map(|bytes| Level::decode(&bytes?).ok()))
             }
         };
         let mut failures = self.0.failures.borrow_mut();

@@ -1,6 +1,7 @@
 //! Matches replies to calls, and hands each request to the handler for its method.
 //!
-//! A packet's head is a kind (1 byte), a method (2), a call number (8) and then the message.
+//! A packet's head is a kind (1 byte), a method (2), a call number (8) and then the message, after the
+//! mark of its level.
 
 use std::{
     cell::{Cell, RefCell},
@@ -9,10 +10,10 @@ use std::{
 };
 
 use baton_host::{Host, Map, NetEvent, Packet};
-use baton_wire::{Address, Call, Cast, DecodeError, NodeId, Role, decode, encode};
+use baton_wire::{Address, Call, Cast, DecodeError, Level, NodeId, Role};
 use bytes::{Buf, BufMut, Bytes};
 use futures::channel::oneshot;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::ration::{Ration, Rations, Share};
 
@@ -132,7 +133,11 @@ impl Rpc {
         let packet = self.host().timeout(timeout, receiver).await;
         let packet =
             packet.map_err(|_| CallError::TimedOut)?.map_err(|_| CallError::Unreachable)?;
-        Ok((decode(&packet.head).map_err(|_| CallError::Garbled)?, packet.bulk))
+        let reply = unpack(&packet.head).map_err(|error| {
+            tracing::warn!(?to, method = C::METHOD, %error, "dropped a reply");
+            CallError::Garbled
+        })?;
+        Ok((reply, packet.bulk))
     }
 
     pub fn cast<C: Cast>(&self, to: Address, message: &C) {
@@ -157,7 +162,7 @@ impl Rpc {
     {
         let host = self.host().clone();
         self.register(C::METHOD, move |Request { from, number, packet, share }| {
-            let work = handler(from, decode(&packet.head)?, packet.bulk);
+            let work = handler(from, unpack(&packet.head)?, packet.bulk);
             let replier = host.clone();
             host.spawn(async move {
                 let (reply, bulk) = work.await;
@@ -193,7 +198,7 @@ impl Rpc {
 
     pub fn listen<C: Cast>(&self, handler: impl Fn(Address, C) + 'static) {
         self.register(C::METHOD, move |Request { from, packet, .. }| {
-            decode(&packet.head).map(|message| handler(from, message))
+            unpack(&packet.head).map(|message| handler(from, message))
         });
     }
 
@@ -278,11 +283,17 @@ fn forbid(from: Address, method: u16) {
 }
 
 fn pack(kind: u8, method: u16, number: u64, message: &impl Serialize, bulk: Bytes) -> Packet {
-    let body = encode(message);
-    let mut head = Vec::with_capacity(PREFIX + body.len());
+    let mut head = Vec::with_capacity(128);
     head.put_u8(kind);
     head.put_u16_le(method);
     head.put_u64_le(number);
-    head.put_slice(&body);
-    Packet { head: head.into(), bulk }
+    Packet { head: Level::NEWEST.encode_onto(head, message).into(), bulk }
+}
+
+fn unpack<T: DeserializeOwned>(message: &[u8]) -> Result<T, DecodeError> {
+    match Level::split(message)?.0 {
+        // Its messages were laid out otherwise. Only its disks are read.
+        Level::UNMARKED => Err(DecodeError::Unmarked),
+        _ => Level::decode(message),
+    }
 }

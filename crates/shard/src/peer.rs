@@ -19,7 +19,14 @@ pub struct Sight {
     pub ino: Ino,
     pub name: Option<Name>,
 }
-call!(600, Shard, Sight => Result<Sighting, Refusal>);
+call!(600, Shard, Sight => Result<Sighted, Refusal>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighted {
+    pub sighting: Sighting,
+    /// The highest expiry number that the shard has logged. It is there for snapshots.
+    pub expiry: u64,
+}
 
 /// Recalls the tokens that the steps touch, then logs an intent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +60,8 @@ pub struct Finish {
     pub shard: ShardId,
     pub txn: TxnId,
     pub commit: Option<u64>,
+    /// The highest expiry number that the coordinator had logged when it decided. It is there for snapshots.
+    pub expiry: u64,
 }
 call!(602, Shard, Finish => Result<(), Refusal>);
 
@@ -70,6 +79,7 @@ pub enum Fate {
     /// As in [`Finish`].
     Decided {
         commit: Option<u64>,
+        expiry: u64,
     },
 }
 

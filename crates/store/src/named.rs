@@ -39,7 +39,7 @@ impl Store {
     }
 
     async fn missing_from(&self, shard: ShardId, trio: TrioId, map_version: u64) -> Vec<ChunkRef> {
-        let mut request = ListNamed { shard, trio, map_version, after: None };
+        let mut request = ListNamed { shard, trios: vec![trio], map_version, after: None };
         let mut missing = Vec::new();
         loop {
             let Some(page) = self.ask_shard(shard, &request).await else {

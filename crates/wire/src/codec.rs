@@ -5,7 +5,7 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::Role;
+use crate::{OtherFormat, Role};
 
 /// A request that is answered. It may arrive never, late or twice.
 pub trait Call: Serialize + DeserializeOwned + 'static {
@@ -44,12 +44,22 @@ macro_rules! cast {
 
 /// Bytes from a peer or a disk that are not what they should be.
 #[derive(Debug, thiserror::Error)]
-#[error("undecodable bytes: {0}")]
-pub struct DecodeError(#[from] postcard::Error);
+pub enum DecodeError {
+    #[error("undecodable bytes: {0}")]
+    Garbled(#[from] postcard::Error),
+    #[error("it is in {0}")]
+    OtherFormat(#[from] OtherFormat),
+    #[error("it names no format")]
+    Unmarked,
+}
 
+/// With no mark. Whatever another release may read goes through [`Level::encode`](crate::Level::encode).
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_extend(value, Vec::with_capacity(128))
-        .expect("our types have known lengths, so they always encode")
+    encode_onto(Vec::with_capacity(128), value)
+}
+
+pub(crate) fn encode_onto<T: Serialize + ?Sized>(bytes: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("our types have known lengths, so they always encode")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, call, cast, map::MapUpdate};
+use crate::{
+    Level, NodeId, OtherFormat, ReplicaId, SessionId, ShardId, TrioId, call, cast, map::MapUpdate,
+};
 
 /// The reply to every call that only the council's leader can answer.
 pub type Led<T> = Result<T, Redirect>;
@@ -28,6 +30,8 @@ pub struct Join {
     pub nonce: u64,
     /// Where the mount listens for recalls. It enrols a workstation that is not yet in the map.
     pub endpoint: String,
+    /// The newest level that the sender's release speaks.
+    pub level: Level,
 }
 call!(100, Council, Join => Led<Joined>);
 
@@ -38,6 +42,8 @@ pub enum Joined {
     /// Ask again with this incarnation as `after`.
     Behind(u32),
     Removed,
+    /// The cluster has gone on to a level that the sender does not speak.
+    Outdated(OtherFormat),
 }
 
 /// Opens a new window. It is answered from a read-index taken after it arrived.

@@ -37,6 +37,10 @@ number! {
     TrioId(u32);
     /// An inode number. It names its shard and is never reused.
     Ino(u64);
+    /// The inodes that share a quota. Those of project 0 have none.
+    ProjectId(u32);
+    /// How many times the council has been founded anew from its survivors.
+    Life(u32);
 }
 
 id! {

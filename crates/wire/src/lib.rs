@@ -1,17 +1,20 @@
 //! The identifiers and messages that BatonFS roles exchange.
 //!
-//! Everything is encoded with postcard, which has no field numbers. Once a format is released, add
-//! enum variants only at the end, and raise [`WIRE_VERSION`] for any other change.
+//! No message is ever stored. What both a message and a disk may hold is in [`fs`], [`change`] and
+//! [`map`], beside the identifiers and the tokens. Everything is encoded with postcard at some
+//! [`Level`]: add variants only at the end, and declare a new field of a stored type with [`Since`].
 
 pub mod activity;
 pub mod admin;
 pub mod audit;
 pub mod block;
+pub mod change;
 mod codec;
 pub mod council;
 mod errno;
 pub mod fs;
 mod ids;
+mod level;
 pub mod map;
 pub mod shard;
 pub mod store;
@@ -22,6 +25,8 @@ pub mod token;
 pub use codec::{Call, Cast, DecodeError, decode, encode};
 pub use errno::Errno;
 pub use ids::*;
+pub use level::{Level, OtherFormat, Since};
 
-/// Peers with different versions refuse each other when they connect.
+/// Peers with different versions refuse each other when they connect. It stands for the handshake and
+/// the framing. What a frame holds goes by its [`Level`].
 pub const WIRE_VERSION: u32 = 7;

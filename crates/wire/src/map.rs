@@ -4,12 +4,15 @@
 //! that it made. A mount acts on the difference between two maps, so it makes no difference
 //! whether it got the changes one by one or a whole new map.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ReplicaId, SessionId, ShardId, TrioId, decode, encode, fs::ChunkRef};
+use crate::{
+    Level, Life, NodeId, ProjectId, ReplicaId, SessionId, ShardId, Since, TrioId,
+    fs::{ChunkRef, Timestamp},
+};
 
 /// The voters in each Raft group, and so the fewest storage nodes that can keep the promises.
 pub const VOTERS: usize = 5;
@@ -30,6 +33,35 @@ pub struct ClusterMap {
     pub expiry_settled: u64,
     /// The most bytes a second that each store may copy for repairs and moves.
     pub rebuild_cap: Option<u64>,
+    /// Every node that may take part speaks this level.
+    pub level: Level,
+    // This release keeps and passes on the rest, but neither sets them nor acts on them.
+    pub life: Life,
+    /// Each under an expiry number that expires nobody.
+    pub snapshots: BTreeMap<u64, Snapshot>,
+    pub quotas: BTreeMap<ProjectId, Quota>,
+    /// In place of [`WINDOW`](crate::timing::WINDOW).
+    pub window: Option<Duration>,
+    /// The highest number of a node that has been forgotten. One up to here that is not listed stays fenced.
+    pub forgotten_through: Option<NodeId>,
+}
+
+/// The tree as each shard had it just before it logged some expiry number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    pub taken: Timestamp,
+    /// A schedule took it, and may drop it.
+    pub is_scheduled: bool,
+    /// A recovery may have moved its cut.
+    pub is_suspect: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub bytes: Option<u64>,
+    pub files: Option<u64>,
+    pub is_exceeded: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +83,12 @@ pub struct NodeInfo {
     pub disk: DiskState,
     /// False until a storage node has first registered, before which it runs no shard's replica.
     pub has_started: bool,
+    /// The newest level that its release speaks, as of its last start.
+    #[serde(with = "Since::<6>")]
+    pub level: Level,
+    /// Reserved for a mount that is to be forgotten once it has left.
+    #[serde(with = "Since::<6>")]
+    pub is_transient: bool,
 }
 
 /// Whether a node has the disk that the council has on record for it.
@@ -140,9 +178,17 @@ pub enum MapChange {
     Trio(TrioId, TrioInfo),
     ExpirySettled(u64),
     RebuildCap(Option<u64>),
+    Level(Level),
+    Life(Life),
+    /// Takes the snapshot with this expiry number, or drops it.
+    Snapshot(u64, Option<Snapshot>),
+    Quota(ProjectId, Option<Quota>),
+    Window(Option<Duration>),
+    /// Drops a node whose last expiry has settled.
+    Forget(NodeId),
 }
 
-/// Brings a map up to date. Its parts travel encoded, so that the council encodes each only once.
+/// Brings a map up to date. Its parts travel encoded and marked, so that the council encodes each only once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MapUpdate {
     /// For a copy that is far behind: the whole [`ClusterMap`] at version `after`.
@@ -194,6 +240,19 @@ impl ClusterMap {
             MapChange::Trio(id, info) => drop(self.trios.insert(id, info)),
             MapChange::ExpirySettled(number) => self.expiry_settled = number,
             MapChange::RebuildCap(cap) => self.rebuild_cap = cap,
+            MapChange::Level(level) => self.level = level,
+            MapChange::Life(life) => self.life = life,
+            MapChange::Snapshot(number, snapshot) => {
+                self.expiry = self.expiry.max(number);
+                set(&mut self.snapshots, number, snapshot);
+            }
+            MapChange::Quota(project, quota) => set(&mut self.quotas, project, quota),
+            MapChange::Window(window) => self.window = window,
+            MapChange::Forget(node) => {
+                self.nodes.remove(&node);
+                self.sessions.remove(&node);
+                self.forgotten_through = self.forgotten_through.max(Some(node));
+            }
         }
     }
 
@@ -213,9 +272,20 @@ impl ClusterMap {
     }
 }
 
+fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
+
 impl MapUpdate {
     pub fn whole(map: &ClusterMap) -> Self {
-        Self { base: Some(encode(map).into()), after: map.version, changes: Vec::new() }
+        Self {
+            base: Some(Level::NEWEST.encode(map).into()),
+            after: map.version,
+            changes: Vec::new(),
+        }
     }
 
     /// The version of a map that has taken this update.
@@ -226,11 +296,11 @@ impl MapUpdate {
     /// An update that is late, repeated or leaves a gap has no news, and so does no harm.
     pub fn news_since(&self, version: u64) -> News {
         let base = self.base.as_ref().filter(|_| version < self.after);
-        let base = base.and_then(|base| decode::<ClusterMap>(base).ok());
+        let base = base.and_then(|base| Level::decode::<ClusterMap>(base).ok());
         let from = base.as_ref().map_or(version, |base| base.version);
         let Some(known) = from.checked_sub(self.after) else { return News::default() };
         let unknown = self.changes.iter().skip(known as usize);
-        News { base, changes: unknown.map_while(|change| decode(change).ok()).collect() }
+        News { base, changes: unknown.map_while(|change| Level::decode(change).ok()).collect() }
     }
 }
 

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ino, SessionId, ShardId, call, fs::Name};
+use crate::{
+    Ino, SessionId, ShardId, call,
+    fs::{Attr, Name},
+};
 
 /// The right to cache something. It lives in the leader's memory and ends with the leader's term.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +83,8 @@ pub enum Progress {
 pub struct Refresh {
     pub session: SessionId,
     pub files: Vec<(Ino, u64)>,
+    /// Reserved for the attributes of some of those versions, which would spare the mount a `Stat`.
+    pub attrs: Vec<Attr>,
 }
 call!(304, Mount, Refresh => Refreshed);
 
@@ -103,12 +108,9 @@ pub enum Lasting {
     Owner,
 }
 
-/// Asks a mount to bring that up to date in its kernel. The reply is false if it is still at work.
+/// Asks a mount to bring these up to date in its kernel. The reply is false if it is still at work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Push {
-    pub ino: Ino,
-    pub what: Lasting,
-}
+pub struct Push(pub Vec<(Ino, Lasting)>);
 call!(309, Mount, Push => bool);
 
 /// The file's owner saves and drops the pages that have any of `bytes`. It must make another

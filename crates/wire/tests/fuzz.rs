@@ -2,7 +2,7 @@
 
 use baton_fuzz::{calls, fuzz, value, values, zeros};
 use baton_wire::{
-    NodeId, TrioId, activity, admin, audit,
+    Level, NodeId, TrioId, activity, admin, audit,
     block::{Blocks, make_image},
     council, encode,
     fs::ChunkRef,
@@ -51,7 +51,8 @@ fn fuzz_map_updates() {
     let change = MapChange::Node(NodeId(1), Default::default());
     let mut map = ClusterMap::default();
     map.apply(change.clone());
-    let example = MapUpdate { changes: vec![encode(&change).into()], ..MapUpdate::whole(&map) };
+    let example =
+        MapUpdate { changes: vec![Level::NEWEST.encode(&change).into()], ..MapUpdate::whole(&map) };
     fuzz(&[encode(&example)], 20_000, |bytes| {
         value(bytes).into_iter().for_each(|update| ClusterMap::default().update(update));
     });

@@ -8,7 +8,7 @@ use std::{
 };
 
 use baton_host::{BACKLOG_AFTER, Map, NetEvent, Packet};
-use baton_wire::{Address, Call, Cast, NodeId, decode};
+use baton_wire::{Address, Call, Cast, Level, NodeId};
 
 use crate::{
     Rng, World,
@@ -75,15 +75,15 @@ impl Envelope {
     }
 
     pub fn request<C: Call>(&self) -> Option<C> {
-        decode(self.body(C::METHOD, false)?).ok()
+        Level::decode(self.body(C::METHOD, false)?).ok()
     }
 
     pub fn reply<C: Call>(&self) -> Option<C::Reply> {
-        decode(self.body(C::METHOD, true)?).ok()
+        Level::decode(self.body(C::METHOD, true)?).ok()
     }
 
     pub fn cast<C: Cast>(&self) -> Option<C> {
-        decode(self.body(C::METHOD, false)?).ok()
+        Level::decode(self.body(C::METHOD, false)?).ok()
     }
 
     fn body(&self, method: u16, reply: bool) -> Option<&[u8]> {

@@ -43,7 +43,7 @@ pub fn account(config: &Config, credentials: &Credentials) -> String {
     let mountpoint = config.mount.as_deref().unwrap_or(Path::new("none"));
     let facts = [
         (WIRE_VERSION, baton_wire::WIRE_VERSION.to_string()),
-        ("disk format", baton_council::DISK_FORMAT.to_string()),
+        ("disk format", baton_wire::Level::NEWEST.to_string()),
         ("handover format", baton_fuse::handover_format().to_string()),
         ("certificate", format!("{:016x}", control::owner(credentials))),
         ("mountpoint", mountpoint.display().to_string()),

@@ -11,9 +11,8 @@ use std::{
 use baton_host::{PACKET_MAX, Packet};
 use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::{
-    Address, Call, Ino, NodeId, Role,
+    Address, Call, Ino, Level, NodeId, Role,
     council::{Join, Joined, NeedTrio},
-    encode,
     fs::{Data, Extent},
     shard::{Ask, Change, Header, Query, Submit},
     token::Token,
@@ -71,7 +70,8 @@ fn strangers_that_idle_dribble_or_shout_cost_no_lease() {
 }
 
 fn packet<C: Call>(request: &C) -> (Role, Packet) {
-    let head = [&[0], &C::METHOD.to_le_bytes()[..], &[0; 8], &encode(request)].concat();
+    let head =
+        [&[0], &C::METHOD.to_le_bytes()[..], &[0; 8], &Level::NEWEST.encode(request)].concat();
     assert!(head.len() <= PACKET_MAX);
     (C::TO, Packet { head: head.into(), bulk: Bytes::new() })
 }
@@ -90,6 +90,7 @@ fn huge_requests(header: Header) -> Vec<(Role, Packet)> {
             token: None,
             release: false,
             strip: Default::default(),
+            claim: None,
         };
         [
             packet(&NeedTrio { avoid: vec![NodeId(99); len], have: 0 }),
@@ -105,7 +106,14 @@ fn a_workstation_that_floods_with_huge_and_tiny_requests_costs_no_lease() {
     let victim = Victim::up();
     let join = async |host| {
         let council = CouncilLink::new(Rpc::new(host), &victim.seeds);
-        council.call(&Join { after: 1, nonce: 1, endpoint: "127.0.0.1:1".into() }).await
+        council
+            .call(&Join {
+                after: 1,
+                nonce: 1,
+                endpoint: "127.0.0.1:1".into(),
+                level: Level::NEWEST,
+            })
+            .await
     };
     let Ok(Joined::Session(session)) = victim.stolen().run(Role::Mount, join) else {
         panic!("the workstation could not join");

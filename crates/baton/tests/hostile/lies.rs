@@ -9,7 +9,7 @@ use std::{
 
 use baton_rpc::{CouncilLink, MapWatch, Rpc};
 use baton_wire::{
-    Call, Errno, Ino, NodeId, Role, SessionId, TrioId,
+    Call, Errno, Ino, Level, NodeId, Role, SessionId, TrioId,
     block::make_image,
     council::{Join, Joined, Renew},
     fs::{CHUNK_MAX, ChunkRef, Data, Extent},
@@ -37,13 +37,17 @@ impl Liar {
             let rpc = Rpc::new(host.clone());
             let map = MapWatch::new(rpc.clone(), CouncilLink::new(rpc.clone(), &victim.seeds));
             let work = async {
-                let mut join =
-                    Join { after: 0, nonce: host.random(), endpoint: "127.0.0.1:1".into() };
+                let mut join = Join {
+                    after: 0,
+                    nonce: host.random(),
+                    endpoint: "127.0.0.1:1".into(),
+                    level: Level::NEWEST,
+                };
                 let session = loop {
                     match map.council().call(&join).await {
                         Joined::Session(session) => break session,
                         Joined::Behind(latest) => join.after = latest,
-                        Joined::Removed => panic!("the workstation was removed"),
+                        refusal => panic!("the workstation was refused: {refusal:?}"),
                     }
                 };
                 script(&mut Self { rpc, map, session, seq: 0 }).await
@@ -203,7 +207,16 @@ fn a_chunk_that_comes_back_with_another_length_harms_no_reader() {
 
 fn write(ino: Ino, extents: Vec<Extent>) -> Change {
     let (mtime, times, token, release) = Default::default();
-    Change::Write { ino, extents, mtime, times, token, release, strip: Default::default() }
+    Change::Write {
+        ino,
+        extents,
+        mtime,
+        times,
+        token,
+        release,
+        strip: Default::default(),
+        claim: None,
+    }
 }
 
 /// Noise hardly ever names a chunk, so this starts from real ones and changes a number or two.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_host::Packet;
 use baton_rpc::{CouncilLink, MapWatch, Rpc};
 use baton_wire::{
-    Address, Ino, NodeId, Role, SessionId, ShardId,
+    Address, Ino, Level, NodeId, Role, SessionId, ShardId,
     council::{Join, Joined, Leave, Renew},
     decode,
     shard::{Ask, Header, Submit},
@@ -57,14 +57,15 @@ struct Attacker {
 impl Attacker {
     async fn join(rpc: Rpc, seeds: &[(NodeId, String)], seed: u64) -> Self {
         let map = MapWatch::new(rpc.clone(), CouncilLink::new(rpc.clone(), seeds));
-        let mut join = Join { after: 0, nonce: seed, endpoint: "127.0.0.1:1".into() };
+        let mut join =
+            Join { after: 0, nonce: seed, endpoint: "127.0.0.1:1".into(), level: Level::NEWEST };
         loop {
             match map.council().call(&join).await {
                 Joined::Session(session) => {
                     return Self { rpc, map, session, rng: Rng::with_seed(seed), seq: 0 };
                 }
                 Joined::Behind(latest) => join.after = latest,
-                Joined::Removed => panic!("the workstation was removed"),
+                refusal => panic!("the workstation was refused: {refusal:?}"),
             }
         }
     }
@@ -81,8 +82,8 @@ impl Attacker {
             // These would end the session, and the rest would then be refused unread.
             let endings = [<Join as baton_wire::Call>::METHOD, <Leave as baton_wire::Call>::METHOD];
             for method in METHODS.filter(|method| !endings.contains(method)) {
-                let head =
-                    [&[0], &method.to_le_bytes()[..], &[0; 8], &self.short_noise(method)].concat();
+                let (mark, noise) = (Level::NEWEST.encode(&()), self.short_noise(method));
+                let head = [&[0], &method.to_le_bytes()[..], &[0; 8], &mark, &noise].concat();
                 self.rpc
                     .host()
                     .send(Address { node, role }, Packet { head: head.into(), bulk: Bytes::new() });

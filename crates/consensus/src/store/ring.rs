@@ -13,7 +13,7 @@
 use std::{collections::VecDeque, io, ops::Range, sync::Arc};
 
 use baton_host::File;
-use baton_wire::{decode, encode};
+use baton_wire::Level;
 use bytes::{Buf, BufMut};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -82,7 +82,8 @@ impl Ring {
         let mut ring = Self { file, id, size, last: 0, runs: VecDeque::new(), room: 0..0 };
         let mut records = Vec::new();
         for frame in frames {
-            let batch: Vec<R> = decode(frame.payload).map_err(Error::corrupt)?;
+            let batch: Vec<R> =
+                Level::decode(frame.payload).map_err(|it| Error::undecodable("the log", it))?;
             let before = frame.last.saturating_sub(batch.len() as u64);
             if before > ring.last.max(saved) {
                 break;
@@ -102,7 +103,7 @@ impl Ring {
     pub fn append<R: Serialize>(&mut self, records: &[R], saved: u64) -> io::Result<u64> {
         // The frame with record `saved` stays, to show that the log got that far.
         while self.runs.pop_front_if(|(_, last)| *last < saved).is_some() {}
-        let (payload, last) = (encode(records), self.last + records.len() as u64);
+        let (payload, last) = (Level::NEWEST.encode(records), self.last + records.len() as u64);
         let len = frame_len(payload.len());
         if self.room.end - self.room.start < len + SECTOR {
             self.find_room(len + SECTOR)?;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use baton_host::{File, contain_panic};
-use baton_wire::{decode, encode};
+use baton_wire::Level;
 use redb::{
     Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction,
 };
@@ -19,10 +19,7 @@ use crate::{
     view::{Base, Layer, Pair},
 };
 
-/// The version of the state file and the log file together. It is the manifest's key.
-const FORMAT: u32 = 4;
-/// This differs only in having no hollow replicas, so it is read too.
-const EARLIER_FORMAT: u32 = 3;
+/// One row, whose key is the level that wrote it. Release 0.1.0 used lower keys, and finds none here.
 const MANIFEST: TableDefinition<u32, &[u8]> = TableDefinition::new("manifest");
 /// Every table's id, and the bytes in its keys and values.
 const TABLES: TableDefinition<u64, u64> = TableDefinition::new("tables");
@@ -73,11 +70,10 @@ impl StateFile {
     pub fn manifest(&self) -> std::result::Result<Manifest, Error> {
         let read = || -> Result<_> {
             let table = self.database.begin_read()?.open_table(MANIFEST)?;
-            let found = table.get(FORMAT)?.or(table.get(EARLIER_FORMAT)?);
-            Ok(found.map(|bytes| decode(bytes.value())))
+            Ok(table.last()?.map(|(_, bytes)| Level::decode(bytes.value())))
         };
-        let unknown = || Error::OtherFormat(FORMAT);
-        read()?.ok_or_else(unknown)?.map_err(Error::corrupt)
+        let found = read()?.ok_or_else(|| Error::corrupt("the state file has no manifest"))?;
+        found.map_err(|error| Error::undecodable("the manifest", error))
     }
 
     pub fn base(self: &Arc<Self>, table: TableId) -> Result<Base> {
@@ -107,10 +103,7 @@ impl StateFile {
                     layer.iter().map(|(key, value)| Ok((&key[..], value.as_deref()))),
                 )?;
             }
-            let mut manifests = transaction.open_table(MANIFEST)?;
-            manifests.remove(EARLIER_FORMAT)?;
-            manifests.insert(FORMAT, &*encode(manifest))?;
-            Ok(())
+            save(transaction, manifest)
         })
     }
 
@@ -140,8 +133,7 @@ impl StateFile {
                 });
                 write(transaction, id, pairs)?;
             }
-            transaction.open_table(MANIFEST)?.insert(FORMAT, &*encode(manifest))?;
-            Ok(())
+            save(transaction, manifest)
         })
     }
 
@@ -170,6 +162,13 @@ impl TableId {
     fn name(self) -> String {
         format!("{:016x}", self.0)
     }
+}
+
+fn save(transaction: &WriteTransaction, manifest: &Manifest) -> Result<()> {
+    let mut rows = transaction.open_table(MANIFEST)?;
+    rows.pop_last()?;
+    rows.insert(u32::from(Level::NEWEST.0), &*Level::NEWEST.encode(manifest))?;
+    Ok(())
 }
 
 /// Puts and deletes keys, making the table if it is new.

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 
 use baton_host::{Disk, Host};
 use baton_rpc::Seed;
-use baton_wire::{Role, map::ClusterMap};
+use baton_wire::{Level, Role, map::ClusterMap};
 
 use super::{
     Agent, Forever, Trust,
@@ -74,6 +74,7 @@ impl From<Unwelcome> for Error {
     fn from(reason: Unwelcome) -> Self {
         match reason {
             Unwelcome::Removed => Self::Removed,
+            Unwelcome::Outdated(format) => Self::Outdated(format),
             Unwelcome::OtherDisk | Unwelcome::Needed => Self::Superseded,
         }
     }
@@ -126,6 +127,7 @@ impl Agent {
             endpoint: self.config.endpoint.clone(),
             rack: self.config.rack.clone(),
             capacity: self.space.get().total,
+            level: Level::NEWEST,
         }
     }
 
@@ -245,6 +247,7 @@ impl Agent {
         identity.seat_counts.clone_from(&self.seat_counts.borrow());
         if self.version() > 0 {
             identity.peers = peers(self.history.borrow().map());
+            identity.life = self.history.borrow().map().life;
         }
         let mut file = slot.take().ok_or_else(|| io::Error::other("an earlier write failed"))?;
         let write = move || file.write(&identity).map(|()| (file, identity));

@@ -2,23 +2,21 @@
 //!
 //! The file has two slots that are written in turn and in place, so an update takes one sync, needs
 //! no free space, and leaves the previous identity if it is torn.
+//!
+//! A slot begins with a level, which stands for the whole data directory: no role opens that before
+//! this file has been read, and none writes at a higher level than it names.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use baton_host::{Disk, File};
 use baton_rpc::Seed;
-use baton_wire::{NodeId, ReplicaId, decode, encode};
+use baton_wire::{Level, Life, NodeId, ReplicaId, Since, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, messages::Stamp};
 
 const PATH: &str = "identity";
 const SLOT_BYTES: usize = 4096;
-/// Stands for the whole data directory, which no role opens before this file has been read. Raise it
-/// with any change to what any of them stores.
-pub const FORMAT: u32 = 5;
-/// The formats since this one have only added kinds of record.
-const FORMAT_OLDEST: u32 = 3;
 /// As many peers as fit in a slot, with the longest endpoints.
 pub const PEERS_MAX: usize = 12;
 
@@ -39,6 +37,9 @@ pub struct Identity {
     pub peers: Vec<Seed>,
     /// The latest stamp counts that this seat has heard of for the others.
     pub seat_counts: Vec<(NodeId, u64)>,
+    /// The cluster's, as last known.
+    #[serde(with = "Since::<6>")]
+    pub life: Life,
 }
 
 impl Identity {
@@ -57,6 +58,14 @@ pub struct IdentityFile {
     file: Arc<dyn File>,
     /// How many times it has been written.
     writes: u64,
+    /// A slot is of an earlier level, so an earlier release might still take the disk for its own.
+    is_outdated: bool,
+}
+
+struct Slot {
+    level: Level,
+    writes: u64,
+    identity: Identity,
 }
 
 impl IdentityFile {
@@ -72,15 +81,26 @@ impl IdentityFile {
         let mut bytes = vec![0; 2 * SLOT_BYTES];
         file.read_at(&mut bytes, 0)?;
         let (first, second) = bytes.split_at(SLOT_BYTES);
-        let latest =
-            [read_slot(first)?, read_slot(second)?].into_iter().flatten().max_by_key(|it| it.0);
-        let (writes, identity) = latest.unzip();
-        Ok((Self { file, writes: writes.unwrap_or(0) }, identity))
+        let slots = [read_slot(first)?, read_slot(second)?];
+        let is_outdated = slots.iter().flatten().any(|slot| slot.level < Level::NEWEST);
+        let latest = slots.into_iter().flatten().max_by_key(|slot| slot.writes);
+        let (writes, identity) = latest.map(|slot| (slot.writes, slot.identity)).unzip();
+        Ok((Self { file, writes: writes.unwrap_or(0), is_outdated }, identity))
+    }
+
+    /// Shuts earlier releases out. This comes before any other write to the disk, and is all the
+    /// migration that there is. Both slots are written, since the first might rot.
+    pub fn upgrade(&mut self, identity: &Identity) -> io::Result<()> {
+        if std::mem::take(&mut self.is_outdated) {
+            self.write(identity)?;
+            self.write(identity)?;
+        }
+        Ok(())
     }
 
     pub fn write(&mut self, identity: &Identity) -> io::Result<()> {
         let writes = self.writes + 1;
-        let mut slot = encode(&(FORMAT, writes, identity));
+        let mut slot = encode(&(Level::NEWEST, writes, identity));
         if slot.len() > SLOT_BYTES - size_of::<u32>() {
             return Err(io::Error::other("the council's endpoints are too long to store"));
         }
@@ -111,7 +131,7 @@ pub fn check_owner(disk: &dyn Disk, cluster: u64, node: NodeId) -> Result<(), Er
     let mut slots = vec![0; 2 * SLOT_BYTES];
     let _ = disk.open(PATH, false).and_then(|file| file.read_at(&mut slots, 0));
     let mut identities = slots.chunks(SLOT_BYTES).filter_map(|slot| read_slot(slot).ok()?);
-    identities.try_for_each(|(_, identity)| identity.check_owner(cluster, node))
+    identities.try_for_each(|slot| slot.identity.check_owner(cluster, node))
 }
 
 /// Copies the file, as it is, into a directory.
@@ -124,21 +144,16 @@ pub fn copy_to(disk: &dyn Disk, dir: &str) -> io::Result<()> {
     disk.sync_dir(dir)
 }
 
-fn read_slot(slot: &[u8]) -> io::Result<Option<(u64, Identity)>> {
+fn read_slot(slot: &[u8]) -> io::Result<Option<Slot>> {
     let sound =
         slot.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
     let Some((body, _)) = sound else { return Ok(None) };
     // Taking it for an empty disk, or a damaged one, would throw away the node's replicas.
     let format: u32 = decode(body).map_err(io::Error::other)?;
-    if !(FORMAT_OLDEST..=FORMAT).contains(&format) {
-        return Err(io::Error::new(
-            io::ErrorKind::Unsupported,
-            format!(
-                "it is in disk format {format}, and this release reads only {FORMAT_OLDEST} to \
-                 {FORMAT}; install the release that wrote it"
-            ),
-        ));
-    }
-    let (_, writes, identity): (u32, _, _) = decode(body).map_err(io::Error::other)?;
-    Ok(Some((writes, identity)))
+    let level = Level::known(format).map_err(|other| {
+        io::Error::new(io::ErrorKind::Unsupported, format!("it is in disk {other}"))
+    })?;
+    let (_, writes, identity): (u32, _, _) =
+        level.scope(|| decode(body)).map_err(io::Error::other)?;
+    Ok(Some(Slot { level, writes, identity }))
 }

@@ -124,18 +124,17 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
 
 impl Agent {
     async fn open(host: Host, config: Config) -> Result<Self, Error> {
-        let disk = host.disk();
+        let (disk, cluster, node) = (host.disk(), config.cluster, host.node());
         let read = move || {
             let (disk, space) = (&*disk, disk.space()?);
-            Ok::<_, Error>((
-                IdentityFile::open(disk)?,
-                read_founders(disk)?,
-                role_dirs(disk)?,
-                space,
-            ))
+            let (mut file, identity) = IdentityFile::open(disk)?;
+            if let Some(identity) = &identity {
+                identity.check_owner(cluster, node)?;
+                file.upgrade(identity)?;
+            }
+            Ok::<_, Error>((file, identity, read_founders(disk)?, role_dirs(disk)?, space))
         };
-        let ((file, identity), founders, role_dirs, space) = host.blocking(read).await?;
-        identity.iter().try_for_each(|it| it.check_owner(config.cluster, host.node()))?;
+        let (file, identity, founders, role_dirs, space) = host.blocking(read).await?;
         let identity = match identity {
             Some(Identity { node: None, cluster, stamp, .. }) => {
                 Identity { cluster, stamp, ..founders_identity(host.node(), &founders) }

@@ -5,9 +5,8 @@ use std::{rc::Rc, time::Duration};
 use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
-    Address, Call, NodeId, Role,
+    Address, Call, Level, NodeId, Role,
     council::{Join, Led, Redirect, Relay, Renew, ResignCouncil},
-    decode, encode,
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
 };
@@ -184,8 +183,8 @@ impl Routes {
         };
         self.agent.rpc.serve(serve.clone());
         let route = move |from, request: &[u8]| {
-            let reply = serve(from, decode(request).ok()?);
-            Some(reply.map(|reply| encode(&reply).into()).boxed_local())
+            let reply = serve(from, Level::decode(request).ok()?);
+            Some(reply.map(|reply| Level::NEWEST.encode(&reply).into()).boxed_local())
         };
         self.by_method.insert(C::METHOD, Box::new(route));
     }

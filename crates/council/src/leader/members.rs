@@ -13,7 +13,7 @@ use super::{Answer, Leader};
 use crate::{
     messages::{Briefing, CheckIn, Disclaim, Register, Report, Stamp, Unwelcome},
     plan,
-    state::{Command, GroupId, Seated},
+    state::{Command, GroupId, Registration, Seated},
 };
 
 const VOUCH_POLL: Duration = Duration::from_millis(50);
@@ -39,6 +39,7 @@ impl Leader {
         node: NodeId,
         register: Register,
     ) -> Answer<Result<(), Unwelcome>> {
+        let register = Registration::from(register);
         if self.council.state().answer_register(node, &register).is_none() {
             if self.may_need_disk(node)
                 && self.council.state().admits(node, register.stamp.disk).is_err()
@@ -105,7 +106,7 @@ impl Leader {
                 _ => false,
             };
             if !is_early {
-                return self.commit(Command::Complete(node, report)).await;
+                return self.commit(Command::Complete(node, report.into())).await;
             }
             self.host().sleep(VOUCH_POLL).await;
         }

@@ -46,6 +46,7 @@ impl Revocations {
 
 impl Leader {
     pub async fn join(self: Rc<Self>, node: NodeId, join: Join) -> Answer<Joined> {
+        let join = join.into();
         if self.council.state().answer_join(node, &join).is_none() {
             self.commit(Command::Join(node, join.clone())).await?;
         }
@@ -121,7 +122,7 @@ impl Leader {
         let latest = || self.council.state().map().shards.get(&shard).map(|info| info.term);
         // Only a deposed leader can be ignorant of a shard, and its "no" would be final.
         if latest().ok_or(NotLeader)? < term {
-            self.commit(Command::Announce(node, announce)).await?;
+            self.commit(Command::Announce(node, announce.into())).await?;
         }
         let notice = self.council.state().announced_at.get(&shard).copied();
         if let Some(notice) = notice.filter(|_| latest() == Some(term)) {

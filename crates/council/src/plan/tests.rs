@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_wire::{
-    TrioId,
+    Level, TrioId,
     admin::Denied,
     council::{Announce, ReportComplete},
     map::{ClusterMap, Standing},
@@ -58,8 +58,15 @@ impl Model {
         let lost = self.council.state().disks.get(&node).copied();
         lost.into_iter().for_each(|lost| self.log(Command::Disclaim(node, lost)).unwrap());
         let stamp = Stamp { disk: recorded.unwrap_or(0) + 1, count: 0 };
-        let register = Register { recorded, stamp, endpoint: String::new(), rack, capacity };
-        self.log(Command::Register(node, register)).unwrap();
+        let register = Register {
+            recorded,
+            stamp,
+            endpoint: String::new(),
+            rack,
+            capacity,
+            level: Level::NEWEST,
+        };
+        self.log(Command::Register(node, register.into())).unwrap();
         self.up.insert(node, capacity);
     }
 
@@ -124,7 +131,8 @@ impl Model {
             let leader =
                 choices.find(|it| self.up.contains_key(it) && voters().any(|voter| voter == *it));
             if let Some(node) = leader.filter(|_| leader != info.leader) {
-                self.log(Command::Announce(node, Announce { shard, term: info.term + 1 })).unwrap();
+                self.log(Command::Announce(node, Announce { shard, term: info.term + 1 }.into()))
+                    .unwrap();
             }
         }
     }
@@ -136,7 +144,7 @@ impl Model {
                 if self.up.contains_key(&member.node) {
                     self.log(Command::Complete(
                         member.node,
-                        ReportComplete { trio, epoch: info.epoch },
+                        ReportComplete { trio, epoch: info.epoch }.into(),
                     ))
                     .unwrap();
                 }
@@ -296,7 +304,9 @@ fn a_report_of_completion_from_a_lost_disk_is_void() {
     model.register(0, String::new(), TERABYTE);
     let (trio, info) = model.map().trios.into_iter().find(|it| it.1.epoch > 1).unwrap();
     model.register(0, String::new(), TERABYTE);
-    model.log(Command::Complete(NodeId(0), ReportComplete { trio, epoch: info.epoch })).unwrap();
+    model
+        .log(Command::Complete(NodeId(0), ReportComplete { trio, epoch: info.epoch }.into()))
+        .unwrap();
     assert_eq!(holders(&model.map().trios[&trio]).count(), 2);
 }
 

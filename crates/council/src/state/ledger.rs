@@ -7,7 +7,7 @@ use std::{
 
 use baton_consensus::Table;
 use baton_wire::{
-    DecodeError, NodeId, ReplicaId, SessionId, ShardId, TrioId, decode, encode,
+    DecodeError, Level, NodeId, ProjectId, ReplicaId, SessionId, ShardId, TrioId,
     map::{ClusterMap, MapChange, Seats},
 };
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub struct State {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Row {
+pub enum Row {
     Counters { version: u64, last_serial: u32 },
     Map(MapChange),
     Disk(NodeId, Stamp),
@@ -48,7 +48,7 @@ enum Row {
 
 impl Row {
     /// The counters sort last, so that loading them undoes the counting of the other rows.
-    fn key(&self) -> [u8; 5] {
+    fn key(&self) -> Vec<u8> {
         let (kind, number) = match self {
             Self::Map(MapChange::Node(NodeId(node), _)) => (b'n', *node),
             Self::Map(MapChange::Session(NodeId(node), _)) => (b's', *node),
@@ -57,6 +57,15 @@ impl Row {
             Self::Map(MapChange::Trio(TrioId(trio), _)) => (b't', *trio),
             Self::Map(MapChange::ExpirySettled(_)) => (b'e', 0),
             Self::Map(MapChange::RebuildCap(_)) => (b'b', 0),
+            Self::Map(MapChange::Level(_)) => (b'v', 0),
+            Self::Map(MapChange::Life(_)) => (b'l', 0),
+            Self::Map(MapChange::Snapshot(number, _)) => {
+                return [&b"S"[..], &number.to_be_bytes()].concat();
+            }
+            Self::Map(MapChange::Quota(ProjectId(project), _)) => (b'Q', *project),
+            Self::Map(MapChange::Window(_)) => (b'W', 0),
+            // After the rows that it undoes.
+            Self::Map(MapChange::Forget(NodeId(node))) => (b'x', *node),
             Self::Disk(NodeId(node), _) => (b'd', *node),
             Self::Nonce(NodeId(node), _) => (b'j', *node),
             Self::RevokedAt(NodeId(node), _) => (b'r', *node),
@@ -67,7 +76,7 @@ impl Row {
             Self::Counters { .. } => (b'z', 0),
         };
         let [a, b, c, d] = number.to_be_bytes();
-        [kind, a, b, c, d]
+        vec![kind, a, b, c, d]
     }
 }
 
@@ -92,7 +101,7 @@ impl State {
     pub fn load(table: &Table) -> Result<Self, DecodeError> {
         let mut state = Self::default();
         for (_, value) in table.range(b"", &[u8::MAX], usize::MAX) {
-            state.take(decode(&value)?);
+            state.take(Level::decode(&value)?);
         }
         Ok(state)
     }
@@ -228,12 +237,12 @@ impl<'a> Writer<'a> {
         let version = self.map().version;
         if version != self.version_before {
             let row = Row::Counters { version, last_serial: self.last_serial };
-            self.table.put(&row.key(), encode(&row));
+            self.table.put(&row.key(), self.table.level().encode(&row));
         }
     }
 
     fn write(&mut self, row: Row) {
-        self.table.put(&row.key(), encode(&row));
+        self.table.put(&row.key(), self.table.level().encode(&row));
         self.state.take(row);
     }
 }

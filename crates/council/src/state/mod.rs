@@ -6,6 +6,7 @@
 mod ledger;
 mod nodes;
 mod placement;
+mod requests;
 mod sessions;
 
 use std::cell::{Ref, RefCell};
@@ -13,21 +14,18 @@ use std::cell::{Ref, RefCell};
 use baton_consensus::{Machine, Table};
 use baton_host::Signal;
 use baton_wire::{
-    NodeId, ReplicaId, SessionId, ShardId, TrioId,
+    Level, NodeId, ReplicaId, SessionId, ShardId, TrioId,
     admin::Denied,
-    council::{Announce, Join, ReportComplete},
     map::{MapChange, Standing, VOTERS},
 };
 pub use ledger::State;
 use ledger::Writer;
 pub use nodes::may_take_standing;
 pub use placement::holders;
+pub use requests::{Announcement, Arrival, Completion, Registration};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Founder,
-    messages::{Register, Stamp},
-};
+use crate::{Founder, messages::Stamp};
 
 pub const QUORUM: usize = VOTERS / 2 + 1;
 
@@ -35,17 +33,17 @@ pub const QUORUM: usize = VOTERS / 2 + 1;
 pub enum Command {
     /// With the first shards and trios, so that no map is ever without them.
     Found(Vec<Founder>, Vec<Step>),
-    Register(NodeId, Register),
+    Register(NodeId, Registration),
     Stamps(Vec<(NodeId, Stamp)>),
     Conditions(Vec<(NodeId, Condition)>),
     SetStanding(NodeId, Standing),
-    Join(NodeId, Join),
+    Join(NodeId, Arrival),
     Expire(Vec<SessionId>),
     SettleExpiry(u64),
     Revoke(SessionId),
-    Announce(NodeId, Announce),
+    Announce(NodeId, Announcement),
     Seated(GroupId, Seated),
-    Complete(NodeId, ReportComplete),
+    Complete(NodeId, Completion),
     Plan(Vec<Step>),
     RebuildCap(Option<u64>),
     /// With the node's endpoint.
@@ -53,6 +51,8 @@ pub enum Command {
     Disclaim(NodeId, Stamp),
     WriteOffDisks(Vec<NodeId>),
     Abandon(Vec<NodeId>),
+    /// Takes the cluster to this level, if every node speaks it.
+    RaiseLevel(Level),
 }
 
 /// One decision of the planner.
@@ -136,7 +136,7 @@ impl Machine for Council {
     fn restored(&self, table: &Table) {
         match State::load(table) {
             Ok(state) => drop(self.state.replace(state)),
-            Err(error) => table.poison(&format!("the council's state: {error}")),
+            Err(error) => table.reject("the council's state", error),
         }
     }
 }
@@ -164,6 +164,7 @@ impl Writer<'_> {
             Command::Plan(steps) => steps.into_iter().for_each(|step| self.take_step(step)),
             Command::RebuildCap(cap) => self.change(MapChange::RebuildCap(cap)),
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
+            Command::RaiseLevel(level) => self.raise_level(level),
             Command::Abandon(nodes) => self.abandon(&nodes),
             Command::WriteOffDisks(nodes) => {
                 nodes.into_iter().for_each(|node| self.write_off_disk(node));

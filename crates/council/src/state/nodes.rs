@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 
 use baton_wire::{
-    NodeId, ReplicaId,
+    Level, NodeId, OtherFormat, ReplicaId,
     admin::Denied,
     map::{DiskState, MapChange, NodeInfo, Standing, VOTERS},
 };
 
-use super::{Condition, GroupId, QUORUM, State, Step, Writer, holders};
+use super::{Condition, GroupId, QUORUM, Registration, State, Step, Writer, holders};
 use crate::{
     Founder,
     founding::{first_seats, first_stamp},
-    messages::{Register, Stamp, Unwelcome},
+    messages::{Stamp, Unwelcome},
 };
 
 impl State {
@@ -25,8 +25,21 @@ impl State {
         is_recorded.then_some(()).ok_or(Unwelcome::OtherDisk)
     }
 
+    /// The cluster's level, if a release whose newest is this one does not speak it.
+    pub fn outdates(&self, newest: Level) -> Option<OtherFormat> {
+        let level = self.map().level;
+        (newest < level).then_some(OtherFormat(level.0.into()))
+    }
+
     /// The answer to a registration, unless it is yet to be logged.
-    pub fn answer_register(&self, node: NodeId, asked: &Register) -> Option<Result<(), Unwelcome>> {
+    pub fn answer_register(
+        &self,
+        node: NodeId,
+        asked: &Registration,
+    ) -> Option<Result<(), Unwelcome>> {
+        if let Some(format) = self.outdates(asked.level) {
+            return Some(Err(Unwelcome::Outdated(format)));
+        }
         let recorded = self.disks.get(&node);
         match self.admits(node, asked.stamp.disk) {
             Ok(()) if recorded.is_some_and(|stamp| stamp.count < asked.stamp.count) => None,
@@ -147,11 +160,11 @@ impl Writer<'_> {
         steps.into_iter().for_each(|step| self.take_step(step));
     }
 
-    pub(super) fn register(&mut self, node: NodeId, register: Register) {
+    pub(super) fn register(&mut self, node: NodeId, register: Registration) {
         if self.answer_register(node, &register).is_some() {
             return;
         }
-        let Register { stamp, endpoint, rack, capacity, .. } = register;
+        let Registration { stamp, endpoint, rack, capacity, level, .. } = register;
         let is_lost = self.disks.get(&node).is_some_and(|recorded| recorded.disk != stamp.disk);
         self.set_disk(node, stamp);
         let old = self.map().nodes.get(&node).cloned().unwrap_or_default();
@@ -168,11 +181,20 @@ impl Writer<'_> {
                 silent,
                 disk,
                 has_started,
+                level,
                 ..old
             },
         );
         if is_lost {
             self.void_holdings(node);
+        }
+    }
+
+    /// The log orders this against the start of an older release, so one of the two is refused.
+    pub(super) fn raise_level(&mut self, level: Level) {
+        let lags = |info: &NodeInfo| info.standing != Standing::Removed && info.level < level;
+        if level > self.map().level && !self.map().nodes.values().any(lags) {
+            self.change(MapChange::Level(level));
         }
     }
 

@@ -2,11 +2,10 @@
 
 use baton_wire::{
     NodeId, ReplicaId, ShardId, TrioId,
-    council::ReportComplete,
     map::{MapChange, Seats, ShardInfo, Standing, TrioInfo, TrioMember},
 };
 
-use super::{GroupId, Seated, Step, Writer};
+use super::{Completion, GroupId, Seated, Step, Writer};
 
 /// The nodes that have every chunk of a trio.
 pub fn holders(trio: &TrioInfo) -> impl Iterator<Item = NodeId> {
@@ -60,7 +59,7 @@ impl Writer<'_> {
         }
     }
 
-    pub(super) fn complete(&mut self, node: NodeId, report: ReportComplete) {
+    pub(super) fn complete(&mut self, node: NodeId, report: Completion) {
         let current = self.map().trios.get(&report.trio).filter(|it| it.epoch == report.epoch);
         if let Some(mut info) = current.cloned()
             && let Some(member) = info.members.iter_mut().find(|it| it.node == node && !it.complete)

@@ -2,18 +2,20 @@
 
 use baton_wire::{
     NodeId, SessionId,
-    council::{Announce, Join, Joined},
+    council::Joined,
     map::{MapChange, NodeInfo, SessionInfo, ShardInfo, Standing},
 };
 
-use super::{State, Writer};
+use super::{Announcement, Arrival, State, Writer};
 
 impl State {
     /// The answer to a request to join, unless it is yet to be logged.
-    pub fn answer_join(&self, node: NodeId, join: &Join) -> Option<Joined> {
+    pub fn answer_join(&self, node: NodeId, join: &Arrival) -> Option<Joined> {
         let incarnation = self.session_info(node).incarnation;
         if self.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed) {
             Some(Joined::Removed)
+        } else if let Some(format) = self.outdates(join.level) {
+            Some(Joined::Outdated(format))
         } else if self.nonces.get(&node) == Some(&join.nonce) {
             Some(Joined::Session(SessionId { node, incarnation }))
         } else {
@@ -27,13 +29,14 @@ impl State {
 }
 
 impl Writer<'_> {
-    pub(super) fn join(&mut self, node: NodeId, join: Join) {
+    pub(super) fn join(&mut self, node: NodeId, join: Arrival) {
         if self.answer_join(node, &join).is_some() {
             return;
         }
-        let known = self.map().nodes.get(&node);
-        if known.is_none_or(|info| !info.stores && info.endpoint != join.endpoint) {
-            let info = NodeInfo { endpoint: join.endpoint, ..known.cloned().unwrap_or_default() };
+        let (known, Arrival { endpoint, level, .. }) = (self.map().nodes.get(&node), join.clone());
+        let differs = |info: &NodeInfo| info.endpoint != endpoint || info.level != level;
+        if known.is_none_or(|info| !info.stores && differs(info)) {
+            let info = NodeInfo { endpoint, level, ..known.cloned().unwrap_or_default() };
             self.change(MapChange::Node(node, info));
         }
         self.expire_latest(node);
@@ -70,7 +73,7 @@ impl Writer<'_> {
         }
     }
 
-    pub(super) fn announce(&mut self, leader: NodeId, Announce { shard, term }: Announce) {
+    pub(super) fn announce(&mut self, leader: NodeId, Announcement { shard, term }: Announcement) {
         if let Some(info) = self.map().shards.get(&shard).filter(|info| info.term < term) {
             let info = ShardInfo { term, leader: Some(leader), ..info.clone() };
             self.change(MapChange::Shard(shard, info));

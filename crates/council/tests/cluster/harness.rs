@@ -12,7 +12,7 @@ use baton_council::{Config, Error, Founder};
 use baton_host::{Signal, race};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
-    Address, Call, NodeId, Role, SessionId,
+    Address, Call, Level, NodeId, Role, SessionId,
     admin::{GetMap, GetStatus, Status},
     council::{Copies, Join, Joined, Led, Nudge, Renew, Soundness, StoreLoad},
     map::{ClusterMap, DiskState, NodeInfo},
@@ -224,12 +224,17 @@ impl Mount {
 }
 
 async fn join(link: &CouncilLink, rpc: &Rpc) -> SessionId {
-    let mut join = Join { after: 0, nonce: rpc.host().random(), endpoint: "workstation:1".into() };
+    let mut join = Join {
+        after: 0,
+        nonce: rpc.host().random(),
+        endpoint: "workstation:1".into(),
+        level: Level::NEWEST,
+    };
     loop {
         match link.call(&join).await {
             Joined::Session(session) => return session,
             Joined::Behind(latest) => join.after = latest,
-            Joined::Removed => std::future::pending().await,
+            Joined::Removed | Joined::Outdated(_) => std::future::pending().await,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Only silence, or the node's own restart, ends a session.
 
 use baton_wire::{
-    NodeId, Role,
+    Level, NodeId, Role,
     admin::Evict,
     council::{Join, Joined, Renew},
     timing::LEASE,
@@ -122,8 +122,10 @@ fn a_restart_expires_the_old_session_which_settles_only_after_its_window() {
 #[test]
 fn a_stray_join_cannot_end_a_later_session() {
     let cluster = Cluster::start(5, 5);
-    let join =
-        |after, nonce| cluster.ask(Role::Mount, &Join { after, nonce, endpoint: "w:1".into() });
+    let join = |after, nonce| {
+        cluster
+            .ask(Role::Mount, &Join { after, nonce, endpoint: "w:1".into(), level: Level::NEWEST })
+    };
     assert!(matches!(join(0, 10), Joined::Session(session) if session.incarnation == 1));
     assert!(matches!(join(0, 10), Joined::Session(session) if session.incarnation == 1));
     assert!(matches!(join(1, 11), Joined::Session(session) if session.incarnation == 2));

@@ -65,7 +65,7 @@ async fn connect_to(exchange: &Exchange, address: SocketAddr) -> io::Result<TcpS
     socket.connect(address).await
 }
 
-/// The greeting is left in the TLS buffer, to go out with the first packets.
+/// The greeting names both roles and the cluster's life. It is left in the TLS buffer, to go out with the first packets.
 pub(super) async fn handshake(
     exchange: &Exchange,
     socket: TcpStream,
@@ -77,5 +77,6 @@ pub(super) async fn handshake(
     let (socket, mut tls) =
         within(HANDSHAKE_TIME, connector.connect(name, socket)).await?.into_inner();
     io::Write::write_all(&mut tls.writer(), &[from.role as u8, to.role as u8])?;
+    io::Write::write_all(&mut tls.writer(), &exchange.life.0.to_be_bytes())?;
     Ok((socket, tls.into()))
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use baton_host::NetEvent;
-use baton_wire::{Address, NodeId, Role};
+use baton_wire::{Address, Life, NodeId, Role};
 use tokio::sync::mpsc::{self, error::TrySendError};
 
 use super::tls::Tls;
@@ -40,6 +40,8 @@ pub(super) struct NotRunning;
 
 pub(crate) struct Exchange {
     pub identity: Identity,
+    /// Nothing in this release founds a council anew, so it is the first.
+    pub(super) life: Life,
     pub(super) tls: Tls,
     pub(super) source: Option<IpAddr>,
     endpoints: RwLock<HashMap<NodeId, String>>,
@@ -54,8 +56,8 @@ impl Exchange {
         source: Option<IpAddr>,
     ) -> Result<Self, CertificateError> {
         let (identity, tls) = (credentials.identity()?, Tls::new(credentials)?);
-        let (endpoints, banished, inboxes, traffic) = Default::default();
-        Ok(Self { identity, tls, source, endpoints, banished, inboxes, traffic })
+        let (life, endpoints, banished, inboxes, traffic) = Default::default();
+        Ok(Self { identity, life, tls, source, endpoints, banished, inboxes, traffic })
     }
 
     pub(crate) fn traffic(&self, role: Role) -> &Traffic {

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_wire::{Address, NodeId, Role};
+use baton_wire::{Address, Life, NodeId, Role};
 use tokio::{
     io::AsyncReadExt,
     net::{TcpListener, TcpStream},
@@ -110,9 +110,14 @@ impl Door {
         socket::tune(&socket)?;
         let mut stream = TlsAcceptor::from(self.exchange.tls.server.clone()).accept(socket).await?;
         let greeting = [stream.read_u8().await?, stream.read_u8().await?];
+        let life = Life(stream.read_u32().await?);
         let (socket, tls) = stream.into_inner();
         if tls.alpn_protocol() != Some(&tls::protocol()) {
             return Err(refuse("it named no wire version"));
+        }
+        if life != self.exchange.life {
+            let ours = self.exchange.life;
+            return Err(refuse(&format!("it is of the cluster's life {life}, and we of {ours}")));
         }
         let [Some(&role), Some(&to)] = greeting.map(|role| ROLES.get(usize::from(role))) else {
             return Err(refuse("it named an unknown role"));

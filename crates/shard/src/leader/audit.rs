@@ -49,12 +49,14 @@ impl Leader {
     pub async fn list_named(self: Rc<Self>, ask: ListNamed) -> Result<Named, Refusal> {
         self.confirm().await?;
         let floor = ChunkId::first_seq(ask.map_version);
-        if self.records().trio_floor(ask.trio) < floor {
-            self.propose(Command::RaiseTrioFloor { trio: ask.trio, floor }).await?;
+        for &trio in &ask.trios {
+            if self.records().trio_floor(trio) < floor {
+                self.propose(Command::RaiseTrioFloor { trio, floor }).await?;
+            }
         }
         let mut chunks = self.records().named_after(ask.after, PAGE_RECORDS);
         let next = chunks.get(PAGE_RECORDS - 1).map(|last| last.id);
-        chunks.retain(|chunk| chunk.trio == ask.trio);
+        chunks.retain(|chunk| ask.trios.contains(&chunk.trio));
         Ok(Named { chunks, next })
     }
 

@@ -94,7 +94,7 @@ impl Leader {
                 session: SessionId { node, incarnation: info.expired_through },
                 number: info.expiry,
             });
-            return Some(Command::Fence { through: map.expiry, sessions: sessions.collect() });
+            return Some(Command::fence(map.expiry, sessions.collect()));
         }
         let through = map.expiry_settled.min(logged.fenced);
         (through > logged.released).then_some(Command::Settle { through })

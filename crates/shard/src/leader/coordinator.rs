@@ -84,8 +84,9 @@ impl Drop for Transaction {
             return leader.spawn(leader.clone().publish(txn, decision, self.telltale.take()));
         }
         leader.transactions.undecided.borrow_mut().remove(&txn);
+        let expiry = leader.records().decided_at(txn);
         for &shard in &self.participants {
-            let (leader, abort) = (leader.clone(), Finish { shard, txn, commit: None });
+            let (leader, abort) = (leader.clone(), Finish { shard, txn, commit: None, expiry });
             self.leader.spawn(async move { leader.call_shard(shard, &abort, PEER_PATIENCE).await });
         }
     }
@@ -117,8 +118,8 @@ impl<'a> Coordinator<'a> {
             }
             Stall::Sighting(ino, name) => {
                 let sight = Sight { ino, name };
-                let sighting = self.leader.call_shard(ino.shard(), &sight, PEER_PATIENCE).await?;
-                order.evidence.sighting = Some(sighting);
+                let sighted = self.leader.call_shard(ino.shard(), &sight, PEER_PATIENCE).await?;
+                order.evidence.sighting = Some(sighted.sighting);
             }
             Stall::Ancestry(from, to) => self.lock_moves(from, to, order).await?,
             Stall::Prepare(steps) => self.prepare(steps, order).await?,
@@ -156,7 +157,7 @@ impl<'a> Coordinator<'a> {
         let (mut lineage, mut ino) = (vec![dir], dir);
         while ino != Ino::ROOT {
             let sight = Sight { ino, name: None };
-            match self.leader.call_shard(ino.shard(), &sight, PEER_PATIENCE).await?.attr {
+            match self.leader.call_shard(ino.shard(), &sight, PEER_PATIENCE).await?.sighting.attr {
                 Some(attr) if attr.nlink > 0 && attr.parent != ino => ino = attr.parent,
                 _ => break,
             }
@@ -272,10 +273,10 @@ impl Leader {
 
     /// Tells the participants of a committed transaction.
     pub(super) fn spread(self: &Rc<Self>, txn: TxnId, decision: Decision) {
-        let leader = self.clone();
+        let (leader, expiry) = (self.clone(), self.records().decided_at(txn));
         self.spawn(async move {
             let tell = async |&(shard, index): &_| {
-                let finish = Finish { shard, txn, commit: Some(index) };
+                let finish = Finish { shard, txn, commit: Some(index), expiry };
                 while leader.call_shard(shard, &finish, PEER_PATIENCE).await.is_err() {}
             };
             join_all(decision.iter().map(tell)).await;
@@ -294,7 +295,10 @@ impl Leader {
         }
         let decision = self.records().decision(ask.txn).unwrap_or_default();
         let commit = decision.iter().find(|(shard, _)| *shard == ask.participant);
-        Ok(Fate::Decided { commit: commit.map(|(_, index)| *index) })
+        Ok(Fate::Decided {
+            commit: commit.map(|(_, index)| *index),
+            expiry: self.records().decided_at(ask.txn),
+        })
     }
 
     /// Asks another shard's leader, wherever it is, until it answers or `patience` has passed.

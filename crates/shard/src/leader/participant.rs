@@ -11,7 +11,7 @@ use super::{
     tokens::{Keeps, Moves, Sender},
 };
 use crate::{
-    peer::{Ballot, Fate, Finish, Propose, Resolve, Sight},
+    peer::{Ballot, Fate, Finish, Propose, Resolve, Sight, Sighted},
     state::{
         Command,
         change::Sighting,
@@ -27,7 +27,7 @@ const BUSY_AFTER: Duration = Duration::from_millis(50);
 const YIELD: Duration = Duration::from_millis(1);
 
 impl Leader {
-    pub async fn sight(self: Rc<Self>, Sight { ino, name }: Sight) -> Result<Sighting, Refusal> {
+    pub async fn sight(self: Rc<Self>, Sight { ino, name }: Sight) -> Result<Sighted, Refusal> {
         self.confirm().await?;
         loop {
             let inode = self.records().inode(ino);
@@ -37,7 +37,8 @@ impl Leader {
             });
             if !is_in_doubt {
                 let entry = name.and_then(|name| self.records().entry(ino, &name));
-                return Ok(Sighting { attr: inode.map(|inode| inode.attr), entry });
+                let sighting = Sighting { attr: inode.map(|inode| inode.attr), entry };
+                return Ok(Sighted { sighting, expiry: self.records().expiries().fenced });
             }
             self.await_claims(ino).await;
         }
@@ -109,7 +110,7 @@ impl Leader {
     }
 
     pub async fn finish(self: Rc<Self>, finish: Finish) -> Result<(), Refusal> {
-        let Finish { txn, commit, .. } = finish;
+        let Finish { txn, commit, expiry, .. } = finish;
         self.prepares.landed(txn).await;
         if self.records().intent(txn).is_none() {
             // The coordinator forgets its decision on this word, so a deposed leader, which may
@@ -118,7 +119,7 @@ impl Leader {
         }
         let leader = self.clone();
         let logging =
-            async move { leader.propose(Command::Finish { txn, commit }).await.map(drop) };
+            async move { leader.propose(Command::Finish { txn, commit, expiry }).await.map(drop) };
         self.finishes.join_or_start(&self, txn, logging).await
     }
 
@@ -128,10 +129,10 @@ impl Leader {
         let old = self.records().intents().filter(|(_, intent)| intent.vote.index <= through);
         let resolve = async |(txn, _)| {
             let ask = Resolve { txn, participant: self.shard };
-            if let Fate::Decided { commit } =
+            if let Fate::Decided { commit, expiry } =
                 self.call_shard(txn.coordinator, &ask, PEER_PATIENCE).await?
             {
-                self.clone().finish(Finish { shard: self.shard, txn, commit }).await?;
+                self.clone().finish(Finish { shard: self.shard, txn, commit, expiry }).await?;
             }
             Ok::<_, Refusal>(())
         };

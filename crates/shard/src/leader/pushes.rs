@@ -59,21 +59,22 @@ impl Leader {
         }
     }
 
-    pub(super) async fn push(self: &Rc<Self>, asker: SessionId, push: Push) -> Detail {
+    pub(super) async fn push(self: &Rc<Self>, asker: SessionId, ino: Ino, what: Lasting) -> Detail {
         let start = |node| {
-            let (leader, push, (done, is_done)) = (self.clone(), push.clone(), oneshot::channel());
+            let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
             // It outlasts this request, which is retried if it takes long.
             self.spawn(async move {
-                let _ = leader.host().timeout(PUSH_LIMIT, leader.push_to(node, &push)).await;
+                let _ = leader.host().timeout(PUSH_LIMIT, leader.push_to(node, ino, what)).await;
                 done.send(())
             });
             race(is_done, self.until_unresponsive(node))
         };
-        join_all(self.audience(&push).into_iter().filter(|it| *it != asker.node).map(start)).await;
+        join_all(self.audience(ino, what).into_iter().filter(|it| *it != asker.node).map(start))
+            .await;
         Detail::Done
     }
 
-    fn audience(&self, &Push { ino, what }: &Push) -> BTreeSet<NodeId> {
+    fn audience(&self, ino: Ino, what: Lasting) -> BTreeSet<NodeId> {
         let (known, table) = (self.acquaintances.borrow(), self.tokens.borrow());
         let met = known.met_at.range((ino, NodeId(0))..=(ino, NodeId(!0))).map(|((_, it), _)| *it);
         let tokens = [Token::Inode(ino), Token::Access(ino)];
@@ -91,7 +92,7 @@ impl Leader {
     async fn until_unresponsive(&self, node: NodeId) {
         let is_silent = || self.map.get().nodes.get(&node).is_none_or(|info| info.silent);
         self.map.changed().until(is_silent).await;
-        let nothing = Push { ino: Ino::default(), what: Lasting::Owner };
+        let nothing = Push(vec![(Ino::default(), Lasting::Owner)]);
         let asked = self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
         if let Ok(Some(_)) = asked.await {
             pending().await
@@ -99,15 +100,16 @@ impl Leader {
     }
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.
-    async fn push_to(&self, node: NodeId, push: &Push) {
+    async fn push_to(&self, node: NodeId, ino: Ino, what: Lasting) {
+        let push = Push(vec![(ino, what)]);
         let mut silences = 0;
         while silences < SILENT_ATTEMPTS {
-            match self.routes.call(node, push).await {
+            match self.routes.call(node, &push).await {
                 Some(true) => return,
                 Some(false) => {}
                 None => silences += 1,
             }
         }
-        self.acquaintances.borrow_mut().met_at.remove(&(push.ino, node));
+        self.acquaintances.borrow_mut().met_at.remove(&(ino, node));
     }
 }

@@ -6,7 +6,7 @@ use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Kind, Lock, Name},
     shard::{Answer, Ask, Detail, PAGE_ENTRIES, Query, Refusal, SMALL_DIRECTORY},
-    token::{Push, Stamp, Token},
+    token::{Stamp, Token},
 };
 
 use super::{Leader, Phase, facts::Report, tokens::Sender};
@@ -54,7 +54,7 @@ impl Leader {
                 Ok(self.disown(ino, Owner { session, number }).await?)
             }
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
-            Query::Push { ino, what } => Ok(self.push(session, Push { ino, what }).await),
+            Query::Push { ino, what } => Ok(self.push(session, ino, what).await),
             query => return self.describe(session, !ask.confirm, &query).await,
         };
         Ok(Report::new(&self, session, false).finish(outcome))

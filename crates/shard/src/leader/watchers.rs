@@ -201,7 +201,7 @@ impl Leader {
     /// It belongs to the leader, like a recall, and so outlasts the request that needed it.
     async fn refresh(self: Rc<Self>, ino: Ino, session: SessionId) {
         let (version, serial) = (self.content_version(ino), self.tokens.borrow_mut().next_serial());
-        let request = Refresh { session, files: vec![(ino, version)] };
+        let request = Refresh { session, files: vec![(ino, version)], attrs: Vec::new() };
         let voided = self.recalls.voided.until(|| self.is_void(session, serial));
         let is_open = match race(voided, self.ask_to_refresh(&request, serial)).await {
             Either::Left(()) => false,
@@ -255,7 +255,11 @@ impl Leader {
     async fn forget_closed(self: Rc<Self>, session: SessionId, inos: Vec<Ino>) -> Option<()> {
         for batch in inos.chunks(SWEEP_BATCH) {
             let serial = self.tokens.borrow_mut().next_serial();
-            let request = Refresh { session, files: batch.iter().map(|ino| (*ino, 0)).collect() };
+            let request = Refresh {
+                session,
+                files: batch.iter().map(|ino| (*ino, 0)).collect(),
+                attrs: Vec::new(),
+            };
             let Refreshed::Done { open } = self.routes.call(session.node, &request).await? else {
                 return None;
             };

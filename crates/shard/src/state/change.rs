@@ -1,7 +1,7 @@
 //! Runs a mount's change: at most once, only for a live session, and only as far as it was cleared.
 
 use baton_wire::{
-    Errno, Ino, SessionId, ShardId,
+    Errno, Ino, ProjectId, SessionId, ShardId, Since,
     fs::{Attr, Data, Entry, Kind, Timestamp},
     shard::{Change, Detail, ticket},
     times::advance,
@@ -14,6 +14,7 @@ use super::{
     draft::{Draft, Footprint, Halt, Stall, verdict},
     intents::Prepared,
     locks, namespace,
+    owners::Owner,
     promises::{self, Promises},
     sessions::{self, receipt_key},
 };
@@ -48,6 +49,12 @@ pub struct Evidence {
     pub sighting: Option<Sighting>,
     pub ancestry: Option<Ancestry>,
     pub prepared: Option<Prepared>,
+    /// The owner that has yielded the pages which the change touches.
+    #[serde(with = "Since::<6>")]
+    pub yielded: Option<Owner>,
+    /// Reserved for those of the change's projects that the map shows to be over their quotas.
+    #[serde(with = "Since::<6>")]
+    pub over_quota: Vec<ProjectId>,
 }
 
 /// A look at an inode on another shard. Nothing is held, so the prepare checks it again.
@@ -168,7 +175,7 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
             tokens.iter().for_each(|token| content::release(draft, session, *token));
             Ok(Detail::Done)
         }
-        Change::Write { ino, extents, mtime, times, token, release, strip } => {
+        Change::Write { ino, extents, mtime, times, token, release, strip, claim: _ } => {
             content::write(draft, session, *ino, extents, *mtime, *token, *release)?;
             attributes::strip(draft, *ino, *strip)?;
             times.map_or(Ok(Detail::Done), |times| {

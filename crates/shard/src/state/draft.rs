@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use baton_wire::{
-    Errno, Ino, SessionId, ShardId, encode,
+    Errno, Ino, SessionId, ShardId,
     fs::{Entry, Kind, Name, Timestamp},
     times::advance,
     token::Token,
@@ -254,7 +254,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn put(&mut self, key: Key, value: &impl Serialize) {
-        self.writes.push((key, Some(encode(value))));
+        self.writes.push((key, Some(self.records.encode(value))));
     }
 
     pub fn delete(&mut self, key: Key) {

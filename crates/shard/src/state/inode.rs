@@ -1,12 +1,12 @@
 //! The record of one inode, and what a new one starts as.
 
 use baton_wire::{
-    Ino, SessionId,
+    Ino, ProjectId, SessionId, Since,
     fs::{Attr, Caller, Kind, Timestamp},
 };
 use serde::{Deserialize, Serialize};
 
-use super::promises::Promise;
+use super::{owners::Owner, promises::Promise};
 
 pub const PERMISSION_BITS: u16 = 0o7777;
 pub const SET_UID: u16 = 0o4000;
@@ -44,6 +44,12 @@ pub struct Inode {
     pub promise: Option<(Promise, u64)>,
     /// The directory and cookie of the last name that it was given. That name may be gone.
     pub place: Option<(Ino, u64)>,
+    /// Who was last given its pages. They have passed on if that session has been released.
+    #[serde(with = "Since::<6>")]
+    pub owner: Option<Owner>,
+    /// Inherited from its directory. This release makes no project but 0.
+    #[serde(with = "Since::<6>")]
+    pub project: ProjectId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +92,8 @@ impl Inode {
             changed_at: 0,
             promise: None,
             place: None,
+            owner: None,
+            project: ProjectId::default(),
         }
     }
 

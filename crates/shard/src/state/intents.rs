@@ -93,6 +93,11 @@ impl Records<'_> {
         self.get(txn.key(Space::Decision))
     }
 
+    /// The highest expiry number that had been logged when the transaction was committed, or else now.
+    pub fn decided_at(self, txn: TxnId) -> u64 {
+        self.birth(txn.key(Space::Decision)).unwrap_or_else(|| self.expiries().fenced)
+    }
+
     pub fn intents(self) -> impl Iterator<Item = (TxnId, Intent)> + use<> {
         let intents = self.under(Space::Intent.key(), usize::MAX);
         intents.into_iter().map(|(key, intent)| (TxnId::from_key(key), intent))

@@ -26,7 +26,7 @@ mod tests;
 
 use baton_consensus::{Machine, Table};
 use baton_wire::{
-    ChunkId, Ino, ShardId, TrioId,
+    ChunkId, Ino, NodeId, ShardId, Since, TrioId,
     fs::{Caller, Kind, Timestamp},
     token::WriteToken,
 };
@@ -52,11 +52,26 @@ pub enum Command {
     /// Promises this shard's part of another shard's transaction.
     Prepare(Box<Prepare>),
     /// Ends a prepared transaction. It commits only if it was prepared at the index `commit`.
-    Finish { txn: TxnId, commit: Option<u64> },
+    Finish {
+        txn: TxnId,
+        commit: Option<u64>,
+        /// As in the [message](crate::peer::Finish).
+        #[serde(with = "Since::<6>")]
+        expiry: u64,
+    },
     /// Every participant has finished these transactions.
     Forget { txns: Vec<TxnId> },
     /// Refuses all further changes by the sessions that expired up to the number `through`.
-    Fence { through: u64, sessions: Vec<Expired> },
+    Fence {
+        through: u64,
+        sessions: Vec<Expired>,
+        /// Reserved for the numbers of the map's snapshots.
+        #[serde(with = "Since::<6>")]
+        snapshots: Vec<u64>,
+        /// Reserved for the map's floor under forgotten nodes.
+        #[serde(with = "Since::<6>")]
+        forgotten_through: Option<NodeId>,
+    },
     /// Passes on the tokens and locks of the sessions that expired up to the number `through`.
     Settle { through: u64 },
     /// Takes a write token from a holder that makes no progress.
@@ -87,6 +102,12 @@ pub enum Command {
     Disown { ino: Ino, owner: Owner },
 }
 
+impl Command {
+    pub fn fence(through: u64, sessions: Vec<Expired>) -> Self {
+        Self::Fence { through, sessions, snapshots: Vec::new(), forgotten_through: None }
+    }
+}
+
 /// What the leader learns from an applied command.
 #[derive(Debug, Default)]
 pub struct Outcome {
@@ -112,9 +133,9 @@ impl Machine for ShardMachine {
             Command::MakeRoot { now } => make_root(&mut draft, now),
             Command::Change(order) => change::apply(&mut draft, &order),
             Command::Prepare(prepare) => intents::prepare(&mut draft, *prepare),
-            Command::Finish { txn, commit } => intents::finish(&mut draft, txn, commit),
+            Command::Finish { txn, commit, .. } => intents::finish(&mut draft, txn, commit),
             Command::Forget { txns } => intents::forget(draft.records, &txns),
-            Command::Fence { through, sessions } => {
+            Command::Fence { through, sessions, .. } => {
                 sessions::fence(&draft, through, &sessions);
             }
             Command::Settle { through } => sessions::settle(&mut draft, through),
@@ -128,8 +149,8 @@ impl Machine for ShardMachine {
             Command::RaiseTrioFloor { trio, floor } => draft.records.raise_trio_floor(trio, floor),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
-            Command::Own { ino, owner } => owners::own(draft.records, ino, owner),
-            Command::Disown { ino, owner } => owners::disown(draft.records, ino, owner),
+            Command::Own { ino, owner } => owners::own(&mut draft, ino, owner),
+            Command::Disown { ino, owner } => owners::disown(&mut draft, ino, owner),
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
         }
         draft.commit()

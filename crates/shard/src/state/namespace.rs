@@ -202,6 +202,7 @@ fn inherit(draft: &mut Draft, (dir, name): Place, new: &NewInode) -> Result<Seed
         place: (dir, name.cookie()),
         target: Default::default(),
         xattrs: Vec::new(),
+        project: parent.project,
     };
     if parent.attr.mode & SET_GID != 0 {
         seed.owner.gid = parent.attr.gid;

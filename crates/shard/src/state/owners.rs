@@ -6,7 +6,7 @@
 use baton_wire::{Ino, SessionId};
 use serde::{Deserialize, Serialize};
 
-use super::records::{Records, Space};
+use super::{draft::Draft, records::Records};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -17,7 +17,7 @@ pub struct Owner {
 
 impl Records<'_> {
     pub fn owner(self, ino: Ino) -> Option<Owner> {
-        self.get::<Owner>(Space::Owner.of(ino)).filter(|it| !self.is_released(it.session))
+        self.inode(ino)?.owner.filter(|it| !self.is_released(it.session))
     }
 
     pub fn other_owner(self, ino: Ino, session: SessionId) -> Option<Owner> {
@@ -25,17 +25,21 @@ impl Records<'_> {
     }
 }
 
-pub fn own(records: Records, ino: Ino, owner: Owner) {
+pub fn own(draft: &mut Draft, ino: Ino, owner: Owner) {
     // A stray copy of an earlier claim must not let an earlier `Disown` end a later one.
     let is_later = |it: Owner| it.session == owner.session && it.number > owner.number;
-    if records.inode(ino).is_some() && !records.owner(ino).is_some_and(is_later) {
-        records.put(Space::Owner.of(ino), &owner);
+    if !draft.records.owner(ino).is_some_and(is_later)
+        && let Ok(inode) = draft.amend(ino)
+    {
+        inode.owner = Some(owner);
     }
 }
 
-pub fn disown(records: Records, ino: Ino, owner: Owner) {
-    if records.owner(ino).is_some_and(|it| it.session == owner.session && it.number <= owner.number)
+pub fn disown(draft: &mut Draft, ino: Ino, owner: Owner) {
+    let ends = |it: Owner| it.session == owner.session && it.number <= owner.number;
+    if draft.records.owner(ino).is_some_and(ends)
+        && let Ok(inode) = draft.amend(ino)
     {
-        records.delete(Space::Owner.of(ino));
+        inode.owner = None;
     }
 }

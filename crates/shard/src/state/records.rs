@@ -1,15 +1,16 @@
 //! How a shard's state is laid out in its table.
 //!
 //! A key is one byte that names a [`Space`], then big-endian numbers, so that related records are
-//! neighbours. Values are encoded like messages.
+//! neighbours. A value is the mark of a level, a birth, and then the record. It stays at its level until
+//! an entry writes it again.
 
 use baton_consensus::Table;
 use baton_wire::{
-    Ino, SessionId, decode, encode,
+    Ino, Level, SessionId, Since,
     fs::{Entry, Name},
 };
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::inode::Inode;
 
@@ -56,8 +57,6 @@ pub enum Space {
     Cut = 18,
     /// Trio: the least `seq` that a new chunk of it may have. Few trios have one.
     TrioFloor = 19,
-    /// Inode: the session that may have pages of it that programs can store into.
-    Owner = 20,
 }
 
 const NUMBERS_MAX: usize = 4;
@@ -131,6 +130,16 @@ impl Key {
 
 pub type Xattrs = Vec<(Bytes, Bytes)>;
 
+/// A record as it is stored.
+#[derive(Serialize, Deserialize)]
+pub struct Born<T> {
+    /// The highest expiry number that had been logged when it was written. It belongs to no snapshot
+    /// with that number or a lower one.
+    #[serde(with = "Since::<6>")]
+    pub birth: u64,
+    pub record: T,
+}
+
 /// Typed access to a table. A value that cannot be decoded poisons it and reads as absent.
 #[derive(Clone, Copy)]
 pub struct Records<'a>(pub &'a Table);
@@ -145,7 +154,17 @@ impl Records<'_> {
     }
 
     pub fn put(self, key: Key, value: &impl Serialize) {
-        self.put_encoded(key, encode(value));
+        self.put_encoded(key, self.encode(value));
+    }
+
+    pub fn encode(self, record: &impl Serialize) -> Vec<u8> {
+        let level = self.0.level();
+        let birth = if level > Level::UNMARKED { self.expiries().fenced } else { 0 };
+        level.encode(&Born { birth, record })
+    }
+
+    pub fn birth(self, key: Key) -> Option<u64> {
+        self.decode_born::<()>(&self.0.get(key.as_slice())?).map(|born| born.birth)
     }
 
     pub fn put_encoded(self, key: Key, value: Vec<u8>) {
@@ -222,7 +241,10 @@ impl Records<'_> {
     }
 
     fn decode<T: DeserializeOwned>(self, value: &[u8]) -> Option<T> {
-        let damaged = |error: &_| self.0.poison(&format!("a shard's record is damaged: {error}"));
-        decode(value).inspect_err(damaged).ok()
+        self.decode_born(value).map(|born| born.record)
+    }
+
+    fn decode_born<T: DeserializeOwned>(self, value: &[u8]) -> Option<Born<T>> {
+        Level::decode(value).map_err(|error| self.0.reject("a shard's record", error)).ok()
     }
 }

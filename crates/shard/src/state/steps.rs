@@ -2,7 +2,7 @@
 //! shard. A change within a shard and a transaction between several run the very same steps.
 
 use baton_wire::{
-    Errno, Ino, ShardId,
+    Errno, Ino, ProjectId, ShardId, Since,
     fs::{Attr, Caller, Data, Entry, Kind, Name},
     token::Token,
 };
@@ -49,6 +49,8 @@ pub struct Seed {
     pub place: (Ino, u64),
     pub target: Bytes,
     pub xattrs: Xattrs,
+    #[serde(with = "Since::<6>")]
+    pub project: ProjectId,
 }
 
 impl Step {
@@ -122,7 +124,7 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
 fn bear(draft: &mut Draft, seed: &Seed) -> Attr {
     let ino = draft.new_ino();
     let mut inode = Inode::new(ino, seed.kind, seed.mode, seed.owner, draft.now);
-    inode.place = Some(seed.place);
+    (inode.place, inode.project) = (Some(seed.place), seed.project);
     match seed.kind {
         Kind::Dir => inode.attr.parent = seed.place.0,
         Kind::CharDevice | Kind::BlockDevice => inode.attr.rdev = seed.rdev,

@@ -176,6 +176,7 @@ fn model(file: &mut Vec<Option<u8>>, chunks: &mut Vec<ChunkId>, ino: Ino, edit: 
                 token: None,
                 release: false,
                 strip: Default::default(),
+                claim: None,
             }
         }
         Edit::Append(len, inline) => Change::Append {
@@ -250,7 +251,7 @@ fn a_buffered_write_in_a_log_of_format_4_still_gets_the_leaders_ctime() {
     let [mtime, now] = [5, 7].map(|secs| Timestamp { secs, nanos: 0 });
     let extents = vec![Extent { offset: 0, data: Data::Inline("x".into()) }];
     let logged = encode(&(9u8, ino, extents, mtime, None::<()>, Some(token.number), true, 0u8));
-    let order = Order { now, ..*shard.rehearse(decode(&logged).unwrap()) };
+    let order = Order { now, ..*shard.rehearse(baton_wire::Level::decode(&logged).unwrap()) };
     shard.apply(Command::Change(Box::new(order)));
     let attr = shard.inode(ino).attr;
     assert_eq!((attr.size, attr.mtime, attr.ctime, attr.content_version), (1, mtime, now, 2));
@@ -272,10 +273,7 @@ fn a_change_that_reaches_the_log_after_its_fence_has_no_effect() {
     let mut shard = Shard::new();
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
     let order = shard.rehearse(unlink("f", ROOT_USER));
-    shard.apply(Command::Fence {
-        through: 1,
-        sessions: vec![Expired { session: SESSION, number: 1 }],
-    });
+    shard.apply(Command::fence(1, vec![Expired { session: SESSION, number: 1 }]));
     assert!(shard.apply(Command::Change(order)).receipt.is_none());
     assert_eq!(shard.inode(ino).attr.nlink, 1);
 }
@@ -407,7 +405,7 @@ fn a_session_is_released_although_its_node_has_expired_again() {
     for incarnation in 1..=6 {
         let number = u64::from(incarnation);
         let sessions = vec![Expired { session: life(incarnation), number }];
-        shard.apply(Command::Fence { through: number, sessions });
+        shard.apply(Command::fence(number, sessions));
         shard.apply(Command::Settle { through: number - 1 });
         assert!(!shard.records().is_released(life(incarnation)), "released before it settled");
         assert!(shard.records().is_released(life(incarnation.saturating_sub(1))));

@@ -27,6 +27,7 @@ async fn riddled(mount: &Mount) -> Ino {
         token: None,
         release: false,
         strip: Default::default(),
+        claim: None,
     };
     mount.submit(ino, write).await.unwrap();
     ino

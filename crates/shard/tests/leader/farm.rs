@@ -12,7 +12,7 @@ use baton_council::Founder;
 use baton_host::{Either, race};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
-    Call, Errno, Ino, NodeId, Role, SessionId, ShardId,
+    Call, Errno, Ino, Level, NodeId, Role, SessionId, ShardId,
     council::{Join, Joined, Renew},
     fs::{Attr, Caller, Data, Entry, Extent, Kind, Name, NewInode, RenameMode},
     shard::{Answer, Ask, Change, Detail, Header, Query, Refusal, Submit},
@@ -85,7 +85,8 @@ impl Farm {
         let node = NodeId(100 + self.mounts.replace(self.mounts.get() + 1));
         let rpc = Rpc::new(self.host(node, Role::Mount));
         let map = MapWatch::new(rpc.clone(), CouncilLink::new(rpc.clone(), &self.seeds));
-        let join = Join { after: 0, nonce: 1, endpoint: format!("w{node}:1") };
+        let join =
+            Join { after: 0, nonce: 1, endpoint: format!("w{node}:1"), level: Level::NEWEST };
         let Joined::Session(session) = map.council().call(&join).await else {
             panic!("no session")
         };
@@ -369,6 +370,7 @@ pub fn buffered_write(token: WriteToken, text: &'static str, release: bool) -> C
         token: Some(token.number),
         release,
         strip: Default::default(),
+        claim: None,
     }
 }
 

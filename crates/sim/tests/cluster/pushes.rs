@@ -20,7 +20,7 @@ async fn is_told_of(s: &Stage, node: NodeId, dir: Ino, what: Lasting) -> bool {
     let is_told = Rc::new(Cell::new(false));
     let note = is_told.clone();
     s.world.set_filter(move |packet| {
-        if packet.to.node == node && packet.request::<Push>().is_some_and(|it| it.ino == dir) {
+        if packet.to.node == node && packet.request::<Push>().is_some_and(|it| it.0[0].0 == dir) {
             note.set(true);
         }
         Verdict::Pass

@@ -3,11 +3,10 @@
 use baton_rpc::Rpc;
 use baton_sim::name;
 use baton_wire::{
-    Call, ChunkId, NodeId, Role, SessionId,
+    Call, ChunkId, Level, NodeId, Role, SessionId,
     admin::{Evict, GetMap, GetStatus, SetRebuildCap, SetStanding},
     audit::Scan,
     council::{Announce, Join, Joined, Leave, Led, NeedTrio, Relay, Renew, Revoke},
-    decode, encode,
     fs::Caller,
     map::Standing,
     shard::{Change, Detour, Header, Submit},
@@ -37,10 +36,10 @@ async fn is_refused<C: Call<Reply = Result<T, E>>, T, E>(thief: &Rpc, request: C
 
 /// Asks directly, and through each seat.
 async fn council_refuses<C: Call<Reply = Led<T>>, T>(thief: &Rpc, request: C) -> bool {
-    let relay = Relay { method: C::METHOD, request: encode(&request).into() };
+    let relay = Relay { method: C::METHOD, request: Level::NEWEST.encode(&request).into() };
     let relayed = ask_all(thief, &relay).await.into_iter().flatten();
     // Whatever follows the tag of an answer, it decodes as this.
-    relayed.map(|reply| decode::<Led<()>>(&reply).unwrap()).all(|reply| reply.is_err())
+    relayed.map(|reply| Level::decode::<Led<()>>(&reply).unwrap()).all(|reply| reply.is_err())
         && is_refused(thief, request).await
 }
 
@@ -122,7 +121,7 @@ fn the_council_tells_a_removed_node_nothing_but_that() {
         assert!(council_refuses(&thief, NeedTrio { avoid: Vec::new(), have: 0 }).await);
         assert!(stage.map().await.shards[&shard].term < 1 << 40);
 
-        let join = Join { after: 1, nonce: 1, endpoint: String::new() };
+        let join = Join { after: 1, nonce: 1, endpoint: String::new(), level: Level::NEWEST };
         let answers = ask_all(&steal(stage, node, Role::Mount), &join).await;
         assert!(matches!(answers.iter().flatten().collect::<Vec<_>>()[..], [Joined::Removed]));
     });

@@ -30,6 +30,7 @@ fn fuzz_changes() {
             token: None,
             release: false,
             strip: Default::default(),
+            claim: None,
         },
         Change::Append { ino, data: Data::Inline("def".into()), strip: Default::default() },
         Change::Punch { ino, from: 4, to: 7, strip: Default::default() },
