@@ -1,40 +1,26 @@
-//! Every fault scenario of `baton check`, on real mounts and under load, with a fresh seed each time.
+//! Every fault scenario of `baton check`, on real mounts and under load.
 //!
 //! `docs/promises.md` says which promise each one aims at. A failure prints its seed and its evidence,
 //! and leaves its logs and histories behind.
+//!
+//! `scripts/test` gives each trial eight cores. Fewer would test the machine, not the file system, so
+//! with a plain `cargo test`, name one trial or limit `--test-threads`.
 
 use std::process::Command;
-use std::sync::{Condvar, Mutex};
-
-/// A cluster and its programs get this many cores. Fewer would test the machine, not the file system.
-const CORES_PER_TRIAL: usize = 8;
-
-static CORES_IN_USE: Mutex<usize> = Mutex::new(0);
-static CORES_FREED: Condvar = Condvar::new();
-
-fn trial_on(cores: usize, scenario: &str, options: &[&str]) {
-    let all = std::thread::available_parallelism().map_or(1, usize::from);
-    let cores = cores.min(all);
-    *CORES_FREED.wait_while(CORES_IN_USE.lock().unwrap(), |used| *used + cores > all).unwrap() +=
-        cores;
-
-    let dir = std::env::temp_dir().join(format!("baton-{scenario}-{}", std::process::id()));
-    let mut baton = Command::new(env!("CARGO_BIN_EXE_baton"));
-    let output = baton.args(["check", "run", scenario]).arg(dir).args(options).output();
-
-    *CORES_IN_USE.lock().unwrap() -= cores;
-    CORES_FREED.notify_all();
-    let output = output.unwrap();
-    println!(
-        "{}{}",
-        String::from_utf8_lossy(&output.stdout),
-        String::from_utf8_lossy(&output.stderr)
-    );
-    assert!(output.status.success(), "a promise was broken");
-}
 
 fn trial(scenario: &str, options: &[&str]) {
-    trial_on(CORES_PER_TRIAL, scenario, options);
+    for seed in baton_testkit::seeds(scenario) {
+        let dir = std::env::temp_dir().join(format!("baton-{scenario}-{}", std::process::id()));
+        let mut baton = Command::new(env!("CARGO_BIN_EXE_baton"));
+        baton.args(["check", "run", scenario]).arg(dir).arg(format!("--seed={seed}"));
+        let output = baton.args(options).output().unwrap();
+        println!(
+            "{}{}",
+            String::from_utf8_lossy(&output.stdout),
+            String::from_utf8_lossy(&output.stderr)
+        );
+        assert!(output.status.success(), "a promise was broken");
+    }
 }
 
 #[test]
@@ -89,7 +75,7 @@ fn a_majority_and_then_every_node_is_killed() {
 
 #[test]
 fn busy_cores_cost_no_lease() {
-    trial_on(usize::MAX, "saturate", &["--seconds=15"]);
+    trial("saturate", &["--seconds=15"]);
 }
 
 #[test]

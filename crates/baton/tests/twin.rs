@@ -247,7 +247,11 @@ fn setting(name: &str) -> Option<u64> {
 
 #[test]
 fn three_mounts_answer_as_one_local_disk_does() {
-    let seed = setting("BATON_TWIN_SEED").unwrap_or_else(|| fastrand::u64(..));
+    let chosen = setting("BATON_TWIN_SEED").map(|seed| vec![seed]);
+    chosen.unwrap_or_else(|| baton_testkit::seeds("twin")).into_iter().for_each(compare);
+}
+
+fn compare(seed: u64) {
     let length = Duration::from_secs(setting("BATON_TWIN_SECONDS").unwrap_or(10));
     let cluster = Cluster::empty_for(length + Duration::from_secs(600));
     cluster.dev("up", &[]);

@@ -26,7 +26,7 @@ fn record_and_judge(clock_error: Option<u32>) {
                     clock_error,
                     part: 0,
                     parts: 1,
-                    seed: fastrand::u64(..),
+                    seed: baton_testkit::seed(&format!("{job:?} on {node}")),
                 };
                 scope.spawn(move || {
                     // POSIX locks belong to a table of descriptors, so each recorder needs its own.

@@ -133,6 +133,11 @@ impl Drop for Cluster {
             self.print_logs();
         }
         dev(self.dir(), "down", &[]);
+        // The test may yet fail. The sandbox deletes what is kept here unless it does.
+        if std::env::var_os(baton_testkit::SANDBOXED).is_some() {
+            self.dir.disable_cleanup(thread::panicking());
+            let _ = fs::rename(self.dir().join("log"), self.dir().with_extension("logs"));
+        }
     }
 }
 

@@ -11,16 +11,17 @@ const SETTINGS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/conformance")
 
 /// Runs one fsx for each seed, side by side, each on its own file and spread over the mounts.
 /// The odd ones leave mapped pages dirty instead of syncing them.
-fn fsx(cluster: &Cluster, seeds: u32, operations_each: u32) {
+fn fsx(cluster: &Cluster, seeds: impl Iterator<Item = u64>, operations_each: u32) {
+    let seeds = seeds.map(|seed| seed.to_string()).collect::<Vec<_>>().join(" ");
     cluster.sh(&format!(
         "cp {SETTINGS}/fsx.toml 0.toml
          echo 'nomsyncafterwrite = true' | cat - 0.toml >1.toml
-         for seed in $(seq {seeds}); do
+         for seed in {seeds}; do
            fsx -f $((seed % 2)).toml -N {operations_each} -S $seed -P . \\
              mnt/$((seed % 5))/fsx-$seed >fsx-$seed.log 2>&1 &
            runs[seed]=$!
          done
-         for seed in $(seq {seeds}); do
+         for seed in {seeds}; do
            wait ${{runs[seed]}} || {{ tail -n 50 fsx-$seed.log; exit 1; }}
            cmp mnt/$((seed % 5))/fsx-$seed mnt/$(((seed + 1) % 5))/fsx-$seed
          done"
@@ -40,5 +41,5 @@ fn pjdfstest_passes() {
 fn fsx_passes_a_million_operations_with_mmap() {
     let cluster = Cluster::empty_for(Duration::from_secs(40 * 60));
     cluster.dev("up", &[]);
-    fsx(&cluster, 50, 20_000);
+    fsx(&cluster, (1..=50).chain(baton_testkit::seeds("fsx")), 20_000);
 }

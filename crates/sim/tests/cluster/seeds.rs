@@ -1,8 +1,7 @@
 //! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
 
-use std::hash::{BuildHasher, RandomState};
-
 use baton_sim::{ABSENCES, ATTRITIONS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run};
+use baton_testkit::seed;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
@@ -21,7 +20,7 @@ fn a_fixed_set_passes() {
 #[test]
 fn some_fixed_and_some_fresh_upheavals_pass() {
     let count = UPHEAVALS.end - UPHEAVALS.start;
-    let fresh = (0..4).map(|index| UPHEAVALS.start + RandomState::new().hash_one(index) % count);
+    let fresh = (0..4).map(|index| UPHEAVALS.start + seed(&format!("upheaval {index}")) % count);
     pass(UPHEAVALS.take(12).chain(fresh));
 }
 
@@ -52,7 +51,7 @@ fn some_upgrades_pass() {
 
 #[test]
 fn fresh_seeds_pass() {
-    pass((0..8).map(|index| RandomState::new().hash_one(index)));
+    pass((0..8).map(|index| seed(&format!("simulator {index}"))));
 }
 
 #[test]
