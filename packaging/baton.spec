@@ -21,7 +21,7 @@ cp -a %{staging}/. %{buildroot}
 /usr/bin/baton
 /usr/sbin/mount.baton
 /usr/sbin/umount.fuse.baton
-/usr/lib/systemd/system/baton.service
+/usr/lib/systemd/system/baton*
 /usr/share/doc/baton
 /usr/share/man/man1/*
 /usr/share/bash-completion/completions/baton

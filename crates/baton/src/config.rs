@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use baton_fuse::Restrictions;
 use baton_os::{Credentials, Identity, Rights};
 use baton_rpc::Seed;
 use baton_wire::NodeId;
@@ -27,6 +28,8 @@ pub struct Config {
     pub endpoint: Endpoint,
     pub listen: SocketAddr,
     pub mount: Option<PathBuf>,
+    #[serde(default, deserialize_with = "parsed")]
+    pub mount_options: Restrictions,
     pub data_dir: PathBuf,
     pub disk_cache_gib: Option<u32>,
     pub rack: Option<String>,
@@ -45,6 +48,14 @@ pub struct Memory {
     pub cached_files: Option<std::num::NonZeroU32>,
     pub metadata_cache_mib: Option<std::num::NonZeroU32>,
     pub dirty_mib: Option<std::num::NonZeroU32>,
+}
+
+fn parsed<'de, D, T>(from: D) -> Result<T, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: std::str::FromStr<Err = String>,
+{
+    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
 }
 
 /// `host:port`.
@@ -106,11 +117,13 @@ impl Config {
         data_dir: PathBuf,
         seeds: BTreeMap<u32, Endpoint>,
     ) -> Self {
-        let (mount, disk_cache_gib, rack, http, credentials, memory) = Default::default();
+        let (mount, mount_options, disk_cache_gib, rack, http, credentials, memory) =
+            Default::default();
         Self {
             endpoint,
             listen,
             mount,
+            mount_options,
             data_dir,
             disk_cache_gib,
             rack,

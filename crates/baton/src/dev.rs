@@ -45,7 +45,7 @@ pub enum Verb {
         #[arg(long, value_name = "R")]
         racks: Option<std::num::NonZeroUsize>,
     },
-    /// Stop everything and unmount, keeping the data
+    /// Stop everything and unmount, keeping the data. DIR can then be deleted
     Down { dir: PathBuf },
     /// Add mounted nodes to a running cluster, and print their numbers
     Add {

@@ -78,6 +78,9 @@ enum Command {
     /// Write the man pages and shell completions
     #[command(hide = true)]
     Manual(manual::Args),
+    /// Run at boot and by `mount.baton`, so that no program can write beneath the mount point
+    #[command(hide = true)]
+    Seal(node::Settings),
     /// Started by a node, to watch over its mount
     #[command(hide = true)]
     Supervise,
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         Command::Fsck(args) => fsck::run(&args),
         Command::Bench(args) => baton_bench::run(args),
         Command::Check(args) => baton_check::run(args),
+        Command::Seal(settings) => node::seal(&settings),
         Command::Supervise => node::supervise(),
         Command::HoldBarriers => node::hold_barriers(),
     };

@@ -3,6 +3,7 @@
 pub mod control;
 mod ending;
 mod port;
+pub mod powers;
 mod roles;
 pub mod successor;
 mod web;
@@ -18,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use baton_fuse::Restrictions;
 use baton_host::Disk;
 use baton_os::{Credentials, DataDir, Listener, Machine, NoDisk, Rights};
 use baton_rpc::Rpc;
@@ -52,12 +54,8 @@ Example:
 #[derive(clap::Args)]
 #[command(after_help = SIGNALS)]
 pub struct Args {
-    /// The node's configuration file
-    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
-    config: PathBuf,
-    /// Mount here, rather than where the file says
-    #[arg(long, value_name = "DIR")]
-    mount: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
     /// Where to write the pid of the process that watches over the mount
     #[arg(long, value_name = "FILE")]
     supervisor_pid_file: Option<PathBuf>,
@@ -76,14 +74,50 @@ pub struct Args {
     could_succeed: Option<String>,
 }
 
+#[derive(clap::Args)]
+pub struct Settings {
+    /// The node's configuration file
+    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
+    config: PathBuf,
+    /// Mount here, rather than where the file says
+    #[arg(long, value_name = "DIR")]
+    mount: Option<PathBuf>,
+    /// Options as in fstab, such as ro,noexec. What the file forbids stays forbidden
+    #[arg(long, value_name = "LIST")]
+    mount_options: Option<Restrictions>,
+}
+
+impl Settings {
+    /// `text` is the file's.
+    fn apply_to(&self, text: &str) -> Result<Config> {
+        let mut config = Config::from_text(text, &self.config)?;
+        config.mount = self.mount.clone().or(config.mount);
+        config.mount_options = config.mount_options.and(self.mount_options.unwrap_or_default());
+        check_places(&config)?;
+        config.mount.iter().try_for_each(|_| powers::check())?;
+        Ok(config)
+    }
+}
+
+fn check_places(config: &Config) -> Result<()> {
+    places::check(&config.data_dir, &config.credentials, config.mount.as_deref())
+}
+
+/// Prints the options that the mount will show.
+pub fn seal(settings: &Settings) -> Result<ExitCode> {
+    logging::start("warn");
+    let config = settings.apply_to(&Config::read(&settings.config)?)?;
+    if let Some(mount) = &config.mount {
+        places::make_mount_point(mount)?;
+        println!("{}", config.mount_options);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
 pub fn run(args: &Args) -> Result<ExitCode> {
     let placeholder = port::inherit();
-    let (text, is_stand_in) = successor::settings(&args.config)?;
-    let mut config = Config::from_text(&text, &args.config)?;
-    config.mount = args.mount.clone().or(config.mount);
-    let check_places =
-        || places::check(&config.data_dir, &config.credentials, config.mount.as_deref());
-    check_places()?;
+    let (text, is_stand_in) = successor::settings(&args.settings.config)?;
+    let config = args.settings.apply_to(&text)?;
     let credentials = config.load_credentials()?;
     if let Some(account) = &args.could_succeed {
         DataDir::vet(&config.data_dir).with_context(|| cannot_use(&config))?;
@@ -95,10 +129,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     baton_os::raise_priority();
     baton_os::raise_file_limit();
     baton_os::withstand_memory_pressure();
+    config.mount.as_deref().map_or(Ok(()), baton_fuse::seal)?;
+    if let Some(lack) = powers::lack().filter(|_| config.mount.is_some()) {
+        tracing::info!("this node {lack}. {}", powers::GIVEN_UP);
+    }
 
     let (machine, listener, tenancy) = occupy(&config, &credentials, is_stand_in, placeholder)?;
     // A user may have made a missing part of the path in the meantime.
-    check_places()?;
+    check_places(&config)?;
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
         let rpc = Rpc::new(host);
@@ -120,15 +158,26 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             let supervisor = successor::supervisor(args, &text, node.owner)?;
             io::Result::Ok(baton_fuse::Options {
                 mountpoint,
+                restrictions: config.mount_options,
+                // The service has not started if only its predecessor has.
+                on_mounted: if is_stand_in { || {} } else { report_ready },
+                is_trial: powers::is_trial(),
                 supervisor,
                 only_inherit: is_stand_in,
-                expects_umount: args.mount.is_some(),
+                expects_umount: args.settings.mount.is_some(),
             })
         });
         serve(node, &config, &machine, listener, tenancy, mount.transpose()?.map(|it| (it, obeyed)))
             .await
     })??;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Lets the units that wait for this one go ahead.
+fn report_ready() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::error!(%error, "cannot tell systemd that the node has started");
+    }
 }
 
 pub fn supervise() -> Result<ExitCode> {
@@ -246,8 +295,11 @@ async fn serve(
             Some(refusal) => roles::stand_aside(config, machine, cluster, &refusal)?.boxed_local(),
         });
     }
-    if let Some((options, orders)) = mount {
-        duties.push(roles::start_mount(config, machine, options, orders)?.boxed_local());
+    match mount {
+        Some((options, orders)) => {
+            duties.push(roles::start_mount(config, machine, options, orders)?.boxed_local());
+        }
+        None => report_ready(),
     }
     duties.push(listener.serve().map(|result| Ok(result.map(drop)?)).boxed_local());
 

@@ -1,14 +1,14 @@
 //! Whether a node's directories are where it can rely on them.
 //!
-//! Nothing here looks at or below the mount point, which may be a dead mount.
+//! No check looks at or below the mount point, which may be a dead mount.
 
 use std::{
-    fs,
+    fs, io,
     os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf, absolute},
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::{fs::lgetxattr, process::geteuid};
 
 /// As in Linux.
@@ -56,6 +56,18 @@ pub fn check(data_dir: &Path, credentials: &Path, mount: Option<&Path>) -> Resul
         );
     }
     Ok(())
+}
+
+/// Makes the directory if it is missing, and seals it.
+pub fn make_mount_point(path: &Path) -> Result<()> {
+    let make = || {
+        // Unlike `stat`, this asks no daemon about a mount point.
+        if fs::read_link(path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
+            fs::create_dir_all(path)?;
+        }
+        baton_fuse::seal(path)
+    };
+    make().with_context(|| format!("cannot use {} as a mount point", path.display()))
 }
 
 /// A path, resolved as the kernel would. What does not exist yet is taken for a directory.

@@ -7,7 +7,7 @@ use common::Cluster;
 /// Machine N has the address `$net.N` and the directory `N`.
 const MACHINES: &str = r#"
     net=127.$((RANDOM % 250 + 1)).$((RANDOM % 250))
-    trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
+    trap 'kill $(jobs -p) 2>/dev/null; wait; umount -l ?/mnt 2>/dev/null || chattr -fi ?/mnt || true' EXIT
     place() { echo --config $1/node.toml --data-dir $1/data --mount $1/mnt; }
     await() { for _ in $(seq 600); do "$@" 2>/dev/null && return; sleep 0.1; done; "$@"; }
     start() { baton node --config $1/node.toml >$1/log 2>&1 & }
@@ -26,6 +26,7 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
         fails 'token is wrong' baton join $net.1 --token-file <(printf %064d 7) $(place 9)
         for i in 2 3 4 5; do join founding --address $net.$i $(place $i) & waiting+=($!); done
         for job in ${{waiting[@]}}; do wait $job; done
+        if touch 1/mnt/early || touch 2/mnt/early; then exit 1; fi
         for i in 1 2 3 4 5; do start $i; done
         for i in 1 2 3 4 5; do await mountpoint -q $i/mnt; done
         echo hello >2/mnt/greeting

@@ -31,6 +31,7 @@ use crate::{
         device::Device,
         mount,
         processes::{self, FileId},
+        restrictions::Restrictions,
     },
 };
 
@@ -53,7 +54,7 @@ pub fn owner(node: u64, path: &Path) -> u64 {
 }
 
 /// Fails every call on the mount at this path, if there is one, and ends its pages.
-pub fn end(path: &Path) -> io::Result<()> {
+fn end(path: &Path) -> io::Result<()> {
     // A search that is held up outlasts the mount. Until it ends, the number must stay that mount's.
     let pin = Arc::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
     let Some(dead) = mount::connection_at(path)? else { return Ok(()) };
@@ -62,7 +63,7 @@ pub fn end(path: &Path) -> io::Result<()> {
 }
 
 /// Mounts in place of the dead mounts at this path, or on top of those that must stay.
-pub fn replace(path: &Path, owner: u64) -> io::Result<Device> {
+pub fn replace(path: &Path, owner: u64, restrictions: Restrictions) -> io::Result<Device> {
     end(path)?;
     for dead in DeadMount::detached(&mount::connections_at(path)?, owner) {
         end_pages(dead, ())?;
@@ -71,7 +72,7 @@ pub fn replace(path: &Path, owner: u64) -> io::Result<Device> {
         }
     }
     let signed = Estate::signed_by(owner);
-    let device = mount::mount(path, |dead| {
+    let device = mount::mount(path, restrictions, |dead| {
         let locks = DeadLocks::of(DeadMount::attached(dead));
         // Only the end of the file system shows that an unseen holder has gone, so it must not stay.
         if locks.has_unseen_holder() && signed.iter().any(|it| it.0 == dead) {

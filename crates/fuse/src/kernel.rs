@@ -17,5 +17,7 @@ pub mod processes;
 pub mod remains;
 pub mod request;
 pub mod restart;
+pub mod restrictions;
+pub mod seal;
 pub mod sleeve;
 pub mod stack;

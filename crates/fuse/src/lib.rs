@@ -32,8 +32,10 @@ pub use handover::format as handover_format;
 pub use kernel::{
     mount::{abort, unmount},
     remains::abort_remains,
+    restrictions::Restrictions,
+    seal::{seal, unseal},
     sleeve::SLEEVE_EXTENSION,
 };
-pub use life::{IN_THE_WAY, Options, Order, serve};
+pub use life::{Options, Order, serve};
 pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 pub use supervisor::{Supervisor, supervise};

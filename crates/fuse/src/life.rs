@@ -16,14 +16,13 @@ use crate::{
     dead_mounts::{self, Estate},
     descent,
     handover::Handover,
-    kernel::{connection::Connection, device::Device, init::Features, mount},
+    kernel::{
+        connection::Connection, device::Device, init::Features, mount, restrictions::Restrictions,
+    },
     ops::{Filesystem, Holders},
     session::Session,
     supervisor::{self, Supervisor, Watch},
 };
-
-/// What a node logs when it waits for its owner.
-pub const IN_THE_WAY: &str = "a dead mount is in the way";
 
 /// The version of an inode that has never changed.
 const FIRST_VERSION: u64 = 1;
@@ -31,7 +30,6 @@ const FIRST_VERSION: u64 = 1;
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(5);
 const BIRTHS_LIMIT: Duration = Duration::from_secs(1);
-const UNMOUNT_POLL: Duration = Duration::from_millis(20);
 const SUPERVISOR_POLL: Duration = Duration::from_millis(2);
 /// How long a handover waits for calls to end and writes to be saved. It outlasts a dead writer.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(45);
@@ -43,6 +41,11 @@ const LEAVE_LIMIT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Options {
     pub mountpoint: PathBuf,
+    pub restrictions: Restrictions,
+    /// It is called once the tree is there, and its calls will be served.
+    pub on_mounted: fn(),
+    /// `baton dev` has started the node, which may then do without what a real one needs.
+    pub is_trial: bool,
     pub supervisor: Supervisor,
     /// Fail, rather than mount afresh, if no predecessor has left a mount.
     pub only_inherit: bool,
@@ -76,7 +79,7 @@ pub async fn serve(
     let mountpoint = mount::resolve(&options.mountpoint)?;
     let estate = Estate::last_of(dead_mounts::owner(options.supervisor.owner, &mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
-    let only_inherit = options.only_inherit;
+    let Options { only_inherit, on_mounted, .. } = options;
     let inherited = supervisor::inherit(&options.supervisor, &mountpoint)?;
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
@@ -85,13 +88,11 @@ pub async fn serve(
         Some((device, handover)) => makings.take_over(device, handover).await?,
         None if only_inherit => return Err(io::Error::other("the mount has gone")),
         None => match race(makings.prepare(), await_ending(&mut orders)).await {
-            Either::Left(prepared) => {
-                prepared?;
-                makings.mount_afresh().await?
-            }
+            Either::Left(()) => makings.mount_afresh().await?,
             Either::Right(done) => halt(done),
         },
     };
+    on_mounted();
     mount.obey(orders).await
 }
 
@@ -129,30 +130,18 @@ struct Makings {
 }
 
 impl Makings {
-    /// Waits for the cluster, and then for the mount point.
-    async fn prepare(&self) -> io::Result<()> {
+    /// Waits for the cluster.
+    async fn prepare(&self) {
         self.client.ready().await;
         if let Err(error) = adopt_new_tree(&self.client).await {
             tracing::warn!(%error, "cannot tell whether the tree is new; its root may belong to root");
         }
-        if mount::is_in_the_way(&self.mountpoint)? {
-            dead_mounts::end(&self.mountpoint)?;
-            tracing::error!(
-                "{IN_THE_WAY}, and only root can replace it without showing programs \
-                 the directory beneath. Stop those that use it and run `fusermount3 -uz {}`; this \
-                 node will then mount",
-                self.mountpoint.display()
-            );
-            while mount::is_in_the_way(&self.mountpoint)? {
-                self.host.sleep(UNMOUNT_POLL).await;
-            }
-        }
-        Ok(())
     }
 
     async fn mount_afresh(self) -> io::Result<Mount> {
         let owner = dead_mounts::owner(self.options.supervisor.owner, &self.mountpoint);
-        let mut connection = Connection::new(dead_mounts::replace(&self.mountpoint, owner)?)?;
+        let device = dead_mounts::replace(&self.mountpoint, owner, self.options.restrictions)?;
+        let mut connection = Connection::new(device)?;
         let features = connection.negotiate().await?;
         let caches = Rc::new(self.new_caches(&connection, features)?);
         self.link.attach(&caches);
@@ -163,6 +152,8 @@ impl Makings {
 
     /// All is in place before the first await, and so before any task of the client has run.
     async fn take_over(self, device: Device, handover: Handover) -> io::Result<Mount> {
+        // Open writers keep a mount from becoming read-only. It then ends, and the next is made so.
+        mount::restrict(&self.mountpoint, self.options.restrictions)?;
         let connection = Connection::new(device)?;
         self.client.take_over(handover.client);
         let mut caches = self.new_caches(&connection, handover.features)?;

@@ -17,6 +17,7 @@ use super::{
     process::Process,
     ready,
 };
+use crate::node::powers;
 
 /// How long nodes get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(5);
@@ -88,6 +89,9 @@ fn report(cluster: &Cluster) {
     let place = cluster.dir.join("mnt");
     eprintln!("{stores} storage nodes are ready, with {mounts} mounts in {}", place.display());
     eprintln!("Watch them at http://{}/", cluster.web_address(0));
+    if let Some(lack) = powers::lack().filter(|_| mounts > 0) {
+        eprintln!("Each node {lack}. {}.", powers::GIVEN_UP);
+    }
 }
 
 pub fn add(dir: &Path, count: usize, stores: bool) -> Result<()> {
@@ -132,12 +136,14 @@ fn stop(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
     unmount_all(cluster, nodes)
 }
 
-/// Removes what killed nodes have left, even one mount on top of another.
+/// Removes what killed nodes have left, even one mount on top of another, and the seals, which would
+/// keep the directory from being deleted.
 fn unmount_all(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
     const LAYERS_MAX: usize = 1_000;
     for _ in 0..LAYERS_MAX {
-        let table = mounts::table()?;
         let paths = nodes.iter().map(|node| cluster.mountpoint(*node));
+        paths.clone().try_for_each(|path| baton_fuse::unseal(&path))?;
+        let table = mounts::table()?;
         let mounted: Vec<_> = paths.filter(|path| table.contains(path)).collect();
         if mounted.is_empty() {
             return Ok(());

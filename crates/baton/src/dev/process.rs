@@ -20,6 +20,7 @@ use rustix::{
 };
 
 use super::Cluster;
+use crate::node::powers;
 
 /// The line that separates one life of a node from the next in its log.
 const NEW_LIFE: &str = "--- started by baton dev";
@@ -44,6 +45,7 @@ impl Process {
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(cluster.config_file(node));
         command.arg("--supervisor-pid-file").arg(cluster.supervisor_pid_file(node));
+        command.env(powers::TRIAL_VARIABLE, "1");
         command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: the closure only makes system calls, which is allowed between fork and exec.
         unsafe {

@@ -3,7 +3,6 @@
 use std::{cell::Cell, time::Duration};
 
 use anyhow::{Result, bail};
-use baton_fuse::IN_THE_WAY;
 use baton_host::{Either, Host, race};
 use baton_wire::{
     NodeId,
@@ -132,15 +131,10 @@ async fn await_nodes(cluster: &Cluster, nodes: &[usize], admin: &Admin, stage: &
     stage.set("some nodes have not mounted");
     let host = admin.rpc.host();
     for node in nodes.iter().filter(|node| cluster.members[**node].mounts) {
-        let mut has_told = false;
         loop {
             let path = cluster.mountpoint(*node);
             if host.blocking(move || mounts::answers(&path)).await {
                 break;
-            }
-            if !has_told && latest_log(cluster, *node).contains(IN_THE_WAY) {
-                eprintln!("node {node} cannot mount:\n{}", log_tail(cluster, *node));
-                has_told = true;
             }
             host.sleep(POLL).await;
         }

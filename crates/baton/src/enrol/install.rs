@@ -5,8 +5,6 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     path::{Path, PathBuf, absolute},
     process::{Command, ExitCode},
-    thread,
-    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -16,14 +14,12 @@ use baton_os::{Credentials, DataDir};
 use super::protocol::{Admission, Apply};
 use crate::{
     config::{self, Config, Endpoint},
-    dev::mounts,
     durable::replace_file,
+    node::powers,
     places,
 };
 
 const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
-const MOUNT_PATIENCE: Duration = Duration::from_secs(30);
-const MOUNT_POLL: Duration = Duration::from_millis(50);
 
 /// Where a new node keeps things.
 #[derive(clap::Args)]
@@ -50,6 +46,10 @@ impl Place {
         self.config.parent().filter(|dir| *dir != "").unwrap_or(Path::new("."))
     }
 
+    fn mount(&self) -> Option<&Path> {
+        (!self.no_mount).then_some(&self.mount)
+    }
+
     pub fn ensure_no_node(&self) -> Result<()> {
         let config = self.config.display();
         ensure!(!self.config.exists(), "{config} exists, so this machine is already a node");
@@ -60,9 +60,16 @@ impl Place {
     pub fn claim(&self) -> Result<DataDir> {
         let (config, data_dir) = (self.config.display(), self.data_dir.display());
         self.ensure_no_node()?;
-        let mount = Some(&*self.mount).filter(|_| !self.no_mount);
-        let check_places = || places::check(&self.data_dir, self.config_dir(), mount);
+        let check_places = || places::check(&self.data_dir, self.config_dir(), self.mount());
         check_places()?;
+        if let Some(mount) = self.mount() {
+            powers::check()?;
+            ensure!(
+                !fs::read_dir(mount).is_ok_and(|mut it| it.next().is_some()),
+                "{} is not empty, and the tree would hide its files; choose another with --mount",
+                mount.display()
+            );
+        }
         Credentials::ensure_none_in(self.config_dir())
             .context("the configuration file needs a directory of its own")?;
         let ensure_unused = || -> Result<()> {
@@ -104,8 +111,8 @@ impl Place {
                 &founders.collect::<Vec<_>>(),
             )?;
         }
-        let mount = (!self.no_mount).then(|| absolute(&self.mount)).transpose()?;
-        mount.iter().try_for_each(fs::create_dir_all)?;
+        let mount = self.mount().map(absolute).transpose()?;
+        mount.as_deref().map_or(Ok(()), places::make_mount_point)?;
         let (listen, data_dir) = (listen_address(&me.endpoint), absolute(&self.data_dir)?);
         let config = Config {
             mount,
@@ -120,36 +127,29 @@ impl Place {
     pub fn uninstall(&self) {
         let _ = fs::remove_file(&self.config)
             .and_then(|()| Credentials::remove_from(self.config_dir()));
+        let _ = self.mount().map(baton_fuse::unseal);
     }
 
     /// Starts the packaged service if there is one, and otherwise says how to start the node.
     pub fn start(&self) -> Result<ExitCode> {
-        let mut systemctl = Command::new("systemctl");
-        systemctl.args(["enable", "--now", "baton.service"]);
+        let systemctl = |verb| {
+            let output = Command::new("systemctl").args([verb, "baton.service"]).output();
+            output.is_ok_and(|output| output.status.success())
+        };
         let config = self.config.display();
-        if self.config == Path::new(config::DEFAULT_PATH)
-            && systemctl.output().is_ok_and(|output| output.status.success())
+        let has_systemd = || sd_notify::booted().unwrap_or(false);
+        if self.config != Path::new(config::DEFAULT_PATH) || !has_systemd() || !systemctl("enable")
         {
-            eprintln!("Wrote {config} and started baton.service.");
-            self.await_mount();
-        } else {
             eprintln!("Wrote {config}. Start the node with:\n\n    baton node --config {config}");
+            return Ok(ExitCode::SUCCESS);
         }
+        eprintln!("Wrote {config}, and starting baton.service.");
+        ensure!(
+            systemctl("start"),
+            "this machine has joined, but its node is not ready; see `journalctl -u baton`"
+        );
+        self.mount().inspect(|mount| eprintln!("The tree is at {}.", mount.display()));
         Ok(ExitCode::SUCCESS)
-    }
-
-    /// Until then, whatever is put there would go to the local directory beneath.
-    fn await_mount(&self) {
-        let (mount, deadline) = (self.mount.display(), Instant::now() + MOUNT_PATIENCE);
-        while !self.no_mount && !mounts::answers(&self.mount) {
-            if Instant::now() > deadline {
-                return eprintln!("{mount} is not mounted yet; see `journalctl -u baton`.");
-            }
-            thread::sleep(MOUNT_POLL);
-        }
-        if !self.no_mount {
-            eprintln!("The tree is at {mount}.");
-        }
     }
 }
 

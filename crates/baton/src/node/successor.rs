@@ -47,6 +47,7 @@ pub fn account(config: &Config, credentials: &Credentials) -> String {
         ("handover format", baton_fuse::handover_format().to_string()),
         ("certificate", format!("{:016x}", control::owner(credentials))),
         ("mountpoint", mountpoint.display().to_string()),
+        ("mount options", config.mount_options.to_string()),
         ("data directory", config.data_dir.display().to_string()),
     ];
     serde_json::Value::from_iter(facts).to_string()
@@ -116,14 +117,15 @@ pub fn settings(file: &Path) -> Result<(String, bool)> {
 pub fn supervisor(args: &Args, settings: &str, owner: u64) -> io::Result<baton_fuse::Supervisor> {
     let mut words = vec!["node".to_owned()];
     let options = [
-        ("config", Some(&args.config)),
-        ("mount", args.mount.as_ref()),
+        ("config", Some(&args.settings.config)),
+        ("mount", args.settings.mount.as_ref()),
         ("supervisor-pid-file", args.supervisor_pid_file.as_ref()),
     ];
     for (option, path) in options {
         let path = path.map(absolute).transpose()?;
         words.extend(path.map(|path| format!("--{option}={}", path.display())));
     }
+    words.extend(args.settings.mount_options.map(|it| format!("--mount-options={it}")));
     words.extend(args.survive_crashes.then(|| "--survive-crashes".into()));
     let plan = serde_json::to_string::<Plan>(&(words, settings.into()))?;
     Ok(baton_fuse::Supervisor {

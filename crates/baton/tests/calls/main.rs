@@ -65,7 +65,7 @@ impl Blind {
         cluster.dev("kill", &[&node.to_string()]);
         let mut command = Command::new("unshare");
         command.args(["--pid", "--kill-child", BATON, "node", "--config"]);
-        command.arg(cluster.dir().join(format!("conf/{node}/node.toml")));
+        command.arg(cluster.dir().join(format!("conf/{node}/node.toml"))).env("BATON_TRIAL", "1");
         let log = appender(&cluster.dir().join(format!("log/{node}.log")));
         let blind = Self(command.stdout(Stdio::null()).stderr(log).spawn().unwrap());
         within(Duration::from_secs(60), || File::open(cluster.mount(node).join(&mark)).ok());

@@ -102,7 +102,7 @@ fn and_even_if_the_remover_is_hidden_from_its_daemon() {
     let mut node = Command::new("unshare");
     node.args(["--pid", "--kill-child", "--mount-proc", BATON, "node", "--config"]);
     node.arg(cluster.dir().join("conf/0/node.toml")).stdout(Stdio::null()).stderr(Stdio::null());
-    let node = Program(node.spawn().unwrap());
+    let node = Program(node.env("BATON_TRIAL", "1").spawn().unwrap());
     let process = format!("/proc/{}", node.0.id());
     let top = PathBuf::from(format!("{process}/root{}", cluster.mount(0).display()));
     within(Duration::from_secs(60), || File::open(top.join("mark")).ok());

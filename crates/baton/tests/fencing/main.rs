@@ -7,6 +7,7 @@ mod farm;
 mod handles;
 mod holders;
 mod mount_point;
+mod older;
 mod releases;
 mod rig;
 mod write_back;

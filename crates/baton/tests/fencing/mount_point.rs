@@ -47,14 +47,13 @@ fn a_node_that_is_not_root_leaves_its_dead_mount_to_its_owner_and_remembers_its_
         install $(command -v baton) baton; mkdir private; install -d -o nobody home
         cat >job <<'END'
             await() { for _ in $(seq 600); do "$@" && return; sleep 0.1; done; false; }
-            trap 'kill $(jobs -p); ./baton dev down home; wait' EXIT
+            trap 'kill $(jobs -p) || true; ./baton dev down home; wait' EXIT
             mkdir -p home/mnt/0; ./baton dev up home; echo saved >home/mnt/0/list; mkfifo home/go
             bash -c 'exec 9<home/mnt/0/list; flock 9; : >home/locked; read <home/go; rm home/mnt/0/list' &
             holder=$!; await test -e home/locked
-            ./baton dev kill home 0; ./baton node --config home/conf/0/node.toml 2>home/out &
-            await grep -E 'fusermount3 -uz|mounted' home/out; grep 'fusermount3 -uz' home/out
+            ./baton dev restart home 0 2>home/out || true; grep 'fusermount3 -uz' home/out
             [[ $(LC_ALL=C touch home/mnt/0/frame 2>&1) = *'not connected'* ]]
-            fusermount3 -uz home/mnt/0; await grep saved home/mnt/0/list
+            fusermount3 -uz home/mnt/0; ./baton dev restart home 0; grep saved home/mnt/0/list
             echo >home/go; wait $holder || true
             grep saved home/mnt/1/list; touch home/mnt/0/frame
 END

@@ -38,7 +38,7 @@ impl<'a> Confined<'a> {
         farm.run(
             "rm -f confined.*; (
                 unshare --pid --fork --mount sh -c 'read pid _ </proc/self/stat; echo $pid >confined.pid
-                    mount -t proc proc /proc; exec baton node --config conf/0/node.toml' || true
+                    mount -t proc proc /proc; BATON_TRIAL=1 exec baton node --config conf/0/node.toml' || true
                 touch confined.ended
             ) >confined.log 2>&1 </dev/null &",
         );

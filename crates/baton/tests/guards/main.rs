@@ -4,6 +4,7 @@
 mod common;
 mod enrolment;
 mod import;
+mod mounting;
 mod owners;
 mod reloads;
 

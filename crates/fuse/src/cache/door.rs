@@ -347,7 +347,7 @@ fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
         let root =
             rustix::fs::open(door.parent()?, HANDLE - OFlags::NOFOLLOW, Mode::empty()).ok()?;
         let wants_copy = lock(way).wants_copy;
-        let copy = wants_copy.then(|| mount::detached_copy(&root, door.parent()?)).flatten();
+        let copy = wants_copy.then(|| mount::detached_copy(&root)).flatten();
         let (is_copy, root) = (copy.is_some(), copy.unwrap_or(root));
         let door = rustix::fs::openat(&root, door.file_name()?, HANDLE, Mode::empty()).ok()?;
         Some(lock(way).held.insert(Arc::new(Held { root, door, is_copy })).clone())

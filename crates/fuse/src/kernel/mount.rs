@@ -27,11 +27,12 @@ use rustix::{
     process::geteuid,
 };
 
-use super::{device::Device, sleeve::Sleeve};
+use super::{device::Device, restrictions::Restrictions, sleeve::Sleeve};
 
-const TYPE: &str = "fuse.baton";
+pub(super) const TYPE: &str = "fuse.baton";
+const TABLE: &str = "/proc/self/mountinfo";
 const HELPER: &str = "fusermount3";
-const HELPER_OPTIONS: &str = "default_permissions,noatime,fsname=baton,subtype=baton";
+const HELPER_OPTIONS: &str = "default_permissions,fsname=baton,subtype=baton";
 /// The most mounts of ours that are removed from one path.
 const STACKED_MAX: usize = 16;
 
@@ -46,40 +47,61 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 /// Mounts in place of the dead mounts of ours that are there, but leaves one that `must_stay`, with
 /// those below it, beneath the new mount. Only root can do that, and others
 /// need a [`Sleeve`] to replace one at all.
-pub fn mount(path: &Path, must_stay: impl Fn(u32) -> bool) -> io::Result<Device> {
+pub fn mount(
+    path: &Path,
+    restrictions: Restrictions,
+    must_stay: impl Fn(u32) -> bool,
+) -> io::Result<Device> {
     let fd = match Sleeve::of(path) {
-        _ if geteuid().is_root() => mount_directly(path, must_stay)?,
-        Some(sleeve) => sleeve.mount(mount_by_helper)?,
-        None => mount_by_helper(path)?,
+        _ if geteuid().is_root() => mount_directly(path, restrictions, must_stay)?,
+        Some(sleeve) => sleeve.mount(|path| mount_by_helper(path, restrictions))?,
+        None => mount_by_helper(path, restrictions)?,
     };
     rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
     Ok(Device::new(fd))
 }
 
-fn mount_directly(path: &Path, must_stay: impl Fn(u32) -> bool) -> io::Result<OwnedFd> {
-    let fd = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
-        .map_err(|error| explain(error, "open", Path::new("/dev/fuse")))?;
+fn mount_directly(
+    path: &Path,
+    restrictions: Restrictions,
+    must_stay: impl Fn(u32) -> bool,
+) -> io::Result<OwnedFd> {
     // The last dead mount stays until the new one is there, so no call finds the bare directory.
     let dead = connections_at(path)?;
     for (at, _) in dead.iter().enumerate().take_while(|(_, dead)| !must_stay(**dead)) {
         if at + 1 < dead.len() {
             detach(path)?;
-        } else if mount_beneath(&fd, path).is_ok() {
+        } else if let Ok(fd) = mount_beneath(path, restrictions) {
             return detach(path).map(|()| fd);
         }
     }
+    mount_on_top(path, TYPE, restrictions)
+}
+
+/// A descriptor serves for one attempt to mount, even if that fails.
+fn open_device() -> io::Result<OwnedFd> {
+    rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())
+        .map_err(|error| explain(error, "open", Path::new("/dev/fuse")))
+}
+
+pub(super) fn mount_on_top(
+    path: &Path,
+    kind: &str,
+    restrictions: Restrictions,
+) -> io::Result<OwnedFd> {
+    let device = open_device()?;
     let options = CString::new(format!(
         "fd={},rootmode=40000,user_id=0,group_id=0,default_permissions,allow_other",
-        fd.as_raw_fd()
+        device.as_raw_fd()
     ))?;
-    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-    rustix::mount::mount("baton", path, TYPE, flags, options.as_c_str())
+    rustix::mount::mount("baton", path, kind, restrictions.flags(), options.as_c_str())
         .map_err(|error| explain(error, "mount at", path))?;
-    Ok(fd)
+    Ok(device)
 }
 
 /// Slips a mount under the topmost one. Linux can do that since 6.5.
-fn mount_beneath(device: &OwnedFd, path: &Path) -> Result<(), OsError> {
+fn mount_beneath(path: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    let device = open_device()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     let fd = device.as_raw_fd().to_string();
     let names = [("source", "baton"), ("subtype", "baton")];
@@ -89,31 +111,45 @@ fn mount_beneath(device: &OwnedFd, path: &Path) -> Result<(), OsError> {
     }
     fsconfig_set_flag(&context, "default_permissions")?;
     fsconfig_set_flag(&context, "allow_other")?;
+    fsconfig_set_flag(&context, if restrictions.is_read_only() { "ro" } else { "rw" })?;
     fsconfig_create(&context)?;
-    let attributes = MountAttrFlags::MOUNT_ATTR_NOSUID
-        | MountAttrFlags::MOUNT_ATTR_NODEV
-        | MountAttrFlags::MOUNT_ATTR_NOATIME;
-    let mount = fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
+    let mount = fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
     let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
-    move_mount(mount, "", CWD, path, flags)
+    move_mount(mount, "", CWD, path, flags)?;
+    Ok(device)
+}
+
+/// Adds restrictions to the topmost mount. It lifts none, since root may have added them by hand.
+pub fn restrict(path: &Path, wanted: Restrictions) -> io::Result<()> {
+    let table = fs::read(TABLE)?;
+    let top = mounts_at(&table, path).next();
+    let found = top.and_then(|it| it.get(5).copied().map(Restrictions::shown_by));
+    let found = found.unwrap_or_default();
+    if found.and(wanted) != found {
+        rustix::mount::mount_remount(path, MountFlags::BIND | found.and(wanted).flags(), "")
+            .map_err(|error| explain(error, &format!("apply {wanted} to"), path))?;
+    } else if found != wanted {
+        tracing::warn!("the tree stays mounted {found} until the node is stopped");
+    }
+    Ok(())
 }
 
 /// Aborts the topmost mount, and takes it out of the tree. Only root can.
-fn detach(path: &Path) -> io::Result<()> {
+pub(super) fn detach(path: &Path) -> io::Result<()> {
     rustix::mount::unmount(path, UnmountFlags::FORCE | UnmountFlags::DETACH)
         .map_err(|error| explain(error, "unmount", path))
 }
 
-/// Whether a mount is there that we cannot replace without baring the directory beneath. The helper
-/// looks at the mount point first, and so cannot mount on a dead mount.
-pub fn is_in_the_way(path: &Path) -> io::Result<bool> {
-    Ok(!geteuid().is_root() && Sleeve::of(path).is_none() && connection_at(path)?.is_some())
-}
-
-fn mount_by_helper(path: &Path) -> io::Result<OwnedFd> {
+fn mount_by_helper(path: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    if connection_at(path)?.is_some() {
+        return Err(io::Error::other(format!(
+            "a dead mount is in the way. Stop the programs that use it, and run `{HELPER} -uz {}`",
+            path.display()
+        )));
+    }
+    let options = format!("{restrictions},{HELPER_OPTIONS}");
     // Other users are let in only where /etc/fuse.conf allows it.
-    ask_helper(path, &format!("{HELPER_OPTIONS},allow_other"))
-        .or_else(|_| ask_helper(path, HELPER_OPTIONS))
+    ask_helper(path, &format!("{options},allow_other")).or_else(|_| ask_helper(path, &options))
 }
 
 fn ask_helper(path: &Path, options: &str) -> io::Result<OwnedFd> {
@@ -199,7 +235,7 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u32>> {
 
 /// The same for all of ours that lie on top of each other there, from the top down.
 pub fn connections_at(path: &Path) -> io::Result<Vec<u32>> {
-    Ok(find_connections(&fs::read("/proc/self/mountinfo")?, path))
+    Ok(find_connections(&fs::read(TABLE)?, path))
 }
 
 /// Tells the file system that has this number now from all others that have had it since the machine
@@ -209,50 +245,34 @@ pub fn incarnation(connection: u32) -> Option<u64> {
     Some(fs::metadata(format!("/sys/class/bdi/0:{connection}")).ok()?.ino())
 }
 
-/// A handle on `root`, the mount at `path`, through a copy that is attached nowhere and so keeps nothing busy.
-///
-/// Only root may ask for a copy. But a new mount namespace has one of every mount, which is detached when the
-/// namespace ends. So for anyone else a child opens the path in such a namespace, where that is allowed.
-pub fn detached_copy(root: &OwnedFd, path: &Path) -> Option<OwnedFd> {
-    const STACK_LEN: usize = 256 * 1024;
-    type Errand = (CString, Option<OwnedFd>);
-    extern "C" fn open(errand: *mut libc::c_void) -> libc::c_int {
-        // SAFETY: the thread that owns the errand is suspended until this process ends.
-        let (path, handle) = unsafe { &mut *errand.cast::<Errand>() };
-        *handle = rustix::fs::open(&**path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-        0
-    }
-
+/// A handle on a mount's root, through a copy that is attached nowhere and so keeps nothing busy.
+pub fn detached_copy(root: &OwnedFd) -> Option<OwnedFd> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE
         | OpenTreeFlags::OPEN_TREE_CLOEXEC
         | OpenTreeFlags::AT_EMPTY_PATH;
-    if let Ok(copy) = open_tree(root, "", flags) {
-        return Some(copy);
-    }
-    let mut errand: Errand = (CString::new(path.as_os_str().as_bytes()).ok()?, None);
-    let mut stack = vec![0u128; STACK_LEN / size_of::<u128>()];
-    let shared = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FILES;
-    let flags = shared | libc::CLONE_NEWUSER | libc::CLONE_NEWNS;
-    // SAFETY: the child has a stack of its own, takes no lock, and has ended before either buffer is freed.
-    unsafe {
-        let top = stack.as_mut_ptr_range().end.cast();
-        let child = libc::clone(open, top, flags, (&raw mut errand).cast());
-        if child > 0 {
-            libc::waitpid(child, std::ptr::null_mut(), libc::__WALL);
-        }
-    }
-    errand.1
+    open_tree(root, "", flags).ok()
 }
 
 /// Whether the file system with this device number is mounted anywhere that we can see.
 pub fn is_attached(major: u32, minor: u32) -> bool {
     let device = format!("{major}:{minor}");
     let is_it = |line: &[u8]| line.split(|&byte| byte == b' ').nth(2) == Some(device.as_bytes());
-    fs::read("/proc/self/mountinfo")
-        .is_ok_and(|table| table.split(|&byte| byte == b'\n').any(is_it))
+    fs::read(TABLE).is_ok_and(|table| table.split(|&byte| byte == b'\n').any(is_it))
+}
+
+/// The type of the topmost mount at a resolved path.
+pub(super) fn type_at(path: &Path) -> io::Result<Option<String>> {
+    let table = fs::read(TABLE)?;
+    let kind = mounts_at(&table, path).next().and_then(|fields| type_in(&fields));
+    Ok(kind.map(|kind| String::from_utf8_lossy(kind).into()))
 }
 
 fn find_connections(table: &[u8], path: &Path) -> Vec<u32> {
+    mounts_at(table, path).map_while(|fields| connection_in(&fields)).collect()
+}
+
+/// The fields of each, from the top down.
+fn mounts_at<'a>(table: &'a [u8], path: &Path) -> impl Iterator<Item = Vec<&'a [u8]>> + use<'a> {
     let escape = |&byte: &u8| match byte {
         b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
         _ => vec![byte],
@@ -261,15 +281,16 @@ fn find_connections(table: &[u8], path: &Path) -> Vec<u32> {
     table
         .rsplit(|&byte| byte == b'\n')
         .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
-        .filter(|fields| fields.get(4) == Some(&&escaped[..]))
-        .map_while(|fields| connection_in(&fields))
-        .collect()
+        .filter(move |fields| fields.get(4) == Some(&&escaped[..]))
+}
+
+fn type_in<'a>(fields: &[&'a [u8]]) -> Option<&'a [u8]> {
+    fields.iter().skip_while(|field| **field != b"-").nth(1).copied()
 }
 
 fn connection_in(fields: &[&[u8]]) -> Option<u32> {
-    let kind = fields.iter().skip_while(|field| **field != b"-").nth(1)?;
     let (_, minor) = str::from_utf8(fields[2]).ok()?.split_once(':')?;
-    minor.parse().ok().filter(|_| *kind == TYPE.as_bytes())
+    minor.parse().ok().filter(|_| type_in(fields) == Some(TYPE.as_bytes()))
 }
 
 fn run(helper: &mut Command) -> io::Result<()> {
@@ -282,7 +303,7 @@ fn run(helper: &mut Command) -> io::Result<()> {
     Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned()))
 }
 
-fn explain(error: OsError, action: &str, path: &Path) -> io::Error {
+pub(super) fn explain(error: OsError, action: &str, path: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display()))
 }
 

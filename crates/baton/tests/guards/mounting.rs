@@ -1,0 +1,129 @@
+//! A node's mount point before and after the tree is there, its options, and who may mount.
+
+use crate::{common::Cluster, run};
+
+/// Node 5 is a workstation. `mount_baton` is run as `mount` would.
+const WORKSTATION: &str = concat!(
+    "helper=",
+    env!("CARGO_MANIFEST_DIR"),
+    r#"/../../packaging/mount.baton
+    mkdir bin; printf '#!/bin/sh\nexec cat >>%s/log/5.log\n' $PWD | install /dev/stdin bin/logger
+    printf '#!/bin/sh\necho $$ >%s/$1.pid; exec %s "$@"\n' $PWD $(which baton) | install /dev/stdin bin/baton
+    mount_baton() { PATH=$PWD/bin:$PATH $helper $PWD/conf/5/node.toml $PWD/mnt/5 "$@"; }
+    has_ended() { ! grep -qs ') [^Z]' /proc/$1/task/*/stat; }
+    stop() { kill $1; await has_ended $1; }
+    trap 'test ! -e node.pid || stop $(<node.pid) || true' EXIT
+    echo master >mnt/0/plate; cp /bin/true mnt/0/tool; stop $(<pid/node-5.pid)
+    is_restricted() {
+        grep master mnt/5/plate
+        fails 'Read-only' rm mnt/5/plate; fails 'Permission denied' mnt/5/tool
+    }
+"#
+);
+
+/// Stands in for systemd: what a node tells it goes to the file `told`.
+const MANAGER: &str = r#"
+    python3 -c "import socket
+manager = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); manager.bind('manager')
+while True: print(manager.recv(4096).decode(), flush=True)" >told &
+    trap 'kill $(jobs -p); wait' EXIT
+    await test -S manager
+    start() { NOTIFY_SOCKET=$PWD/manager baton node --config conf/$1/node.toml 2>out & node=$!; }
+"#;
+
+#[test]
+fn nothing_can_be_written_beneath_the_mount_and_a_node_is_ready_only_once_it_has_mounted() {
+    let script = r#"
+        is_sealed() { ! mkdir mnt/0/logs && ! touch mnt/0/frame && ! rmdir mnt/0; }
+        echo saved >mnt/0/frame; baton dev down .
+        start 0; await grep starting out; is_sealed
+        kill -KILL $node; wait $node || true; is_sealed
+        start 0; await grep starting out; sleep 1; test $(grep -c READY=1 told) = 0
+        baton dev restart . 1 2 3 4; await grep READY=1 told; grep saved mnt/0/frame
+        kill $node; wait $node; is_sealed
+        baton dev down .; rmdir mnt/0"#;
+    run(&Cluster::up(), &format!("{MANAGER}{script}"));
+}
+
+#[test]
+fn a_node_that_only_stores_is_ready_without_its_cluster() {
+    let script = "baton dev down .; start 0; await grep READY=1 told";
+    run(&Cluster::up_with(&["--mounts", "0"]), &format!("{MANAGER}{script}"));
+}
+
+#[test]
+fn files_that_already_lie_beneath_the_mount_are_kept_and_cannot_be_written_to() {
+    let script = r#"
+        baton dev down .; mkdir mnt/0/logs; echo stray >mnt/0/logs/old
+        baton dev up .; grep 'has files on the local disk' log/0.log; mkdir mnt/0/logs
+        kill $(<pid/node-0.pid); await sh -c '! findmnt -t fuse.baton $PWD/mnt/0'
+        fails 'not connected' touch mnt/0/logs/new; fails 'not connected' touch mnt/0/logs/old
+        baton dev restart . 0; touch mnt/0/logs/new
+        baton dev down .; test "$(ls mnt/0/logs)" = old; grep stray mnt/0/logs/old"#;
+    run(&Cluster::up(), script);
+}
+
+/// As at boot, on a root file system that is new each time and has no immutable flag.
+#[test]
+fn a_mount_point_that_cannot_be_made_immutable_is_sealed_too() {
+    let script = r#"
+        baton dev down .; mount -t ramfs none mnt; trap 'umount -l mnt' EXIT
+        for _ in 1 2; do baton seal --config conf/0/node.toml; done
+        fails 'not connected' mkdir mnt/0/logs; test $(grep -c " $PWD/mnt/0 " /proc/mounts) = 1"#;
+    run(&Cluster::up(), script);
+}
+
+#[test]
+fn the_mount_helper_succeeds_only_once_the_tree_is_there() {
+    let script = r#"
+        mount -t tmpfs placeholder mnt/5; trap 'stop $(<node.pid); umount mnt/5' EXIT
+        mount_baton -o rw,_netdev,nofail; grep master mnt/5/plate"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
+fn the_options_in_fstab_are_honoured_through_reloads_and_crashes_or_refused() {
+    let script = r#"
+        fails '"suid": ' mount_baton -o rw,suid; fails '"uid=7": ' mount_baton -o uid=7
+        test ! -e node.pid
+        mount_baton -n -o ro,noexec,_netdev,nofail; is_restricted
+        mount_baton -o noexec,ro; fails 'already mounted ro' mount_baton -o rw
+        baton reload -c conf/5/node.toml; is_restricted
+        kill -KILL $(cat /proc/$(<node.pid)/task/*/children node.pid); await has_ended $(<node.pid)
+        mount_baton -o ro,noexec; is_restricted"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
+fn mount_options_that_are_added_to_the_settings_bind_the_mount_that_a_restart_takes_over() {
+    let script = r#"
+        baton dev restart . 5; exec 7<mnt/5/plate
+        sed -i 's/^# mount_options/mount_options/' conf/5/node.toml
+        fails 'mount options would change' baton dev reload . 5
+        kill -USR2 $(<pid/node-5.pid); await has_ended $(<pid/node-5.pid)
+        baton dev restart . 5; is_restricted; grep master <&7"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
+fn only_root_on_the_host_may_mount_unless_baton_dev_starts_the_node() {
+    let script = r#"
+        unset BATON_TRIAL; baton dev kill . 0; install $(which baton) baton
+        node='timeout 60 baton node --config conf/0/node.toml'
+        fails "not in the host's pid namespace" unshare --pid --fork --mount-proc $node
+        fails 'cannot mount the tree' setpriv --bounding-set -sys_ptrace $node
+        install -d -o $user home; init='./baton init 127.0.0.1 --minutes 0 -c home/conf/node.toml --data-dir home/data'
+        fails 'is not root' as_user $init --mount home/mnt; test -z "$(ls home)"
+
+        setpriv --bounding-set -sys_ptrace baton dev up . 2>said
+        grep 'will do for a trial' said log/0.log; touch mnt/0/frame"#;
+    run(&Cluster::up(), script);
+}
+
+#[test]
+fn init_refuses_a_mount_point_that_has_files_in_it() {
+    let script = r#"
+        mkdir shows; touch shows/plate
+        fails 'would hide its files' baton init 127.0.0.1 --minutes 0 -c new/node.toml --data-dir data --mount shows"#;
+    run(&Cluster::empty(), script);
+}
