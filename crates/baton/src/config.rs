@@ -7,12 +7,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use baton_fuse::Restrictions;
 use baton_os::{Credentials, Identity, Rights};
 use baton_rpc::Seed;
 use baton_wire::NodeId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, de::Error};
+
+pub use crate::typed::Endpoint;
+use crate::typed::{self, GIB, Local, MIB, Rack, Size};
 
 pub const DEFAULT_PATH: &str = "/etc/baton/node.toml";
 pub const FILE_NAME: &str = "node.toml";
@@ -26,86 +29,58 @@ const TEMPLATE: &str = include_str!("node.toml");
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub endpoint: Endpoint,
+    #[serde(deserialize_with = "local")]
     pub listen: SocketAddr,
     pub mount: Option<PathBuf>,
-    #[serde(default, deserialize_with = "parsed")]
+    #[serde(default, deserialize_with = "typed::parsed")]
     pub mount_options: Restrictions,
     pub data_dir: PathBuf,
-    pub disk_cache_gib: Option<u32>,
-    pub rack: Option<String>,
-    pub http: Option<SocketAddr>,
+    #[serde(rename = "disk_cache_gib")]
+    pub disk_cache: Option<Size<GIB>>,
+    pub rack: Option<Rack>,
+    pub http: Option<Local>,
     #[serde(default)]
     pub credentials: PathBuf,
     #[serde(default)]
     pub memory: Memory,
+    #[serde(deserialize_with = "seeds")]
     pub seeds: BTreeMap<u32, Endpoint>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Memory {
-    pub read_cache_mib: Option<u32>,
+    #[serde(rename = "read_cache_mib")]
+    pub read_cache: Option<Size<MIB>>,
     pub cached_files: Option<std::num::NonZeroU32>,
-    pub metadata_cache_mib: Option<std::num::NonZeroU32>,
-    pub dirty_mib: Option<std::num::NonZeroU32>,
+    #[serde(rename = "metadata_cache_mib")]
+    pub metadata_cache: Option<Size<MIB, MIB>>,
+    #[serde(rename = "dirty_mib")]
+    pub dirty: Option<Size<MIB, MIB>>,
 }
 
-fn parsed<'de, D, T>(from: D) -> Result<T, D::Error>
-where
-    D: serde::Deserializer<'de>,
-    T: std::str::FromStr<Err = String>,
-{
-    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+fn local<'de, D: Deserializer<'de>>(from: D) -> Result<SocketAddr, D::Error> {
+    Ok(Local::deserialize(from)?.0)
 }
 
-/// `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+fn seeds<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<u32, Endpoint>, D::Error> {
+    let seeds = BTreeMap::<SeedNumber, Endpoint>::deserialize(from)?;
+    if seeds.is_empty() {
+        return Err(D::Error::custom("[seeds] must name at least one storage node"));
+    }
+    Ok(seeds.into_iter().map(|(node, at)| (node.0, at)).collect())
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Endpoint(String);
+struct SeedNumber(u32);
 
-impl TryFrom<String> for Endpoint {
-    type Error = String;
+impl TryFrom<String> for SeedNumber {
+    type Error = &'static str;
 
-    fn try_from(text: String) -> Result<Self, String> {
-        match text.rsplit_once(':') {
-            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(Self(text)),
-            _ => Err(format!("expected host:port, such as \"render07:447\", not {text:?}")),
-        }
-    }
-}
-
-impl From<SocketAddr> for Endpoint {
-    fn from(address: SocketAddr) -> Self {
-        Self(address.to_string())
-    }
-}
-
-impl std::fmt::Display for Endpoint {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl Endpoint {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-
-    /// Takes `host` or `host:port`.
-    pub fn with_default_port(text: &str, port: u16) -> Result<Self, String> {
-        match text.parse::<std::net::IpAddr>() {
-            Ok(address) => Ok(SocketAddr::new(address, port).into()),
-            Err(_) if text.contains(':') => text.to_owned().try_into(),
-            Err(_) => format!("{text}:{port}").try_into(),
-        }
-    }
-
-    pub fn port(&self) -> u16 {
-        self.0.rsplit(':').next().and_then(|port| port.parse().ok()).unwrap_or_default()
-    }
-
-    pub fn host(&self) -> &str {
-        self.0.rsplit_once(':').map_or(&self.0, |(host, _)| host)
+    fn try_from(key: String) -> Result<Self, Self::Error> {
+        let why = "under [seeds] a key is a node's number; other settings go above [memory]";
+        key.parse().map(Self).map_err(|_| why)
     }
 }
 
@@ -117,7 +92,7 @@ impl Config {
         data_dir: PathBuf,
         seeds: BTreeMap<u32, Endpoint>,
     ) -> Self {
-        let (mount, mount_options, disk_cache_gib, rack, http, credentials, memory) =
+        let (mount, mount_options, disk_cache, rack, http, credentials, memory) =
             Default::default();
         Self {
             endpoint,
@@ -125,7 +100,7 @@ impl Config {
             mount,
             mount_options,
             data_dir,
-            disk_cache_gib,
+            disk_cache,
             rack,
             http,
             credentials,
@@ -143,7 +118,7 @@ impl Config {
             path != Path::new(DEFAULT_PATH) || path.try_exists().unwrap_or(true),
             "there is no {DEFAULT_PATH}: run `baton init` or `baton join` first, or name a cluster with -c"
         );
-        fs::read_to_string(path).with_context(|| format!("cannot use {}", path.display()))
+        typed::read_text(path).with_context(|| format!("cannot use {}", path.display()))
     }
 
     /// `path` is where the text came from.
@@ -152,9 +127,15 @@ impl Config {
             let mut config = Self::parse(text)?;
             let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
             let dir = path.parent().unwrap_or(&path);
-            let paths = [&mut config.data_dir, &mut config.credentials];
-            for path in paths.into_iter().chain(&mut config.mount) {
-                *path = resolve(dir, path);
+            let paths =
+                [("data_dir", &mut config.data_dir), ("credentials", &mut config.credentials)];
+            for (key, path) in
+                paths.into_iter().chain(config.mount.as_mut().map(|it| ("mount", it)))
+            {
+                let resolved = resolve(dir, path);
+                let checked = typed::check_path(path, &resolved);
+                checked.map_err(|why| anyhow!("at line {}, {why}", line_of(key, text)))?;
+                *path = resolved;
             }
             Ok(config)
         };
@@ -162,24 +143,23 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
-        ensure!(!config.seeds.is_empty(), "[seeds] must name at least one storage node");
-        Ok(config)
+        Ok(toml::from_str(text)?)
     }
 
     /// The commented file for a new node. Settings that a new node never has stay commented out.
     pub fn to_text(&self) -> String {
         let path = |path: &Path| path.to_string_lossy().into_owned();
         let settings = [
-            ("endpoint", Some(self.endpoint.0.clone()), ""),
+            ("endpoint", Some(self.endpoint.to_string()), ""),
             ("listen", Some(self.listen.to_string()), ""),
             ("mount", self.mount.as_deref().map(path), "/mnt/baton"),
             ("data_dir", Some(path(&self.data_dir)), ""),
-            ("rack", self.rack.clone(), "rack-1"),
-            ("http", self.http.map(|address| address.to_string()), "127.0.0.1:7449"),
+            ("rack", self.rack.clone().map(|it| it.0), "rack-1"),
+            ("http", self.http.map(|address| address.0.to_string()), "127.0.0.1:7449"),
         ];
         let quote = |text: &str| toml::Value::from(text).to_string();
-        let seeds = self.seeds.iter().map(|(node, at)| format!("{node} = {}\n", quote(&at.0)));
+        let seeds =
+            self.seeds.iter().map(|(node, at)| format!("{node} = {}\n", quote(at.as_str())));
         let seeds: String = seeds.collect();
         // Line by line, so that nothing in a value can be taken for a blank.
         let fill = |line: &str| match settings
@@ -195,28 +175,36 @@ impl Config {
     }
 
     pub fn seeds(&self) -> Vec<Seed> {
-        self.seeds.iter().map(|(node, endpoint)| (NodeId(*node), endpoint.0.clone())).collect()
+        self.seeds.iter().map(|(node, endpoint)| (NodeId(*node), endpoint.to_string())).collect()
     }
 
     /// A storage node's own agent remembers the council, even once all the seeds have been retired.
     pub fn seeds_for(&self, Identity { node, rights }: Identity) -> Vec<Seed> {
         let mut seeds = self.seeds();
-        let is_node = node != DEV_COMMANDS || seeds.iter().all(|seed| seed.1 != self.endpoint.0);
+        let is_node =
+            node != DEV_COMMANDS || seeds.iter().all(|seed| seed.1 != self.endpoint.as_str());
         if rights == Rights::Storage && is_node {
             // A machine that has been reinstalled may be listed under its former number.
-            seeds.retain(|seed| seed.0 != node && seed.1 != self.endpoint.0);
-            seeds.insert(0, (node, self.endpoint.0.clone()));
+            seeds.retain(|seed| seed.0 != node && seed.1 != self.endpoint.as_str());
+            seeds.insert(0, (node, self.endpoint.to_string()));
         }
         seeds
     }
 
     pub fn rack(&self) -> &str {
-        self.rack.as_deref().unwrap_or(self.endpoint.host())
+        self.rack.as_ref().map_or(self.endpoint.host(), |it| &it.0)
     }
 
     pub fn load_credentials(&self) -> Result<Credentials> {
         Credentials::load(&self.credentials).context("cannot read this node's credentials")
     }
+}
+
+/// Where a setting that is in no table has its value.
+fn line_of(key: &str, text: &str) -> usize {
+    let settings = toml::de::DeTable::parse(text).ok();
+    let start = settings.and_then(|it| Some(it.get_ref().get(key)?.span().start));
+    1 + text[..start.unwrap_or(0)].matches('\n').count()
 }
 
 /// Joins a path to a canonical directory without touching it, since it may be a dead mount.
@@ -234,8 +222,8 @@ mod tests {
     fn example() -> Config {
         let listen: SocketAddr = "127.0.0.9:7447".parse().unwrap();
         let seeds = [(0, listen.into()), (12, listen.into())].into();
-        let config = Config::new(listen.into(), listen, "../a \"b\"".into(), seeds);
-        Config { rack: Some("http = {http}".into()), ..config }
+        let config = Config::new(listen.into(), listen, "../a \"b\"\nhttp = {http}".into(), seeds);
+        Config { rack: Some(Rack("row-a".into())), ..config }
     }
 
     #[test]
@@ -262,7 +250,7 @@ mod tests {
             _ => line,
         });
         let config = Config::parse(&uncommented.collect::<Vec<_>>().join("\n")).unwrap();
-        assert!(config.mount.is_some() && config.memory.dirty_mib.is_some());
+        assert!(config.mount.is_some() && config.memory.dirty.is_some());
     }
 
     #[test]
@@ -273,6 +261,59 @@ mod tests {
                 assert_eq!((again.rack(), again.seeds()), (config.rack(), config.seeds()));
             }
         });
+    }
+
+    const SETTINGS: &str = "endpoint = 'render07:447'\nlisten = '0.0.0.0:447'\ndata_dir = '/data'\n\
+        rack = 'row-a'\nhttp = '127.0.0.1:7449'\ndisk_cache_gib = 10\n[seeds]\n0 = '[fd00::7]:447'\n";
+
+    fn load(bytes: &[u8]) -> Result<Config> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, bytes).unwrap();
+        Config::load(file.path())
+    }
+
+    #[test]
+    fn untidy_settings_are_taken_as_meant() {
+        let meant = load(SETTINGS.as_bytes()).unwrap();
+        for (tidy, untidy) in [
+            ("\n", "\r\n"),
+            ("endpoint", "\u{feff}endpoint"),
+            ("render07:447", " Render07:447\u{a0}"),
+            ("0.0.0.0:447", "0.0.0.0:447 "),
+            ("'row-a'", "\"Row-A \\r\""),
+            ("127.0.0.1", "localhost"),
+            ("= 10", "= '10G'"),
+            ("= 10", "= '10240 MiB'"),
+            ("fd00::7", "FD00:0::7"),
+        ] {
+            assert_eq!(load(SETTINGS.replace(tidy, untidy).as_bytes()).unwrap(), meant, "{untidy}");
+        }
+        let utf16 = format!("\u{feff}{SETTINGS}");
+        let utf16: Vec<_> = utf16.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(load(&utf16).unwrap(), meant);
+        assert_eq!(load(&[b"# all\xe9e\n", SETTINGS.as_bytes()].concat()).unwrap(), meant);
+    }
+
+    #[test]
+    fn each_kind_of_mistake_in_the_settings_is_named_with_its_line_and_cause() {
+        for (right, wrong, line, cause) in [
+            ("render07:447", "10.0.0.010:447", 1, "leading zeros"),
+            ("0.0.0.0", "render07", 2, "an IP address"),
+            ("/data", "/data ", 3, "stray space"),
+            ("/data", "~/data", 3, "shell"),
+            ("rack =", "Rack =", 4, "unknown field"),
+            ("row-a", &"a".repeat(300), 4, "at most 255"),
+            ("rack = 'row-a'", "mount_options = 'suid'", 4, "become root"),
+            ("= 10", "= 10G", 6, "quoted"),
+            ("= 10", "= '10 gigs'", 6, "a size such as"),
+            ("= 10", "= 10737418240", 6, "is in GiB"),
+            ("0 = '[fd00::7]:447'", "", 7, "at least one"),
+            ("0 = '[", "mount = '[", 8, "go above"),
+        ] {
+            let why = load(SETTINGS.replace(right, wrong).as_bytes()).unwrap_err();
+            let why = format!("{why:#}");
+            assert!(why.contains(&format!("line {line},")) && why.contains(cause), "{why}");
+        }
     }
 
     #[test]

@@ -17,6 +17,7 @@ mod places;
 mod status;
 mod top;
 mod tree;
+mod typed;
 
 use std::process::ExitCode;
 

@@ -87,9 +87,9 @@ Example:
     RebuildCap {
         #[command(flatten)]
         target: Target,
-        /// In MiB a second
-        #[arg(required_unless_present = "off", value_parser = clap::value_parser!(u32).range(1..))]
-        rate: Option<u32>,
+        /// In MiB a second, or with a unit, such as 1G
+        #[arg(required_unless_present = "off", value_parser = crate::typed::mib_per_second)]
+        rate: Option<u64>,
         /// Lift the limit. Copying still gives way to programs
         #[arg(long, conflicts_with = "rate")]
         off: bool,
@@ -251,8 +251,7 @@ async fn write_off_disks(admin: &Admin, nodes: &[NodeId], confirmed: bool) -> Re
     Ok(())
 }
 
-async fn cap(admin: &Admin, rate: Option<u32>) -> Result<()> {
-    let bytes_per_second = rate.map(|rate| u64::from(rate) << 20);
+async fn cap(admin: &Admin, bytes_per_second: Option<u64>) -> Result<()> {
     admin.ask(&SetRebuildCap { bytes_per_second }).await?;
     match bytes_per_second {
         Some(bytes) => println!("Each node now copies at most {}/s.", HumanBytes(bytes)),

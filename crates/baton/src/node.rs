@@ -80,7 +80,7 @@ pub struct Settings {
     #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
     config: PathBuf,
     /// Mount here, rather than where the file says
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = crate::typed::path)]
     mount: Option<PathBuf>,
     /// Options as in fstab, such as ro,noexec. What the file forbids stays forbidden
     #[arg(long, value_name = "LIST")]

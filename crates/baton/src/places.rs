@@ -58,11 +58,15 @@ pub fn check(data_dir: &Path, credentials: &Path, mount: Option<&Path>) -> Resul
     Ok(())
 }
 
+/// Unlike `stat`, this asks no daemon about a mount point.
+pub fn exists(path: &Path) -> bool {
+    !fs::read_link(path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+}
+
 /// Makes the directory if it is missing, and seals it.
 pub fn make_mount_point(path: &Path) -> Result<()> {
     let make = || {
-        // Unlike `stat`, this asks no daemon about a mount point.
-        if fs::read_link(path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
+        if !exists(path) {
             fs::create_dir_all(path)?;
         }
         baton_fuse::seal(path)

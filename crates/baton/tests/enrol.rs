@@ -24,12 +24,14 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
         baton init $net.1 --token-file token $(place 1) >founding & waiting=($!)
         await grep -q "$(cat token)" founding
         fails 'token is wrong' baton join $net.1 --token-file <(printf %064d 7) $(place 9)
-        for i in 2 3 4 5; do join founding --address $net.$i $(place $i) & waiting+=($!); done
+        for i in 2 3 4 5; do join founding --address " $net.$i" --rack "Row $i"$'\r' $(place $i) & waiting+=($!); done
         for job in ${{waiting[@]}}; do wait $job; done
         if touch 1/mnt/early || touch 2/mnt/early; then exit 1; fi
         for i in 1 2 3 4 5; do start $i; done
         for i in 1 2 3 4 5; do await mountpoint -q $i/mnt; done
         echo hello >2/mnt/greeting
+        baton status -c 1 --json >status || true; grep '"row-3"' status
+        fails 'does not show' join founding --config 8/node.toml --data-dir 8/data$'\r' --no-mount
         test $(stat -c %a 3/node.key) = 600
         fails 'already a node' join founding $(place 2)
 

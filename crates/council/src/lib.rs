@@ -18,6 +18,7 @@ mod leader;
 mod leases;
 mod messages;
 mod plan;
+mod racks;
 mod roster;
 mod state;
 
@@ -31,6 +32,7 @@ use baton_rpc::Seed;
 use baton_wire::{NodeId, OtherFormat};
 pub use confirm::confirm_safety;
 pub use founding::{Founder, found};
+pub use racks::{is_invisible, tidy_rack};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -78,7 +80,7 @@ impl Error {
 }
 
 /// The most bytes in an endpoint or a rack label.
-const LABEL_MAX: usize = 255;
+pub const LABEL_MAX: usize = 255;
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     config::{self, Config, Endpoint},
     durable::replace_file,
+    typed::{Local, Rack},
 };
 
 /// Each cluster has a random block of loopback addresses and a random port, so that several can
@@ -153,8 +154,8 @@ impl Cluster {
         let (address, data_dir) = (self.address(node), format!("../../data/{node}").into());
         let config = Config {
             mount: mounts.then(|| format!("../../mnt/{node}").into()),
-            rack: Some(self.rack(node)),
-            http: Some(self.web_address(node)),
+            rack: Some(Rack(self.rack(node))),
+            http: Some(Local(self.web_address(node))),
             ..Config::new(address.into(), address, data_dir, self.seeds())
         };
         Ok(fs::write(self.config_file(node), config.to_text())?)

@@ -17,6 +17,7 @@ use crate::{
     durable::replace_file,
     node::powers,
     places,
+    typed::{self, Local, Rack},
 };
 
 const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7449);
@@ -25,19 +26,19 @@ const WEB_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST),
 #[derive(clap::Args)]
 pub struct Place {
     /// Where the tree appears on this machine
-    #[arg(long, value_name = "DIR", default_value = "/mnt/baton")]
+    #[arg(long, value_name = "DIR", default_value = "/mnt/baton", value_parser = typed::path)]
     mount: PathBuf,
     /// Only store, without mounting
     #[arg(long, conflicts_with = "mount")]
     no_mount: bool,
     /// An empty directory on a local disk, for this node's share of the data
-    #[arg(long, value_name = "DIR", default_value = "/var/lib/baton")]
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/baton", value_parser = typed::path)]
     data_dir: PathBuf,
     /// Machines with the same label may fail together, so copies are kept apart
-    #[arg(long, value_name = "LABEL")]
-    rack: Option<String>,
+    #[arg(long, value_name = "LABEL", value_parser = typed::rack)]
+    rack: Option<Rack>,
     /// The configuration file to write; the certificates go beside it
-    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH)]
+    #[arg(long, short, value_name = "FILE", default_value = config::DEFAULT_PATH, value_parser = typed::path)]
     config: PathBuf,
 }
 
@@ -90,7 +91,7 @@ impl Place {
     }
 
     pub fn application(&self, endpoint: &Endpoint) -> Apply {
-        let rack = self.rack.as_deref().unwrap_or(endpoint.host()).into();
+        let rack = self.rack.as_ref().map_or(endpoint.host(), |it| &it.0).into();
         Apply { endpoint: endpoint.clone(), rack }
     }
 
@@ -117,7 +118,7 @@ impl Place {
         let config = Config {
             mount,
             rack: self.rack.clone(),
-            http: Some(WEB_ADDRESS),
+            http: Some(Local(WEB_ADDRESS)),
             ..Config::new(me.endpoint.clone(), listen, data_dir, seeds.clone())
         };
         Ok(replace_file(&self.config, config.to_text().as_bytes())?)
@@ -153,12 +154,17 @@ impl Place {
     }
 }
 
-/// The endpoint itself if it is one of this machine's addresses, and otherwise all of them.
+/// The endpoint itself if it is one of this machine's addresses, and otherwise all of them: those for
+/// IPv4, unless the name has only IPv6 addresses.
 pub fn listen_address(endpoint: &Endpoint) -> SocketAddr {
     match endpoint.as_str().parse::<SocketAddr>() {
         Ok(address) if UdpSocket::bind((address.ip(), 0)).is_ok() => address,
         Ok(address) => (wildcard(address), endpoint.port()).into(),
-        Err(_) => (Ipv4Addr::UNSPECIFIED, endpoint.port()).into(),
+        Err(_) => {
+            let addresses = endpoint.as_str().to_socket_addrs().into_iter().flatten();
+            let like = addresses.min_by_key(SocketAddr::is_ipv6);
+            (like.map_or(Ipv4Addr::UNSPECIFIED.into(), wildcard), endpoint.port()).into()
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fmt, fs,
+    fmt,
     io::{IsTerminal, stdin},
     path::Path,
     str::FromStr,
@@ -14,7 +14,7 @@ use baton_wire::{NodeId, call};
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
 
-use crate::config::Endpoint;
+use crate::typed::{self, Endpoint};
 
 /// The desk's number under the token's authority, which has nothing to do with the cluster's.
 pub const DESK: NodeId = NodeId(0);
@@ -30,7 +30,7 @@ impl Token {
     }
 
     pub fn read(path: &Path) -> Result<Self> {
-        let read = || fs::read_to_string(path)?.trim().parse().map_err(anyhow::Error::msg);
+        let read = || typed::read_text(path)?.parse().map_err(anyhow::Error::msg);
         read().with_context(|| format!("cannot take a token from {}", path.display()))
     }
 
@@ -38,9 +38,10 @@ impl Token {
         if stdin().is_terminal() {
             eprint!("Token: ");
         }
-        let mut line = String::new();
-        stdin().read_line(&mut line)?;
-        let token = line.trim().parse().map_err(anyhow::Error::msg);
+        // What `init` prints has an empty line before the token.
+        let line =
+            stdin().lines().find(|it| !it.as_ref().is_ok_and(|it| typed::trim(it).is_empty()));
+        let token = line.transpose()?.unwrap_or_default().parse().map_err(anyhow::Error::msg);
         token.context("found no token on standard input; give it there, or in --token-file")
     }
 
@@ -58,13 +59,17 @@ impl fmt::Display for Token {
 }
 
 impl FromStr for Token {
-    type Err = &'static str;
+    type Err = String;
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let byte = |at: usize| u8::from_str_radix(text.get(at..at + 2)?, 16).ok();
-        let bytes: Option<Vec<_>> = (0..text.len()).step_by(2).map(byte).collect();
-        let secret = bytes.and_then(|bytes| bytes.try_into().ok());
-        secret.map(Self).ok_or("a token is 64 hexadecimal digits")
+    /// A refusal does not repeat the text, which may be most of a secret.
+    fn from_str(text: &str) -> Result<Self, String> {
+        let refusal = |but: &str| format!("a token is 64 hexadecimal digits, but this has {but}");
+        let shown = typed::trim(text).chars().filter(|it| !it.is_whitespace());
+        let digits: Option<Vec<_>> = shown.map(|it| it.to_digit(16)).collect();
+        let digits = digits.ok_or_else(|| refusal("other characters"))?;
+        let digits: [_; 64] =
+            digits.try_into().map_err(|it: Vec<_>| refusal(&it.len().to_string()))?;
+        Ok(Self(std::array::from_fn(|at| (digits[2 * at] << 4 | digits[2 * at + 1]) as u8)))
     }
 }
 
@@ -109,6 +114,16 @@ call!(791, Council, Installed => ());
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pasted_token_is_taken_as_meant_or_refused_with_the_cause() {
+        let half = "0123456789abcdef".repeat(2);
+        let pasted = format!("\u{feff}    {half}\r\n{}\u{200b}\r\n", half.to_uppercase());
+        assert_eq!(pasted.parse::<Token>().unwrap().to_string(), half.repeat(2));
+        let why = |text: &str| text.parse::<Token>().err().unwrap();
+        assert!(why(&half).ends_with("has 32"));
+        assert!(why(&"+f".repeat(32)).ends_with("other characters"));
+    }
 
     #[test]
     fn fuzz_tokens_and_enrolment() {

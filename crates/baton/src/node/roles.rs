@@ -15,8 +15,6 @@ use futures::{
 use super::STOPPED_STORING;
 use crate::config::Config;
 
-const MIB: u64 = 1024 * 1024;
-
 /// The time that the agent gets to tell the council of a failed disk, before it is stopped too.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 /// How often a node rebuilds damaged metadata by itself, before the disk is taken to be failing.
@@ -31,8 +29,8 @@ pub fn start_storage(
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
     let council = council_config(config, cluster);
     let mut shard = baton_shard::Config::default();
-    if let Some(mib) = config.memory.metadata_cache_mib {
-        shard.consensus.cache_bytes = u64::from(mib.get()) * MIB;
+    if let Some(size) = config.memory.metadata_cache {
+        shard.consensus.cache_bytes = size.0;
     }
     let storage = Storage { council, shard };
     let roles = start_storage_roles(machine, storage.clone())?;
@@ -143,17 +141,17 @@ pub fn start_mount(
         config.seeds_for(machine.identity()),
         config.endpoint.as_str().into(),
     );
-    if let Some(mib) = config.memory.dirty_mib {
-        client.dirty_bytes = u64::from(mib.get()) * MIB;
+    if let Some(size) = config.memory.dirty {
+        client.dirty_bytes = size.0;
     }
     if let Some(files) = config.memory.cached_files {
         client.tokens = files.get() as usize * baton_client::TOKENS_PER_FILE;
     }
-    if let Some(mib) = config.memory.read_cache_mib {
-        client.chunks.memory_bytes = u64::from(mib) * MIB;
+    if let Some(size) = config.memory.read_cache {
+        client.chunks.memory_bytes = size.0;
     }
-    if let Some(gib) = config.disk_cache_gib {
-        client.chunks.disk_bytes = u64::from(gib) * 1024 * MIB;
+    if let Some(size) = config.disk_cache {
+        client.chunks.disk_bytes = size.0;
     }
     let goes_on = machine.identity().rights == Rights::Storage && !options.only_inherit;
     let context = format!("cannot serve the mount at {}", options.mountpoint.display());

@@ -36,7 +36,7 @@ pub fn start(rpc: &Rpc, machine: &Machine, config: &Config) {
     let Some(address) = config.http else { return };
     let admin = Admin::new(rpc.clone(), &config.seeds_for(machine.identity()));
     let site = Site { admin, machine: machine.clone(), mounts: config.mount.is_some() };
-    rpc.host().spawn(site.serve(address));
+    rpc.host().spawn(site.serve(address.0));
 }
 
 impl Site {

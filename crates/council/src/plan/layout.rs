@@ -243,7 +243,11 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
         node,
         info,
         absence: roster.absence(node),
-        rack: if info.rack.is_empty() { at } else { *racks.entry(&info.rack).or_insert(at) },
+        // Release 0.1.0 stored labels as they were typed.
+        rack: match crate::tidy_rack(&info.rack) {
+            label if label.is_empty() => at,
+            label => *racks.entry(label).or_insert(at),
+        },
         weight: if info.capacity == 0 { 1.0 } else { info.capacity as f64 / mean_capacity },
         shards: Vec::new(),
         leads: 0,

@@ -223,6 +223,28 @@ fn a_new_cluster_is_even_and_is_left_alone() {
     }
 }
 
+/// The copies were placed while each spelling counted as a rack.
+#[test]
+fn copies_move_apart_if_the_stored_labels_are_spellings_of_one_rack() {
+    let mut model = Model::found(7, 0);
+    model.write_data();
+    let racks = ["row-a", "row-a\r", "Row-A ", "row-b", "row-c", "row-d", "row-e"];
+    for (node, rack) in (0..).map(NodeId).zip(racks) {
+        let stamp = model.council.state().disks[&node];
+        let (recorded, stamp) = (Some(stamp.disk), Stamp { count: stamp.count + 1, ..stamp });
+        let (endpoint, rack) = (String::new(), rack.into());
+        let (capacity, level) = (TERABYTE, baton_wire::Level::NEWEST);
+        let register = Register { recorded, stamp, endpoint, rack, capacity, level };
+        model.log(Command::Register(node, register.into())).unwrap();
+    }
+    // The bytes are evened out afterwards, since the crowded rack has given some up.
+    model.run(300);
+    model.settle();
+    let in_row_a = |set: &BTreeSet<NodeId>| set.range(..NodeId(3)).count();
+    assert!(model.group_sets().iter().all(|set| in_row_a(set) <= 2));
+    assert!(model.trio_sets().iter().all(|set| in_row_a(set) <= 1));
+}
+
 #[test]
 fn any_three_of_five_nodes_are_a_trio() {
     assert_eq!(Model::found(5, 0).trio_sets().into_iter().collect::<BTreeSet<_>>().len(), 10);
