@@ -26,7 +26,7 @@ const ROUNDS: usize = 6;
 
 const RISK: &str = "If a disk that is here has lost its last writes, or is an old copy, changes \
     that were saved and that only the absent nodes still hold are lost for good. Nobody who is \
-    present can tell. If the absent nodes return, their replicas are set aside and rebuilt.";
+    present can tell. Keep the absent nodes' disks: they count again when they return.";
 
 #[derive(clap::Args)]
 #[command(after_help = format!("\

@@ -179,6 +179,12 @@ impl<M: Machine> Group<M> {
         self.replica.node.borrow_mut().excuses = Box::new(has_nothing);
     }
 
+    /// Names the voters that this replica would excuse after a restart, going by its disk. They get
+    /// no answer, and so cannot come to vote while that is so. It must not use the group.
+    pub fn keep_waiting(&self, is_excused_on_disk: impl Fn(ReplicaId) -> bool + 'static) {
+        self.replica.node.borrow_mut().is_kept_waiting = Box::new(is_excused_on_disk);
+    }
+
     /// Spares the replica that wait. Only for one that provably never ran before: an empty log is no
     /// proof, since the disk may be an older copy.
     pub fn waive_probation(&self) {

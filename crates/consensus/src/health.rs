@@ -19,12 +19,17 @@ pub enum Error {
     #[error(
         "group {group} has committed other entries than this disk holds, at or before index \
          {index}. That takes an old copy of a disk while two more nodes were away, and changes \
-         that were acknowledged just before may be lost. Keep a copy of this disk"
+         that were acknowledged just before may be lost. Keep the files that are set aside"
     )]
     Forked { group: u32, index: u64 },
 }
 
 impl Error {
+    /// Whether the files cannot be used again, on a disk that may well be sound.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt(_) | Self::Forked { .. })
+    }
+
     pub(crate) fn corrupt(cause: impl Display) -> Self {
         Self::Corrupt(cause.to_string())
     }

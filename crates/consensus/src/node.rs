@@ -59,6 +59,7 @@ pub(crate) struct Node {
     /// Present until this replica is known to have all that it can ever have acknowledged.
     probation: Option<Probation>,
     pub excuses: Excuses,
+    pub is_kept_waiting: Excuses,
     /// What the leader had applied, to be compared when this replica gets that far.
     expected: Option<Fingerprint>,
     /// The most that any leader, of this replica's term or an earlier one, has said that it has applied.
@@ -126,6 +127,7 @@ impl Node {
             unsent: Vec::new(),
             probation: Some(Probation::default()),
             excuses: Box::new(|_| false),
+            is_kept_waiting: Box::new(|_| false),
             expected: None,
             leader_applied: 0,
             ticks: 0,

@@ -92,6 +92,7 @@ impl From<baton_consensus::Error> for Error {
     fn from(error: baton_consensus::Error) -> Self {
         match error {
             baton_consensus::Error::Corrupt(cause) => Self::Damaged(cause),
+            _ if error.is_damage() => Self::Damaged(error.to_string()),
             _ => Self::Disk(format!("the council's log: {error}")),
         }
     }

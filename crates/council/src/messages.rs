@@ -22,8 +22,8 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// On record for a node that an operator has given up on. No disk has it: one that is drawn is
-    /// odd, and the founders' has 32 bits.
+    /// On record, from format 5, for a node that an operator gave up on. No disk has it: one that is
+    /// drawn is odd, and the founders' has 32 bits.
     pub const ABANDONED: u64 = 1 << 32;
 
     pub fn continues(self, recorded: Self) -> bool {

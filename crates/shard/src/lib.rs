@@ -48,6 +48,6 @@ pub struct Error(#[from] baton_consensus::Error);
 impl Error {
     /// Whether the files are damaged, on a disk that may well be sound.
     pub fn is_damage(&self) -> bool {
-        matches!(self.0, baton_consensus::Error::Corrupt(_))
+        self.0.is_damage()
     }
 }

@@ -33,7 +33,7 @@ use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Cast, NodeId, Role, TrioId,
     council::{DiskFailed, Pulse, StoreLoad},
-    map::TrioInfo,
+    map::{Standing, TrioInfo},
     timing::PULSE_EVERY,
 };
 
@@ -205,8 +205,10 @@ impl Store {
         self.trio(trio, |info| holders(info).any(|holder| holder == (self.host().node(), true)))
     }
 
+    /// A node that was removed while it ran never gets the mark, and never answers again.
     fn is_silent(&self, node: NodeId) -> bool {
-        self.map.get().nodes.get(&node).is_none_or(|info| info.silent)
+        let map = self.map.get();
+        map.nodes.get(&node).is_none_or(|info| info.silent || info.standing == Standing::Removed)
     }
 
     /// The other nodes that hold the trio's chunks and are worth asking: the complete ones first,

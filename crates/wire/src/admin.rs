@@ -156,7 +156,7 @@ pub struct CarryOn {
 }
 call!(722, Council, CarryOn => ());
 
-/// Has every group take these silent nodes for having nothing. They start afresh if they return.
+/// Has every group take these silent nodes for having nothing, until they return.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Abandon {
     pub nodes: Vec<NodeId>,

@@ -97,8 +97,9 @@ pub enum DiskState {
     /// As far as anyone knows.
     #[default]
     Present,
-    /// The node has said that it has an empty, older, damaged or foreign one. What it held is not
-    /// void yet, and counts again if it comes back with the right disk.
+    /// The node has said that it has an empty, older, damaged or foreign one, or an operator
+    /// has gone on without it. What it held is not void yet, and counts again if it comes back with
+    /// the right disk.
     Missing,
     /// As `Missing`, but an operator has let the node start afresh even if its disk is needed.
     WrittenOff,

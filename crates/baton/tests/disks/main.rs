@@ -62,7 +62,7 @@ fn an_operator_can_go_on_without_two_nodes_after_a_blackout() {
         timeout 60 sh -c 'until grep -q saved mnt/3/frame; do sleep 0.2; done'
         baton dev restart . 0 1
         baton fsck --wait 120
-        test -s data/0/set-aside/*/shard/log");
+        test ! -e data/0/set-aside");
 }
 
 /// Whoever reloads one machine after another goes on to the next when this one is called done.

@@ -88,6 +88,11 @@ impl Node {
         let is_our_term = self.is_leader() && term == self.term();
         match message {
             _ if self.is_mute() => false,
+            Raft::Append { after, entries, .. }
+                if term >= self.term() && self.is_forked_append(*after, entries) =>
+            {
+                false
+            }
             // The leader will send them again.
             Raft::Append { entries, .. } if !entries.is_empty() => {
                 !self.stored.is_hollow() && self.store.admit(entries.iter().map(Entry::size).sum())

@@ -10,6 +10,11 @@
 //! are late from a sound one whose fellows have died, so only two things do: a majority that is past
 //! its own probation has answered, or every voter has. A voter that is known to have nothing counts
 //! as having answered. Only the role can know that, so it is asked: see `Group::excuse`.
+//!
+//! An excused voter may return with its log after all: its disk was only unmounted, or an operator
+//! went on without it. If a disk that stayed was old, that log can end in a term which nobody else
+//! remembers. So a replica that has excused a voter leaps far ahead in its terms. What the group
+//! commits afterwards then outranks that log in every election, and no term is led twice.
 
 use std::collections::BTreeMap;
 
@@ -22,8 +27,11 @@ use crate::{
     message::{Body, Position},
 };
 
-/// Says whether a voter is known to have nothing.
+/// Says whether a voter is known to have nothing, or is on record as having nothing.
 pub(crate) type Excuses = Box<dyn Fn(ReplicaId) -> bool>;
+
+/// More terms than any disk can have forgotten: it is days of elections, one after another.
+const TERM_LEAP: u64 = 1 << 20;
 
 #[derive(Default)]
 pub struct Probation {
@@ -59,10 +67,20 @@ impl Round {
         let (answers, membership) = (&self.answers, &self.membership);
         // Without a majority there can be no election, and so no reason to stop asking.
         membership.is_quorum(|voter| *voter == me || answers.contains_key(voter))
-            // A majority that has proved its disks holds every committed entry.
-            && (membership.is_quorum(|voter| answers.get(voter).is_some_and(|it| it.1.is_proven))
+            && (self.has_proven_majority()
                 || self.awaited(me, excuses).next().is_none()
                 || cfg!(sabotage = "probation"))
+    }
+
+    /// A majority that has proved its disks holds every committed entry.
+    fn has_proven_majority(&self) -> bool {
+        self.membership.is_quorum(|voter| self.answers.get(voter).is_some_and(|it| it.1.is_proven))
+    }
+
+    /// Whether a round that is over needed an excuse for that.
+    fn rests_on_excuses(&self, me: ReplicaId) -> bool {
+        let has_answered = |voter: &ReplicaId| *voter == me || self.answers.contains_key(voter);
+        !self.has_proven_majority() && !self.membership.all_voters().all(has_answered)
     }
 
     fn awaited(&self, me: ReplicaId, excuses: &Excuses) -> impl Iterator<Item = ReplicaId> {
@@ -101,6 +119,9 @@ impl Node {
     }
 
     pub fn answer_inquiry(&mut self, from: ReplicaId, nonce: u64) {
+        if (self.is_kept_waiting)(from) {
+            return;
+        }
         let (index, term) = self.raw.raft.raft_log.commit_info();
         let committed = Point { index, term };
         let position = Position {
@@ -169,15 +190,20 @@ impl Node {
     }
 
     fn end_round(&mut self) {
-        let was_mute = self.is_mute();
+        let (was_mute, own_last) = (self.is_mute(), self.last_point());
         let Some(probation) = &mut self.probation else { return };
         let Some(round) = probation.round.take() else { return };
         let positions = || round.voters_answers().map(|(_, position)| position);
         probation.committed =
             positions().map(|it| it.committed).fold(probation.committed, Ord::max);
-        probation.floor = Some(positions().map(|it| it.last).fold(probation.committed, Ord::max));
+        let floor = positions().map(|it| it.last).fold(probation.committed, Ord::max);
+        probation.floor = Some(floor);
         if was_mute {
-            self.abstain_through(round.voters_answers().map(|(term, _)| *term).max().unwrap_or(0));
+            // It counts from the logs, so that replicas which leap in turn land on the same term.
+            let leap =
+                round.rests_on_excuses(self.me).then_some(floor.max(own_last).term + TERM_LEAP);
+            let terms = round.voters_answers().map(|(term, _)| *term);
+            self.abstain_through(terms.chain(leap).max().unwrap_or(0));
             self.stand_if_eager();
         }
     }

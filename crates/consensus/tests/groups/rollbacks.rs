@@ -91,7 +91,8 @@ fn a_longer_log_that_has_died_is_waited_for_until_it_is_given_up_on() {
     assert!(cluster.await_that("a leader", || !cluster.claimants(0).is_empty()) < 5 * SECOND);
 }
 
-/// An operator goes on without the only two that have the entries. In one case the old disk leads the same term twice, so no term tells.
+/// An old disk votes without the only two that have the entries. In one case it leads the same term
+/// twice, so no term tells.
 #[test]
 fn replicas_that_have_come_to_differ_stop_and_say_so() {
     for forgets_a_term in [false, true] {
@@ -111,7 +112,7 @@ fn replicas_that_have_come_to_differ_stop_and_say_so() {
         cluster.start(old);
         cluster.world.run_for(60 * SECOND);
         assert_eq!(cluster.claimants(0), []);
-        cluster.carry_on_without(&[leader, good]);
+        cluster.group(old, 0).unwrap().waive_probation();
         cluster.forget_promises();
         cluster.world.run_for(5 * SECOND);
         assert_eq!(cluster.await_leader(0).0, 3);
@@ -120,4 +121,34 @@ fn replicas_that_have_come_to_differ_stop_and_say_so() {
         let has_stopped = |node| matches!(cluster.failure(node), Some(Error::Forked { .. }));
         cluster.await_that("the alarm", || has_stopped(leader) && has_stopped(good));
     }
+}
+
+/// The absent two have been through elections that the old disk has forgotten.
+#[test]
+fn what_is_written_after_going_on_without_two_outranks_the_logs_that_they_bring_back() {
+    let (cluster, leader, [old, good, c, d]) = settled(3);
+    let copy = cluster.world.snapshot(NodeId(old));
+    cluster.world.isolate(&ids(&[c, d]));
+    for (from, to) in [(leader, good), (good, leader), (leader, good)] {
+        cluster.group(from, 0).unwrap().transfer(Some(NodeId(to)));
+        cluster.await_that(
+            "the hand-over",
+            || matches!(cluster.claimants(0)[..], [(_, it)] if it == to),
+        );
+        cluster.write(0, 1);
+        cluster.world.run_for(SECOND);
+    }
+    cluster.world.heal();
+    cluster.world.isolate(&ids(&[leader, good]));
+    cluster.world.roll_back(NodeId(old), &copy);
+    cluster.start(old);
+    cluster.carry_on_without(&[leader, good]);
+    cluster.forget_promises();
+    cluster.write(0, 3);
+
+    cluster.world.heal();
+    let has_stopped = |node| matches!(cluster.failure(node), Some(Error::Forked { .. }));
+    cluster.await_that("the alarm", || has_stopped(leader) && has_stopped(good));
+    assert!(![old, c, d].into_iter().any(has_stopped));
+    cluster.write(0, 3);
 }

@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, io, time::Duration};
 
 use baton_host::{Disk, Host};
 use baton_rpc::Seed;
-use baton_wire::{Level, Role, map::ClusterMap};
+use baton_wire::{
+    Level, Role,
+    map::{ClusterMap, DiskState},
+};
 
 use super::{
     Agent, Forever, Trust,
@@ -180,6 +183,14 @@ impl Agent {
         info.is_some_and(|info| self.rolled_back_serial.get() >= Some(info.first_serial))
     }
 
+    /// Whether the map says that the node lacks the disk that it runs on. An operator has then gone
+    /// on without it while it was cut off.
+    fn is_counted_out(&self) -> bool {
+        let history = self.history.borrow();
+        let info = history.map().nodes.get(&self.host().node());
+        info.is_some_and(|info| info.disk != DiskState::Present)
+    }
+
     async fn start_afresh(&self) -> Result<(), Error> {
         self.is_registering.set(true);
         let blank = loop {
@@ -205,6 +216,8 @@ impl Agent {
             let _either_way = self.host().timeout(pause, self.changed.until(cannot_wait)).await;
             if self.is_rolled_back() {
                 self.start_afresh().await?;
+            } else if self.is_counted_out() {
+                self.check_in().await?;
             }
             self.stamp().await?;
             self.vitals.expect_nothing(Role::Council);
@@ -253,6 +266,7 @@ impl Agent {
         let write = move || file.write(&identity).map(|()| (file, identity));
         let (file, identity) = self.host().blocking(write).await?;
         slot.set(Some(file));
+        self.excused.borrow_mut().on_disk.clone_from(&identity.excused);
         self.identity.replace(identity);
         self.changed.notify();
         Ok(())

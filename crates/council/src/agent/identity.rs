@@ -40,6 +40,9 @@ pub struct Identity {
     /// The cluster's, as last known.
     #[serde(with = "Since::<6>")]
     pub life: Life,
+    /// The seats that this one does not wait for when it starts: see `excuses`.
+    #[serde(with = "Since::<6>")]
+    pub excused: Vec<ReplicaId>,
 }
 
 impl Identity {

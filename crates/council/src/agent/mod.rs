@@ -1,6 +1,7 @@
 //! The agent, which runs on every storage node.
 
 mod disk;
+mod excuses;
 pub mod identity;
 mod reports;
 mod routes;
@@ -24,12 +25,12 @@ use baton_wire::{
     map::ClusterMap,
 };
 use disk::{blank_identity, role_dirs};
+use excuses::Excused;
 use futures::{FutureExt, future::try_join_all};
 use identity::{Identity, IdentityFile};
 pub use salvage::{salvage, stand_aside};
 use seat::Seat;
 use vitals::Vitals;
-use vouch::Excused;
 
 use crate::{
     Config, Error, Founder, LABEL_MAX,
@@ -113,6 +114,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     let tasks = [
         member.boxed_local(),
         agent.seek_vouchers().boxed_local(),
+        agent.record_excuses().boxed_local(),
         agent.keep_seat(groups).boxed_local(),
         agent.watch_vitals().boxed_local(),
         agent.await_disk_failure().boxed_local(),
@@ -146,7 +148,8 @@ impl Agent {
             Some(identity) => identity,
             None => blank_identity(&host, &config, Vec::new()),
         };
-        let rpc = Rpc::new(host);
+        let (rpc, excused) = (Rpc::new(host), Rc::<RefCell<Excused>>::default());
+        excused.borrow_mut().on_disk.clone_from(&identity.excused);
         Ok(Self {
             link: CouncilLink::new(rpc.clone(), &seeds(&config, &identity.peers)),
             rpc,
@@ -163,7 +166,7 @@ impl Agent {
             overdue: RefCell::default(),
             absences: RefCell::default(),
             askers: RefCell::default(),
-            excused: Rc::default(),
+            excused,
             seat: RefCell::new(None),
             on_probation: RefCell::new(None),
             space: Cell::new(space),

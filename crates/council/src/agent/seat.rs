@@ -109,6 +109,8 @@ impl Agent {
         let group = groups.start(GROUP, replica, &founders, council.clone());
         let (excused, log) = (self.excused.clone(), council.clone());
         group.excuse(move |voter| excused.borrow().covers(voter) || log.state().is_void(voter));
+        let excused = self.excused.clone();
+        group.keep_waiting(move |voter| excused.borrow().on_disk.contains(&voter));
         self.seat.replace(Some(Seat {
             replica,
             group: group.clone(),

@@ -8,12 +8,7 @@
 //! proves nothing, but only lets the replica start. It votes when its probation is over, and the
 //! same questions tell it which voters have nothing and need not be waited for.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    future::ready,
-    rc::Rc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, future::ready, rc::Rc, time::Duration};
 
 use baton_host::race;
 use baton_rpc::{Rpc, Seed};
@@ -35,21 +30,6 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// The wait for testimony starts short, since peers that are still starting drop the question.
 const WAIT_FIRST: Duration = Duration::from_millis(50);
 const WAIT_LONGEST: Duration = Duration::from_millis(800);
-
-/// What this node has been told, since it started, of voters that have nothing.
-#[derive(Default)]
-pub struct Excused {
-    /// The council replica that each witness last said it had.
-    seats: BTreeMap<NodeId, Option<ReplicaId>>,
-    by_operator: BTreeSet<NodeId>,
-}
-
-impl Excused {
-    pub fn covers(&self, voter: ReplicaId) -> bool {
-        self.seats.get(&voter.node).is_some_and(|seat| *seat != Some(voter))
-            || self.by_operator.contains(&voter.node)
-    }
-}
 
 /// Answers for a node that runs no agent, since its disk is damaged or is not its own.
 pub fn testify_to_nothing(rpc: &Rpc, seats: Vec<Seed>) {
@@ -77,7 +57,7 @@ impl Agent {
         });
         let excused = self.excused.clone();
         self.rpc.serve(move |_, CarryOn { without }| {
-            excused.borrow_mut().by_operator.extend(without);
+            excused.borrow_mut().note_order(without);
             ready(())
         });
         self.rpc.restrict(GetAwaited::METHOD, &[Role::Admin]);
@@ -162,7 +142,7 @@ impl Agent {
         let vouch = Vouch { count, endpoint: self.config.endpoint.clone() };
         let ask = async |node| {
             let witness = self.rpc.call(node, &vouch, wait).await.ok()?;
-            self.excused.borrow_mut().seats.insert(node, witness.seat);
+            self.excused.borrow_mut().note_witness(node, witness.seat);
             let known = self.known_seats();
             for (seat, endpoint) in &witness.seats {
                 if self.version() == 0 && known.iter().all(|it| it.0 != *seat) {
@@ -180,6 +160,8 @@ impl Agent {
         }
         self.host().introduce(from.node, &vouch.endpoint);
         self.askers.borrow_mut().insert(from.node);
+        self.excused.borrow_mut().note_return(from.node);
+        self.changed.notify();
         if self.latest_count(from.node) > Some(vouch.count) {
             Testimony::RolledBack
         } else if self.seat.borrow().as_ref().is_some_and(|seat| seat.group.leader().is_some()) {

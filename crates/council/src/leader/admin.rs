@@ -14,6 +14,7 @@ use baton_wire::{
 
 use super::{Answer, Leader, status::status};
 use crate::{
+    messages::Stamp,
     plan,
     state::{Command, may_take_standing},
 };
@@ -117,24 +118,41 @@ impl Leader {
         self.commit(Command::WriteOffDisks(asked.nodes)).await
     }
 
+    /// Says on the nodes' behalf what one says that starts without its disk. That voids nothing:
+    /// until the groups have replaced them, they are the only spare votes.
     pub async fn abandon(
         self: Rc<Self>,
         _: NodeId,
         Abandon { nodes }: Abandon,
     ) -> Answer<Result<(), Denied>> {
         self.await_roll_call().await;
-        for node in &nodes {
-            let (state, roster) = (self.council.state(), self.roster.borrow());
-            match state.map().nodes.get(node).filter(|info| info.stores) {
-                None => return Ok(Err(Denied::Unknown)),
-                Some(info) if !info.silent && roster.last_report(*node).is_some() => {
-                    return Ok(Err(Denied::InTouch));
+        loop {
+            match self.next_to_disclaim(&nodes) {
+                Err(denied) => return Ok(Err(denied)),
+                Ok(Some(_)) if cfg!(sabotage = "absent-disk") => {
+                    return self.log(Command::Abandon(nodes)).await;
                 }
-                Some(_) => {}
+                Ok(Some((node, recorded))) => {
+                    tracing::warn!(%node, "an operator has had the groups go on without a node");
+                    self.roster.borrow_mut().discount(node);
+                    self.commit(Command::Disclaim(node, recorded)).await?;
+                }
+                Ok(None) => return self.confirm().await.map(Ok),
             }
         }
-        tracing::warn!(?nodes, "an operator has had the groups go on without these nodes");
-        self.log(Command::Abandon(nodes)).await
+    }
+
+    /// The first of these absent nodes that the groups still wait for, with its disk.
+    fn next_to_disclaim(&self, nodes: &[NodeId]) -> Result<Option<(NodeId, Stamp)>, Denied> {
+        let (state, roster) = (self.council.state(), self.roster.borrow());
+        for node in nodes {
+            let info = state.map().nodes.get(node).filter(|info| info.stores);
+            if !info.ok_or(Denied::Unknown)?.silent && roster.last_report(*node).is_some() {
+                return Err(Denied::InTouch);
+            }
+        }
+        let mut disks = nodes.iter().filter_map(|node| Some((*node, *state.disks.get(node)?)));
+        Ok(disks.find(|&(node, recorded)| state.takes_disclaimer(node, recorded)))
     }
 
     /// A new leader has heard nobody vouch for anything. This waits until those who can have.

@@ -50,6 +50,7 @@ pub enum Command {
     Invite(NodeId, String),
     Disclaim(NodeId, Stamp),
     WriteOffDisks(Vec<NodeId>),
+    /// Only in logs of format 5.
     Abandon(Vec<NodeId>),
     /// Takes the cluster to this level, if every node speaks it.
     RaiseLevel(Level),

@@ -212,8 +212,8 @@ impl Writer<'_> {
         }
     }
 
-    /// The groups go on without these nodes, which may hold entries that the groups then lack. So
-    /// the nodes must not come back as they were, unless a group or a trio cannot do without them.
+    /// Forgets the disks of absent nodes, which a group may yet need. Nothing proposes this, but a
+    /// replica that finds it in its log must do as those that have applied it did.
     pub(super) fn abandon(&mut self, nodes: &[NodeId]) {
         let records = nodes.iter().filter_map(|node| Some((*node, *self.disks.get(node)?)));
         let records: Vec<_> = records.collect();

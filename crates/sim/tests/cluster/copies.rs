@@ -12,7 +12,7 @@ use baton_wire::{
     fs::{Name, RenameMode},
     map::{DiskState, Seats, Standing},
     shard::{Detour, Submit},
-    store::{HandOver, ListChunks, PutChunk, ReadBlocks},
+    store::{DeleteChunks, HandOver, ListChunks, PutChunk, ReadBlocks},
     timing::ORPHAN_GRACE,
 };
 use baton_world::{Envelope, Snapshot, Verdict};
@@ -755,5 +755,49 @@ fn the_status_stays_safe_while_a_healthy_node_is_drained() {
             }
             cluster.world.sleep(10 * MILLI).await;
         }
+    });
+}
+
+/// The drained node offers its garbage to the new members, which note that they lack it.
+#[test]
+fn nobody_stays_in_doubt_for_garbage_that_a_removed_node_once_offered() {
+    play(async |scene, cluster| {
+        let (node, world) = (scene.holders[0], &cluster.world);
+        // It misses the deletion, the new member is filled by the others, and no debt is paid.
+        let lost = [DeleteChunks::METHOD, ListChunks::METHOD, ReadBlocks::METHOD];
+        world.set_filter(move |it| match lost.contains(&it.method()) && it.to.node == node {
+            true => Verdict::Drop,
+            false => Verdict::Pass,
+        });
+        scene.mount.remove(ROOT, &name("f"), false).await.unwrap();
+        world.sleep(MINUTE).await;
+        assert!(cluster.status().await.nodes[node.0 as usize].stored > 0);
+        cluster.ask(SetStanding { node, standing: Standing::Draining }).await.unwrap();
+        let is_empty = |row: &NodeStatus| row.holds_nothing() && row.stored == 0;
+        cluster.until(|status| is_empty(&status.nodes[node.0 as usize])).await;
+        cluster.ask(SetStanding { node, standing: Standing::Removed }).await.unwrap();
+        assert_eq!(scene.safety_after(30).await, Safety::Safe);
+    });
+}
+
+#[test]
+fn an_old_disk_that_is_put_back_after_a_write_off_is_one_copy_until_it_has_shared_its_chunks() {
+    play(async |scene, cluster| {
+        let away = scene.restart_one_and_lose_two(FILES_AND_ROLL).await;
+        let (back, disk) = (away[0], cluster.world.snapshot(away[0]));
+        scene.start_empty(away);
+        cluster.world.sleep(3 * SECOND).await;
+        cluster.ask(WriteOffDisks { nodes: away.into() }).await;
+        cluster.until(|status| status.safety == Safety::Safe && status.steady).await;
+        scene.drop_packets(ReadBlocks::METHOD);
+        scene.put_back(&[(back, disk)]);
+        cluster.world.sleep(3 * SECOND).await;
+        for _ in 0..20 {
+            assert_eq!(scene.safety_after(1).await, Safety::AtRisk);
+        }
+        cluster.world.clear_filter();
+        // The periodic comparison of lists would take minutes.
+        let shared = cluster.world.timeout(30 * SECOND, scene.await_safe());
+        shared.await.expect("the chunk is not shared at once");
     });
 }

@@ -5,11 +5,15 @@ use baton_wire::{
     NodeId,
     admin::{GetAwaited, Safety},
 };
+use baton_world::{Envelope, Verdict};
 
 use crate::{
     disk_changes::{expect_all_well, fill, tell},
     script::{MINUTE, ROOT, SECOND, big},
 };
+
+/// The method of the call with which a node that has started asks the council about its disk.
+const CHECK_IN: u16 = 120;
 
 fn start(cluster: &Cluster, nodes: impl IntoIterator<Item = u32>) {
     nodes.into_iter().for_each(|node| cluster.start(NodeId(node)));
@@ -62,7 +66,7 @@ fn status_names_whom_the_shards_wait_for_and_an_operator_can_go_on_without_them(
         cluster.world.sleep(5 * SECOND).await;
         expect_all_well(cluster, &files).await;
         let map = cluster.map().await;
-        assert!(gone.iter().all(|node| map.nodes[node].first_serial > 0));
+        assert!(gone.iter().all(|node| map.nodes[node].first_serial == 0));
     });
 }
 
@@ -120,5 +124,88 @@ fn a_new_shard_does_not_wait_for_a_founder_that_has_died() {
         cluster.world.power_cut(newcomer);
         cluster.until(|status| status.shards == 6).await;
         expect_service(cluster).await;
+    });
+}
+
+/// Node 5 has no seat, and node 2 has one.
+#[test]
+fn one_lost_disk_after_a_carry_on_loses_nothing() {
+    for (nodes, lost) in [(6, NodeId(5)), (5, NodeId(2))] {
+        for moment in ["before the return", "during the return"] {
+            tell(0, nodes, async |cluster| {
+                let (world, files) = (&cluster.world, fill(cluster, 20).await);
+                cut_all_power(cluster);
+                start(cluster, (0..3).chain(5..nodes));
+                cluster.carry_on(&[3, 4].map(NodeId)).await;
+                expect_service(cluster).await;
+                if moment == "during the return" {
+                    start(cluster, 3..5);
+                    cluster.until(|status| !status.nodes[4].info.silent).await;
+                }
+                world.wipe(lost);
+                start(cluster, (3..5).filter(|node| !world.is_running(NodeId(*node))));
+                world.sleep(10 * SECOND).await;
+                cluster.start(lost);
+                expect_all_well(cluster, &files).await;
+            });
+        }
+    }
+}
+
+/// The council never hears of the return, so only the seats' own disks can remember it.
+#[test]
+fn seats_that_may_have_voted_since_a_carry_on_are_waited_for_again() {
+    tell(0, 5, async |cluster| {
+        let world = &cluster.world;
+        cut_all_power(cluster);
+        start(cluster, 0..3);
+        cluster.carry_on(&[3, 4].map(NodeId)).await;
+        world.sleep(5 * SECOND).await;
+        cut_all_power(cluster);
+        let is_from_absentee = |it: &Envelope| (3..5).contains(&it.from.node.0);
+        world.set_filter(move |it| match is_from_absentee(it) && it.method() == CHECK_IN {
+            true => Verdict::Drop,
+            false => Verdict::Pass,
+        });
+        start(cluster, 0..5);
+        world.sleep(10 * SECOND).await;
+        cut_all_power(cluster);
+        start(cluster, 0..3);
+        world.sleep(MINUTE).await;
+        let awaited = cluster.operator().call(NodeId(0), &GetAwaited, SECOND).await.unwrap();
+        assert_eq!(awaited.nodes, [3, 4].map(NodeId));
+    });
+}
+
+#[test]
+fn nodes_that_were_only_cut_off_during_a_carry_on_rejoin_by_themselves() {
+    tell(0, 5, async |cluster| {
+        let (files, gone) = (fill(cluster, 5).await, [3, 4].map(NodeId));
+        cluster.world.isolate(&gone);
+        cluster.until(|status| status.nodes[3..5].iter().all(|row| row.info.silent)).await;
+        cluster.carry_on(&gone).await;
+        cluster.world.heal();
+        expect_all_well(cluster, &files).await;
+    });
+}
+
+/// This is the loss that the command warns of. It must go no further.
+#[test]
+fn nodes_that_return_with_what_a_carry_on_gave_up_are_rebuilt() {
+    tell(0, 5, async |cluster| {
+        let world = &cluster.world;
+        world.sleep(5 * SECOND).await;
+        [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
+        world.sleep(4 * SECOND).await;
+        let copy = world.snapshot(NodeId(0));
+        fill(cluster, 10).await;
+        cut_all_power(cluster);
+        world.roll_back(NodeId(0), &copy);
+        start(cluster, [0, 3, 4]);
+        cluster.carry_on(&[1, 2].map(NodeId)).await;
+        expect_service(cluster).await;
+        let files = fill(cluster, 20).await;
+        start(cluster, [1, 2]);
+        expect_all_well(cluster, &files).await;
     });
 }
