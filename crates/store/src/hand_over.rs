@@ -28,7 +28,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 const REST_FACTOR: u32 = 4;
 const TRIOS_AT_ONCE: usize = 4;
 /// How many chunks a member is asked to read at once, and how long that may take.
-const BATCH: usize = 16;
+pub const BATCH: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Store {
@@ -100,7 +100,7 @@ impl Store {
         Some(())
     }
 
-    async fn offer(&self, member: NodeId, request: &HandOver) -> Option<Vec<Custody>> {
+    pub async fn offer(&self, member: NodeId, request: &HandOver) -> Option<Vec<Custody>> {
         if cfg!(sabotage = "hand-over") {
             return Some(vec![Custody::Verified; request.chunks.len()]);
         }

@@ -5,6 +5,7 @@
 //!
 //! - where the map calls it incomplete, and at each start, it copies what it lacks (`rebuild`);
 //! - if the holders in reach cannot say what that is, it asks the shards (`named`);
+//! - it gives the other holders any chunks that it has brought and they lack (`share`);
 //! - it re-reads its chunks and compares lists with its fellow members (`scrub`);
 //! - it replaces any copy that turns out bad or absent (`mend`);
 //! - it tells the council which trios it has whole (`vouch`);
@@ -22,6 +23,7 @@ mod record;
 mod scrub;
 mod seal;
 mod serve;
+mod share;
 mod shelf;
 mod sweep;
 mod vouch;
@@ -40,7 +42,7 @@ use baton_wire::{
 pub use crate::shelf::{Removal, has_good_copy};
 use crate::{
     crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::Progress, seal::Seal, serve::Arrivals,
-    shelf::Shelf, vouch::Arrears,
+    share::Shares, shelf::Shelf, vouch::Arrears,
 };
 
 /// A report goes out sooner when the store comes to vouch for a trio, but waits this long for more.
@@ -79,6 +81,7 @@ struct Store {
     pacer: Pacer,
     suspects: Suspects,
     progress: Progress,
+    shares: Shares,
     arrears: Arrears,
     arrivals: Arrivals,
     crowds: Crowds,
@@ -116,6 +119,7 @@ pub async fn run_observed(
         pacer: Pacer::new(host.clone(), map.clone()),
         suspects: Suspects::default(),
         progress,
+        shares: Shares::default(),
         arrears: Arrears::default(),
         arrivals: Arrivals::default(),
         crowds: Crowds::default(),
@@ -131,6 +135,7 @@ pub async fn run_observed(
     let _chores = [
         host.spawn_owned(store.clone().report_load()),
         host.spawn_owned(store.clone().rebuild_as_needed()),
+        host.spawn_owned(store.clone().share_as_needed()),
         host.spawn_owned(store.clone().mend_suspects()),
         host.spawn_owned(store.clone().work_off_arrears()),
         host.spawn_owned(store.clone().scrub()),

@@ -29,7 +29,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Signal, Time, race};
+use baton_host::{Either, Host, Signal, Time, race};
 use baton_wire::{
     NodeId, TrioId,
     council::ReportComplete,
@@ -79,6 +79,26 @@ enum Reason {
 
 /// The complete holders whose lists have been copied, and when.
 type Heard = BTreeMap<NodeId, (Coverage, Time)>;
+
+/// The pause between rounds of asking the other holders.
+pub struct Backoff(Duration);
+
+impl Backoff {
+    pub fn new() -> Self {
+        Self(RETRY_MIN)
+    }
+
+    /// How long to wait for a store's first answer.
+    pub fn patience(&self) -> Duration {
+        self.0 * PATIENCE_PER_PAUSE
+    }
+
+    /// News is worth several quick rounds, since the fellows may hear it a moment later.
+    pub async fn rest(&mut self, host: &Host, news: impl Future<Output = ()>) {
+        let is_news = host.timeout(self.0, news).await.is_ok();
+        self.0 = if is_news { RETRY_MIN } else { RETRY_MAX.min(self.0 * 2) };
+    }
+}
 
 impl Progress {
     pub fn new(map: &ClusterMap) -> Self {
@@ -178,7 +198,7 @@ impl Store {
     }
 
     async fn copy_from_all(&self, trio: TrioId, reason: Reason) {
-        let (mut heard, mut missing, mut pause) = (Heard::new(), None, RETRY_MIN);
+        let (mut heard, mut missing, mut backoff) = (Heard::new(), None, Backoff::new());
         if reason == Reason::Uncompared {
             heard.insert(self.host().node(), (Coverage::AllButLost, self.host().now()));
         }
@@ -187,7 +207,7 @@ impl Store {
             for source in self.fellows(trio) {
                 let is_stale = |at| self.host().now() - at >= ASK_AGAIN_AFTER;
                 if self.weigh(trio, &heard) < Proof::Compared
-                    && let Some(worth) = self.probe(source, trio, pause * PATIENCE_PER_PAUSE).await
+                    && let Some(worth) = self.probe(source, trio, backoff.patience()).await
                     && heard.get(&source).is_none_or(|(had, at)| worth > *had || is_stale(*at))
                     && let coverage = self.copy_from(source, trio, reason).await
                     && coverage > Coverage::Some
@@ -214,9 +234,7 @@ impl Store {
             if self.has_compared(trio) {
                 return;
             }
-            // News is worth several quick rounds, since the fellows may hear it a moment later.
-            let is_news = self.host().timeout(pause, news()).await.is_ok();
-            pause = if is_news { RETRY_MIN } else { RETRY_MAX.min(pause * 2) };
+            backoff.rest(self.host(), news()).await;
         }
     }
 
@@ -236,7 +254,7 @@ impl Store {
     }
 
     /// The trio's complete holders, and whether each is silent.
-    fn roll_call(&self, trio: TrioId) -> Vec<(NodeId, bool)> {
+    pub fn roll_call(&self, trio: TrioId) -> Vec<(NodeId, bool)> {
         self.trio(trio, |info| {
             let complete = holders(info).filter(|(_, complete)| *complete);
             complete.map(|(node, _)| (node, self.is_silent(node))).collect()

@@ -1,8 +1,8 @@
 //! Saying which trios this store has whole, and working towards being able to.
 //!
 //! The council counts a copy only while its store vouches for it. A store does so once it has
-//! compared lists since it started (`rebuild`), and for as long as it knows of no chunk that is
-//! damaged here, or that another store has and it lacks.
+//! compared lists since it started (`rebuild`) and given the others what they lack (`share`), and
+//! for as long as it knows of no chunk that is damaged here, or that another store has and it lacks.
 
 use std::{
     cell::RefCell,
@@ -64,13 +64,15 @@ impl Store {
             _ if is_behind && self.arrears.ruined.borrow().contains(&trio) => Soundness::Ruined,
             Coverage::AllButLost => Soundness::Depleted,
             _ if self.is_left_short(trio) => Soundness::Depleted,
-            _ if is_behind || !self.has_compared(trio) => Soundness::Doubted,
+            _ if is_behind || !self.has_compared(trio) || !self.has_shared(trio) => {
+                Soundness::Doubted
+            }
             _ => Soundness::Vouched,
         }
     }
 
     /// The trios that this store is a member of, or is leaving.
-    fn held_trios(&self) -> Vec<TrioId> {
+    pub fn held_trios(&self) -> Vec<TrioId> {
         let (map, us) = (self.map.get(), self.host().node());
         let held = map.trios.iter().filter(|(_, info)| holders(info).any(|(node, _)| node == us));
         held.map(|(trio, _)| *trio).collect()

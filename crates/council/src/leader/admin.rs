@@ -115,6 +115,11 @@ impl Leader {
 
     pub async fn write_off_disks(self: Rc<Self>, _: NodeId, asked: WriteOffDisks) -> Answer<()> {
         tracing::warn!(nodes = ?asked.nodes, "an operator has given up on these nodes' disks");
+        let at_stake = |node: &NodeId| {
+            plan::trios_at_stake(&self.council.state(), &self.roster.borrow(), *node, |_| true)
+        };
+        let trios = asked.nodes.iter().flat_map(at_stake).collect();
+        self.commit(Command::MarkWrittenOff(trios)).await?;
         self.commit(Command::WriteOffDisks(asked.nodes)).await
     }
 

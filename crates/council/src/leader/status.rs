@@ -92,7 +92,13 @@ pub fn status(
         // the only copy, whatever the members vouch for.
         let has_strays =
             |node: &NodeId| in_touch(node) && may_have_strays(state, roster, *node, trio);
-        let is_handing_over = state.written_off.contains(&trio) && map.nodes.keys().any(has_strays);
+        // So may a member's chunks be, until it has compared lists with the others.
+        let is_comparing = |node: NodeId| {
+            in_touch(&node) && roster.soundness(node, trio, info) != Soundness::Vouched
+        };
+        let is_handing_over = state.written_off.contains(&trio)
+            && (map.nodes.keys().any(has_strays)
+                || info.members.iter().map(|it| it.node).chain(holders(info)).any(is_comparing));
         trios_by_copies[if is_handing_over { count.min(1) } else { count }] += 1;
         let may_return = holders(info).any(|node| !in_touch(&node) && !lacks_disk(node));
         let is_lost = !may_return && (copies.is_empty() || copies.contains(&Soundness::Ruined));

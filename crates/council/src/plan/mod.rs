@@ -101,15 +101,27 @@ pub fn stranded_trios(state: &State, roster: &Roster) -> Vec<TrioId> {
     trios.filter(|(trio, info)| is_stranded(**trio, info)).map(|(&trio, _)| trio).collect()
 }
 
-/// Whether the node's disk is missing, and has a trio that no holder in touch can answer for. One in
-/// doubt cannot: its own disk may be a moment old, and voiding the others would end the doubt. Nor can
-/// one with a ruined chunk, since the missing disk may have the good copy. Nor one that fails `counts`.
 pub fn may_hold_last_copy(
     state: &State,
     roster: &Roster,
     node: NodeId,
     counts: impl Fn(NodeId) -> bool,
 ) -> bool {
+    !trios_at_stake(state, roster, node, counts).is_empty() && !cfg!(sabotage = "needed-disk")
+}
+
+/// If the node's disk is missing: its trios that no holder in touch can answer for. One in
+/// doubt cannot: its own disk may be a moment old, and voiding the others would end the doubt. Nor can
+/// one with a ruined chunk, since the missing disk may have the good copy. Nor one that fails `counts`.
+pub fn trios_at_stake(
+    state: &State,
+    roster: &Roster,
+    node: NodeId,
+    counts: impl Fn(NodeId) -> bool,
+) -> Vec<TrioId> {
+    if state.disk_state(node) != DiskState::Missing {
+        return Vec::new();
+    }
     let is_accounted_for = |trio, info: &TrioInfo| {
         holders(info).any(|other| {
             state.map().nodes.get(&other).is_some_and(|it| !it.silent)
@@ -117,10 +129,8 @@ pub fn may_hold_last_copy(
                 && counts(other)
         })
     };
-    let mut held = state.map().trios.iter().filter(|(_, info)| holders(info).any(|it| it == node));
-    state.disk_state(node) == DiskState::Missing
-        && !cfg!(sabotage = "needed-disk")
-        && held.any(|(trio, info)| !is_accounted_for(*trio, info))
+    let held = state.map().trios.iter().filter(|(_, info)| holders(info).any(|it| it == node));
+    held.filter(|(trio, info)| !is_accounted_for(**trio, info)).map(|(trio, _)| *trio).collect()
 }
 
 /// Whether the node may have chunks of a trio that it is no holder of. It may, until it says what it has.

@@ -54,6 +54,8 @@ pub enum Command {
     Abandon(Vec<NodeId>),
     /// Takes the cluster to this level, if every node speaks it.
     RaiseLevel(Level),
+    /// Disks that may have had the last copies of these trios' chunks are being given up.
+    MarkWrittenOff(Vec<TrioId>),
 }
 
 /// One decision of the planner.
@@ -167,6 +169,9 @@ impl Writer<'_> {
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
             Command::RaiseLevel(level) => self.raise_level(level),
             Command::Abandon(nodes) => self.abandon(&nodes),
+            Command::MarkWrittenOff(trios) => {
+                trios.into_iter().for_each(|trio| self.mark_written_off(trio));
+            }
             Command::WriteOffDisks(nodes) => {
                 nodes.into_iter().for_each(|node| self.write_off_disk(node));
             }
