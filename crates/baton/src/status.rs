@@ -7,6 +7,7 @@ use std::{process::ExitCode, time::Duration};
 use anyhow::Result;
 use baton_wire::{
     admin::{GetStatus, NodeStatus, Safety, Status},
+    council::Unverified,
     map::{DiskState, Standing, VOTERS},
 };
 use indicatif::{HumanBytes, HumanDuration};
@@ -119,6 +120,7 @@ fn print(status: &Status, all: bool) {
         status.shards,
         status.trios_by_copies.iter().sum::<usize>()
     );
+    println!("Scrub   {}", scrub(status));
     if let Some(cap) = status.rebuild_cap {
         println!("Cap     {}/s of copying for each node", HumanBytes(cap));
     }
@@ -128,6 +130,16 @@ fn print(status: &Status, all: bool) {
     if !listed.is_empty() {
         println!();
         print_nodes(status, &listed);
+    }
+}
+
+/// Rot shows only when a copy is read, so "safe" is as of that read.
+fn scrub(status: &Status) -> String {
+    match status.unverified() {
+        Some(Unverified { age, may_be_older: false }) => {
+            format!("every copy in reach was verified in the last {}", HumanDuration(age))
+        }
+        _ => "it is not known yet when every copy was last verified".into(),
     }
 }
 
@@ -163,6 +175,7 @@ fn print_nodes(status: &Status, nodes: &[&NodeStatus]) {
 
 fn needs_attention(node: &NodeStatus) -> bool {
     node.may_have_last_copies
+        || node.is_scrub_overdue()
         || node.info.stores && (!node.info.is_serving() || node.info.full || is_in_doubt(node))
 }
 
@@ -178,6 +191,7 @@ fn state(node: &NodeStatus) -> String {
         (node.info.disk != DiskState::Present).then(|| "disk missing".into()),
         node.is_sick.then(|| "disk stalled".into()),
         is_in_doubt(node).then(|| "in doubt".into()),
+        node.is_scrub_overdue().then(|| "scrub overdue".into()),
         node.info.full.then(|| "full".into()),
     ];
     let words: Vec<String> = words.into_iter().flatten().collect();
@@ -197,8 +211,8 @@ fn advice(status: &Status) -> Vec<String> {
         (!status.awaited.is_empty()).then(|| crate::carry_on::advice(&status.awaited)),
         (!needed.is_empty()).then(|| {
             format!(
-                "{}: the disk is missing, and the cluster cannot do without it. Mount it and \
-                 restart the node, or bring the other silent nodes back. If it is gone for good, \
+                "{}: the disk is missing, and the cluster cannot do without it. Start the node \
+                 with it mounted, or bring the other silent nodes back. If it is gone for good, \
                  run `baton write-off`.",
                 name_nodes(&needed)
             )
@@ -249,6 +263,11 @@ fn advice(status: &Status) -> Vec<String> {
                 status.leaderless_shards, status.shards
             )
         }),
+        about(
+            NodeStatus::is_scrub_overdue,
+            "the scrub is overdue, so copies may have had rot for weeks. Check the disk and the \
+             clock, and run `baton fsck` before you take a disk away.",
+        ),
         about(|node| node.info.full, "full. Delete files or add nodes."),
         about(
             |node| node.info.standing == Standing::Maintenance,
@@ -297,6 +316,10 @@ fn time_left(status: &Status) -> Option<Duration> {
         .then(|| Duration::from_secs(status.bytes_to_copy.div_ceil(status.copy_rate)))
 }
 
+fn known_seconds(unverified: Unverified) -> Option<u64> {
+    (!unverified.may_be_older).then_some(unverified.age.as_secs())
+}
+
 pub fn to_json(status: &Status) -> serde_json::Value {
     let node = |node: &NodeStatus| {
         json!({
@@ -315,6 +338,8 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "trios": node.trios,
             "trios_in_doubt": node.trios_in_doubt,
             "may_have_last_copies": node.may_have_last_copies,
+            "unverified_seconds": node.unverified.and_then(known_seconds),
+            "scrub_overdue": node.is_scrub_overdue(),
             "capacity_bytes": node.info.capacity,
             "stored_bytes": node.stored,
             "free_bytes": node.free,
@@ -336,6 +361,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "stranded_trios": status.stranded_trios,
         "awaited": status.awaited,
         "needed_disks": status.needed_disks,
+        "unverified_seconds": status.unverified().and_then(known_seconds),
         "rebuild": {
             "bytes_left": status.bytes_to_copy,
             "bytes_per_second": status.copy_rate,

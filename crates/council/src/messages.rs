@@ -3,7 +3,7 @@
 use baton_rpc::Seed;
 use baton_wire::{
     Address, Level, NodeId, OtherFormat, ReplicaId, TrioId, call,
-    council::{Copies, Led, Relay},
+    council::{Copies, Led, Relay, Unverified},
     map::MapUpdate,
 };
 use bytes::Bytes;
@@ -87,6 +87,8 @@ pub struct Report {
     pub trios: Option<Vec<(TrioId, u64)>>,
     /// `None` unless the node's store has spoken lately.
     pub copies: Option<Copies>,
+    /// Likewise.
+    pub unverified: Option<Unverified>,
     /// The replicas that do not vote yet, each with the nodes whose answers it is waiting for.
     /// `None` while the shard role has not spoken, and so vouches for none of its votes.
     pub on_probation: Option<Vec<(GroupId, Vec<NodeId>)>>,

@@ -60,7 +60,14 @@ impl Store {
 
     /// This store's own chunks of a trio. Each page is read only when it is asked for.
     pub fn pages(&self, trio: TrioId) -> impl Iterator<Item = Vec<Stored>> {
-        let mut after: Option<ChunkId> = None;
+        self.pages_after(trio, None)
+    }
+
+    pub fn pages_after(
+        &self,
+        trio: TrioId,
+        mut after: Option<ChunkId>,
+    ) -> impl Iterator<Item = Vec<Stored>> {
         std::iter::from_fn(move || {
             let page = self.shelf.list(trio, after, INVENTORY_MAX);
             after = Some(page.last()?.chunk.id);

@@ -12,6 +12,7 @@
 //! - it drops the chunks of a trio that it has left once the members have verified theirs (`hand_over`);
 //! - it gives back the space of what nobody needs (`sweep`).
 
+mod bookmark;
 mod crowd;
 mod hand_over;
 mod inventory;
@@ -41,8 +42,8 @@ use baton_wire::{
 
 pub use crate::shelf::{Removal, has_good_copy};
 use crate::{
-    crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::Progress, seal::Seal, serve::Arrivals,
-    share::Shares, shelf::Shelf, vouch::Arrears,
+    bookmark::Bookmark, crowd::Crowds, mend::Suspects, pace::Pacer, rebuild::Progress, seal::Seal,
+    serve::Arrivals, share::Shares, shelf::Shelf, vouch::Arrears,
 };
 
 /// A report goes out sooner when the store comes to vouch for a trio, but waits this long for more.
@@ -54,6 +55,7 @@ pub struct Config {
     pub orphan_grace: Duration,
     /// The least rest between two passes of the scrub.
     pub scrub_rest: Duration,
+    /// The least rate of the scrub.
     pub scrub_bytes_per_second: u64,
 }
 
@@ -78,6 +80,7 @@ struct Store {
     map: MapWatch,
     shelf: Shelf,
     seal: Seal,
+    bookmark: Bookmark,
     pacer: Pacer,
     suspects: Suspects,
     progress: Progress,
@@ -114,6 +117,7 @@ pub async fn run_observed(
     map.changed().until(|| map.get().version >= seal.version()).await;
 
     shelf.observe(Box::new(observer));
+    let bookmark = Bookmark::open(host.clone(), shelf.stored() > 0).await;
     let progress = Progress::new(&map.get());
     let store = Rc::new(Store {
         pacer: Pacer::new(host.clone(), map.clone()),
@@ -130,6 +134,7 @@ pub async fn run_observed(
         map,
         shelf,
         seal,
+        bookmark,
     });
     store.serve();
     let _chores = [
@@ -181,7 +186,8 @@ impl Store {
             let began = self.host().now();
             let load = self.shelf.load().await;
             let copies = self.copies();
-            tell_agent(&self.rpc, &StoreLoad { copies: copies.clone(), ..load });
+            let unverified = Some(self.bookmark.unverified());
+            tell_agent(&self.rpc, &StoreLoad { copies: copies.clone(), unverified, ..load });
             if self.shelf.stalled_for() < self.host().now() - began + PULSE_EVERY * 2 {
                 tell_agent(&self.rpc, &Pulse);
             }

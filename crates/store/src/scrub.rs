@@ -8,7 +8,9 @@ use std::{rc::Rc, time::Duration};
 
 use baton_wire::{
     NodeId, TrioId,
+    fs::ChunkRef,
     store::{Condition, Stored},
+    timing::SCRUB_PASS_MAX,
 };
 
 use crate::{Store, inventory::Listing};
@@ -21,30 +23,63 @@ const ARRIVED_BY: u32 = 30;
 const CHUNK_COST_MIN: u64 = 64 << 10;
 /// The rest after comparing one page of a list.
 const PAGE_REST: Duration = Duration::from_millis(200);
+/// How much work a restart may cost.
+const SAVE_EVERY: Duration = Duration::from_secs(10);
+/// The wait before another try, if the machine was short of what it takes to read.
+const SHORTAGE_REST: Duration = Duration::from_secs(1);
 
 impl Store {
     pub async fn scrub(self: Rc<Self>) {
+        self.bookmark.save().await;
         self.host().sleep(SETTLE.min(self.config.scrub_rest)).await;
         loop {
-            // A pass can take days. Starting anywhere, a node that often restarts still covers all.
-            let mut trios = self.shelf.trios();
-            trios.sort_by_cached_key(|_| self.host().random());
-            for trio in trios {
-                self.scrub_trio(trio).await;
-            }
+            self.scrub_to_the_end().await;
+            self.bookmark.end_pass();
+            self.bookmark.save().await;
             self.host().sleep(self.config.scrub_rest).await;
         }
     }
 
-    async fn scrub_trio(&self, trio: TrioId) {
-        for Stored { chunk, .. } in self.pages(trio).flatten() {
-            if self.shelf.verify(chunk).await == Condition::Damaged {
-                self.mend(chunk, None, self.urgency(trio)).await;
+    /// Begins a pass, or goes on with the one that an earlier life left unfinished.
+    async fn scrub_to_the_end(&self) {
+        let (first, mut after) = self.bookmark.resume_pass();
+        let (rate, mut saved_at) = (self.scrub_rate().await, self.host().now());
+        for trio in self.shelf.trios().into_iter().filter(|trio| *trio >= first) {
+            for Stored { chunk, .. } in
+                self.pages_after(trio, after.take().filter(|_| trio == first)).flatten()
+            {
+                self.scrub_chunk(chunk).await;
+                self.bookmark.advance(chunk);
+                if self.host().now() - saved_at >= SAVE_EVERY {
+                    self.bookmark.save().await;
+                    saved_at = self.host().now();
+                }
+                self.host().sleep(Duration::from_nanos(cost(chunk) * 1_000_000_000 / rate)).await;
             }
-            let cost = u64::from(chunk.len).max(CHUNK_COST_MIN) * 1_000_000_000;
-            let rest = cost / self.config.scrub_bytes_per_second.max(1);
-            self.host().sleep(Duration::from_nanos(rest)).await;
         }
+    }
+
+    async fn scrub_chunk(&self, chunk: ChunkRef) {
+        loop {
+            match self.shelf.verify(chunk).await {
+                Condition::Good | Condition::Absent => return,
+                Condition::Damaged => {
+                    self.mend(chunk, None, self.urgency(chunk.trio)).await;
+                    return;
+                }
+                Condition::Unknown => self.host().sleep(SHORTAGE_REST).await,
+            }
+        }
+    }
+
+    /// In bytes a second. A large store reads faster, or its scrub would always be overdue.
+    async fn scrub_rate(&self) -> u64 {
+        let mut total = 0;
+        for page in self.shelf.trios().into_iter().flat_map(|trio| self.pages(trio)) {
+            total += page.iter().map(|stored| cost(stored.chunk)).sum::<u64>();
+            self.host().sleep(Duration::ZERO).await;
+        }
+        self.config.scrub_bytes_per_second.max(total / SCRUB_PASS_MAX.as_secs()).max(1)
     }
 
     pub async fn compare_with_fellows(self: Rc<Self>) {
@@ -72,4 +107,8 @@ impl Store {
             self.host().sleep(PAGE_REST).await;
         }
     }
+}
+
+fn cost(chunk: ChunkRef) -> u64 {
+    u64::from(chunk.len).max(CHUNK_COST_MIN)
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     NodeId, SessionId, TrioId, call,
-    council::{Led, Usage},
+    council::{Led, Unverified, Usage},
     map::{ClusterMap, NodeInfo, Standing},
 };
 
@@ -84,6 +84,8 @@ pub struct NodeStatus {
     pub may_have_last_copies: bool,
     /// If it restarted now, one of its replicas would not vote until an absent node had returned.
     pub restart_would_wait: bool,
+    /// As its store last said, if that has reported to this council leader.
+    pub unverified: Option<Unverified>,
     pub stored: u64,
     pub free: u64,
 }
@@ -182,7 +184,22 @@ pub enum Denied {
     InTouch,
 }
 
+impl Status {
+    /// The worst of what the stores in touch say about their scrubs.
+    pub fn unverified(&self) -> Option<Unverified> {
+        let in_touch = self.nodes.iter().filter(|row| row.info.stores && !row.info.silent);
+        let may_be_older =
+            in_touch.clone().any(|row| row.unverified.is_none_or(|it| it.may_be_older));
+        let age = in_touch.filter_map(|row| row.unverified).map(|it| it.age).max()?;
+        Some(Unverified { age, may_be_older })
+    }
+}
+
 impl NodeStatus {
+    pub fn is_scrub_overdue(&self) -> bool {
+        !self.info.silent && self.unverified.is_some_and(|it| it.is_overdue())
+    }
+
     pub fn holds_nothing(&self) -> bool {
         !self.on_council && self.shard_replicas == 0 && self.trios == 0
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Level, NodeId, OtherFormat, ReplicaId, SessionId, ShardId, TrioId, call, cast, map::MapUpdate,
+    timing::SCRUB_OVERDUE,
 };
 
 /// The reply to every call that only the council's leader can answer.
@@ -201,8 +202,24 @@ pub struct StoreLoad {
     /// It refuses new chunks for lack of room.
     pub full: bool,
     pub copies: Copies,
+    pub unverified: Option<Unverified>,
 }
 cast!(110, StoreLoad);
+
+/// For how long one of a store's copies can have been rotten without its knowing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unverified {
+    /// Every chunk has been written, or read back from the device, within this time.
+    pub age: Duration,
+    /// The store has no record of a whole scrub, so `age` is only how long its first has taken.
+    pub may_be_older: bool,
+}
+
+impl Unverified {
+    pub fn is_overdue(&self) -> bool {
+        self.age > SCRUB_OVERDUE
+    }
+}
 
 /// What a store says of the trios that its map gives it. It vouches for no others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

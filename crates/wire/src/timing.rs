@@ -46,3 +46,8 @@ pub const PUSH_LIMIT: Duration = Duration::from_secs(2);
 
 /// How often a mount looks at the directories that its programs work in, so that their leaders know.
 pub const SURVEY_EVERY: Duration = Duration::from_secs(10);
+
+/// A store paces its scrub so that the rests in one pass add up to no more than this.
+pub const SCRUB_PASS_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A store dates its copies from the start of its last whole pass, which can be two passes ago.
+pub const SCRUB_OVERDUE: Duration = SCRUB_PASS_MAX.saturating_mul(3);

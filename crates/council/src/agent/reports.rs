@@ -156,6 +156,7 @@ impl Agent {
             is_sick: self.vitals.is_sick(),
             trios: trios.filter(|_| trios != known_trios).map(<[_]>::to_vec),
             copies: fresh.map(|(load, _)| load.copies.clone()),
+            unverified: fresh.and_then(|(load, _)| load.unverified),
             on_probation: self.replicas_on_probation(),
         }
     }

@@ -201,6 +201,7 @@ fn node_statuses(
                 .iter()
                 .any(|it| may_have_strays(state, roster, node, *it)),
             restart_would_wait: false,
+            unverified: roster.last_report(node).and_then(|report| report.unverified),
             stored: stored.fold(0, u64::saturating_add),
             free: roster.last_report(node).map_or(0, |report| report.free),
         };

@@ -7,7 +7,7 @@ use baton_fsck::{Options, Problem};
 use baton_sim::{Cluster, Mount, name};
 use baton_wire::{
     Call, Ino, NodeId, Role,
-    admin::{NodeStatus, Safety, SetStanding, WriteOff, WriteOffDisks},
+    admin::{NodeStatus, Safety, SetStanding, Status, WriteOff, WriteOffDisks},
     block::BLOCK,
     fs::{Name, RenameMode},
     map::{DiskState, Seats, Standing},
@@ -432,12 +432,52 @@ fn a_ruined_file_does_not_keep_a_node_from_mending_its_metadata() {
     });
 }
 
-/// An open bug: nothing tells a store of rot until it reads the block.
+/// Nothing tells a store of rot until it reads the block. So the status says since when there may be some.
 #[test]
-fn rot_that_nothing_has_read_yet_shows_in_the_status() {
-    play(async |scene, cluster| {
+fn rot_is_never_older_than_the_status_says_that_it_may_be() {
+    play_after(7 * MINUTE, async |scene, cluster| {
+        scene.drop_packets(ReadBlocks::METHOD);
         scene.flip(scene.holders[0]);
-        assert_ne!(cluster.confirmed_status().await.safety, Safety::Safe);
+        let rotted = cluster.world.now();
+        loop {
+            let (asked, status) = (cluster.world.now(), cluster.confirmed_status().await);
+            if status.safety != Safety::Safe {
+                break;
+            }
+            let unverified = status.unverified().unwrap();
+            assert!(!unverified.may_be_older && unverified.age < 6 * MINUTE, "{unverified:?}");
+            assert!(asked - rotted <= unverified.age, "{unverified:?}");
+            cluster.world.sleep(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn the_status_calls_a_scrub_overdue_after_three_weeks_and_until_the_next_pass() {
+    play(async |scene, cluster| {
+        let node = scene.holders[0];
+        let is_overdue = |status: &Status| status.nodes[node.0 as usize].is_scrub_overdue();
+        assert!(!is_overdue(&cluster.status().await));
+        cluster.world.power_cut(node);
+        cluster.world.jump_wall_clock(node, 22 * 86_400);
+        cluster.start(node);
+        cluster.until(is_overdue).await;
+        assert!(cluster.status().await.unverified().unwrap().is_overdue());
+        cluster.world.sleep(MINUTE).await;
+        assert!(!is_overdue(&cluster.status().await));
+    });
+}
+
+#[test]
+fn a_store_with_no_record_of_a_scrub_does_not_claim_one() {
+    play(async |scene, cluster| {
+        let is_unknown = async || cluster.status().await.unverified().unwrap().may_be_older;
+        assert!(!is_unknown().await);
+        scene.restart_without(scene.holders[0], &["store/scrub"]);
+        cluster.world.sleep(20 * SECOND).await;
+        assert!(is_unknown().await);
+        cluster.world.sleep(MINUTE).await;
+        assert!(!is_unknown().await);
     });
 }
 

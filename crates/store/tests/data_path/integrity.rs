@@ -127,3 +127,17 @@ fn a_shortage_of_descriptors_is_not_taken_for_damage() {
     farm.world.set_disk_faults(NodeId(0), DiskFaults::default());
     farm.assert_three_copies(&written);
 }
+
+/// A pass takes 31 s, and the store never scrubs for more than 15 s at a time.
+#[test]
+fn the_scrub_of_a_store_that_keeps_restarting_reaches_the_last_chunk() {
+    let farm = Farm::new(1, 3, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(4000, KIB);
+    assert!(farm.world.flip_byte(NodeId(0), farm.segments(0).last().unwrap(), FIRST_IMAGE));
+    for _ in 0..4 {
+        farm.world.power_cut(NodeId(0));
+        farm.start(0);
+        farm.world.run_for(secs(60));
+    }
+    farm.assert_three_copies(&written[3000..]);
+}

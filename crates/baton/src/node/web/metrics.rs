@@ -89,6 +89,11 @@ pub fn of_cluster(status: &Status) -> String {
             nodes(|it| it.info.stores && it.info.silent),
         ),
         ("baton_full_nodes", "Nodes with no room for data.", nodes(|node| node.info.full)),
+        (
+            "baton_scrub_overdue_nodes",
+            "Nodes with copies that have gone unverified for three weeks.",
+            nodes(NodeStatus::is_scrub_overdue),
+        ),
         ("baton_mounts", "Mounts with a live session.", nodes(|node| node.session.is_some())),
         ("baton_shards", "Parts of the namespace.", status.shards),
         ("baton_leaderless_shards", "Shards that cannot answer.", status.leaderless_shards),
@@ -97,6 +102,12 @@ pub fn of_cluster(status: &Status) -> String {
     page.gauge("baton_capacity_bytes", "Room for files, after three copies.", status.usage.total);
     page.gauge("baton_free_bytes", "What is left of that.", status.usage.free);
     page.gauge("baton_rebuild_bytes", "Still to be copied.", status.bytes_to_copy);
+    let known = status.unverified().filter(|unverified| !unverified.may_be_older);
+    page.gauge(
+        "baton_unverified_seconds",
+        "Every copy in reach was verified within this time. NaN while that is not known.",
+        known.map_or(f64::NAN, |unverified| unverified.age.as_secs_f64()),
+    );
     page.begin("baton_trios", "gauge", "Trios, by their complete copies in touch.");
     for (copies, count) in status.trios_by_copies.iter().enumerate() {
         page.sample(&format!("{{copies=\"{copies}\"}}"), count);
