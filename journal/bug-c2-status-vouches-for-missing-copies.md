@@ -31,13 +31,19 @@ its attempt began with, and a shard that is asked first logs that it takes no ol
 and became complete on the strength of the list. `status` said safe, with the chunk on two dead nodes only. A listed chunk that did not arrive now counts only if its shard says that nothing names it. Otherwise the list is fetched again.
 That costs a question to a shard when a rebuild meets a deletion. Test: `a_chunk_that_its_source_lists_and_then_loses_does_not_count_as_copied`.
 
-**Still open: rot that nothing has read.** Its test is in `expected-failures.txt`. No fix is possible. A device does not announce rot, so two runs that differ only in one block's rotting after
+**Rot that nothing has read** cannot be known. A device does not announce rot, so two runs that differ only in one block's rotting after
 its last read look the same to every process. A `status` that exits with 0 in one does so in the other. Reading every copy first would only move
 that last read: it is `fsck`, takes hours on full disks, and says nothing of the blocks that it read first. Reading for a second or two would pass the test, whose
 cluster has one chunk, and mend nothing.
 
-The scrub bounds how long it lasts (`the_scrubs_find_rot`). A pass reads 8 MiB/s, which is 35 hours for each terabyte on a node, and longer for chunks under 64 KiB. Each pass takes the trios in a new order, so rot is found within two.
-A restart begins a new pass, so a node that never stays up for a whole one has no firm bound.
+So `status` says what it does know: since when there may be such rot.
+
+- Each pass took the trios in a new order, and a restart began a new one, so a node that never stayed up for a whole pass had no bound. A pass now goes in order, and its place is saved every 10 s (`store/src/bookmark.rs`).
+- Every chunk has been verified or written since the last whole pass began. Each store reports that age, and `status` and the metrics show the worst. A store with chunks and no record, as after an upgrade, says that it does not know.
+- At a fixed 8 MiB/s a pass takes 35 hours for each terabyte, so any one limit would be wrong for most disks. A store now reads faster if a pass would take over a week, which is from about 5 TB. An age of three weeks is overdue.
+
+A date for each trio would halve the age that is shown, but needs a record for each, and a rule for trios that arrive. It was not built.
+The test that demanded the impossible has been replaced by `rot_is_never_older_than_the_status_says_that_it_may_be`.
 
 **Tests.** `sim/tests/cluster/copies.rs`. Two older tests demanded the old behaviour: that a trio with a ruined chunk completes, and
 that the status is safe in the instant after a write-off. They now demand the wait, and its end. The simulator's attritions wipe two

@@ -19,10 +19,22 @@ only when three members have verified theirs, so until then it may be the only c
 At first a silent node's last report was believed. The tester of the fix killed three holders just after their trio's first write, before they had reported it, and a plain `drain` removed them. No such report now counts for a marked trio
 (`a_silent_nodes_last_report_does_not_clear_it_of_written_off_data`).
 
-**Still open.** If a repair has no other node to choose, it makes that one a member, with its strays. Once it is complete it counts as an ordinary holder,
-and the others learn what they lack only when they next compare lists, within minutes. `and_though_a_repair_has_made_it_a_member_again` shows that.
-The tester of the fix reached the same by putting a member's old disk back after a write-off: `status` said "safe" at once, and killing that node within 9 s left up to 16 files unreadable.
-A new member should offer the holders whatever it has that was on none of their lists, before it reports. That changes every rebuild on an old disk, and has not been tried.
+**A member that has more than the others.** If a repair had no other node to choose, it made that one a member, with its strays. So did putting a member's old disk back after a write-off.
+Once complete it counted as an ordinary holder, and the others learned what they lacked only when they next compared lists, within minutes. Killing it within 9 s left up to 16 files unreadable.
+
+- A store that comes to a trio with chunks of it, at its start or as a new member, goes through each other holder's list at once and offers what is not on it (`store/src/share.rs`).
+  It vouches only when each holder in touch has verified all of that.
+- A marked trio counts as one copy while any member in touch does not vouch for it.
+- Writing off *disks* left no mark. It now marks the trios that no other holder could answer for.
+
+| Option | Why not |
+|---|---|
+| Use the one list that a rebuild fetches anyway | After a restart in the middle of the offers, that holder may have the chunk and the third not |
+| Ask the shard first whether the chunk is garbage | The question condemns a chunk whose commit is on its way, and a reload is quick enough to meet one |
+| Do it for marked trios only | Stores do not see the mark, and a disk can bring a last copy back without any write-off. They skip trios at epoch 1, which have never changed |
+
+That costs a store, at each start, two more lists of each trio that has ever changed. `and_though_a_repair_has_made_it_a_member_again` and
+`an_old_disk_that_is_put_back_after_a_write_off_is_one_copy_until_it_has_shared_its_chunks` failed before.
 
 **Tests.** `after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over`, and the end of
 `when_a_trio_dies_for_good_only_its_files_fail_and_fsck_lists_them`.

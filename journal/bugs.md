@@ -10,7 +10,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [C3](bug-c3-verifying-the-page-cache.md): `fsck` and the scrub verified the page cache
 - [C4](bug-c4-deleted-directory-of-chunks.md): a store whose directory was deleted stayed in service
 - [C5](bug-c5-open-files-freed-in-an-outage.md): a long outage of the council freed open, unlinked files
-- [C6](bug-c6-last-copies-after-a-write-off.md): after a write-off, `status` said "safe" of last copies, and `drain` gave them up (partly open)
+- [C6](bug-c6-last-copies-after-a-write-off.md): after a write-off, `status` said "safe" of last copies, and `drain` gave them up
 
 **Old, empty and foreign disks**
 
@@ -18,6 +18,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [O2](bug-o2-another-clusters-disk.md): one disk from another cluster replaced the tree
 - [O3](bug-o3-an-old-disk-votes.md): an old disk voted while two nodes were late, and saved files vanished
 - [O4](bug-o4-safe-during-a-swap.md): `status` said safe in the middle of a swap of voters
+- [O5](bug-o5-one-disk-after-a-carry-on.md): after `carry-on`, one failed disk ended the tree for good
+- [O9](bug-o9-in-doubt-after-a-drain.md): after a drain, healthy nodes stayed in doubt
 
 **Fencing and locks**
 
