@@ -115,6 +115,8 @@ pub fn seal(settings: &Settings) -> Result<ExitCode> {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    // SAFETY: no thread has been started, and no file opened or closed.
+    let deposited = unsafe { baton_fuse::Kept::from_service_manager() }?;
     let placeholder = port::inherit();
     let (text, is_stand_in) = successor::settings(&args.settings.config)?;
     let config = args.settings.apply_to(&text)?;
@@ -163,6 +165,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                 on_mounted: if is_stand_in { || {} } else { report_ready },
                 is_trial: powers::is_trial(),
                 supervisor,
+                deposited,
                 only_inherit: is_stand_in,
                 expects_umount: args.settings.mount.is_some(),
             })

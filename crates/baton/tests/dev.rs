@@ -116,7 +116,7 @@ fn start_again_after_a_kill_in_a_call_and(command: &str) {
         mkdir mnt/0/sub; echo v1 > mnt/0/sub/scene
         (cd mnt/4/sub; sleep 3; stat scene; chmod 775 $OLDPWD/mnt/1
          kill -STOP $(cat $OLDPWD/pid/*-[0-3].pid); timeout -s KILL 5 cat scene) >/dev/null 2>&1 &
-        until grep -q ') T' /proc/$(cat pid/supervisor-3.pid)/stat; do sleep 0.05; done; sleep 0.5
+        until grep -q ') T' /proc/$(cat pid/node-3.pid)/stat; do sleep 0.05; done; sleep 0.5
         kill -KILL $(cat pid/supervisor-4.pid) $(cat pid/*-4.pid) || true
         kill -CONT $(cat pid/*-[0-3].pid); sleep 0.5");
     cluster.sh(command);

@@ -91,9 +91,6 @@ pub trait Kernel {
     fn has_readers(&self) -> bool {
         false
     }
-
-    /// A leader will stop waiting for our refreshes when the window that we have now ends.
-    fn revoked(&self) {}
 }
 
 /// For a user of the client that caches nothing.

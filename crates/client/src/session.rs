@@ -10,7 +10,7 @@ use baton_wire::{
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
 };
-use futures::{channel::oneshot, future::join};
+use futures::future::join;
 
 use crate::{Client, Result, patience::Patience, watch::Unknown};
 
@@ -201,17 +201,7 @@ impl Client {
         (self.0.host.now() < until).then_some(Contact { until, voids: session.voids })
     }
 
-    /// The caller is not woken meanwhile, since a request that stirs keeps its file's size from being inflated.
     pub async fn await_contact(&self) -> Result<Contact> {
-        if let Some(contact) = self.contact() {
-            return Ok(contact);
-        }
-        let (sender, outcome) = oneshot::channel();
-        self.spawn(|client| async move { _ = sender.send(client.next_contact().await) });
-        outcome.await.unwrap_or(Err(Errno::IO))
-    }
-
-    async fn next_contact(&self) -> Result<Contact> {
         let mut patience = Patience::new(self);
         loop {
             if let Some(contact) = self.contact() {
@@ -328,7 +318,6 @@ impl Client {
         drop((map, session));
 
         if revoked {
-            self.0.kernel.revoked();
             self.void_tokens(None);
         }
         if revoked || is_first {

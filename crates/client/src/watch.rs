@@ -345,7 +345,7 @@ impl Client {
     /// Names open files to their leader, and then refreshes them, since it may have let changes go
     /// by. No notice is acknowledged before they are named, so a new leader that is serving has heard
     /// from every mount that is in touch. Once a window has passed, it has stopped waiting anyway, and the
-    /// kernel has been [told](crate::Kernel::revoked) not to rely on the files that are left.
+    /// kernel has been [told](crate::Kernel::forget_all) not to rely on the files that are left.
     pub(crate) fn watch(&self, shard: ShardId, mut inos: Vec<Ino>, why: Unknown) {
         let (delay, is_over) = oneshot::channel::<()>();
         let host = self.0.host.clone();

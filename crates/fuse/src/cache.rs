@@ -95,9 +95,9 @@ pub struct Caches {
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
-    /// The files whose sizes have been [made too large](lapse) for the kernel.
-    inflated: RefCell<Set<Ino>>,
-    revoked_at: Cell<Tick>,
+    doubts: RefCell<lapse::Doubts>,
+    /// Notified when a file is doubted, and when one no longer is.
+    pub doubts_changed: Signal,
     pub victims: RefCell<victims::Victims>,
     pub retries: RefCell<retries::Retries>,
     pub watch: RefCell<Watch>,
@@ -144,8 +144,8 @@ impl Caches {
             workplaces: RefCell::default(),
             renames: RefCell::default(),
             twins: RefCell::default(),
-            inflated: RefCell::default(),
-            revoked_at: Cell::default(),
+            doubts: RefCell::default(),
+            doubts_changed: Signal::default(),
             victims: RefCell::default(),
             retries: RefCell::default(),
             watch: RefCell::new(watch),

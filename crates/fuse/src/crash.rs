@@ -23,11 +23,11 @@ use crate::{
 };
 
 /// Run it in the supervisor, once the daemon's mount thread has gone. `daemon` is its process id
-/// and a descriptor for it. `None` if the daemon kept no ledger.
+/// and a descriptor for it, unless all of it has gone. `None` if the daemon kept no ledger.
 pub fn salvage(
     pages: &Pages,
     device: &Device,
-    daemon: (u32, &OwnedFd),
+    daemon: Option<(u32, &OwnedFd)>,
     now: Time,
 ) -> io::Result<Option<Handover>> {
     let Some((features, door)) = pages.heading() else { return Ok(None) };
@@ -72,7 +72,11 @@ pub fn salvage(
     Ok(Some(Handover {
         features,
         caches: cache::Handover::after_crash(door, &entries, callers, unused_number),
-        handles: ops::Handover { files, listings: Listings::after_crash(unused_number) },
+        handles: ops::Handover {
+            files,
+            listings: Listings::after_crash(unused_number),
+            lock_ranges: Map::default(),
+        },
         client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
         requests,
         is_after_crash: true,

@@ -9,8 +9,8 @@
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
 //! - `crash` makes up for a handover that was never written.
 //! - `dead_mounts` deals with the programs that still use a mount which no daemon has taken over.
-//! - `supervisor` is a second process, which drops mapped pages when this one goes silent, and
-//!   keeps the mount between two daemons.
+//! - `supervisor` is a second process, which shuts the gate and drops mapped pages when this one goes
+//!   silent, and keeps the mount between two daemons.
 //!
 //! `docs/semantics.md` says what programs may rely on.
 
@@ -38,4 +38,4 @@ pub use kernel::{
 };
 pub use life::{Options, Order, serve};
 pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
-pub use supervisor::{Supervisor, supervise};
+pub use supervisor::{Kept, Supervisor, supervise};

@@ -6,8 +6,11 @@ use baton_client::Client;
 use baton_host::{Either, Host, race};
 use baton_wire::{Errno, Ino, fs::SetAttr, timing::PATIENCE};
 use futures::{
-    StreamExt,
-    channel::{mpsc::Receiver, oneshot::Sender},
+    FutureExt, StreamExt,
+    channel::{
+        mpsc::Receiver,
+        oneshot::{self, Sender},
+    },
 };
 use rustix::process::{getegid, geteuid};
 
@@ -17,11 +20,11 @@ use crate::{
     descent,
     handover::Handover,
     kernel::{
-        connection::Connection, device::Device, init::Features, mount, restrictions::Restrictions,
+        connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions,
     },
-    ops::{Filesystem, Holders},
+    ops::{Filesystem, Gatekeeper, Holders},
     session::Session,
-    supervisor::{self, Supervisor, Watch},
+    supervisor::{self, Inheritance, Kept, Supervisor, Watch},
 };
 
 /// The version of an inode that has never changed.
@@ -47,6 +50,8 @@ pub struct Options {
     /// `baton dev` has started the node, which may then do without what a real one needs.
     pub is_trial: bool,
     pub supervisor: Supervisor,
+    /// What the service manager has kept of the node's last mount.
+    pub deposited: Kept,
     /// Fail, rather than mount afresh, if no predecessor has left a mount.
     pub only_inherit: bool,
     /// Keep none of its directories open for long, so that `umount` does not find it busy.
@@ -73,19 +78,21 @@ pub enum Order {
 pub async fn serve(
     host: Host,
     config: baton_client::Config,
-    options: Options,
+    mut options: Options,
     mut orders: Receiver<Order>,
 ) -> io::Result<()> {
     let mountpoint = mount::resolve(&options.mountpoint)?;
     let estate = Estate::last_of(dead_mounts::owner(options.supervisor.owner, &mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
     let Options { only_inherit, on_mounted, .. } = options;
-    let inherited = supervisor::inherit(&options.supervisor, &mountpoint)?;
+    let gate = new_gate(options.is_trial)?;
+    let deposited = std::mem::take(&mut options.deposited);
+    let inherited = supervisor::inherit(&options.supervisor, &mountpoint, deposited)?;
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
-    let makings = Makings { host, client, link, mountpoint, options };
+    let makings = Makings { host, client, link, mountpoint, options, gate };
     let mount = match inherited {
-        Some((device, handover)) => makings.take_over(device, handover).await?,
+        Some(inheritance) => makings.take_over(inheritance).await?,
         None if only_inherit => return Err(io::Error::other("the mount has gone")),
         None => match race(makings.prepare(), await_ending(&mut orders)).await {
             Either::Left(()) => makings.mount_afresh().await?,
@@ -94,6 +101,22 @@ pub async fn serve(
     };
     on_mounted();
     mount.obey(orders).await
+}
+
+fn new_gate(is_trial: bool) -> io::Result<Option<Gate>> {
+    match Gate::new() {
+        Ok(gate) => Ok(Some(gate)),
+        Err(error) if is_trial => {
+            tracing::info!(%error, "this trial node has no gate: out of touch, `sendfile` can end early");
+            Ok(None)
+        }
+        Err(error) => Err(io::Error::new(
+            error.kind(),
+            format!(
+                "this node cannot mount the tree, since it could not hold reads back while it is out of touch: {error}"
+            ),
+        )),
+    }
 }
 
 /// Until there is a mount, there is nothing to hand over or to save.
@@ -127,6 +150,8 @@ struct Makings {
     link: Rc<Link>,
     mountpoint: PathBuf,
     options: Options,
+    /// For a mount that has none yet.
+    gate: Option<Gate>,
 }
 
 impl Makings {
@@ -143,7 +168,7 @@ impl Makings {
         let device = dead_mounts::replace(&self.mountpoint, owner, self.options.restrictions)?;
         let mut connection = Connection::new(device)?;
         let features = connection.negotiate().await?;
-        let caches = Rc::new(self.new_caches(&connection, features)?);
+        let caches = Rc::new(self.new_caches(&connection, features, Kept::default())?);
         self.link.attach(&caches);
         caches.validate_ledger();
         tracing::info!(mountpoint = %self.mountpoint.display(), ?features, "mounted");
@@ -151,12 +176,15 @@ impl Makings {
     }
 
     /// All is in place before the first await, and so before any task of the client has run.
-    async fn take_over(self, device: Device, handover: Handover) -> io::Result<Mount> {
+    async fn take_over(
+        self,
+        Inheritance { device, handover, kept }: Inheritance,
+    ) -> io::Result<Mount> {
         // Open writers keep a mount from becoming read-only. It then ends, and the next is made so.
         mount::restrict(&self.mountpoint, self.options.restrictions)?;
         let connection = Connection::new(device)?;
         self.client.take_over(handover.client);
-        let mut caches = self.new_caches(&connection, handover.features)?;
+        let mut caches = self.new_caches(&connection, handover.features, kept)?;
         caches.take_over(handover.caches);
         let caches = Rc::new(caches);
         self.link.attach(&caches);
@@ -182,10 +210,15 @@ impl Makings {
         Ok(mount)
     }
 
-    fn new_caches(&self, connection: &Connection, features: Features) -> io::Result<Caches> {
+    fn new_caches(
+        &self,
+        connection: &Connection,
+        features: Features,
+        kept: Kept,
+    ) -> io::Result<Caches> {
         let device = connection.device();
         let watch =
-            Watch::start(self.options.supervisor.clone(), device.clone(), &self.mountpoint)?;
+            Watch::start(self.options.supervisor.clone(), device.clone(), &self.mountpoint, kept)?;
         let mut caches = Caches::new(self.host.clone(), device, features, &self.mountpoint, watch)?;
         caches.renewer.keeps_open = !self.options.expects_umount;
         if self.options.expects_umount {
@@ -195,11 +228,12 @@ impl Makings {
     }
 
     fn into_mount(self, connection: Connection, caches: Rc<Caches>) -> io::Result<Mount> {
-        let Self { client, link, mountpoint, options, .. } = self;
+        let Self { client, link, mountpoint, options, gate, .. } = self;
         let stack = mount::connections_at(&mountpoint)?;
         let owner = dead_mounts::owner(options.supervisor.owner, &mountpoint);
         let holders = Holders::new(&stack, owner, connection.device());
-        let filesystem = Filesystem::new(client.clone(), caches.clone(), holders);
+        let gatekeeper = Gatekeeper::start(&caches, gate)?;
+        let filesystem = Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper);
         link.attach_filesystem(&filesystem);
         let session = Session::new(connection, filesystem.clone());
         Ok(Mount { session, filesystem, caches, client, mountpoint })
@@ -217,8 +251,15 @@ struct Mount {
 impl Mount {
     async fn obey(mut self, mut orders: Receiver<Order>) -> io::Result<()> {
         let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_surveys());
+        let host = self.caches.host.clone();
+        let _catching_up = host.spawn_owned(self.filesystem.clone().catch_up_after_lapses());
+        let (failure, has_failed) = oneshot::channel();
+        let keeping = self.filesystem.clone().keep_gate().map(|ended| drop(failure.send(ended)));
+        let _keeping = host.spawn_owned(keeping);
+        let mut has_failed = has_failed.map(|ended| ended.unwrap_or(Ok(())));
         loop {
-            match race(self.session.run(), next(&mut orders)).await {
+            let serving = race(self.session.run(), &mut has_failed).map(Either::into_inner);
+            match race(serving, next(&mut orders)).await {
                 Either::Left(unmounted) => {
                     self.leave(false).await;
                     return unmounted;

@@ -6,7 +6,9 @@ mod births;
 mod create;
 mod fence;
 mod files;
+mod gate;
 mod holders;
+mod lapses;
 mod listing;
 mod locks;
 mod mappings;
@@ -20,13 +22,14 @@ mod rollback;
 mod truncation;
 mod workplaces;
 
-use std::{cell::RefCell, pin::pin, rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task, Time};
 use baton_wire::{Errno, Ino, activity::Activity};
 pub use files::{OpenFile, OpenFlags};
+pub use gate::Gatekeeper;
 pub use holders::Holders;
 pub use listing::Listings;
 use serde::{Deserialize, Serialize};
@@ -34,13 +37,11 @@ use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
     barrier::Barriers,
-    cache::{Caches, DOOR, Door},
+    cache::{Caches, DOOR},
     kernel::{
-        abi,
         pool::Pool,
         request::{Node, Op, Request, UNKNOWN_THREAD},
     },
-    supervisor::is_inflated,
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -62,7 +63,12 @@ pub struct Filesystem {
     sequels: RefCell<Map<Ino, appends::Sequel>>,
     /// The lock requests that a signal can end, by their unique numbers.
     lock_waiters: RefCell<Map<u64, locks::Interrupt>>,
+    /// The first and last byte of each lock that has been asked of the client, likewise.
+    lock_ranges: RefCell<Map<u64, (u64, u64)>>,
     page_reads: locks::PageReads,
+    catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
+    /// Only a trial node can be without one.
+    pub gatekeeper: Option<Gatekeeper>,
     /// The directories whose moves are waiting for other mounts to follow, and since when.
     announcing: RefCell<Map<Ino, Time>>,
     refusals: create::Refusals,
@@ -77,10 +83,16 @@ pub struct Filesystem {
 pub struct Handover {
     pub files: Map<u64, OpenFile>,
     pub listings: Listings,
+    pub lock_ranges: Map<u64, (u64, u64)>,
 }
 
 impl Filesystem {
-    pub fn new(client: Client, caches: Rc<Caches>, holders: Holders) -> Rc<Self> {
+    pub fn new(
+        client: Client,
+        caches: Rc<Caches>,
+        holders: Holders,
+        gatekeeper: Option<Gatekeeper>,
+    ) -> Rc<Self> {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
         let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
@@ -96,7 +108,10 @@ impl Filesystem {
             listings,
             sequels,
             lock_waiters,
+            lock_ranges: RefCell::default(),
             page_reads,
+            catch_ups: RefCell::default(),
+            gatekeeper,
             announcing: RefCell::default(),
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
@@ -123,19 +138,23 @@ impl Filesystem {
     }
 
     pub fn hand_over(&self) -> Handover {
-        Handover { files: self.files.borrow().clone(), listings: self.listings.borrow().clone() }
+        Handover {
+            files: self.files.borrow().clone(),
+            listings: self.listings.borrow().clone(),
+            lock_ranges: self.lock_ranges.borrow().clone(),
+        }
     }
 
     pub fn take_over(&self, from: Handover) {
         for (handle, file) in &from.files {
             if let Some(ino) = self.client.ino_of(Handle(*handle)) {
                 self.caches.enter_handle(*handle, ino, *file, true);
-                self.caches.publish_floor(ino);
             }
         }
         self.caches.review_stakes(&self.client);
         self.files.replace(from.files);
         self.listings.replace(from.listings);
+        self.lock_ranges.replace(from.lock_ranges);
     }
 
     /// Whether the request comes from our own renewal of lifetimes, rather than from a program.
@@ -153,6 +172,8 @@ impl Filesystem {
                 let may_stay = caches.renewer.keeps_open || caches.door.is_held_aside();
                 if !filesystem.files.borrow().is_empty() || may_stay && caches.door.is_attached() {
                     caches.door.hold();
+                } else {
+                    filesystem.let_go_of_gate_if_detached();
                 }
                 caches.tidy();
                 filesystem.refusals.sweep(caches.host.now());
@@ -174,19 +195,7 @@ impl Filesystem {
             self.caches.heard_from(&request);
         }
         self.end_call_before(&request, &op);
-        let file = match &op {
-            Op::Lookup(name) if request.ino == DOOR => {
-                (Door::file_named(name).unwrap_or(DOOR), None)
-            }
-            Op::GetAttr(args) if args.flags & abi::flag::GETATTR_HANDLE != 0 => {
-                (request.ino, Box::pin(self.caches.as_seeker(request.pid)).await)
-            }
-            // These use no size, and a stream of them must not keep the supervisor from inflating it.
-            Op::Read(args) if args.io_flags & abi::flag::READ_LOCK_OWNER != 0 => (DOOR, None),
-            Op::GetXattr { .. } | Op::ListXattr { .. } => (DOOR, None),
-            _ => (request.ino, None),
-        };
-        if let Err(error) = self.caches.latched(file, pin!(self.within_fence(&request, op))).await {
+        if let Err(error) = self.within_fence(&request, op).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::STALE {
                 self.refusals.note(request.pid, self.host().now());
@@ -208,6 +217,7 @@ impl Filesystem {
 
     /// The futures of the rarer requests are boxed, to keep the common ones small.
     async fn dispatch(self: &Rc<Self>, request: &Request, op: Op) -> Result {
+        self.await_gate(request, &op).await?;
         self.births.admit(request, &op).await?;
         if matches!(op, Op::Write(..) | Op::SetAttr(_) | Op::Fallocate(_) | Op::Fsync { .. })
             && !self.client.excludes_writers(request.ino)
@@ -247,20 +257,6 @@ impl Filesystem {
             Op::Remove { .. } | Op::Rename(..) if self.caches.may_predate_crash(request.pid) => {
                 // The kernel looks the names up again.
                 Err(Errno::STALE)
-            }
-            Op::SetAttr(args) if args.valid & abi::set::SIZE != 0 && is_inflated(args.size) => {
-                Err(refuse_inflated(request))
-            }
-            Op::Fallocate(args)
-                if is_inflated(args.offset)
-                    || is_inflated(args.offset.saturating_add(args.len)) =>
-            {
-                Err(refuse_inflated(request))
-            }
-            Op::TestLock(args) | Op::Lock { args, .. } if is_inflated(args.lock.start) => {
-                // `SEEK_END` in a lock never asks for the size, so only this mends the next call.
-                Box::pin(self.refresh(request.ino)).await?;
-                Err(refuse_inflated(request))
             }
             Op::Lookup(name) => self.lookup(request, &name).await,
             Op::GetAttr(args) => self.get_attr(request, &args).await,
@@ -309,12 +305,4 @@ impl Filesystem {
     fn done(&self, request: &Request) -> Result {
         self.answer(request, &())
     }
-}
-
-fn refuse_inflated(request: &Request) -> Errno {
-    tracing::warn!(
-        ino = %request.ino,
-        "ESTALE: a call has reckoned from the size that a file was given while this node was out of touch"
-    );
-    Errno::STALE
 }

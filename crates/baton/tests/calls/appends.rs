@@ -12,8 +12,9 @@ use std::{
     time::Duration,
 };
 
+use baton_wire::timing::WINDOW;
 use rustix::{
-    fs::{AtFlags, MemfdFlags, StatxFlags, memfd_create},
+    fs::{MemfdFlags, memfd_create},
     process::{Pid, Signal, kill_process},
 };
 
@@ -287,22 +288,16 @@ fn hidden_writes_are_not_refused_for_changes_from_before_the_open() {
     assert!(fs::read(&there).unwrap() == [1; 50_000]);
 }
 
-/// An open bug: it gives `EINTR`. Only a caller that the daemon can see is made to repeat its call.
 #[test]
-fn a_hidden_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
+fn a_hidden_append_that_begins_during_a_lapse_need_not_be_made_again() {
     let cluster = Cluster::up();
     let blind = Blind::restart(&cluster, 1);
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", blind.0.id()));
     let daemon = Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap();
     let path = cluster.mount(1).join("f");
     let log = File::options().read(true).append(true).create(true).open(path).unwrap();
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let size = || rustix::fs::statx(&log, "", flags, StatxFlags::SIZE).map_or(0, |it| it.stx_size);
     kill_process(daemon, Signal::STOP).unwrap();
-    let _is_inflated = (0..500).any(|_| {
-        thread::sleep(Duration::from_millis(20));
-        size() > 0
-    });
+    thread::sleep(WINDOW + Duration::from_millis(500));
     let written = thread::scope(|scope| {
         let append = scope.spawn(|| (&log).write(b"new"));
         thread::sleep(Duration::from_millis(500));

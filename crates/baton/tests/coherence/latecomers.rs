@@ -132,28 +132,24 @@ fn nor_while_the_supervisor_is_stopped_too() {
     assert_no_old_size(&cluster, &stopped, examination(&plate));
 }
 
-/// A seek takes the kernel's size as it wakes, so the supervisor must not have inflated that by then.
+/// A seek takes the kernel's size as it wakes, which may be after the node's window has ended.
 #[test]
-fn a_late_seek_to_the_end_gives_no_huge_size() {
+fn a_late_seek_to_the_end_gives_the_true_size_after_a_lapse() {
     let (cluster, plate) = with_plate();
     let (daemon, file, mut end) = (cluster.pid(4), File::open(plate).unwrap(), 0);
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let kernels_size = || statx(&file, "", flags, StatxFlags::SIZE).map_or(0, |it| it.stx_size);
     // The attributes expire, so the seek has to ask.
     thread::sleep(Duration::from_millis(2200));
-    let (inflated, is_inflated) = mpsc::channel::<()>();
+    let (lapsed, has_lapsed) = mpsc::channel::<()>();
     thread::scope(|scope| {
         scope.spawn(move || {
-            let _ = is_inflated.recv();
+            let _ = has_lapsed.recv();
             thread::sleep(Duration::from_millis(400));
             signal(daemon, libc::SIGCONT);
         });
         let pause = || {
-            let (_inflated, give_up) = (inflated, Instant::now() + Duration::from_secs(5));
+            let _lapsed = lapsed;
             signal(daemon, libc::SIGSTOP);
-            while kernels_size() <= 1 && Instant::now() < give_up {
-                thread::sleep(Duration::from_millis(10));
-            }
+            crate::common::gate::await_lapse(&cluster, 4);
         };
         while_asleep(|| end = (&file).seek(SeekFrom::End(0)).unwrap(), pause);
     });

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, IoSlice, Seek, SeekFrom, Write},
     num::NonZero,
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::unix::fs::FileExt,
     path::Path,
     process::{Child, Command, Stdio},
     sync::{
@@ -23,22 +23,26 @@ use serde_json::Value;
 
 use crate::{
     Mapping, PATIENT,
-    common::{Cluster, within},
-    sent, signal, truncate, updater, writer,
+    common::{
+        Cluster,
+        gate::{await_lapse, is_open},
+        within,
+    },
+    sent, signal, updater, writer,
 };
 
-const NODE: usize = 4;
+pub const NODE: usize = 4;
 const FAR: usize = 6 << 20;
 /// How long a look has in which to give an old answer, before the node is let go on.
-const LINGER: Duration = Duration::from_millis(500);
+pub const LINGER: Duration = Duration::from_millis(500);
 
-fn supervisor(cluster: &Cluster) -> u32 {
+pub fn supervisor(cluster: &Cluster) -> u32 {
     let text = fs::read_to_string(cluster.dir().join(format!("pid/supervisor-{NODE}.pid")));
     text.unwrap().trim().parse().unwrap_or_default()
 }
 
 /// Stops these processes, has `change` made, and gives what `look` then finds.
-fn look_after<T: Send>(
+pub fn look_after<T: Send>(
     stopped: &[u32],
     change: impl FnOnce(),
     look: impl FnOnce() -> T + Send,
@@ -115,90 +119,50 @@ fn pages_that_are_being_read_do_not_shelter_those_behind_them() {
     });
 }
 
-/// A daemon that has been away gives the kernel huge sizes until it has the true ones again.
+/// Read-ahead keeps a page locked until the daemon answers, and a purge or a new size waits for that page.
 #[test]
-fn read_ahead_at_a_huge_size_does_not_hang_the_mount_in_a_second_pause() {
-    const BEYOND_THE_WINDOW: Duration = Duration::from_millis(2500);
+fn read_ahead_at_the_end_does_not_hang_the_mount_in_repeated_pauses() {
     let cluster = Cluster::up();
-    let (daemon, here) = (cluster.pid(NODE), cluster.mount(NODE));
+    let here = cluster.mount(NODE);
     cluster.sh("for name in {1..200}; do echo pixels >mnt/0/$name; done");
     let files: Vec<_> =
         (1..=200).map(|it| File::open(here.join(it.to_string())).unwrap()).collect();
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let size = |file| rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size;
-    // The daemon must see the end of its window before it sees the reads, which is a matter of luck.
-    for _ in 0..8 {
-        signal(daemon, libc::SIGSTOP);
-        thread::sleep(BEYOND_THE_WINDOW);
+    for pause in 0..4 {
+        let paused = Paused::new(cluster.pid(NODE));
+        await_lapse(&cluster, NODE);
         for file in &files {
-            let last = size(file).saturating_sub(1);
             rustix::fs::fadvise(file, 0, None, Advice::DontNeed).unwrap();
-            rustix::fs::fadvise(file, last, NonZero::new(1), Advice::WillNeed).unwrap();
+            rustix::fs::fadvise(file, 6, NonZero::new(1), Advice::WillNeed).unwrap();
         }
-        signal(daemon, libc::SIGCONT);
-        // The next pause begins when the first of the true sizes is back.
-        let (give_up, mut most) = (Instant::now() + LINGER, 0);
-        while Instant::now() < give_up {
-            let huge = files.iter().filter(|file| size(file) > 1 << 40).count();
-            if huge < std::mem::replace(&mut most, huge) {
-                break;
-            }
-        }
+        drop(paused);
+        // The next pause begins while the files are being refreshed.
+        thread::sleep(Duration::from_millis(10 << pause));
     }
     // If the mount hangs, so does closing these.
     crate::finishes(move || {
-        within(PATIENT, || rustix::fs::statfs(&here).ok());
-        drop(files);
+        for file in files {
+            assert_eq!(within(PATIENT, || sent(&file, 0, 100).ok()), b"pixels\n");
+        }
     });
 }
 
-/// The supervisor gives a size by storing into its last page. That page lies within the kernel's size
-/// when inflated sizes have just started again, and also, as here, if the file is larger than they are.
-fn check_read_of_the_page_that_an_inflation_needs(resume: impl FnOnce(Paused)) {
-    const STEP: Duration = Duration::from_millis(32);
-    let page_at = |step: u64| (0x4BA7 << 48) + ((step % (1 << 21)) << 33);
+#[test]
+fn reads_that_a_killed_daemon_has_not_answered_do_not_keep_the_mount_from_the_next() {
     let cluster = Cluster::up();
     cluster.sh(&format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}"));
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, "old").unwrap();
     writer(&there).set_len((1 << 62) + (1 << 61) + 1).unwrap();
     let reader = File::open(&here).unwrap();
-    let tasks = format!("/proc/{}/task", supervisor(&cluster));
-    let paused = Paused::new(cluster.pid(NODE));
-    let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-    let now = Duration::from_secs(uptime.tv_sec as u64).div_duration_f64(STEP) as u64;
-    for step in now..now + 500 {
-        rustix::fs::fadvise(&reader, page_at(step), NonZero::new(1), Advice::WillNeed).unwrap();
+    signal(cluster.pid(NODE), libc::SIGSTOP);
+    for page in 0..500 {
+        rustix::fs::fadvise(&reader, page << 53, NonZero::new(1), Advice::WillNeed).unwrap();
     }
-    let is_storing = |task: fs::DirEntry| {
-        let read = |file| fs::read_to_string(task.path().join(file)).unwrap_or_default();
-        read("comm").starts_with("inflate") && read("status").contains("State:\tD")
-    };
-    // On a busy machine the inflation may come before the reads, and then nothing waits.
-    let give_up = Instant::now() + 10 * LINGER;
-    while !fs::read_dir(&tasks).unwrap().flatten().any(is_storing) && Instant::now() < give_up {
-        thread::sleep(Duration::from_millis(10));
-    }
-    resume(paused);
+    await_lapse(&cluster, NODE);
+    // The supervisor starts a stand-in.
+    signal(cluster.pid(NODE), libc::SIGKILL);
     // If the mount hangs, so does closing the file.
-    crate::finishes(move || {
-        assert_eq!(within(PATIENT, || sent(&File::open(&here).ok()?, 0, 3).ok()), b"old");
-        drop(reader);
-    });
-}
-
-#[test]
-fn nor_does_a_read_of_the_page_that_an_inflation_needs() {
-    check_read_of_the_page_that_an_inflation_needs(drop);
-}
-
-#[test]
-fn nor_does_that_read_keep_the_mount_from_the_next_daemon() {
-    check_read_of_the_page_that_an_inflation_needs(|paused| {
-        // The supervisor starts a stand-in.
-        signal(paused.0, libc::SIGKILL);
-        std::mem::forget(paused);
-    });
+    crate::finishes(move || assert_eq!(within(PATIENT, || sent(&reader, 0, 3).ok()), b"old"));
 }
 
 #[test]
@@ -214,6 +178,25 @@ fn a_supervisor_that_is_killed_is_replaced() {
 fn a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped() {
     let cluster = Cluster::up();
     check_mapping(&cluster, Some(supervisor(&cluster)), |_| {});
+}
+
+/// A stop discards a `SIGCONT` that is on its way, and can come in the middle of a purge.
+#[test]
+fn nor_if_the_supervisor_is_stopped_again_as_the_window_ends() {
+    let cluster = Cluster::up();
+    let supervisor = supervisor(&cluster);
+    check_mapping(&cluster, Some(supervisor), |_| {
+        within(PATIENT, || (!is_open(cluster.pid(NODE))).then_some(()));
+        signal(supervisor, libc::SIGSTOP);
+    });
+}
+
+#[test]
+fn sendfile_does_not_end_early_while_daemon_and_supervisor_are_both_stopped() {
+    let both =
+        |what| move |it: &Cluster| [it.pid(NODE), supervisor(it)].map(|pid| signal(pid, what))[0];
+    let open = |path: &Path| File::open(path).unwrap();
+    assert_eq!(sent_after(open, both(libc::SIGSTOP), both(libc::SIGCONT)).unwrap(), b"new");
 }
 
 /// It does not wait long for its purge, so on a busy machine a second node gets a chance.
@@ -331,7 +314,7 @@ fn nor_while_its_last_page_is_being_read() {
         writer.sync_data().unwrap();
     };
     let found = look_after(&[cluster.pid(NODE)], change, || sent(&reader, 3, 100));
-    assert!(found.ok().is_none_or(|bytes| bytes == b"new"));
+    assert_eq!(found.unwrap(), b"new");
     assert_eq!(within(PATIENT, || sent(&reader, 0, 100).ok()), b"oldnew");
 }
 
@@ -344,13 +327,13 @@ fn count_after(change: impl FnOnce(&File)) -> u64 {
     reader.seek(SeekFrom::Start(1)).unwrap();
     let change = || {
         change(&writer);
-        await_inflation(&reader);
+        await_lapse(&cluster, NODE);
     };
     look_after(&[cluster.pid(NODE)], change, || rustix::io::ioctl_fionread(&reader).unwrap())
 }
 
 #[test]
-fn an_inflated_size_does_not_show_in_the_count_of_bytes_to_read() {
+fn a_lapse_does_not_change_the_count_of_bytes_to_read() {
     assert_eq!(count_after(|_| {}), 2);
 }
 
@@ -366,17 +349,20 @@ fn that_count_is_not_old_while_the_daemon_is_stopped() {
 
 /// After `EINTR`, C's `stdio` would drop the bytes.
 #[test]
-fn an_append_that_begins_at_an_inflated_size_need_not_be_made_again() {
+fn an_append_that_begins_during_a_lapse_need_not_be_made_again() {
     let cluster = Cluster::up();
     let path = cluster.mount(NODE).join("file");
     let log = File::options().read(true).append(true).create(true).open(path).unwrap();
     let append = || (&log).write(b"new");
-    assert_eq!(look_after(&[cluster.pid(NODE)], || _ = await_inflation(&log), append).unwrap(), 3);
+    assert_eq!(
+        look_after(&[cluster.pid(NODE)], || await_lapse(&cluster, NODE), append).unwrap(),
+        3
+    );
 }
 
-/// The kernel compares the inflated size with the limit, and sends `SIGXFSZ` instead of a request.
+/// The kernel compares its size for the file with the limit, and would send `SIGXFSZ` instead of a request.
 #[test]
-fn an_append_at_an_inflated_size_does_not_exceed_a_limit_on_file_size() {
+fn an_append_during_a_lapse_does_not_exceed_a_limit_on_file_size() {
     let cluster = Cluster::up();
     let path = cluster.mount(NODE).join("file");
     let log = File::options().read(true).append(true).create(true).open(&path).unwrap();
@@ -388,14 +374,14 @@ fn an_append_at_an_inflated_size_does_not_exceed_a_limit_on_file_size() {
         shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         shell.wait().unwrap()
     };
-    let status = look_after(&[cluster.pid(NODE)], || _ = await_inflation(&log), append);
+    let status = look_after(&[cluster.pid(NODE)], || await_lapse(&cluster, NODE), append);
     assert!(status.success(), "{status}");
     assert_eq!(fs::read(path).unwrap(), b"one\ntwo\n");
 }
 
 /// The shell's `echo` uses `stdio`. One appender is stopped during its call, and one is killed.
 #[test]
-fn shells_that_append_at_an_inflated_size_lose_no_line_and_still_get_their_signals() {
+fn shells_that_append_during_a_lapse_lose_no_line_and_still_get_their_signals() {
     let cluster = Cluster::up();
     let names = ["plain", "stopped", "killed"];
     let mut shells = names.map(|name| {
@@ -417,8 +403,8 @@ fn shells_that_append_at_an_inflated_size_lose_no_line_and_still_get_their_signa
         within(PATIENT, || about(shell, "syscall").starts_with(&reading).then_some(()));
     }
     let paused = Paused::new(cluster.pid(NODE));
-    for (shell, log) in &mut shells {
-        assert!(await_inflation(log) > 1 << 40);
+    await_lapse(&cluster, NODE);
+    for (shell, _) in &mut shells {
         shell.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         within(PATIENT, || is_writing(shell).then_some(()));
     }
@@ -436,10 +422,10 @@ fn shells_that_append_at_an_inflated_size_lose_no_line_and_still_get_their_signa
 }
 
 /// A daemon that is stopped until this is dropped.
-struct Paused(u32);
+pub struct Paused(u32);
 
 impl Paused {
-    fn new(pid: u32) -> Self {
+    pub fn new(pid: u32) -> Self {
         signal(pid, libc::SIGSTOP);
         Self(pid)
     }
@@ -451,7 +437,7 @@ impl Drop for Paused {
     }
 }
 
-/// An open bug: the page cannot be dropped, and a larger size would make data of the zeros at its end.
+/// The page cannot be dropped until the daemon has answered its write-back.
 #[test]
 fn nor_while_its_last_page_is_dirty() {
     let cluster = Cluster::up();
@@ -469,90 +455,34 @@ fn nor_while_its_last_page_is_dirty() {
 }
 
 #[test]
-fn an_append_that_begins_at_an_inflated_size_is_made_once_and_leaves_the_right_position() {
+fn an_append_that_begins_during_a_lapse_is_made_once_and_leaves_the_right_position() {
     let cluster = Cluster::up();
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, "old").unwrap();
-    let (reader, mut log) =
+    let (_reader, mut log) =
         (File::open(&here).unwrap(), File::options().append(true).open(&here).unwrap());
-    let mut size = 0;
-    let note_size = || size = await_inflation(&reader);
-    look_after(&[cluster.pid(NODE)], note_size, || log.write_all(b"new")).unwrap();
-    assert!(size > 3);
+    let lapse = || await_lapse(&cluster, NODE);
+    look_after(&[cluster.pid(NODE)], lapse, || log.write_all(b"new")).unwrap();
     assert_eq!(log.stream_position().unwrap(), 6);
     assert_eq!(fs::read(&there).unwrap(), b"oldnew");
 }
 
 #[test]
-fn an_append_is_not_placed_by_a_size_that_was_inflated() {
+fn a_call_that_appends_by_its_own_flag_during_a_lapse_is_placed_at_the_end() {
     let cluster = Cluster::up();
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, "old").unwrap();
     let mut file = updater(&here);
-    let kernels_size = || {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        rustix::fs::statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size
-    };
     let record = [IoSlice::new(b"new")];
     let append = || rustix::io::pwritev2(&file, &record, u64::MAX, ReadWriteFlags::APPEND);
-    // A panic here would leave the daemon stopped.
-    let (give_up, mut is_inflated) = (Instant::now() + PATIENT / 4, false);
-    let await_inflation = || {
-        while !is_inflated && Instant::now() < give_up {
-            thread::sleep(Duration::from_millis(10));
-            is_inflated = kernels_size() > 3;
-        }
-    };
-    if look_after(&[cluster.pid(NODE)], await_inflation, append) == Err(rustix::io::Errno::STALE) {
-        append().unwrap();
-    }
-    assert!(is_inflated);
+    look_after(&[cluster.pid(NODE)], || await_lapse(&cluster, NODE), append).unwrap();
     assert_eq!(file.stream_position().unwrap(), 6);
     assert_eq!(fs::read(&there).unwrap(), b"oldnew");
 }
 
-/// A lock takes `SEEK_END` from the kernel's size without asking. And a program can come by that size,
-/// and reckon from it.
+/// The kernel takes no size until the `fallocate` has ended, and that waits for the read's page.
 #[test]
-fn nothing_is_locked_or_changed_near_a_size_that_was_inflated() {
-    let cluster = Cluster::up();
-    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
-    fs::write(&there, "old").unwrap();
-    let file = updater(&here);
-    let lock_last_byte = |file: &File| {
-        let (l_type, l_whence) = (libc::F_WRLCK as _, libc::SEEK_END as _);
-        let lock = libc::flock { l_type, l_whence, l_start: -1, l_len: 1, l_pid: 0 };
-        // SAFETY: the call only reads the structure.
-        match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &lock) } {
-            0 => None,
-            _ => io::Error::last_os_error().raw_os_error(),
-        }
-    };
-    let mut size = 0;
-    let note_size = || size = await_inflation(&file);
-    let refusal = look_after(&[cluster.pid(NODE)], note_size, || lock_last_byte(&file));
-    assert!(size > 3);
-    if refusal.is_some() {
-        assert_eq!((refusal, lock_last_byte(&file)), (Some(libc::ESTALE), None));
-    }
-    assert_eq!(lock_last_byte(&updater(&there)), Some(libc::EAGAIN));
-
-    let allocate = |offset, len| rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, len);
-    assert!(file.write_all_at(b"x", size - 1).is_err());
-    assert!(file.write_all_at(b"x", size.next_multiple_of(4096)).is_err());
-    assert!(file.set_len(size + 100).is_err());
-    assert!(truncate(&here, size).is_err());
-    assert!(allocate(size, 100).is_err() && allocate(0, size + 100).is_err());
-    file.sync_all().unwrap();
-    assert_eq!(fs::metadata(&there).unwrap().len(), 3);
-    for size in [1 << 62, i64::MAX as u64] {
-        file.set_len(size).unwrap();
-    }
-}
-
-/// The kernel keeps the inflated size until the `fallocate` has ended, and that waits for the read's page.
-#[test]
-fn a_read_does_not_stall_an_fallocate_during_which_the_size_was_inflated() {
+fn a_read_does_not_stall_an_fallocate_that_outlasts_the_window() {
     const GROWN: u64 = 50_000;
     let cluster = Cluster::up();
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
@@ -563,7 +493,7 @@ fn a_read_does_not_stall_an_fallocate_during_which_the_size_was_inflated() {
     thread::scope(|scope| {
         let allocate = || {
             scope.spawn(|| rustix::fs::fallocate(&writer, FallocateFlags::empty(), 0, GROWN));
-            await_inflation(&reader);
+            await_lapse(&cluster, NODE);
         };
         // An error is lawful too.
         let found = look_after(&others, allocate, || sent(&reader, GROWN, 100));
@@ -575,7 +505,7 @@ fn a_read_does_not_stall_an_fallocate_during_which_the_size_was_inflated() {
 /// The seek has the kernel's size set, and then waits for a cropped page to be written back, which takes
 /// the other nodes.
 #[test]
-fn a_seek_that_waits_for_a_cropped_page_gives_no_size_that_was_inflated_meanwhile() {
+fn a_seek_that_waits_for_a_cropped_page_through_a_lapse_gives_the_true_size() {
     let cluster = Cluster::up();
     let _was_held = (0..30).any(|name| seek_past_a_cropped_page(&cluster, &name.to_string()));
 }
@@ -591,12 +521,12 @@ fn seek_past_a_cropped_page(cluster: &Cluster, name: &str) -> bool {
     writer.write_all_at(&vec![2; GROWN - 16], 16).unwrap();
     mapping.store(0, 3);
     let others = Vec::from_iter((0..NODE).map(|node| cluster.pid(node)));
-    let await_size = |least: u64, pause| {
+    let await_size = |least: u64| {
         let (give_up, flags) =
             (Instant::now() + 10 * LINGER, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
         let size = || rustix::fs::statx(&file, "", flags, StatxFlags::SIZE);
         while size().is_ok_and(|it| it.stx_size < least) && Instant::now() < give_up {
-            thread::sleep(pause);
+            std::hint::spin_loop();
         }
     };
     let is_set = AtomicBool::new(false);
@@ -606,32 +536,19 @@ fn seek_past_a_cropped_page(cluster: &Cluster, name: &str) -> bool {
             (4..).take_while(|_| !is_set.load(SeqCst)).for_each(|word| mapping.store(0, word));
         });
         let seek = scope.spawn(|| (&file).seek(SeekFrom::End(0)));
-        await_size(GROWN as u64, Duration::ZERO);
+        await_size(GROWN as u64);
         others.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
         is_set.store(true, SeqCst);
         thread::sleep(Duration::from_millis(50));
         let is_held = !seek.is_finished();
         if is_held {
-            await_size(1 << 40, Duration::from_millis(10));
+            await_lapse(cluster, NODE);
         }
         others.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
         (seek.join().unwrap(), is_held)
     });
     assert_eq!(end.unwrap(), GROWN as u64);
     is_held
-}
-
-/// Gives the kernel's size once that is huge. It does not panic, which would leave the daemon stopped.
-fn await_inflation(file: &File) -> u64 {
-    let (give_up, flags) =
-        (Instant::now() + PATIENT / 4, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC);
-    loop {
-        let size = rustix::fs::statx(file, "", flags, StatxFlags::SIZE).map_or(0, |it| it.stx_size);
-        if size > 1 << 40 || Instant::now() > give_up {
-            return size;
-        }
-        thread::sleep(Duration::from_millis(10));
-    }
 }
 
 /// Its window stays open, since it reaches the council. But a leader that cannot reach it goes on.
@@ -708,8 +625,6 @@ fn without_the_council(round: impl Fn(&Ends, u64) + Sync) {
     let seats = seats.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
     cluster.dev("cut", &["--from", &here.to_string(), "--to", &seats]);
     thread::sleep(BEYOND_THE_WINDOW);
-    // A supervisor that is late is another bug.
-    files.iter().flat_map(|(_, ends)| ends).for_each(|ends| _ = await_inflation(&ends.reader));
     let (end, open, round) = (Instant::now() + ROUNDS_LAST, &open, &round);
     thread::scope(|scope| {
         for (name, ends) in files {
@@ -738,12 +653,7 @@ fn a_node_that_reaches_the_shards_but_not_the_council_serves_no_old_page() {
 fn check_end(Ends { reader, writer, .. }: &Ends, number: u64) {
     writer.write_all_at(&number.to_le_bytes(), 8 * number).unwrap();
     writer.sync_data().unwrap();
-    // From an inflated size the call would only wait.
-    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let size = rustix::fs::statx(reader, "", flags, StatxFlags::SIZE);
-    if size.is_ok_and(|it| it.stx_size <= 8 * number)
-        && let Ok(bytes) = sent(reader, 8 * number, 8)
-    {
+    if let Ok(bytes) = sent(reader, 8 * number, 8) {
         assert_eq!(bytes, number.to_le_bytes());
     }
 }
@@ -791,18 +701,16 @@ fn nor_after_an_unlink_of_a_second_name_that_has_outlasted_the_window() {
     thread::sleep(LINGER);
     files.iter().for_each(|(_, watched, _)| _ = watched.metadata());
     let paused = Paused::new(cluster.pid(watcher));
-    let is_inflated = &AtomicBool::new(false);
     thread::scope(|scope| {
         for (path, _, ends) in &files {
             scope.spawn(move || {
-                // An error is lawful there, and a supervisor that is late is another bug.
-                if fs::remove_file(path).is_ok() && is_inflated.load(SeqCst) {
+                // An error is lawful there.
+                if fs::remove_file(path).is_ok() {
                     check_end(ends, 2);
                 }
             });
         }
-        files.iter().for_each(|(.., ends)| _ = await_inflation(&ends.reader));
-        is_inflated.store(true, SeqCst);
+        await_lapse(&cluster, here);
         drop(paused);
         thread::sleep(4 * LINGER);
         cluster.dev("heal", &[]);
@@ -837,8 +745,7 @@ fn old_ends_after(
         }));
         thread::sleep(LINGER);
         let paused = Paused::new(cluster.pid(NODE));
-        // A supervisor that is late is another bug.
-        files.iter().for_each(|(_, ends)| _ = await_inflation(&ends.reader));
+        await_lapse(cluster, NODE);
         let written = files.iter().try_for_each(|(_, Ends { writer, .. })| {
             writer.write_all_at(b"new data", 16).and_then(|()| writer.sync_data())
         });
@@ -856,16 +763,15 @@ fn old_ends_after(
         .count()
 }
 
-/// The daemon has one thread, so it can be stopped between the last check and the reply of only one.
 #[test]
 fn nor_after_truncations_that_have_outlasted_the_window() {
     let cluster = Cluster::up();
     for round in 0..2 {
-        assert!(old_ends_after(&cluster, round, |file, _| file.set_len(16)) <= 1);
+        assert_eq!(old_ends_after(&cluster, round, |file, _| file.set_len(16)), 0);
     }
 }
 
-/// An open bug: nothing takes back a reply that the daemon was about to send when it was stopped.
+/// The daemon sends a reply that it was about to send when it was stopped.
 #[test]
 fn nor_after_a_reply_that_a_pause_has_held_up() {
     let cluster = Cluster::up();
@@ -876,7 +782,6 @@ fn nor_after_a_reply_that_a_pause_has_held_up() {
     (0..6).for_each(|round| assert_eq!(old_ends_after(&cluster, round, link), 0));
 }
 
-/// An open bug: a size is inflated only once its file has had no request for a moment.
 #[test]
 fn sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_closing_it() {
     let cluster = Cluster::up();

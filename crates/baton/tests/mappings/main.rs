@@ -3,6 +3,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod gate;
 mod lapses;
 mod refreshes;
 mod sizes;

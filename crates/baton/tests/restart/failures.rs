@@ -81,15 +81,23 @@ fn a_lease_that_runs_out_during_a_restart_fails_writers_only_if_a_lock_was_lost(
     lock(&locked, libc::F_OFD_SETLK).unwrap();
     plain.write_all(b"before").unwrap();
 
-    // With their supervisors stopped too, nothing stands in.
-    farm.run("cat pid/supervisor-[02].pid > keepers; kill -STOP $(cat keepers)");
+    // With their supervisors held too, nothing stands in. They would wake from a mere stop.
+    let keepers = farm.run("cat pid/supervisor-[02].pid");
+    let debug = |request| {
+        for keeper in keepers.lines().map(|pid| pid.parse::<libc::pid_t>().unwrap()) {
+            // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
+            within(SOON, || (unsafe { libc::ptrace(request, keeper, 0, 0) } == 0).then_some(()));
+        }
+    };
+    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(debug);
     [2, 0].into_iter().for_each(|node| farm.end(node, "USR2"));
     let rival = open(&path(1, "locked"));
     within(LEASE + SOON, || lock(&rival, libc::F_OFD_SETLK).ok());
     farm.run("baton evict 2");
     thread::scope(|scope| {
         scope.spawn(|| plain.write_all(b" and after").and_then(|()| plain.sync_all()).unwrap());
-        farm.run("kill -CONT $(cat keepers); baton dev restart . 0 2");
+        debug(libc::PTRACE_DETACH);
+        farm.run("baton dev restart . 0 2");
     });
     assert_eq!(fs::read(path(1, "plain")).unwrap(), b"before and after");
     for file in [&mut locked, &mut guarded] {

@@ -73,7 +73,7 @@ impl Drop for Farm {
     }
 }
 
-fn forget_descriptors() {
+pub fn forget_descriptors() {
     // SAFETY: it closes only this thread's own copies, and the thread has used none of them.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
 }

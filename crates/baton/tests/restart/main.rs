@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod crashes;
+mod deposits;
 mod failures;
 mod farm;
 mod frame;

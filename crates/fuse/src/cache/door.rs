@@ -31,7 +31,6 @@ use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
 const PEEK: &str = ".peek";
-const TAP: &str = ".tap";
 const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub struct Door {
@@ -148,8 +147,9 @@ impl Door {
         dir == Ino::ROOT && name.0 == self.name.as_bytes()
     }
 
+    /// The gate is named by it, which takes the right to read.
     pub fn attr() -> Attr {
-        Attr { mode: 0o100, uid: rustix::process::geteuid().as_raw(), ..blank(DOOR, Kind::Dir) }
+        Attr { mode: 0o500, uid: rustix::process::geteuid().as_raw(), ..blank(DOOR, Kind::Dir) }
     }
 
     /// The file that a name behind the door stands for.
@@ -161,11 +161,6 @@ impl Door {
     /// for the file's reads if the size changes.
     pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
         self.look_up(&self.threads, ino, "")
-    }
-
-    /// A knock that is not for the size's sake. While that is inflated it is only a peek.
-    pub fn tap(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        self.look_up(&self.threads, ino, TAP)
     }
 
     /// Gives what the kernel believes, and never waits: we make it discard our reply.
@@ -212,10 +207,6 @@ impl Door {
 
     pub fn is_peek(name: &Name) -> bool {
         name.0.ends_with(PEEK.as_bytes())
-    }
-
-    pub fn is_tap(name: &Name) -> bool {
-        name.0.ends_with(TAP.as_bytes())
     }
 
     fn look_up(

@@ -259,7 +259,6 @@ impl Caches {
         let look = || self.with_inode(ino, |it| (it.size_check().resizes, it.is_short()));
         if self.with_inode(ino, |it| it.supersedes(attr, since)) != Some(false)
             || self.is_read_out_of_touch(ino)
-            || self.is_read_inflated(ino)
         {
             return false;
         }

@@ -74,12 +74,9 @@ impl Caches {
     }
 
     pub fn hand_over(&self) -> Handover {
-        // The supervisor may inflate their sizes before the next daemon comes.
-        let mut inodes = self.inodes.borrow().clone();
-        inodes.values_mut().filter(|inode| inode.watch_slot.is_some()).for_each(Inode::doubt_size);
         Handover {
             door: self.door.number(),
-            inodes,
+            inodes: self.inodes.borrow().clone(),
             nodes: self.nodes.borrow().clone(),
             twins: self.twins.borrow().clone(),
             victims: self.victims.borrow().clone(),
@@ -121,9 +118,13 @@ impl Caches {
         inos
     }
 
-    /// Mapped pages would stay readable after the unmount. True if they have all gone.
+    /// Mapped pages would stay readable after the unmount, and `sendfile` would go on reporting the last
+    /// end that it knew. True if neither is left.
     pub async fn purge_last_pages(self: &Rc<Self>) -> bool {
-        let purges = self.purge_open_files(|_| true).into_iter().map(|ino| self.purged(ino));
+        let purges = self.purge_open_files(|_| true).into_iter().map(async |ino| {
+            self.purged(ino).await;
+            self.page_threads.run(move |device| device.poison(ino)).await;
+        });
         let have_ended = self.host.timeout(LAST_PURGE_LIMIT, join_all(purges)).await.is_ok();
         // Newer kernels purge nothing for a connection that has been aborted.
         have_ended && self.device.is_connected()

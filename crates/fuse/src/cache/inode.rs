@@ -17,12 +17,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    aliases::Aliases,
-    ends::Ends,
-    freeze::Refreshes,
-    lapse::{Fills, Seeks},
-};
+use super::{aliases::Aliases, ends::Ends, freeze::Refreshes};
 use crate::kernel::request::UNKNOWN_THREAD;
 
 /// A place in the order of this mount's own changes.
@@ -124,10 +119,6 @@ pub struct Inode {
     rising_to: u64,
     /// A descriptor of one of those has been closed, so no `close` need follow a mapping's end.
     pub has_closed_storer: bool,
-    #[serde(skip)]
-    pub seeks: Seeks,
-    #[serde(skip)]
-    pub fills: Fills,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
     #[serde(skip)]
@@ -216,8 +207,6 @@ impl Inode {
             rises: 0,
             rising_to: 0,
             has_closed_storer: false,
-            seeks: Seeks::default(),
-            fills: Fills::NONE,
             has_stray_appends: false,
             watch_slot: None,
             purging: 0,
@@ -257,7 +246,7 @@ impl Inode {
     pub fn unknown(ino: Ino, kind: Kind) -> Self {
         let mut inode = Self::new(blank(ino, kind));
         if kind == Kind::File {
-            (inode.ends, inode.fills) = (Ends::ANYWHERE, Fills::default());
+            inode.ends = Ends::ANYWHERE;
             (inode.ceiling, inode.pages, inode.padded_from) =
                 (u64::MAX, Some(inode.newest), Some(0));
         }
@@ -370,7 +359,6 @@ impl Inode {
     /// Such pages are being stored, up to `end`.
     pub fn preloaded(&mut self, end: u64) {
         self.pages.get_or_insert(self.newest);
-        self.fills.add(end);
         if end >= self.ceiling {
             self.padded(end);
         }
@@ -562,7 +550,7 @@ impl Inode {
         self.held_size = (size, Rc::downgrade(hold));
     }
 
-    /// `None` if the kernel's size may have been inflated since, and so be larger after all.
+    /// `None` if the kernel's size is unknown, as after a crash, and so may be larger after all.
     pub fn held_size(&self) -> Option<u64> {
         let (size, hold) = &self.held_size;
         hold.upgrade().filter(|hold| hold.lasts() && self.ceiling < u64::MAX).map(|_| *size)
@@ -597,18 +585,6 @@ impl Inode {
     /// Whether the kernel might take the padding after a read that ends here for data.
     pub fn may_reach_past(&self, end: u64) -> bool {
         self.ceiling.max(self.incoming) > end
-    }
-
-    /// The kernel's size may have been raised to anything.
-    pub fn doubt_size(&mut self) {
-        (self.ceiling, self.resizes) = (u64::MAX, self.resizes + 1);
-    }
-
-    /// The supervisor has inflated it. Other nodes may have gone on without us, so attributes fetched before
-    /// now are not to be told.
-    pub fn inflated(&mut self, now: Tick) {
-        self.cut_at = now;
-        self.doubt_size();
     }
 
     pub fn least_size(&self) -> u64 {

@@ -1,193 +1,110 @@
-//! The daemon's part in the supervisor's inflation of sizes, which `supervisor/sizes.rs` explains.
+//! The open files whose sizes the kernel may have wrong, because other nodes have gone on without us.
+//!
+//! They may do that once a window ends that has no successor, or in which we have not caught up with a
+//! notice. So each open file is then *doubted* until it has been refreshed. The supervisor knows when the
+//! oldest doubt falls due, and has the [gate](crate::kernel::gate) shut from then until the last has gone.
 
-use std::{future::poll_fn, pin::Pin, rc::Rc, task::Poll, time::Duration};
+use std::ops::Range;
 
+use baton_host::{Map, Time};
 use baton_wire::Ino;
 
-use super::{Caches, Inode, Tick};
-use crate::{
-    kernel::stack::Stack,
-    supervisor::{Latch, Seeker},
-};
+use super::{Caches, Tick};
 
-const RETRY_EVERY: Duration = Duration::from_millis(1);
-
-/// The seeks to a file's end that have been answered, and may have yet to take the kernel's size.
-#[derive(Clone, Debug, Default)]
-pub struct Seeks {
-    thread: Option<u32>,
-    /// How many hidden callers have been answered since we last passed the file's lock.
-    hidden: u64,
+#[derive(Default)]
+pub struct Doubts {
+    files: Map<Ino, Doubt>,
+    /// When other nodes stop waiting for us. It stands until no file is doubted.
+    due: Option<Time>,
+    /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
+    /// that the latest lapse has hidden.
+    moved: Map<Ino, Range<u64>>,
 }
 
-/// How far pages may have been filled. By default that is unknown.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Fills {
-    end: Option<u64>,
-    count: u64,
-}
-
-impl Fills {
-    pub const NONE: Self = Self { end: Some(0), count: 0 };
-
-    pub fn add(&mut self, end: u64) {
-        let end = end.checked_next_multiple_of(rustix::param::page_size() as u64);
-        self.end = self.end.zip(end).map(|(known, end)| known.max(end));
-        self.count += 1;
-    }
-
-    /// A purge of all pages has ended, which began when this was `before`.
-    pub fn purged(&mut self, before: Self) {
-        if self.count == before.count {
-            self.end = Some(0);
-        }
-    }
+struct Doubt {
+    since: Tick,
+    /// The least and the most that the kernel's size may be.
+    sizes: (u64, u64),
 }
 
 impl Caches {
-    /// Call it in the step that answers a read of the pages up to `end`. False if the size has been inflated
-    /// during this step, so that the read must be made again.
-    pub async fn may_fill(&self, ino: Ino, end: u64) -> bool {
-        let doubts = || self.with_inode(ino, |inode| inode.size_check().resizes);
-        let before = doubts();
-        self.with_inode(ino, |inode| inode.fills.add(end));
-        self.publish_floor(ino);
-        // Any inflation that begins after this touch waits for the pages.
-        if self.touch_latch(ino) && doubts() == before {
-            return true;
+    /// The council has counted a window that ends then.
+    pub(super) fn heard(&self, until: Time) {
+        if !self.is_in_touch() {
+            self.doubt_open_files(|_| true);
         }
-        self.host.sleep(RETRY_EVERY).await;
-        false
+        self.watch.borrow().renewed(until);
     }
 
-    /// Whether a `GETATTR` that has a handle may come from a seek to the end, rather than from a read.
-    pub async fn as_seeker(&self, thread: u32) -> Option<Seeker> {
-        match Stack::of_caller(&self.host, thread).await {
-            Some(stack) => stack.is_in_seek().then_some(Seeker::Thread(thread)),
-            None => Some(Seeker::Hidden),
-        }
-    }
-
-    /// Runs the work on a request for the file, so that each step knows whether its size has been inflated.
-    ///
-    /// A seek to the end takes the kernel's size once its `GETATTR` is answered. So if the request has a
-    /// `seeker`, nothing is inflated in the middle of a step, nor after the last until the seek has ended.
-    pub async fn latched<T>(
-        self: &Rc<Self>,
-        (ino, seeker): (Ino, Option<Seeker>),
-        mut work: Pin<&mut impl Future<Output = T>>,
-    ) -> T {
-        loop {
-            let step = poll_fn(|context| {
-                if seeker.is_some() {
-                    self.with_latch(ino, |_, latch| {
-                        latch.keep(true);
-                        // In case we die just after the reply.
-                        latch.set_seeker(seeker);
-                    });
-                }
-                let outcome = self.touch_latch(ino).then(|| work.as_mut().poll(context));
-                if let (Some(seeker), Some(Poll::Ready(_))) = (seeker, &outcome) {
-                    self.answered_seeker(ino, seeker);
-                }
-                self.publish_floor(ino);
-                if seeker.is_some() {
-                    self.with_latch(ino, |_, latch| latch.keep(false));
-                }
-                outcome.map_or(Poll::Ready(None), |outcome| outcome.map(Some))
-            });
-            match step.await {
-                Some(outcome) => return outcome,
-                None => self.host.sleep(RETRY_EVERY).await,
+    /// No leader may be refreshing these files any more. It goes on without us when the present window
+    /// ends, however many renewals follow.
+    pub(super) fn doubt_open_files(&self, concerns: impl Fn(Ino) -> bool) {
+        let (since, watch, mut doubts) =
+            (self.tick(), self.watch.borrow(), self.doubts.borrow_mut());
+        for (ino, inode) in self.inodes.borrow().iter() {
+            if inode.handles > 0 && concerns(*ino) {
+                let sizes = (inode.least_size(), inode.largest_size());
+                doubts.files.entry(*ino).or_insert(Doubt { since, sizes }).since = since;
+                watch.doubt_from(Some(*doubts.due.get_or_insert(watch.heard_until())));
             }
         }
-    }
-
-    fn answered_seeker(self: &Rc<Self>, ino: Ino, seeker: Seeker) {
-        let must_follow = self.with_inode(ino, |Inode { seeks, .. }| {
-            match seeker {
-                Seeker::Thread(thread) => seeks.thread = Some(thread),
-                Seeker::Hidden => seeks.hidden += 1,
-            }
-            seeker == Seeker::Hidden && seeks.hidden == 1
-        });
-        if must_follow == Some(true) {
-            self.host.spawn(self.clone().follow_hidden_seekers(ino));
-        }
-    }
-
-    /// Whoever gets the file's lock after a seek knows that it has ended.
-    async fn follow_hidden_seekers(self: Rc<Self>, ino: Ino) {
-        while let Some(count @ 1..) = self.with_inode(ino, |inode| inode.seeks.hidden) {
-            if let Some(seen) = self.door.peek(ino).await {
-                self.door.pass_lock(seen).await;
-            }
-            self.with_inode(ino, |it| it.seeks.hidden = it.seeks.hidden.saturating_sub(count));
-            self.publish_floor(ino);
-        }
-    }
-
-    /// False while the supervisor is inflating the size.
-    pub(super) fn touch_latch(&self, ino: Ino) -> bool {
-        let Some(slot) = self.with_inode(ino, |inode| inode.watch_slot).flatten() else {
-            return true;
-        };
-        let touched = self.watch.borrow().latch(slot).touch();
-        if touched == Some(true) {
-            let now = self.tick();
-            self.with_inode(ino, |inode| inode.inflated(now));
-            self.inflated.borrow_mut().insert(ino);
-        }
-        touched.is_some()
-    }
-
-    pub fn publish_floor(&self, ino: Ino) {
-        self.with_latch(ino, |inode, latch| {
-            let Seeks { thread, hidden } = inode.seeks;
-            latch.set_seeker((hidden > 0).then_some(Seeker::Hidden).or(thread.map(Seeker::Thread)));
-            latch.set_bare(inode.fills.end.is_some_and(|end| end <= inode.least_size()));
-            latch.set_floor(Some(inode.least_size()))
-        });
-    }
-
-    /// A leader has stopped refreshing our files. It goes on without us when the window from before ends,
-    /// however many renewals follow. So each file must be refreshed by then, or else inflated.
-    pub(super) fn revoked(&self) {
-        let watch = self.watch.borrow();
-        self.revoked_at.set(self.tick());
-        for slot in self.inodes.borrow().values().filter_map(|inode| inode.watch_slot) {
-            watch.latch(slot).set_due(watch.heard_until());
-        }
+        self.doubts_changed.notify();
     }
 
     /// A refresh that began then has succeeded.
     pub fn vouch_for_size(&self, ino: Ino, began: Tick) {
-        if began > self.revoked_at.get() {
-            self.with_latch(ino, |_, latch| latch.clear_due());
+        let Some(&Doubt { since, sizes }) = self.doubts.borrow().files.get(&ino) else { return };
+        if began <= since {
+            return;
+        }
+        let size = self.with_inode(ino, |inode| inode.told().size).unwrap_or_default();
+        let mut doubts = self.doubts.borrow_mut();
+        if sizes != (size, size) || doubts.moved.contains_key(&ino) {
+            doubts.moved.insert(ino, sizes.0..size);
+        }
+        self.end_doubt(&mut doubts, ino);
+    }
+
+    /// The file's last handle has gone. The next `open` gives the kernel its size.
+    pub(super) fn forget_doubt(&self, ino: Ino) {
+        let mut doubts = self.doubts.borrow_mut();
+        doubts.moved.remove(&ino);
+        self.end_doubt(&mut doubts, ino);
+    }
+
+    fn end_doubt(&self, doubts: &mut Doubts, ino: Ino) {
+        if doubts.files.remove(&ino).is_some() {
+            if doubts.files.is_empty() {
+                doubts.due = None;
+                self.watch.borrow().doubt_from(None);
+            }
+            self.doubts_changed.notify();
         }
     }
 
-    /// The files that need a refresh, now that the node is in touch again.
-    pub(super) fn take_inflated(&self) -> Vec<Ino> {
-        if self.watch.borrow().has_inflated() {
-            let is_inflated = |slot| self.watch.borrow().latch(slot).is_inflated();
-            let inos: Vec<_> = (self.inodes.borrow().iter())
-                .filter_map(|(ino, inode)| {
-                    inode.watch_slot.is_some_and(is_inflated).then_some(*ino)
-                })
-                .collect();
-            for ino in inos {
-                self.touch_latch(ino);
-            }
-        }
-        self.inflated.borrow_mut().drain().collect()
+    pub fn is_in_touch(&self) -> bool {
+        self.host.now() < self.watch.borrow().heard_until()
     }
 
-    fn with_latch(&self, ino: Ino, action: impl FnOnce(&Inode, &Latch)) {
-        self.with_inode(ino, |inode| {
-            if let Some(slot) = inode.watch_slot {
-                action(inode, self.watch.borrow().latch(slot));
-            }
-        });
+    pub fn doubts_due(&self) -> Option<Time> {
+        self.doubts.borrow().due
+    }
+
+    pub fn doubted_files(&self) -> Vec<Ino> {
+        self.doubts.borrow().files.keys().copied().collect()
+    }
+
+    /// Whether another node may have changed the file's size, and returned, without the kernel's knowing.
+    pub fn may_be_behind(&self, ino: Ino) -> bool {
+        let doubts = self.doubts.borrow();
+        !self.is_in_touch()
+            || doubts.files.contains_key(&ino)
+                && doubts.due.is_some_and(|due| due <= self.host.now())
+    }
+
+    /// `Some` if that has happened since the file was opened. A call takes the kernel's size before we
+    /// hear of it, and we cannot tell how long before.
+    pub fn hidden_bytes(&self, ino: Ino) -> Option<Range<u64>> {
+        self.doubts.borrow().moved.get(&ino).cloned()
     }
 }

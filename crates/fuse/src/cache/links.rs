@@ -53,7 +53,7 @@ impl Caches {
             inode.overcounts += 1;
         });
         // A knock that lands makes void every reply that was on its way.
-        let raise = async { while self.tap(ino).await.is_some_and(|seen| seen.links < 2) {} };
+        let raise = async { while self.knock(ino).await.is_some_and(|seen| seen.links < 2) {} };
         let _ = self.host.timeout(STEP_LIMIT, raise).await;
         let caches = self.clone();
         self.host.spawn(async move {

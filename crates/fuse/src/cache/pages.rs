@@ -66,8 +66,7 @@ impl Caches {
     /// If so, no size may be told, and no `open` may end that brings the file's pages within reach. The
     /// kernel would go on using either, and nobody waits for this node.
     pub fn is_read_out_of_touch(&self, ino: Ino) -> bool {
-        self.with_inode(ino, |inode| inode.readers > 0) == Some(true)
-            && self.watch.borrow().heard_until() <= self.host.now()
+        self.with_inode(ino, |inode| inode.readers > 0) == Some(true) && !self.is_in_touch()
     }
 
     pub async fn turn(&self, ino: Ino) -> Turn<'_> {
@@ -108,9 +107,7 @@ impl Caches {
             return Err(size_refused(ino));
         }
         self.purge_cropped(ino, attr.size).await;
-        // The supervisor may have inflated the size during that wait, and a seek would return it.
-        let is_inflated = self.with_inode(ino, |inode| inode.largest_size() == u64::MAX);
-        Ok(!(superseded() || needs_size == Some(true) && is_inflated == Some(true)))
+        Ok(!superseded())
     }
 
     /// The kernel clears the rest of the last page in place as the size falls, perhaps under the
@@ -328,32 +325,12 @@ impl Caches {
         self.progress.notify();
     }
 
-    async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
-        self.counted(ino, || self.door.knock(ino)).await
-    }
-
-    /// Gives the kernel the attributes that were told last, unless their size may be older than an
-    /// inflation. Then the refresh that ends the inflation brings them, so try again.
-    pub(super) async fn tap(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
-        if self.is_read_inflated(ino) {
-            self.host.sleep(KNOCK_PATIENCE).await;
-        }
-        self.counted(ino, || self.door.tap(ino)).await
-    }
-
-    pub fn is_read_inflated(&self, ino: Ino) -> bool {
-        self.with_inode(ino, |it| it.readers > 0 && it.largest_size() == u64::MAX) == Some(true)
-    }
-
-    /// The knock is counted until it returns, whether or not anyone still waits for it.
-    async fn counted<F: Future<Output = Option<Seen>> + 'static>(
-        self: &Rc<Self>,
-        ino: Ino,
-        knock: impl FnOnce() -> F,
-    ) -> Option<Seen> {
+    /// Gives the kernel the attributes that were told last. The knock is counted until it returns, whether
+    /// or not anyone still waits for it.
+    pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
-        let (disturbance, knock) = (self.disturb(ino), knock());
+        let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
         self.host.spawn(async move {
             let _ = sender.send(knock.await);
             drop(disturbance);
@@ -383,8 +360,6 @@ impl Caches {
             return;
         }
         let (caches, began, disturbance) = (self.clone(), self.tick(), self.disturb(ino));
-        // A page that is stored into can outlast a purge.
-        let fills = self.with_inode(ino, |it| (it.storers == 0).then_some(it.fills)).flatten();
         let purge = self.page_threads.run(move |device| device.drop_pages(ino, 0, 0));
         self.host.spawn(async move {
             purge.await;
@@ -392,9 +367,7 @@ impl Caches {
             caches.with_inode(ino, |inode| {
                 inode.purging = inode.purging.saturating_sub(1);
                 inode.has_unclaimed_pages &= inode.purging > 0;
-                fills.inspect(|before| inode.fills.purged(*before));
             });
-            caches.publish_floor(ino);
             caches.progress.notify();
             caches.forget_twins(ino, 0..u64::MAX, began).await;
         });
@@ -435,7 +408,7 @@ impl Caches {
         wrong: (u64, u64),
         (supposed_end, true_end): (u64, u64),
     ) -> Result<(), Errno> {
-        // With no reader the next open gives the size, and if it is inflated the next refresh does.
+        // With no reader the next open gives the size, and after a crash the next refresh does.
         let is_used = |inode: &mut Inode| inode.readers > 0 && inode.largest_size() < u64::MAX;
         let falls_short = supposed_end < true_end && self.with_inode(ino, is_used) == Some(true);
         let end = if falls_short { true_end } else { supposed_end };
@@ -504,10 +477,6 @@ impl Caches {
         self.with_inode(attr.ino, |inode| {
             inode.has_unclaimed_pages |= is_first_storer && inode.purging > 0;
             inode.storers += u32::from(flags.may_store());
-            if flags.may_store() {
-                // Its writes may fill pages, with no read.
-                inode.fills.add(u64::MAX);
-            }
             inode.handles += 1;
             if flags.reads() {
                 inode.readers += 1;
@@ -515,12 +484,9 @@ impl Caches {
                     inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
             }
         });
-        self.publish_floor(attr.ino);
     }
 
     pub fn remove_handle(&self, ino: Ino, flags: OpenFlags) {
-        // A slot that the supervisor is working on stays until the next release.
-        let is_free = self.touch_latch(ino);
         self.with_inode(ino, |inode| {
             inode.handles = inode.handles.saturating_sub(1);
             inode.readers = inode.readers.saturating_sub(flags.reads().into());
@@ -530,11 +496,13 @@ impl Caches {
                 inode.has_closed_storer = false;
             }
             inode.is_paged &= inode.readers > 0;
-            if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0 && is_free) {
+            if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0) {
                 self.watch.borrow_mut().remove(slot);
             }
         });
-        self.publish_floor(ino);
+        if self.with_inode(ino, |inode| inode.handles > 0) != Some(true) {
+            self.forget_doubt(ino);
+        }
     }
 }
 

@@ -38,7 +38,7 @@ impl Caches {
             loop {
                 let seen = match told()?.kind {
                     Kind::Dir => self.door.visit(self.path_of(self.own_node(ino))?).await,
-                    _ => self.tap(ino).await,
+                    _ => self.knock(ino).await,
                 };
                 let seen = seen.filter(|seen| seen.ino == ino)?;
                 if seen.permissions == Permissions::of(&told()?) {

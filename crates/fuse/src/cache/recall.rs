@@ -9,7 +9,7 @@ use std::{
     rc::{Rc, Weak},
 };
 
-use baton_client::{Kernel, REFRESHES_MAX};
+use baton_client::Kernel;
 use baton_host::{Map, Time};
 use baton_wire::{
     Errno, Ino, ShardId,
@@ -17,7 +17,7 @@ use baton_wire::{
     token::{Lasting, Token},
 };
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream};
+use futures::{FutureExt, future::LocalBoxFuture};
 
 use super::{Caches, eviction::Batch};
 use crate::{kernel::request::Node, ops::Filesystem};
@@ -35,7 +35,7 @@ pub struct Link {
 impl Link {
     pub fn attach(&self, caches: &Rc<Caches>) {
         caches.window_moved(self.window_end.get());
-        caches.watch.borrow().renewed(self.heard_until.get());
+        caches.heard(self.heard_until.get());
         self.caches.get_or_init(|| Rc::downgrade(caches));
     }
 
@@ -152,26 +152,15 @@ impl Kernel for Link {
         if before < caches.host.now() {
             caches.doubt_workplaces();
         }
-        // If a refresh fails, the next read that ends early sets the size.
-        let inflated = if until > caches.host.now() { caches.take_inflated() } else { Vec::new() };
-        if !inflated.is_empty() {
-            let refreshes: Vec<_> = inflated.into_iter().map(|ino| self.refresh(ino)).collect();
-            let in_turns = stream::iter(refreshes).buffer_unordered(REFRESHES_MAX);
-            caches.host.spawn(in_turns.for_each(async |_| {}));
-        }
     }
 
     fn heard(&self, until: Time) {
         self.heard_until.set(until);
-        self.caches().inspect(|caches| caches.watch.borrow().renewed(until));
+        self.caches().inspect(|caches| caches.heard(until));
     }
 
     fn has_readers(&self) -> bool {
         self.caches().is_some_and(|caches| caches.watch.borrow().has_files())
-    }
-
-    fn revoked(&self) {
-        self.caches().inspect(|caches| caches.revoked());
     }
 }
 
@@ -224,6 +213,7 @@ impl Caches {
             .filter(|(all, _, batch)| *all || !batch.is_empty())
             .map(|(_, dir, batch)| (dir, batch))
             .collect();
+        self.doubt_open_files(concerns);
         // A closed file's pages can wait for its next open, and are kept if it is unchanged.
         let open = self.purge_open_files(concerns);
         let taken_back = self.clone().take_back(batches);

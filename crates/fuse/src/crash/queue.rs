@@ -39,15 +39,19 @@ pub struct Queue {
 
 /// Empties the kernel's queue. It returns once the dead daemon has let go of its data directory and
 /// its port, which may take failing some requests.
-pub fn take_over(device: &Device, (pid, process): (u32, &OwnedFd)) -> io::Result<Queue> {
+pub fn take_over(device: &Device, daemon: Option<(u32, &OwnedFd)>) -> io::Result<Queue> {
     device.resend()?;
     let (mut queue, mut buffer, began) = (Queue::default(), vec![0; BUFFER_LEN], Instant::now());
     loop {
-        let has_gone = poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1);
+        let has_gone = daemon.is_none_or(|(_, process)| {
+            poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1)
+        });
         while let Some(message) = read(device, &mut buffer)? {
             let Some((request, op)) = request::decode(&message) else { continue };
             let is_repeat = request.unique & RESENT != 0 && changes_something(&op);
-            if is_repeat || (can_fail(&op) && request.is_from_process(pid)) {
+            if is_repeat
+                || (can_fail(&op) && daemon.is_some_and(|(pid, _)| request.is_from_process(pid)))
+            {
                 queue.fail(device, &request, &op);
             } else {
                 queue.kept.push_back(message);

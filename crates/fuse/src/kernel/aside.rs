@@ -103,12 +103,12 @@ impl Aside {
             self.timer_set_at.set(self.watched.set_timer().then_some(now));
         }
         if self.timer_set_at.get().is_some() {
-            set_policy(0, SCHED_IDLE);
+            set_policy(0, SCHED_IDLE, 0);
         }
     }
 
     fn come_back(&self) {
-        set_policy(0, SCHED_OTHER);
+        set_policy(0, SCHED_OTHER, 0);
         self.watched.is_aside.store(false, SeqCst);
         if self.watched.was_rescued.swap(false, SeqCst) {
             self.rescued_at.set(Some(Instant::now()));
@@ -133,7 +133,7 @@ impl Watched {
 
     fn watch(&self) {
         // An operator's choice of policy stands. And the way back takes a privilege, so try it here.
-        if !(has_usual_policy() && set_policy(0, SCHED_IDLE) && set_policy(0, SCHED_OTHER)) {
+        if !(has_usual_policy() && set_policy(0, SCHED_IDLE, 0) && set_policy(0, SCHED_OTHER, 0)) {
             return;
         }
         self.is_watching.store(true, SeqCst);
@@ -141,7 +141,7 @@ impl Watched {
             let _fired_or_interrupted = rustix::io::read(&self.timer, &mut [0; 8]);
             if self.is_aside.load(SeqCst) {
                 self.was_rescued.store(true, SeqCst);
-                set_policy(self.thread, SCHED_OTHER);
+                set_policy(self.thread, SCHED_OTHER, 0);
                 // The thread may have been stopped just before it lowered its priority.
                 self.set_timer();
             }
@@ -155,8 +155,7 @@ fn has_usual_policy() -> bool {
 }
 
 /// Thread 0 is the calling one. Its niceness and its slice are kept.
-fn set_policy(thread: libc::pid_t, policy: libc::c_int) -> bool {
-    let priority: libc::c_int = 0;
+pub fn set_policy(thread: libc::pid_t, policy: libc::c_int, priority: libc::c_int) -> bool {
     // SAFETY: the call only reads the priority, which is all that the kernel's structure holds.
     unsafe { libc::syscall(libc::SYS_sched_setscheduler, thread, policy, &raw const priority) == 0 }
 }
@@ -175,7 +174,7 @@ mod tests {
     #[test]
     fn a_thread_that_does_not_come_back_from_a_reply_is_given_its_priority_again() {
         let can_return =
-            || has_usual_policy() && set_policy(0, SCHED_IDLE) && set_policy(0, SCHED_OTHER);
+            || has_usual_policy() && set_policy(0, SCHED_IDLE, 0) && set_policy(0, SCHED_OTHER, 0);
         if !thread::spawn(can_return).join().unwrap() {
             want(true);
             return assert!(!IS_WANTED.get());

@@ -62,6 +62,11 @@ impl Call {
         None
     }
 
+    /// The same, but a thread that has yet to fall asleep counts as hidden.
+    pub fn if_asleep(thread: u32) -> Option<Self> {
+        Self::parse(&caller::read(thread, "syscall")?)
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let mut words = text.split_whitespace();
         let number = words.next()?.parse().ok()?;
@@ -74,6 +79,10 @@ impl Call {
 
     pub fn number(self) -> libc::c_long {
         self.0
+    }
+
+    pub fn arguments(self) -> [u64; 6] {
+        self.1
     }
 
     /// The numbers of a 32-bit program differ. None of its calls that write has one of these.

@@ -91,6 +91,13 @@ impl Device {
         unsafe { libc::writev(self.as_raw_fd(), parts.as_ptr(), parts.len() as i32) };
     }
 
+    /// Makes every later read of a file ask, and so fail, once the connection has ended. `sendfile` asks
+    /// nothing from the kernel's size on, so that is put beyond any end. Drop the file's pages first.
+    pub fn poison(&self, ino: Ino) {
+        // `FIONREAD` keeps only 32 bits of its count, which should not be negative.
+        self.raise_size(ino, (1 << 62) + i32::MAX as u64);
+    }
+
     /// Drops a name and all below it. It waits for whoever has the directory locked.
     pub fn drop_name(&self, dir: Node, name: &Name) {
         self.invalidate_entry(dir, name, 0);

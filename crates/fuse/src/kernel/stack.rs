@@ -1,6 +1,6 @@
 //! Where a thread is inside the kernel, for the answers that depend on it. Only root can see that.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::time::Duration;
 
 use baton_host::Host;
 use rustix::{
@@ -41,11 +41,6 @@ impl Stack {
     /// way into a rename has that word in its name. An overlay compares inodes of its own.
     pub fn is_in_rename(&self) -> bool {
         self.0.contains("rename") && !self.0.contains(" ovl_")
-    }
-
-    /// The kernel calls this function through a table, so it is never inlined.
-    pub fn is_in_seek(&self) -> bool {
-        self.0.contains(" fuse_file_llseek+")
     }
 
     pub fn is_in_unlink(&self) -> bool {
@@ -114,53 +109,12 @@ pub fn progress(thread: u32) -> Progress {
     }
 }
 
-/// Whether the thread may be in a seek that has been answered. One that is on a processor shows nothing.
-pub fn may_be_ending_seek(thread: u32) -> bool {
-    let Some(state) = state(thread) else { return !has_ended(thread) };
-    let is_there = |stack: Stack| {
-        // One that sleeps for a reply, or for the file's lock, is in a later seek.
-        let is_later = stack.0.contains(" request_wait_answer") || stack.0.contains(" rwsem_");
-        stack.is_in_seek() && (state == 'R' || !is_later)
-    };
-    matches!(state, 'R' | 'D') && caller::read(thread, "stack").map(Stack).is_none_or(is_there)
-}
-
 /// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.
 pub fn allocation_waits_for_page(thread: u32) -> bool {
     let is_there = |stack: String| {
         stack.contains(" fuse_file_fallocate+") && stack.contains(" folio_wait_bit")
     };
     caller::read(thread, "stack").is_some_and(is_there)
-}
-
-/// A thread of this process, by its directory in `/proc`, which may be another pid namespace's.
-#[derive(Clone, PartialEq, Eq)]
-pub struct OwnThread(Option<PathBuf>);
-
-impl OwnThread {
-    pub fn current() -> Self {
-        Self(fs::read_link("/proc/thread-self").ok().map(|it| PathBuf::from("/proc").join(it)))
-    }
-
-    /// Whether it has got so far in a store into the page cache that it waits for the page's lock.
-    pub fn stores_into_locked_page(&self) -> bool {
-        let read = |file| fs::read_to_string(self.0.as_ref()?.join(file)).ok();
-        let has = |file, text| read(file).is_some_and(|it| it.contains(text));
-        if let Some(stack) = read("stack") {
-            let has = |function| stack.contains(function);
-            // Its own message may have to be swapped in, before the store has done anything.
-            return has(" fuse_dev_write+")
-                && (has(" folio_wait_bit") || has(" __lock_page") || has(" wait_on_page_bit"))
-                && !has("fault");
-        }
-        // Anyone can see the innermost function. With nothing swapped out, no other page can be meant.
-        let is_resident = || has("status", "VmSwap:\t       0 kB");
-        let writing = format!("{} ", libc::SYS_writev);
-        is_resident()
-            && read("syscall").is_some_and(|call| call.starts_with(&writing))
-            && has("wchan", "folio_wait_bit")
-            && is_resident()
-    }
 }
 
 /// Whether this process can see threads' stacks.

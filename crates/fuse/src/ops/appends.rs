@@ -20,9 +20,7 @@ use crate::{
         call::{Call, Length, Write},
         init::{MAX_PAGES_PER_REQUEST, MAX_WRITE},
         request::{Node, Op, Request, UNKNOWN_THREAD},
-        restart::refuse_and_restart,
     },
-    supervisor::is_inflated,
 };
 
 /// The kernel cuts a call once it has this many parts of pages. An admin can lower the number.
@@ -150,40 +148,6 @@ impl Filesystem {
         false
     }
 
-    /// Answers a write that may have its offset from an inflated size. The kernel would make the
-    /// descriptor's position from that, and no reply can correct it. So the call must be made again.
-    pub(super) async fn send_back_write(
-        &self,
-        request: &Request,
-        args: &abi::IoIn,
-        is_direct: bool,
-    ) -> Result {
-        let (ino, thread) = (request.ino, request.pid);
-        self.sequels.borrow_mut().remove(&ino);
-        self.client.end_call(ino);
-        let by_descriptor = args.flags as i32 & libc::O_APPEND != 0;
-        let call = Call::of(self.host(), thread).await;
-        let write = call.and_then(Call::as_write);
-        if !is_direct || !write.map_or(by_descriptor, |write| write.appends(by_descriptor)) {
-            return self.refuse(ino, is_direct).await;
-        }
-        if is_inflated(self.tell_end(ino).await?) {
-            // The next attempt would be no different.
-            return Err(Errno::FBIG);
-        }
-        // Most programs make a call again that has been interrupted, but C's `stdio` drops the bytes.
-        let refuse = || self.caches.device.fail(request.unique, Errno::INTR);
-        match call.filter(|_| write.is_some()) {
-            Some(call) if refuse_and_restart(self.host(), thread, call, refuse).await => {
-                return Ok(());
-            }
-            Some(_) => {}
-            None => refuse(),
-        }
-        tracing::warn!(%ino, "EINTR: an append began while this node was out of touch");
-        Ok(())
-    }
-
     async fn intent(
         &self,
         request: &Request,
@@ -219,11 +183,11 @@ impl Filesystem {
         Err(Errno::STALE)
     }
 
-    async fn tell_end(&self, ino: Ino) -> Result<u64> {
+    async fn tell_end(&self, ino: Ino) -> Result {
         let since = self.caches.now();
-        let attr = self.tellable(self.client.stat(ino).await?, since, Need::End).await?;
+        self.tellable(self.client.stat(ino).await?, since, Need::End).await?;
         self.lock_ends(ino);
-        Ok(attr.size)
+        Ok(())
     }
 
     /// A file has been opened for writing. If the kernel's size for it is in doubt, a write that we

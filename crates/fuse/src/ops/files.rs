@@ -22,7 +22,6 @@ use crate::{
         caller,
         request::Request,
     },
-    supervisor::is_inflated,
 };
 
 /// How long after a recall or a truncation a file is opened past the page cache.
@@ -254,6 +253,7 @@ impl Filesystem {
         let pages = args.offset..args.offset + u64::from(args.size);
         for restarts in 0..READ_TRIES {
             let contact = self.contact_for(ino, &pages).await?;
+            self.catch_up_for_pages(ino, &pages).await;
             let mut claim = None;
             if self.caches.needs_twins(ino) {
                 let _waiting = self.caches.hold_read(ino, pages.clone());
@@ -285,7 +285,6 @@ impl Filesystem {
                 && claim.as_ref().map_or(!self.caches.needs_twins(ino), Claim::lasts)
                 && !held.was_spared()
                 && self.client.has_lasted(contact)
-                && self.caches.may_fill(ino, pages.end).await
             {
                 if len < u64::from(args.size) {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
@@ -359,9 +358,6 @@ impl Filesystem {
             self.caches.writing_pages(ino, args, &data);
             // The kernel has filled the pages already, so the supervisor finds them as this contact ends.
             self.caches.transfer(ino, Box::pin(self.client.await_contact())).await?;
-        }
-        if is_inflated(args.offset) {
-            return Box::pin(self.send_back_write(request, args, file.direct)).await;
         }
         // The kernel's offset for an append is only its own idea of the size.
         let appended = self.place((request, args), data, ends, file.direct).await?;

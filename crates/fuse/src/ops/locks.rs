@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeSet, rc::Rc};
 
 use baton_client::{Handle, Stake};
 use baton_host::Signal;
-use baton_wire::fs::LockMode;
+use baton_wire::fs::{Lock, LockMode};
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
@@ -66,6 +66,7 @@ impl Filesystem {
                 LockMode::Unlock => None,
                 _ => Some(self.stake_claim(request, args.handle).await?),
             };
+            let lock = self.range_for(request, lock).await?;
             // Whoever is let in by this must find what was stored under the lock.
             if lock.mode != LockMode::Exclusive && self.client.has_locks(request.ino) {
                 self.caches.save_stores(request.ino).await;
@@ -75,6 +76,7 @@ impl Filesystem {
         };
         let outcome = locking.await;
         self.lock_waiters.borrow_mut().remove(&request.unique);
+        self.lock_ranges.borrow_mut().remove(&request.unique);
         if let Some(claim) = outcome? {
             self.caches.raise_stake(request.ino, Stake::Locks);
             self.holders.note(claim)?;
@@ -84,8 +86,23 @@ impl Filesystem {
         self.done(request)
     }
 
-    pub(super) async fn test_lock(&self, request: &Request, args: &abi::LockIn) -> Result {
-        let conflict = self.client.test_lock(Handle(args.handle), convert::lock(args)?).await?;
+    /// A request that the last daemon had queued keeps the range that it was queued with.
+    async fn range_for(self: &Rc<Self>, request: &Request, lock: Lock) -> Result<Lock> {
+        if let Some(&(start, end)) = self.lock_ranges.borrow().get(&request.unique) {
+            return Ok(Lock { start, end, ..lock });
+        }
+        let lock = self.as_meant(request, lock).await?;
+        self.lock_ranges.borrow_mut().insert(request.unique, (lock.start, lock.end));
+        Ok(lock)
+    }
+
+    pub(super) async fn test_lock(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::LockIn,
+    ) -> Result {
+        let lock = self.as_meant(request, convert::lock(args)?).await?;
+        let conflict = self.client.test_lock(Handle(args.handle), lock).await?;
         self.answer(request, &convert::lock_out(conflict))
     }
 

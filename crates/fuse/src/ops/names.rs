@@ -117,9 +117,7 @@ impl Filesystem {
                 let attr = attr
                     .filter(|attr| attr.kind != Kind::Dir && attr.version > 0)
                     .ok_or(Errno::NOENT)?;
-                if Door::is_peek(&name)
-                    || Door::is_tap(&name) && self.caches.is_read_inflated(attr.ino)
-                {
+                if Door::is_peek(&name) {
                     self.caches.device.drop_attr(attr.ino.into());
                 } else {
                     self.caches.knocking_with(attr.ino, attr.size);
@@ -298,10 +296,6 @@ impl Filesystem {
                 continue;
             }
             closure.get_or_insert_with(|| self.caches.close(dirs));
-            // No count can land until an inflated size may be replaced. The change stands in any case.
-            if self.caches.is_read_out_of_touch(ino) {
-                let _ = Box::pin(self.client.await_contact()).await;
-            }
             match self.host().timeout(RECOUNT_LIMIT, self.client.stat(ino)).await {
                 Ok(Err(Errno::STALE) | Ok(Attr { nlink: 0, .. })) => {}
                 Ok(Ok(attr)) => self.caches.overcount(ino, Some(attr.nlink), dir).await,

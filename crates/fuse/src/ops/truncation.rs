@@ -2,9 +2,9 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_client::{Contact, Hold, Unsettled};
+use baton_client::{Hold, Unsettled};
 use baton_wire::{
-    Errno, Ino,
+    Ino,
     fs::{Attr, SetAttr},
 };
 use futures::FutureExt;
@@ -25,7 +25,6 @@ impl Filesystem {
         let ends = self.lock_ends(request.ino);
         let ino = self.own_file(request)?;
         let freeze = self.caches.freeze(ino);
-        let mut contact = self.client.contact();
         let mut hold = self.hold_if_paged(ino).await?;
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
@@ -35,22 +34,7 @@ impl Filesystem {
             hold = None;
             self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
         }
-        let mut attr = self.outcome((ino, &freeze), own, &mut hold).await?;
-        // The reply replaces an inflated size, so no other node may have gone on without us.
-        let is = |test: fn(&mut Inode) -> bool| self.caches.with_inode(ino, test) == Some(true);
-        while is(|it| it.readers > 0) && !contact.is_some_and(|it| self.client.has_lasted(it)) {
-            hold = None;
-            let renewed = self.catch_up((ino, &freeze)).await;
-            contact = match renewed {
-                // An error would let dirty pages outlive the truncation, which is worse than an old end.
-                Err(_) if is(|it| it.storers > 0) => None,
-                renewed => Some(renewed?),
-            };
-            attr = self.outcome((ino, &freeze), own, &mut hold).await?;
-            if contact.is_none() {
-                break;
-            }
-        }
+        let attr = self.outcome((ino, &freeze), own, &mut hold).await?;
         self.answering_with(request, &attr);
         let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
         self.caches.with_inode(ino, Inode::answered_truncation);
@@ -98,19 +82,6 @@ impl Filesystem {
                 return Ok(attr);
             }
         }
-    }
-
-    /// Waits until the mount is in touch, and then stands in for a refresh, which the reply cannot undo.
-    async fn catch_up(self: &Rc<Self>, (ino, freeze): (Ino, &Freeze<'_>)) -> Result<Contact> {
-        let mut contact = None;
-        let refreshed = async {
-            contact = Some(self.client.await_contact().await?);
-            let (_, stood_in) = self.caches.want_refresh(ino);
-            stood_in.await;
-            Ok(())
-        };
-        self.settle_frozen((ino, freeze), refreshed).await?;
-        contact.ok_or(Errno::IO)
     }
 
     /// Until a truncation's caller has finished, the kernel takes no other size and waits for every

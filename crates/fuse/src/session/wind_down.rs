@@ -19,6 +19,7 @@ use crate::{
         abi::flag,
         request::{Op, Request},
     },
+    ops::Gatekeeper,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -43,6 +44,7 @@ impl Session {
             Either::Right(Ok(())) => {}
         }
         let mut parked_at = host.now();
+        self.server.take_from_gate(Some(0));
         tracing::debug!("the kernel caches nothing; new calls now wait");
         loop {
             if let Either::Left(ended) = race(self.read(true), host.sleep(LOOK_EVERY)).await {
@@ -60,6 +62,7 @@ impl Session {
                     "letting waiting calls through"
                 );
                 self.server.replay(std::mem::take(&mut self.parked));
+                self.server.take_from_gate(Some(1));
                 parked_at = host.now();
             }
         }
@@ -73,6 +76,7 @@ impl Session {
             || unfinished.get() != filesystem.lock_requests()
             || !filesystem.births.is_empty()
             || filesystem.holders.is_inspecting()
+            || !filesystem.gatekeeper.iter().all(Gatekeeper::is_idle)
         {
             Some("some calls have not finished")
         } else if filesystem.caches().has_helpers_at_work() {
@@ -90,11 +94,16 @@ impl Session {
     /// Calls off a wind-down.
     pub fn carry_on(&mut self) {
         self.server.filesystem.client().resume_caching();
+        self.server.take_from_gate(None);
         self.server.replay(std::mem::take(&mut self.parked));
     }
 }
 
 impl Server {
+    fn take_from_gate(&self, rounds: Option<usize>) {
+        self.filesystem.gatekeeper.iter().for_each(|keeper| keeper.take_only(rounds));
+    }
+
     /// Whether our own threads may be waiting for this request. A purge that had to wait for each
     /// of a stream's reads to be let through would never catch up with it.
     pub(super) fn cannot_wait(&self, request: &Request, op: &Op) -> bool {

@@ -1,7 +1,8 @@
 //! Passing the connection and the handover from a supervisor to the next daemon.
 //!
 //! 1. The daemon connects to a socket whose name it can work out from the mount table.
-//! 2. The supervisor sends its pid and the handover's length, with the descriptor; then the handover.
+//! 2. The supervisor sends its pid and the handover's length, with the connection; then the handover; then
+//!    the other descriptors that are [kept](super::kept).
 //! 3. If the daemon can read that, it sends one byte. The supervisor stops listening and hangs up.
 //!
 //! A daemon does nothing in the session before step 3. So if it fails earlier, the handover is
@@ -17,6 +18,7 @@ use std::{
     },
     path::Path,
     process::{Child, Command},
+    sync::atomic::Ordering::SeqCst,
     thread,
     time::Duration,
 };
@@ -31,7 +33,13 @@ use rustix::{
 };
 use zerocopy::IntoBytes;
 
-use super::{Supervisor, now};
+use super::{
+    Supervisor,
+    kept::{CONNECTION, Kept, TABLE},
+    now,
+    table::Shared,
+    watch::Process,
+};
 use crate::{
     handover::Handover,
     kernel::{device::Device, mount},
@@ -46,6 +54,7 @@ const KEEP_LIMIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// How long either side waits for the other's next step.
 const STEP_LIMIT: Duration = Duration::from_secs(5);
+const EXECUTOR_POLL: Duration = Duration::from_millis(2);
 
 pub struct Keeper(UnixListener);
 
@@ -54,28 +63,22 @@ impl Keeper {
         UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(owner, connection))?).map(Self)
     }
 
-    /// False if no daemon has taken the mount, or it has been unmounted. One that has taken it does
-    /// nothing until `let_go` has returned.
+    /// `None` if no daemon has taken the mount, or it has been unmounted. One that has taken it does
+    /// nothing until its socket has been dropped.
     pub fn pass_on(
-        self,
+        &self,
         device: &Device,
         is_in_place: impl Fn() -> bool,
-        handover: &[u8],
+        legacy: (&[u8], &Kept),
         mut stand_in: Command,
-        let_go: impl FnOnce(),
-    ) -> bool {
+    ) -> Option<UnixStream> {
         let (give_up, mut stand_in_at) = (now() + KEEP_LIMIT, now() + STAND_IN_AFTER);
         let mut standing_in = None::<Child>;
         // A daemon finds a connection only at its mount point, though open files keep a detached one alive.
         while device.is_connected() && is_in_place() {
             if poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&LOOK_EVERY)) == Ok(1) {
-                match self.0.accept().and_then(|(daemon, _)| offer(daemon, device, handover)) {
-                    Ok(_hung_up_last) => {
-                        // The daemon's own supervisor will want the name.
-                        drop(self);
-                        let_go();
-                        return true;
-                    }
+                match self.0.accept().and_then(|(daemon, _)| offer(daemon, device, legacy)) {
+                    Ok(successor) => return Some(successor),
                     Err(error) => tracing::warn!(%error, "a daemon did not take the mount over"),
                 }
             }
@@ -90,11 +93,15 @@ impl Keeper {
                 standing_in = stand_in.spawn().inspect_err(failed).ok();
             }
         }
-        false
+        None
     }
 }
 
-fn offer(mut daemon: UnixStream, device: &Device, handover: &[u8]) -> io::Result<UnixStream> {
+fn offer(
+    mut daemon: UnixStream,
+    device: &Device,
+    (handover, kept): (&[u8], &Kept),
+) -> io::Result<UnixStream> {
     admit(&daemon)?;
     let header = [u64::from(std::process::id()), handover.len() as u64];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -103,13 +110,69 @@ fn offer(mut daemon: UnixStream, device: &Device, handover: &[u8]) -> io::Result
     let header = [IoSlice::new(header.as_bytes())];
     rustix::net::sendmsg(&daemon, &header, &mut control, SendFlags::NOSIGNAL)?;
     daemon.write_all(handover)?;
+    kept.send(&daemon)?;
     daemon.read_exact(&mut [0])?;
     Ok(daemon)
 }
 
+pub struct Inheritance {
+    pub device: Device,
+    pub handover: Handover,
+    pub kept: Kept,
+}
+
 /// Takes what the node's last daemon left at this mountpoint, if anything. After an error it is
-/// still there for another.
-pub fn inherit(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<(Device, Handover)>> {
+/// still there for another. `deposited` is what the service manager has kept.
+pub fn inherit(
+    how: &Supervisor,
+    mountpoint: &Path,
+    deposited: Kept,
+) -> io::Result<Option<Inheritance>> {
+    let mut inheritance = take_over(how, mountpoint)?;
+    if inheritance.is_none()
+        && let Some(mut executor) = start_executor(how, mountpoint, &deposited)
+    {
+        inheritance = take_over(how, mountpoint)?;
+        let give_up = now() + STEP_LIMIT;
+        while inheritance.is_none() && matches!(executor.try_wait(), Ok(None)) && now() < give_up {
+            thread::sleep(EXECUTOR_POLL);
+        }
+    }
+    if inheritance.is_none() {
+        deposited.iter().for_each(|(name, _)| Kept::deposit(name, None));
+    }
+    Ok(inheritance)
+}
+
+/// If the last daemon died together with its supervisor, this starts another on what they have left. That
+/// purges the mount, and then passes it on or ends it, as the first would have.
+fn start_executor(how: &Supervisor, mountpoint: &Path, deposited: &Kept) -> Option<Child> {
+    let device = Device::new(deposited.copy_of(CONNECTION).ok()?);
+    let shared = Shared::open(deposited.copy_of(TABLE).ok()?).ok()?;
+    let table = shared.table();
+    let is_left = device.is_connected()
+        && table.is_of_this_binary()
+        && table.owner.load(SeqCst) == how.owner
+        && table.is_spent.load(SeqCst) == 0;
+    if !is_left {
+        return None;
+    }
+    tracing::warn!("the last daemon and its supervisor have both died; purging their mount");
+    table.daemon.store(0, SeqCst);
+    table.can_keep.store(false.into(), SeqCst);
+    let failed = |error: &_| tracing::warn!(%error, "cannot purge the dead mount");
+    let mut executor = Process::start(how, mountpoint, deposited).inspect_err(failed).ok()?.0;
+    let give_up = now() + STEP_LIMIT;
+    while table.can_keep.load(SeqCst) == 0
+        && matches!(executor.try_wait(), Ok(None))
+        && now() < give_up
+    {
+        thread::sleep(EXECUTOR_POLL);
+    }
+    Some(executor)
+}
+
+fn take_over(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<Inheritance>> {
     let Some(connection) = mount::connection_at(mountpoint)? else { return Ok(None) };
     let Ok(mut keeper) = baton_os::connect_within(&name(how.owner, connection), STEP_LIMIT) else {
         return Ok(None);
@@ -121,12 +184,13 @@ pub fn inherit(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<(Device
     let mut bytes = Vec::new();
     (&keeper).take(len).read_to_end(&mut bytes)?;
     let handover = Handover::decode(&bytes)?;
+    let kept = Kept::receive(&keeper)?;
     // This fails if the supervisor has given up on us, and may be offering the same to another.
     keeper.write_all(&[1])?;
     keeper.set_read_timeout(None)?;
     keeper.read_to_end(&mut Vec::new())?;
     reap(pid);
-    Ok(Some((Device::new(fd), handover)))
+    Ok(Some(Inheritance { device: Device::new(fd), handover, kept }))
 }
 
 fn receive_header(keeper: &UnixStream) -> io::Result<(OwnedFd, [u64; 2])> {

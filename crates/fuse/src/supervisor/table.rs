@@ -1,21 +1,28 @@
 //! The memory that a daemon and its supervisor share. Both run the same binary.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
-    os::{fd::OwnedFd, unix::fs::FileExt},
+    os::{
+        fd::OwnedFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     ptr::{self, NonNull},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
+use baton_host::Time;
 use baton_wire::Ino;
 use rustix::{
     fs::MemfdFlags,
     mm::{MapFlags, ProtFlags},
 };
+use zerocopy::IntoBytes;
 
-use super::sizes::Latch;
 use crate::crash::Pages;
+
+/// It works even when an upgrade has replaced the file that this process was started from.
+pub const THIS_BINARY: &str = "/proc/self/exe";
 
 /// The most open files that are watched. Slots that were never used take no memory.
 const SLOTS: usize = 1 << 20;
@@ -23,14 +30,19 @@ const TABLE_LEN: u64 = size_of::<Table>() as u64;
 
 #[repr(C)]
 pub struct Table {
+    /// Names the binary that made it. This comes first in every release.
+    binary: AtomicU64,
+    /// 0 if it has died together with its own supervisor.
     pub daemon: AtomicU64,
     pub owner: AtomicU64,
     pub connection: AtomicU64,
     pub window_end: AtomicU64,
     /// Until when other nodes wait for this one. It is the window's end, unless the daemon has closed that early.
     pub heard_until: AtomicU64,
-    /// Not 0 if a size has been inflated since the daemon last looked.
-    pub has_inflated: AtomicU64,
+    /// One more than the time from which the kernel's size for some open file may be old, or 0.
+    doubts_due: AtomicU64,
+    /// Not 0 once a supervisor has passed the mount on, or begun to end it.
+    pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
     pub can_keep: AtomicU64,
     /// Not 0 once a whole handover follows this table.
@@ -39,10 +51,22 @@ pub struct Table {
     pub slots_used: AtomicU64,
     /// Inode numbers, or 0.
     pub slots: [AtomicU64; SLOTS],
-    pub latches: [Latch; SLOTS],
 }
 
 impl Table {
+    pub fn doubts_due(&self) -> Option<Time> {
+        self.doubts_due.load(SeqCst).checked_sub(1).map(Time)
+    }
+
+    pub fn set_doubts_due(&self, due: Option<Time>) {
+        self.doubts_due.store(due.map_or(0, |due| due.0 + 1), SeqCst);
+    }
+
+    /// Whether this process can read it.
+    pub fn is_of_this_binary(&self) -> bool {
+        this_binary().is_ok_and(|name| name == self.binary.load(SeqCst))
+    }
+
     pub fn slots_used(&self) -> usize {
         self.slots_used.load(SeqCst) as usize
     }
@@ -62,13 +86,15 @@ impl Shared {
     pub fn create() -> io::Result<Self> {
         let memory = rustix::fs::memfd_create("baton-watch", MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&memory, TABLE_LEN)?;
-        Self::open(memory)
+        let shared = Self::open(memory)?;
+        shared.table().binary.store(this_binary()?, SeqCst);
+        Ok(shared)
     }
 
     pub fn open(memory: OwnedFd) -> io::Result<Self> {
         let file = File::from(memory);
         if file.metadata()?.len() < TABLE_LEN {
-            return Err(io::Error::other("only a BatonFS node can start its supervisor"));
+            return Err(io::Error::other("the table that a daemon has left is too short"));
         }
         let (len, access) = (size_of::<Table>(), ProtFlags::READ | ProtFlags::WRITE);
         // SAFETY: the kernel picks the address, so nothing is overlaid.
@@ -93,6 +119,13 @@ impl Shared {
         self.file.read_exact_at(&mut handover, TABLE_LEN)?;
         Ok(Some(handover).filter(|handover| !handover.is_empty()))
     }
+}
+
+fn this_binary() -> io::Result<u64> {
+    let file = fs::metadata(THIS_BINARY)?;
+    let identity =
+        [file.dev(), file.ino(), file.size(), file.mtime() as u64, file.mtime_nsec() as u64];
+    Ok(xxhash_rust::xxh3::xxh3_64(identity.as_bytes()))
 }
 
 impl Drop for Shared {

@@ -2,46 +2,96 @@
 
 use std::{
     fs, io,
-    os::{fd::AsFd, unix::process::CommandExt},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::{net::UnixDatagram, process::CommandExt},
+    },
     path::{Path, PathBuf},
-    process::{Child, Command},
+    process::{Child, Command, Stdio},
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use baton_host::Time;
 use baton_wire::Ino;
+use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Latch, MOUNTPOINT_VARIABLE, Supervisor, table::Shared};
+use super::{
+    MOUNTPOINT_VARIABLE, Supervisor,
+    kept::{CONNECTION, Kept, TABLE},
+    table::{Shared, THIS_BINARY},
+};
 use crate::{
     crash::{Ledger, Pages},
     kernel::{device::Device, mount},
 };
-
-/// It works even when an upgrade has replaced the file that this process was started from.
-const THIS_BINARY: &str = "/proc/self/exe";
 
 pub struct Watch {
     how: Supervisor,
     device: Arc<Device>,
     mountpoint: PathBuf,
     shared: Shared,
+    kept: Kept,
     free: Vec<u32>,
     ledger: Ledger,
-    process: Option<Child>,
+    process: Option<Process>,
+}
+
+/// A supervisor, and the socket through which it gets descriptors.
+pub(super) struct Process(pub Child, UnixDatagram);
+
+impl Process {
+    pub(super) fn start(how: &Supervisor, mountpoint: &Path, kept: &Kept) -> io::Result<Self> {
+        let (ours, theirs) = UnixDatagram::pair()?;
+        [&ours, &theirs].into_iter().try_for_each(|end| end.set_nonblocking(true))?;
+        kept.send(&ours)?;
+        let mut command = Command::new(THIS_BINARY);
+        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&how.args);
+        command.envs(how.env.iter().cloned()).env(MOUNTPOINT_VARIABLE, mountpoint);
+        command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).current_dir("/");
+        let child = command.spawn().map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot start the mount's supervisor: {error}"))
+        })?;
+        Ok(Self(child, ours))
+    }
 }
 
 impl Watch {
-    pub fn start(how: Supervisor, device: Arc<Device>, mountpoint: &Path) -> io::Result<Self> {
+    /// `kept` has what the last daemon kept, if the mount was its.
+    pub fn start(
+        how: Supervisor,
+        device: Arc<Device>,
+        mountpoint: &Path,
+        mut kept: Kept,
+    ) -> io::Result<Self> {
         let shared = Shared::create()?;
         let connection = mount::connection_at(mountpoint)?.unwrap_or(0);
         shared.table().connection.store(connection.into(), SeqCst);
         shared.table().daemon.store(std::process::id().into(), SeqCst);
         shared.table().owner.store(how.owner, SeqCst);
+        kept.set(CONNECTION, Some(device.as_fd().try_clone_to_owned()?));
+        kept.set(TABLE, Some(shared.file.try_clone()?.into()));
+        kept.iter().for_each(|(name, fd)| Kept::deposit(name, Some(fd)));
         let mountpoint = mountpoint.to_owned();
         let (ledger, free) = (Ledger::default(), Vec::new());
-        let mut watch = Self { how, device, mountpoint, shared, free, ledger, process: None };
+        let mut watch = Self { how, device, mountpoint, shared, kept, free, ledger, process: None };
         watch.ensure_supervisor()?;
         Ok(watch)
+    }
+
+    /// Has a descriptor outlive this process, in place of any other of that name. The next daemon of
+    /// the same mount finds it with [`Self::kept`].
+    pub fn keep(&mut self, name: &str, fd: Option<OwnedFd>) {
+        Kept::deposit(name, fd.as_ref().map(AsFd::as_fd));
+        self.kept.set(name, fd);
+        if let Some(Process(child, socket)) = &self.process {
+            // One that cannot be told must be replaced.
+            let signal = if self.kept.send(socket).is_ok() { Signal::CONT } else { Signal::KILL };
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    pub fn kept(&self, name: &str) -> Option<BorrowedFd<'_>> {
+        self.kept.get(name)
     }
 
     pub fn window_moved(&self, until: Time) {
@@ -56,13 +106,9 @@ impl Watch {
         Time(self.shared.table().heard_until.load(SeqCst))
     }
 
-    pub fn latch(&self, slot: u32) -> &Latch {
-        &self.shared.table().latches[slot as usize]
-    }
-
-    /// Whether any size has been inflated since the last call.
-    pub fn has_inflated(&self) -> bool {
-        self.shared.table().has_inflated.swap(0, SeqCst) != 0
+    /// From then on the kernel's size for some open file may be old, however many windows follow.
+    pub fn doubt_from(&self, due: Option<Time>) {
+        self.shared.table().set_doubts_due(due);
     }
 
     /// Gives the slot to pass to [`Self::remove`], unless all are taken.
@@ -78,10 +124,7 @@ impl Watch {
         self.shared.table().slots_used() > self.free.len()
     }
 
-    /// Touch the slot's latch first.
     pub fn remove(&mut self, slot: u32) {
-        self.latch(slot).set_floor(None);
-        self.latch(slot).clear_due();
         self.shared.table().slots[slot as usize].store(0, SeqCst);
         self.free.push(slot);
     }
@@ -114,12 +157,10 @@ impl Watch {
 
     /// Says so, once, if the supervisor has ended.
     fn check(&mut self) {
-        if let Some(Ok(Some(status))) = self.process.as_mut().map(Child::try_wait) {
+        if let Some(Ok(Some(status))) = self.process.as_mut().map(|it| it.0.try_wait()) {
             tracing::warn!(%status, "the mount's supervisor has ended; starting another");
             self.process = None;
-            let table = self.shared.table();
-            table.can_keep.store(false.into(), SeqCst);
-            table.latches.iter().take(table.slots_used()).for_each(Latch::end_inflation);
+            self.shared.table().can_keep.store(false.into(), SeqCst);
         }
     }
 
@@ -128,15 +169,8 @@ impl Watch {
         if self.process.is_some() {
             return Ok(());
         }
-        let mut command = Command::new(THIS_BINARY);
-        command.arg0(std::env::args_os().next().unwrap_or_default()).args(&self.how.args);
-        command.envs(self.how.env.iter().cloned()).env(MOUNTPOINT_VARIABLE, &self.mountpoint);
-        command.stdin(self.shared.file.try_clone()?);
-        command.stdout(self.device.as_fd().try_clone_to_owned()?).current_dir("/");
-        let child = command.spawn().map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot start the mount's supervisor: {error}"))
-        })?;
-        let pid = self.process.insert(child).id();
+        let process = Process::start(&self.how, &self.mountpoint, &self.kept)?;
+        let pid = self.process.insert(process).0.id();
         self.how.pid_file.iter().try_for_each(|file| fs::write(file, format!("{pid}\n")))
     }
 

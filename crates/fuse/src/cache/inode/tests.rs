@@ -23,14 +23,6 @@ fn unchanged_content_keeps_its_pages() {
 }
 
 #[test]
-fn attributes_that_were_fetched_before_an_inflation_do_not_end_it() {
-    let mut inode = Inode { readers: 1, ..Inode::new(version(1, 10)) };
-    inode.inflated(START.next());
-    assert!(!inode.admits(&version(2, 10), START, Need::Reply));
-    assert!(inode.admits(&version(2, 10), START.next(), Need::Reply));
-}
-
-#[test]
 fn a_closed_file_remembers_that_its_pages_are_old() {
     let mut inode = Inode { readers: 0, ..open_with_pages(version(1, 10)) };
     assert!(inode.admits(&version(2, 10), START, Need::Size));

@@ -1,0 +1,287 @@
+//! Every call that takes the kernel's size of a file without asking, on a node that is out of touch.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, SeekFrom, Write},
+    os::{fd::AsRawFd, unix::fs::FileExt},
+    path::{Path, PathBuf},
+    thread,
+};
+
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags};
+
+use crate::{
+    Mapping, PATIENT,
+    common::{
+        Cluster,
+        gate::{await_lapse, is_open},
+        within,
+    },
+    lapses::{LINGER, NODE, Paused, look_after},
+    sent, signal, updater, writer,
+};
+
+/// A file of three bytes.
+struct Scene {
+    cluster: Cluster,
+    here: PathBuf,
+    there: PathBuf,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let cluster = Cluster::up();
+        let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+        fs::write(&there, "old").unwrap();
+        Self { cluster, here, there }
+    }
+
+    /// Gives what `look` finds if it begins while the node is stopped, and after another has appended this.
+    fn after_growth<T: Send>(&self, bytes: &[u8], look: impl FnOnce() -> T + Send) -> T {
+        let writer = File::options().append(true).open(&self.there).unwrap();
+        let grow = || {
+            (&writer).write_all(bytes).unwrap();
+            writer.sync_data().unwrap();
+        };
+        look_after(&[self.cluster.pid(NODE)], grow, look)
+    }
+
+    fn await_open_gate(&self) {
+        within(PATIENT, || is_open(self.cluster.pid(NODE)).then_some(()));
+    }
+}
+
+/// Gives the structure as the call has left it.
+fn lock(file: &File, command: i32, whence: i32, start: i64, len: i64) -> io::Result<libc::flock> {
+    let (l_type, l_whence) = (libc::F_WRLCK as _, whence as _);
+    let mut lock = libc::flock { l_type, l_whence, l_start: start, l_len: len, l_pid: 0 };
+    // SAFETY: the structure outlives the call.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &mut lock) } {
+        0 => Ok(lock),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// The start and length of the lock that this file has.
+fn locked_range(path: &Path) -> (i64, i64) {
+    let found = lock(&updater(path), libc::F_OFD_GETLK, libc::SEEK_SET, 0, 0).unwrap();
+    assert_eq!(found.l_type, libc::F_WRLCK as i16);
+    (found.l_start, found.l_len)
+}
+
+fn check_lock_of_last_byte(open: fn(&Path) -> File) {
+    let scene = Scene::new();
+    let file = open(&scene.here);
+    scene.after_growth(b"new", || lock(&file, libc::F_OFD_SETLK, libc::SEEK_END, -1, 1)).unwrap();
+    assert_eq!(locked_range(&scene.there), (5, 1));
+}
+
+#[test]
+fn a_lock_from_the_end_during_a_lapse_starts_at_the_true_end() {
+    check_lock_of_last_byte(updater);
+}
+
+#[test]
+fn so_does_a_lock_through_a_descriptor_that_cannot_read() {
+    check_lock_of_last_byte(writer);
+}
+
+#[test]
+fn a_test_for_a_lock_from_the_end_during_a_lapse_looks_at_the_true_end() {
+    let scene = Scene::new();
+    let (file, rival) = (updater(&scene.here), updater(&scene.there));
+    lock(&rival, libc::F_OFD_SETLK, libc::SEEK_SET, 5, 1).unwrap();
+    let found =
+        scene.after_growth(b"new", || lock(&file, libc::F_OFD_GETLK, libc::SEEK_END, -1, 1));
+    assert_eq!(found.map(|it| (it.l_type, it.l_start)).unwrap(), (libc::F_WRLCK as i16, 5));
+}
+
+#[test]
+fn a_lock_from_the_start_during_a_lapse_is_where_it_was_asked_for() {
+    let scene = Scene::new();
+    let file = updater(&scene.here);
+    scene.after_growth(b"new", || lock(&file, libc::F_OFD_SETLK, libc::SEEK_SET, 3, 1)).unwrap();
+    assert_eq!(locked_range(&scene.there), (3, 1));
+}
+
+#[test]
+fn a_seek_to_the_end_during_a_lapse_gives_the_true_end() {
+    let scene = Scene::new();
+    let mut file = File::open(&scene.here).unwrap();
+    assert_eq!(scene.after_growth(b"new", || file.seek(SeekFrom::End(0))).unwrap(), 6);
+}
+
+#[test]
+fn an_append_during_a_lapse_follows_what_another_node_has_appended() {
+    let scene = Scene::new();
+    let mut log = File::options().read(true).append(true).open(&scene.here).unwrap();
+    assert_eq!(scene.after_growth(b"new", || log.write(b"est")).unwrap(), 3);
+    log.sync_all().unwrap();
+    assert_eq!(fs::read(&scene.there).unwrap(), b"oldnewest");
+}
+
+#[test]
+fn copy_file_range_during_a_lapse_reports_no_old_end() {
+    let scene = Scene::new();
+    let (file, copy) = (File::open(&scene.here).unwrap(), scene.here.with_file_name("copy"));
+    let (copy, at_position) = (File::create(copy).unwrap(), File::open(&scene.here).unwrap());
+    (&at_position).seek(SeekFrom::End(0)).unwrap();
+    let copied = |file, mut from: Option<u64>| {
+        rustix::fs::copy_file_range(file, from.as_mut(), &copy, Some(&mut 0), 100)
+    };
+    let [from_start, from_end, from_position] = scene.after_growth(b"new", || {
+        thread::scope(|scope| {
+            [(&file, Some(0)), (&file, Some(3)), (&at_position, None)]
+                .map(|(file, from)| scope.spawn(move || copied(file, from)))
+                .map(|copying| copying.join().unwrap())
+        })
+    });
+    // A short count is lawful, and so is an error.
+    assert!(matches!(from_start, Ok(3 | 6)), "{from_start:?}");
+    for outcome in [from_end, from_position] {
+        assert!(matches!(outcome, Ok(3) | Err(rustix::io::Errno::PERM)), "{outcome:?}");
+    }
+    scene.await_open_gate();
+    assert_eq!((copied(&file, Some(3)), copied(&file, Some(6))), (Ok(3), Ok(0)));
+}
+
+/// A load that would raise `SIGBUS` gives an error here.
+fn load(mapping: &Mapping, offset: usize) -> io::Result<u8> {
+    let (memory, mut byte) = (File::open("/proc/self/mem")?, [0]);
+    memory.read_exact_at(&mut byte, (mapping.address + offset) as u64).map(|()| byte[0])
+}
+
+#[test]
+fn a_load_beyond_the_old_end_during_a_lapse_gives_no_wrong_byte() {
+    const GROWN: usize = 100_000;
+    let scene = Scene::new();
+    let mapping = Mapping::to_read(&File::open(&scene.here).unwrap(), GROWN);
+    assert_eq!(load(&mapping, 0).unwrap(), b'o');
+    let loads = || [GROWN - 1, 5, GROWN - 1].map(|offset| load(&mapping, offset).ok());
+    let [early, in_last_page, later] = scene.after_growth(&[b'n'; GROWN - 3], loads);
+    // Linux asks nothing about a page beyond its size, so the first cannot be made to wait.
+    assert!(matches!(early, None | Some(b'n')));
+    // But once the mapping has shown that the file has grown, all of it is there.
+    assert_eq!((in_last_page, later), (Some(b'n'), Some(b'n')));
+}
+
+#[test]
+fn no_size_is_false_and_no_offset_is_refused_after_a_lapse() {
+    let scene = Scene::new();
+    let file = updater(&scene.here);
+    let paused = Paused::new(scene.cluster.pid(NODE));
+    await_lapse(&scene.cluster, NODE);
+    thread::sleep(LINGER);
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    assert_eq!(rustix::fs::statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size, 3);
+    drop(paused);
+    for far in [0x4BA7 << 48, 1 << 62] {
+        lock(&file, libc::F_OFD_SETLK, libc::SEEK_SET, far as i64, 1).unwrap();
+        file.set_len(far).unwrap();
+        rustix::fs::fallocate(&file, FallocateFlags::empty(), far, 10).unwrap();
+        file.write_all_at(b"x", far + 10).and_then(|()| file.sync_all()).unwrap();
+        assert_eq!(fs::metadata(&scene.there).unwrap().len(), far + 11);
+    }
+    file.set_len(i64::MAX as u64).unwrap();
+}
+
+#[test]
+fn a_blip_of_three_seconds_fails_no_task() {
+    let cluster = Cluster::up();
+    cluster.sh(&format!(
+        r#"head -c 300000 /dev/urandom >mnt/0/plate; cp /bin/true mnt/0/tool; touch working
+        task() {{
+            cd mnt/{NODE}; ulimit -f 100000; exec 3<>log$1 >>log$1; count=0
+            while [ -e ../../working ]; do
+                ./tool; cp plate copy$1; cmp plate copy$1; flock log$1 echo $((++count)); echo more
+            done
+            echo $count >../../count$1
+        }}
+        for it in 1 2 3 4; do task $it & tasks[it]=$!; done
+        sleep 1; baton dev pause . {NODE}; sleep 3; baton dev resume . {NODE}
+        sleep 1; baton dev isolate . {NODE}; sleep 3; baton dev heal . {NODE}
+        sleep 1; rm working
+        for it in 1 2 3 4; do
+            wait ${{tasks[it]}}; seq $(<count$it) | sed 'a more' | cmp - mnt/0/log$it
+        done"#
+    ));
+}
+
+#[test]
+fn a_reader_on_a_node_that_stays_cut_off_gets_an_error_and_works_again_afterwards() {
+    let scene = Scene::new();
+    let file = File::open(&scene.here).unwrap();
+    scene.cluster.dev("isolate", &[&NODE.to_string()]);
+    fs::write(&scene.there, "oldnew").unwrap();
+    let error = sent(&file, 3, 100).unwrap_err().raw_os_error();
+    // Before Linux 6.14 the gate has only the second.
+    assert!(matches!(error, Some(libc::EIO | libc::EPERM)), "{error:?}");
+    scene.cluster.dev("heal", &[&NODE.to_string()]);
+    assert_eq!(within(PATIENT, || sent(&file, 3, 100).ok()), b"new");
+    scene.await_open_gate();
+}
+
+#[test]
+fn a_file_stays_gated_through_a_reload_and_a_crash() {
+    let scene = Scene::new();
+    let start = format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}");
+    scene.cluster.sh(&start);
+    let file = File::open(&scene.here).unwrap();
+    scene.cluster.dev("reload", &[&NODE.to_string()]);
+    scene.await_open_gate();
+    assert_eq!(scene.after_growth(b"new", || sent(&file, 3, 100)).unwrap(), b"new");
+    signal(scene.cluster.pid(NODE), libc::SIGKILL);
+    scene.cluster.sh(&start);
+    scene.await_open_gate();
+    assert_eq!(scene.after_growth(b"est", || sent(&file, 6, 100)).unwrap(), b"est");
+}
+
+fn check_death_with_a_reader_at_the_gate(survives_crashes: bool) {
+    let scene = Scene::new();
+    scene
+        .cluster
+        .sh(&format!("BATON_SURVIVE_CRASHES={survives_crashes} baton dev restart . {NODE}"));
+    let file = File::open(&scene.here).unwrap();
+    scene.cluster.dev("isolate", &[&NODE.to_string()]);
+    fs::write(&scene.there, "oldnew").unwrap();
+    let daemon = scene.cluster.pid(NODE);
+    crate::finishes(move || {
+        let found = thread::scope(|scope| {
+            let look = scope.spawn(|| sent(&file, 3, 100));
+            thread::sleep(LINGER);
+            signal(daemon, libc::SIGKILL);
+            look.join().unwrap()
+        });
+        assert!(found.is_err(), "{found:?}");
+        // The gate goes with the mount's last process.
+        thread::sleep(LINGER);
+        assert!(survives_crashes || sent(&file, 3, 100).is_err());
+    });
+    scene.cluster.dev("heal", &[&NODE.to_string()]);
+}
+
+#[test]
+fn a_reader_at_the_gate_gets_no_old_end_when_the_mount_dies() {
+    check_death_with_a_reader_at_the_gate(false);
+}
+
+#[test]
+fn a_reader_at_the_gate_is_not_forgotten_when_the_daemon_crashes() {
+    check_death_with_a_reader_at_the_gate(true);
+}
+
+#[test]
+fn a_node_that_cannot_have_a_gate_refuses_to_mount_and_says_why() {
+    let cluster = Cluster::up();
+    let complaint = cluster.sh(&format!(
+        r#"cc -shared -fPIC -o lack.so -x c - <<'END'
+            #include <errno.h>
+            int fanotify_init(unsigned flags, unsigned file_flags) {{ errno = ENOSYS; return -1; }}
+END
+        baton dev kill . {NODE}; umount -l mnt/{NODE}
+        if LD_PRELOAD=$PWD/lack.so timeout 60 baton node --config conf/{NODE}/node.toml 2>&1; then exit 1; fi
+        if grep " $PWD/mnt/{NODE} .* fuse.baton " /proc/self/mountinfo; then exit 1; fi"#
+    ));
+    assert!(complaint.contains("cannot mount the tree"), "{complaint}");
+    assert!(complaint.contains("CONFIG_FANOTIFY_ACCESS_PERMISSIONS"), "{complaint}");
+}

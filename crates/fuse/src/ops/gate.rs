@@ -1,0 +1,255 @@
+//! The daemon's part at the [gate](crate::kernel::gate): it puts that up, and answers the calls that wait
+//! there. Each goes on once the mount is in touch and its own file has been refreshed.
+
+use std::{
+    cell::Cell,
+    io,
+    os::fd::AsFd,
+    process,
+    rc::Rc,
+    sync::{Arc, mpsc},
+    thread,
+};
+
+use baton_host::{Map, Signal};
+use baton_wire::{
+    Errno, Ino,
+    timing::{PATIENCE, RENEW_EVERY},
+};
+use tokio::io::{Interest, unix::AsyncFd};
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::Caches,
+    kernel::{
+        call::Call,
+        gate::{self, Gate, Waiter},
+        mount,
+        pool::Pool,
+        request::{Op, Request},
+    },
+    supervisor::kept,
+};
+
+pub struct Gatekeeper {
+    gate: AsyncFd<Arc<Gate>>,
+    /// The thread that takes calls from the queue. It waits for us meanwhile.
+    taker: (u32, mpsc::Sender<Errand>),
+    /// The taker cannot wake a task, so this waits for it.
+    relay: Pool,
+    is_up: Cell<bool>,
+    /// How many calls have been taken and not answered. An attempt to take some counts as one.
+    in_hand: Cell<usize>,
+    /// How often calls may yet be taken, if the mount is being wound down.
+    rounds: Cell<Option<usize>>,
+    changed: Signal,
+}
+
+enum Errand {
+    Take(usize, mpsc::Sender<Vec<(u64, Waiter)>>),
+    Close(u64),
+}
+
+impl Gatekeeper {
+    /// The gate that the last daemon kept is taken rather than the `new` one, since the open files know only that.
+    pub fn start(caches: &Caches, new: Option<Gate>) -> io::Result<Option<Self>> {
+        let mut watch = caches.watch.borrow_mut();
+        let gate = match (watch.kept(kept::GATE), new) {
+            (Some(inherited), _) => Gate::of(inherited)?,
+            (None, Some(new)) => {
+                watch.keep(kept::GATE, Some(new.as_fd().try_clone_to_owned()?));
+                new
+            }
+            (None, None) => return Ok(None),
+        };
+        let is_up = watch.kept(kept::DOOR).is_some();
+        let (gate, (errands, to_do), (started, has_started)) =
+            (Arc::new(gate), mpsc::channel(), mpsc::channel());
+        // The taker must never close it, since that would not be in the process's table.
+        let takers = std::mem::ManuallyDrop::new(gate.clone());
+        thread::Builder::new().name("fuse-gate".into()).spawn(move || {
+            // SAFETY: the thread has nothing but the gate and its channels.
+            let became = unsafe { takers.become_taker() };
+            let _ = started.send(became.map(|()| rustix::thread::gettid().as_raw_nonzero().get()));
+            run_errands(&takers, to_do);
+        })?;
+        let taker = (has_started.recv().map_err(io::Error::other)?? as u32, errands);
+        // SAFETY: the gate owns its descriptor, and never replaces it.
+        let gate = unsafe { AsyncFd::register_with_interest(gate, Interest::READABLE)? };
+        let (in_hand, rounds, changed) = Default::default();
+        let relay = Pool::at_most(1, "fuse-relay", caches.device.clone());
+        Ok(Some(Self { gate, taker, relay, is_up: is_up.into(), in_hand, rounds, changed }))
+    }
+
+    /// Leaves further calls in the queue, where a successor finds them, but for so many rounds.
+    pub fn take_only(&self, rounds: Option<usize>) {
+        self.rounds.set(rounds);
+        self.changed.notify();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_hand.get() == 0
+    }
+
+    async fn next_waiters(&self) -> io::Result<Vec<(u64, Waiter)>> {
+        let room = || Gate::capacity().saturating_sub(self.in_hand.get());
+        let mut ready = self.gate.readable().await?;
+        self.changed.until(|| room() > 0 && self.rounds.get() != Some(0)).await;
+        self.rounds.update(|rounds| rounds.map(|rounds| rounds - 1));
+        let (sender, taken) = mpsc::channel();
+        let _ = self.taker.1.send(Errand::Take(room(), sender));
+        self.in_hand.update(|count| count + 1);
+        let taken = self.relay.run(move |_| taken.recv().ok()).await.flatten();
+        let taken = taken.ok_or_else(|| io::Error::other("the gate's thread has ended"))?;
+        self.in_hand.update(|count| count + taken.len() - 1);
+        if taken.is_empty() {
+            ready.clear_ready();
+        }
+        Ok(taken)
+    }
+
+    fn answer(&self, (key, waiter): (u64, Waiter), verdict: Result) {
+        self.gate.get_ref().answer(waiter, verdict);
+        let _ = self.taker.1.send(Errand::Close(key));
+        self.in_hand.update(|count| count - 1);
+        self.changed.notify();
+    }
+}
+
+fn run_errands(gate: &Gate, errands: mpsc::Receiver<Errand>) {
+    let (mut files, mut keys) = (Map::default(), 0..);
+    for errand in errands {
+        match errand {
+            Errand::Close(key) => drop(files.remove(&key)),
+            Errand::Take(most, sender) => {
+                let taken =
+                    gate.take(most).into_iter().zip(&mut keys).map(|((waiter, file), key)| {
+                        files.insert(key, file);
+                        (key, waiter)
+                    });
+                let _ = sender.send(taken.collect());
+            }
+        }
+    }
+}
+
+impl Filesystem {
+    /// It returns only if the mount cannot go on.
+    pub async fn keep_gate(self: Rc<Self>) -> io::Result<()> {
+        let Some(keeper) = &self.gatekeeper else { return std::future::pending().await };
+        if !keeper.is_up.get() {
+            self.put_up_gate(keeper).await?;
+        }
+        loop {
+            for taken in keeper.next_waiters().await? {
+                let filesystem = self.clone();
+                self.host().spawn(async move {
+                    let verdict = filesystem.judge(taken.1).await;
+                    filesystem.gatekeeper.iter().for_each(|it| it.answer(taken, verdict));
+                });
+            }
+        }
+    }
+
+    async fn put_up_gate(&self, keeper: &Gatekeeper) -> io::Result<()> {
+        let door = loop {
+            let gate = keeper.gate.get_ref().clone();
+            let put_up = self.caches.door.lend(move |door| {
+                gate.put_up(door)?;
+                door.try_clone_to_owned()
+            });
+            match put_up.await {
+                Some(door) => break door?,
+                // The way to the door leads through the root, whose shard may be out of reach.
+                None => self.host().sleep(RENEW_EVERY).await,
+            }
+        };
+        self.caches.watch.borrow_mut().keep(kept::DOOR, Some(door));
+        keeper.is_up.set(true);
+        keeper.changed.notify();
+        Ok(())
+    }
+
+    /// No file may be opened before the gate is up. Every way to one begins with the root's
+    /// permissions, and the kernel asks for those each time.
+    pub(super) async fn await_gate(&self, request: &Request, op: &Op) -> Result {
+        match &self.gatekeeper {
+            Some(keeper) if !keeper.is_up.get() && matches!(op, Op::GetAttr(_)) => {
+                let may_pass = || keeper.is_up.get() || request.is_from_process(process::id());
+                let passed =
+                    Box::pin(self.host().timeout(PATIENCE, keeper.changed.until(may_pass)));
+                passed.await.map_err(|_| {
+                    tracing::warn!(
+                        "EIO: the tree's root has been out of reach since it was mounted"
+                    );
+                    Errno::IO
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Serves the `open` and `close` that go with taking a call, which must wait for nothing.
+    pub fn answer_taker(&self, request: &Request, op: &Op) -> bool {
+        match op {
+            Op::Open(_) if self.gatekeeper.as_ref().is_some_and(|it| it.taker.0 == request.pid) => {
+                Gate::answer_open(&self.caches.device, request.unique);
+            }
+            Op::Release { handle: gate::HANDLE } => self.caches.device.reply(request.unique, &[]),
+            _ => return false,
+        }
+        true
+    }
+
+    /// The door keeps the file system alive, so a mount that has been detached must do without it. Its
+    /// gate then stays shut, and each later read there waits for its turn.
+    pub(super) fn let_go_of_gate_if_detached(&self) {
+        let (Some(keeper), mut watch) = (&self.gatekeeper, self.caches.watch.borrow_mut()) else {
+            return;
+        };
+        if let Some(door) = watch.kept(kept::DOOR)
+            && !mount::is_attached(0, watch.connection())
+            && keeper.gate.get_ref().shut(door).is_ok()
+        {
+            watch.keep(kept::DOOR, None);
+        }
+    }
+
+    async fn judge(self: &Rc<Self>, Waiter { ino, thread, .. }: Waiter) -> Result {
+        let caught_up = async {
+            while self.caches.may_be_behind(ino) {
+                self.client.await_contact().await?;
+                self.catch_up_with(ino).await?;
+            }
+            Result::Ok(())
+        };
+        let verdict = match caught_up.await {
+            Ok(()) => self.check_copy(ino, thread).await,
+            Err(_) => Err(Errno::IO),
+        };
+        if verdict == Err(Errno::IO) {
+            tracing::warn!(pid = thread, %ino, "a program was given EIO at the gate");
+            self.activity.borrow_mut().failures += 1;
+        }
+        verdict
+    }
+
+    /// `copy_file_range` cuts its length to the kernel's size before it comes to the gate. So one that
+    /// begins among the bytes that a lapse has hidden would report the end of the file. After `EPERM`,
+    /// `cp` and most libraries go on with `read`.
+    async fn check_copy(&self, ino: Ino, thread: u32) -> Result {
+        let Some(hidden) = self.caches.hidden_bytes(ino).filter(|it| !it.is_empty()) else {
+            return Ok(());
+        };
+        let Some(copy) = Call::of(self.host(), thread).await.filter(|call| call.is_copy()) else {
+            return Ok(());
+        };
+        match self.lookers.run(move |_| copy.copies_from(thread)).await.flatten() {
+            Some(offset) if !hidden.contains(&offset) => Ok(()),
+            _ => {
+                tracing::warn!(%ino, "EPERM: a copy began at an end that had moved while this node was out of touch");
+                Err(Errno::PERM)
+            }
+        }
+    }
+}

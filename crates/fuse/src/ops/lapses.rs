@@ -1,0 +1,114 @@
+//! Catching up with the files that were [open during a lapse](crate::cache::Caches::may_be_behind), and
+//! with the calls that have taken the kernel's size for one meanwhile.
+
+use std::{ops::Range, rc::Rc, time::Duration};
+
+use baton_client::REFRESHES_MAX;
+use baton_wire::{
+    Errno, Ino,
+    fs::{Lock, LockFamily},
+};
+use futures::{
+    FutureExt, StreamExt,
+    future::{LocalBoxFuture, Shared},
+    stream,
+};
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::STEP_LIMIT,
+    kernel::{
+        call::Call,
+        reckoning::{Origin, range_from_end},
+        request::Request,
+    },
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A refresh that any number of calls may wait for.
+pub type CatchUp = Shared<LocalBoxFuture<'static, Result>>;
+
+impl Filesystem {
+    /// Refreshes the files whose doubts have fallen due, so that the gate can open.
+    pub async fn catch_up_after_lapses(self: Rc<Self>) {
+        let caches = &self.caches;
+        loop {
+            caches.doubts_changed.until(|| caches.doubts_due().is_some()).await;
+            self.host().sleep_until(caches.doubts_due().unwrap_or_default()).await;
+            if caches.is_in_touch() {
+                let catch_up = async |ino| _ = self.catch_up_with(ino).await;
+                stream::iter(caches.doubted_files())
+                    .for_each_concurrent(REFRESHES_MAX, catch_up)
+                    .await;
+            }
+            self.host().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Refreshes the file if it may be behind. Another lapse can leave it so.
+    pub(super) async fn catch_up_with(self: &Rc<Self>, ino: Ino) -> Result {
+        if !self.caches.may_be_behind(ino) {
+            return Ok(());
+        }
+        let begin = || {
+            let filesystem = self.clone();
+            let refresh = async move {
+                let outcome = filesystem.refresh(ino).await;
+                filesystem.catch_ups.borrow_mut().remove(&ino);
+                outcome
+            };
+            let refresh = refresh.boxed_local().shared();
+            self.host().spawn(refresh.clone().map(drop));
+            refresh
+        };
+        let refresh = self.catch_ups.borrow_mut().entry(ino).or_insert_with(begin).clone();
+        refresh.await
+    }
+
+    /// Call it before a read fills these pages. They may tell a program that the file has grown, and a
+    /// load beyond the kernel's size raises `SIGBUS` without asking. The wait is bounded, since a
+    /// refresh can be behind a call that wants these pages.
+    pub(super) async fn catch_up_for_pages(self: &Rc<Self>, ino: Ino, pages: &Range<u64>) {
+        if self.caches.may_be_behind(ino) {
+            let _waiting = self.caches.hold_read(ino, pages.clone());
+            let catch_up = self.host().timeout(STEP_LIMIT, self.catch_up_with(ino));
+            let _ = self.caches.transfer(ino, Box::pin(catch_up)).await;
+        }
+    }
+
+    /// The kernel turns `SEEK_END` into an offset by its own size, and asks nothing first. If that may have
+    /// been old, this looks at the call, and reckons again from the true end.
+    pub(super) async fn as_meant(self: &Rc<Self>, request: &Request, lock: Lock) -> Result<Lock> {
+        let (ino, thread) = (request.ino, request.pid);
+        let is_behind = self.caches.may_be_behind(ino);
+        if lock.family != LockFamily::Range || !is_behind && self.caches.hidden_bytes(ino).is_none()
+        {
+            return Ok(lock);
+        }
+        let kernels = self.caches.with_inode(ino, |it| (it.least_size(), it.largest_size()));
+        let origin = match Call::of(self.host(), thread).await {
+            Some(call) => self.lookers.run(move |_| call.lock_origin(thread)).await.flatten(),
+            None => None,
+        };
+        match origin {
+            Some(Origin::Elsewhere) => Ok(lock),
+            Some(Origin::End(start, len)) => {
+                let size = self.client.stat(ino).await?.size;
+                let (start, end) = range_from_end(size, (start, len)).map_err(Errno)?;
+                Ok(Lock { start, end, ..lock })
+            }
+            // A lock of the whole file covers whatever was meant.
+            None if !is_behind || (lock.start, lock.end) == (0, i64::MAX as u64) => Ok(lock),
+            None => {
+                let size = self.client.stat(ino).await?.size;
+                if kernels == Some((size, size)) {
+                    return Ok(lock);
+                }
+                self.catch_up_with(ino).await?;
+                tracing::warn!(%ino, "ESTALE: a lock that /proc does not show may count from an old end");
+                Err(Errno::STALE)
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The end of a mount that no daemon has taken over.
+//!
+//! Once the connection has been aborted, Linux takes no more notifications, and the gate goes with this
+//! process. So first the pages are dropped, and then the files are [poisoned](Device::poison). Meanwhile
+//! every request is refused, since a purge waits for each page that is being read or written back.
+
+use std::{
+    process,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use baton_wire::Errno;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno as OsError,
+};
+
+use super::{Warden, now, purger::Purger, table::Table};
+use crate::kernel::{
+    call::Call,
+    connection::BUFFER_LEN,
+    device::Device,
+    gate::Gate,
+    request::{self, Op},
+};
+
+/// A purge sticks for good at a page whose request the daemon had read, before Linux 6.9.
+const PURGE_LIMIT: Duration = Duration::from_secs(1);
+/// This is for a thread that is stuck, and not for one that is slow.
+const LIMIT: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+
+/// True if no page is left, nor any end that `sendfile` could report.
+pub fn wind_up(
+    table: &'static Table,
+    device: &Arc<Device>,
+    purger: Purger,
+    mut warden: Warden,
+) -> bool {
+    let (poisoner, is_poisoned) = (device.clone(), Arc::new(AtomicBool::new(false)));
+    let has_poisoned = is_poisoned.clone();
+    let work = thread::Builder::new().spawn(move || {
+        if purger.wait(PURGE_LIMIT) {
+            table.open_files().for_each(|ino| poisoner.poison(ino));
+            has_poisoned.store(true, SeqCst);
+            warden.set_open(true);
+        }
+        warden.gate().inspect(|gate| answer_waiters(gate, has_poisoned.load(SeqCst)));
+    });
+    let _older_kernels_cannot = device.resend();
+    let (mut buffer, give_up) = (vec![0; BUFFER_LEN], now() + LIMIT);
+    while work.as_ref().is_ok_and(|work| !work.is_finished()) && now() < give_up {
+        match rustix::io::read(&**device, &mut buffer[..])
+            .map(|len| request::decode(&buffer[..len]))
+        {
+            Ok(Some((request, Op::Open(_)))) if request.is_from_process(process::id()) => {
+                Gate::answer_open(device, request.unique);
+            }
+            Ok(Some((_, Op::Forget(_) | Op::Interrupt { .. })) | None) => {}
+            Ok(Some((request, _))) => device.fail(request.unique, Errno(libc::ENOTCONN)),
+            Err(OsError::AGAIN) => {
+                let _ = poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&LOOK_EVERY));
+            }
+            Err(OsError::NOENT | OsError::INTR) => {}
+            // The kernel now refuses the gate's waiters by itself, as they are taken.
+            Err(_) => thread::sleep(Duration::from_millis(1)),
+        }
+    }
+    is_poisoned.load(SeqCst) && device.is_connected()
+}
+
+/// A call that is let go asks for a poisoned file's pages, and fails like any other. But
+/// `copy_file_range` has cut its length to the old size already.
+fn answer_waiters(gate: &Gate, is_poisoned: bool) {
+    gate.fail_taken();
+    while let taken @ [_, ..] = &gate.take(usize::MAX)[..] {
+        for (waiter, _) in taken {
+            let may_go =
+                is_poisoned && Call::if_asleep(waiter.thread).is_some_and(|it| !it.is_copy());
+            gate.answer(*waiter, if may_go { Ok(()) } else { Err(Errno::IO) });
+        }
+    }
+}
