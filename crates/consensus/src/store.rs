@@ -7,6 +7,8 @@
 mod checkpoint;
 #[cfg(test)]
 mod fuzz;
+#[cfg(test)]
+mod golden;
 mod pages;
 mod recovery;
 mod ring;

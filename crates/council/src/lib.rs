@@ -13,6 +13,8 @@ mod confirm;
 mod founding;
 #[cfg(test)]
 mod fuzz;
+#[cfg(test)]
+mod golden;
 mod history;
 mod leader;
 mod leases;

@@ -293,6 +293,7 @@ fn is_shortage(error: &io::Error) -> bool {
 
 /// Fills the index from the segments' tables, and gives a segment number that is unused.
 fn recover(disk: &dyn Disk, mut index: Index) -> io::Result<(Index, SegmentId)> {
+    segment::check_format(disk)?;
     let (mut unused, mut expected) = (SegmentId(0), roll::read(disk)?);
     disk.create_dir(segment::DIR)?;
     disk.sync_dir(segment::DIR)?;

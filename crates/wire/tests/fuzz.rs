@@ -35,14 +35,10 @@ fn fuzz_messages() {
 
 #[test]
 fn no_message_is_missing_from_that_list() {
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src")).unwrap() {
-        let source = std::fs::read_to_string(file.unwrap().path()).unwrap_or_default();
-        for line in source.lines().filter(|it| it.starts_with("call!(") || it.starts_with("cast!("))
-        {
-            let declared = line.split(" =>").next().unwrap().trim_end_matches(");");
-            let name = declared.rsplit(' ').next().unwrap();
-            assert!(include_str!("fuzz.rs").contains(&format!("::{name}")), "{name} is not fuzzed");
-        }
+    for name in
+        baton_golden::declared_messages(concat!(env!("CARGO_MANIFEST_DIR"), "/src").as_ref())
+    {
+        assert!(include_str!("fuzz.rs").contains(&format!("::{name}")), "{name} is not fuzzed");
     }
 }
 

@@ -126,6 +126,11 @@ mod tests {
     }
 
     #[test]
+    fn golden_messages_of_enrolment() {
+        baton_golden::check_messages(baton_golden::calls![Apply, Installed]);
+    }
+
+    #[test]
     fn fuzz_tokens_and_enrolment() {
         let examples = [
             Token([0xa5; 32]).to_string().into_bytes(),

@@ -18,6 +18,8 @@ use baton_wire::{
     admin::Denied,
     map::{MapChange, Standing, VOTERS},
 };
+#[cfg(test)]
+pub use ledger::Row;
 pub use ledger::State;
 use ledger::Writer;
 pub use nodes::may_take_standing;

@@ -50,7 +50,7 @@ pub struct Splice {
 }
 
 /// What is kept for each chunk: how many extents name it, and the trio and length that all give.
-type Count = (u64, TrioId, u32);
+pub type Count = (u64, TrioId, u32);
 
 impl Records<'_> {
     /// The chunk as the extents that name it describe it.

@@ -31,7 +31,7 @@ pub struct Expiries {
 
 /// The incarnations up to which one node's sessions are fenced, and released.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Fence {
+pub struct Fence {
     fenced: u32,
     released: u32,
     /// The number of the latest expiry.

@@ -1,6 +1,7 @@
 //! The state machine on its own: file contents against a byte array, and rules that need no leader.
 
 mod fuzz;
+mod golden;
 mod heirs;
 
 use std::collections::BTreeSet;

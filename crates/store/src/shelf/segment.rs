@@ -153,6 +153,18 @@ impl Tail {
     }
 }
 
+/// A segment's layout goes by its name. Passing over one of another would count its chunks as lost.
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    let is_other = |name: &String| {
+        let version = name.rsplit_once(".v").map(|(_, version)| version);
+        version.is_some_and(|it| it.parse::<u32>().is_ok()) && !name.ends_with(SUFFIX)
+    };
+    disk.list(DIR).unwrap_or_default().into_iter().find(is_other).map_or(Ok(()), |name| {
+        let why = "is in a format that this release cannot read; install the release that wrote it";
+        Err(io::Error::new(ErrorKind::Unsupported, format!("{DIR}/{name} {why}")))
+    })
+}
+
 /// The size of the smallest place that takes the chunk.
 pub fn footprint(chunk: ChunkRef) -> u32 {
     (Blocks::all(chunk).span().len() as u32).next_multiple_of(PAGE)

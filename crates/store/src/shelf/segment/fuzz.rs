@@ -28,3 +28,8 @@ fn fuzz_segments() {
         }
     });
 }
+
+#[test]
+fn golden_slots_of_a_segment() {
+    baton_golden::check_stored(baton_golden::types![Slot]);
+}

@@ -1,0 +1,20 @@
+//! The layout of what the council and an agent store, and of what agents say.
+
+use baton_golden::{calls, check_messages, check_stored, types};
+
+use crate::{
+    Founder,
+    agent::identity::Identity,
+    messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
+    state::{Command, Row},
+};
+
+#[test]
+fn golden_council_entries_rows_and_files() {
+    check_stored(types![Command, Row, Identity, Vec<Founder>]);
+}
+
+#[test]
+fn golden_messages_of_agents() {
+    check_messages(calls![CheckIn, Disclaim, Register, Report, Vouch, Forward]);
+}

@@ -1,0 +1,49 @@
+//! The layout of all that a shard stores, and of what shards say to each other.
+
+use baton_golden::{calls, check_messages, check_stored, types};
+use baton_wire::{
+    ChunkId, TrioId,
+    fs::{Data, Entry, Name},
+};
+
+use crate::{
+    peer::{Cramped, Finish, Offer, Propose, Relayed, Resolve, Sight},
+    state::{
+        Command,
+        change::Receipt,
+        extents::{Count, Piece},
+        inode::Inode,
+        intents::{Decision, Intent},
+        locks::Locks,
+        records::{Born, Xattrs},
+        sessions::{Expiries, Fence, Floors},
+    },
+};
+
+#[test]
+fn golden_shard_entries_and_records() {
+    check_stored(types![
+        Command,
+        Born<u64>,
+        Expiries,
+        Fence,
+        Floors,
+        Receipt,
+        Inode,
+        (Name, Entry),
+        Xattrs,
+        Data,
+        Count,
+        Locks,
+        (ChunkId, TrioId),
+        Intent,
+        Decision,
+        Piece,
+    ]);
+}
+
+#[test]
+fn golden_messages_between_shards() {
+    let calls = calls![Sight, Propose, Finish, Resolve, Offer, Relayed];
+    check_messages(calls.into_iter().chain(types![Cramped]));
+}
