@@ -3,10 +3,13 @@
 //! Linux overwrites an orphan's parent, and does not show that it has. So the daemon notes each birth
 //! on the machine as the kernel reports it, and leaves the record to its successor. A birth that no
 //! daemon has witnessed proves less: the parent that `/proc` shows may have adopted the process.
+//! Nor can every kernel say who has made a sibling with `CLONE_PARENT`. There a birth leaves the same
+//! doubt, but only within the ancestor's control group, or else no later job could run.
 //! Whoever cannot be proved clear of an ancestor counts as its descendant.
 //!
 //! All but [`watch`] and [`keep_in`] can wait for any process, and so is for helper threads.
 
+mod group;
 mod record;
 
 use std::{
@@ -19,7 +22,8 @@ use std::{
 
 use rustix::event::{PollFd, PollFlags, poll};
 
-use self::record::{Birth, Record};
+pub use self::group::Group;
+use self::record::{Birth, Record, Witness};
 use crate::kernel::{
     forks::Forks,
     processes::{self, Process},
@@ -73,6 +77,11 @@ pub fn catch_up() {
     }
 }
 
+/// Whether the births that are to come will name the process that made the call.
+pub fn knows_creators() -> bool {
+    FORKS.get().is_some_and(Forks::knows_creators)
+}
+
 /// A process and its forebears, living or dead, as far as they are known.
 pub struct Pedigree(Arc<Birth>);
 
@@ -105,8 +114,9 @@ impl Pedigree {
         self.line().any(|birth| birth.is_of(ancestor))
     }
 
-    /// Whether this is that process, or may descend from it.
-    pub fn may_lead_to(&self, ancestor: Process) -> bool {
+    /// Whether this is that process, or may descend from it. `group` is one that the ancestor has
+    /// been in.
+    pub fn may_lead_to(&self, ancestor: Process, group: Group) -> bool {
         // An orphan passes to one of its forebears, or to the first process of its pid namespace.
         let above = Self::of(ancestor.pid).ok().flatten();
         let is_whole = |it: &Self| it.line().last().is_some_and(|it| it.pid == 1);
@@ -117,6 +127,10 @@ impl Pedigree {
         let may_adopt = |birth: &Birth| {
             is_above(birth) != Some(false) || processes::is_first(birth.pid).unwrap_or(true)
         };
+        let is_in_its_group = || {
+            group.may_have(self.0.pid)
+                || ancestor.is_alive() && Group::of(ancestor.pid).may_have(self.0.pid)
+        };
         for birth in self.line() {
             if birth.is_of(ancestor) {
                 return true;
@@ -124,7 +138,13 @@ impl Pedigree {
             if birth.at < ancestor.start || is_above(birth) == Some(true) {
                 return false;
             }
-            if !birth.is_witnessed && birth.parent.as_deref().is_some_and(may_adopt) {
+            // The ancestor's siblings, and those of its orphans, have a parent that could adopt them.
+            let is_in_doubt = || match birth.witness {
+                Witness::Creator => false,
+                Witness::Parent => is_in_its_group(),
+                Witness::None => true,
+            };
+            if is_in_doubt() && birth.parent.as_deref().is_some_and(may_adopt) {
                 return true;
             }
         }
@@ -150,7 +170,7 @@ fn trace(first: (Process, u32)) -> io::Result<Option<Arc<Birth>>> {
         }
         next = Process::and_parent(parent)?;
     };
-    let beget = |parent, it: Process| Some(Birth::new(it.pid, it.start, parent, false));
+    let beget = |parent, it: Process| Some(Birth::new(it.pid, it.start, parent, Witness::None));
     Ok(unrecorded.into_iter().rev().fold(recorded, beget))
 }
 

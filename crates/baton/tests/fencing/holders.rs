@@ -17,6 +17,7 @@ use crate::{
     SOON,
     common::within,
     farm::Farm,
+    older::{Cgroup, names_creators, restart_without},
     rig::{BLIND, Confined, SURVIVE_CRASHES, await_service, end_lease, is_eio, open},
 };
 
@@ -25,13 +26,21 @@ const REAPER: &str =
     "import ctypes, os; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.system('bash')";
 
 /// A shell on node 0. It finds the tree by its path, `$tree`.
-struct Job(Child);
+struct Job(Child, Option<Cgroup>);
 
 impl Job {
+    /// On an older kernel, only control groups keep jobs apart.
     fn start(farm: &Farm, command: &[&str]) -> Self {
-        let mut shell = Command::new(command[0]);
-        shell.args(&command[1..]).env("tree", farm.mount(0));
-        Self(shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+        Self::start_in(farm, (!names_creators()).then(Cgroup::unified).flatten(), command)
+    }
+
+    fn start_in(farm: &Farm, group: Option<Cgroup>, command: &[&str]) -> Self {
+        let enter = group.as_ref().map(|it| format!("{}; exec \"$@\"", it.enter()));
+        let wrapper = enter.iter().flat_map(|it| ["sh", "-ec", it, "sh"]);
+        let words: Vec<_> = wrapper.chain(command.iter().copied()).collect();
+        let mut shell = Command::new(words[0]);
+        shell.args(&words[1..]).env("tree", farm.mount(0));
+        Self(shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap(), group)
     }
 
     /// The process that took the lock has exited, and the shell has the descriptor.
@@ -401,23 +410,44 @@ fn a_workers_orphan_is_refused_if_the_worker_shares_the_lock_but_does_not_descen
     assert_eq!(released(&farm, "orphan"), "saved\n");
 }
 
-/// `/proc` and the kernel's report of the birth both show the worker as a child of the job's parent.
-#[test]
-fn a_worker_that_the_job_has_made_its_sibling_is_refused() {
-    let farm = farm_with_list();
-    // 435 is `clone3`, and 0x8000 is `CLONE_PARENT`. The sibling reads the commands.
-    let program = "import ctypes, fcntl, os, sys
+/// Locks a file, and makes a sibling that reads the commands. 435 is `clone3`, and 0x8000 is `CLONE_PARENT`.
+const SIBLING: &str = "import ctypes, fcntl, os, sys
 lock = open(os.environ['tree'] + sys.argv[1]); fcntl.flock(lock, fcntl.LOCK_EX)
 end, alive = os.pipe(); os.set_inheritable(alive, True)
 if ctypes.PyDLL(None).syscall(435, (ctypes.c_uint64 * 8)(0x8000), ctypes.c_long(64)) == 0:
     os.execlp('bash', 'bash')
 os.close(alive); os.read(end, 1)";
-    let mut old = Job::start(&farm, &["python3", "-c", program, "/lock"]);
+
+/// `/proc` and the kernel's report of the birth both show the worker as a child of the job's parent.
+#[test]
+fn a_worker_that_the_job_has_made_its_sibling_is_refused() {
+    let farm = farm_with_list();
+    let mut old = Job::start(&farm, &["python3", "-c", SIBLING, "/lock"]);
     assert!(old.can("true"));
     end_lease(&farm);
     assert!(!old.can("mv $tree/draft $tree/list"));
-    let mut other = Job::start(&farm, &["python3", "-c", program, "/list"]);
+    let mut other = Job::start(&farm, &["python3", "-c", SIBLING, "/list"]);
     assert!(other.can("touch $tree/other"));
+}
+
+#[test]
+fn a_node_that_cannot_use_bpf_refuses_a_jobs_younger_siblings_within_its_control_group() {
+    let farm = farm_with_list();
+    restart_without(&farm, libc::SYS_bpf);
+    let mut older = Job::start(&farm, &["bash"]);
+    // Start times count hundredths of a second.
+    assert!(older.can("sleep 0.05"));
+    let mut old = Job::start_in(&farm, Cgroup::unified(), &["python3", "-c", SIBLING, "/lock"]);
+    assert!(old.can("true"));
+    assert!(old.1.iter().all(|group| older.can(&group.enter())));
+    end_lease(&farm);
+    let mut later = Job::start(&farm, &["bash"]);
+    for event in ["true", "baton dev reload . 0", "baton dev restart . 0"] {
+        farm.run(event);
+        assert!(!old.can("mv $tree/draft $tree/list"), "after {event}");
+        assert!(old.1.is_none() || later.can("touch $tree/later"), "after {event}");
+    }
+    assert!(older.can("touch $tree/older"));
 }
 
 /// The orphan is older than the job that takes the lock, and nobody has seen its birth.

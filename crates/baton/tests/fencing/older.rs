@@ -1,5 +1,7 @@
 //! Nodes that lack a system call, as on an older kernel.
 
+use std::{fs, path::PathBuf};
+
 use crate::farm::Farm;
 
 /// Runs a command under a seccomp filter: load the call's number, and if it matches, fail with `EINVAL`.
@@ -11,6 +13,43 @@ os.execvp(sys.argv[2], sys.argv[2:])";
 
 pub fn restart_without(farm: &Farm, call: libc::c_long) {
     farm.run(&format!("python3 -c \"{WITHOUT}\" {call} baton dev restart . 0"));
+}
+
+/// Whether this kernel can say who has made a process with `CLONE_PARENT`.
+pub fn names_creators() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).ge([6, 10])
+}
+
+/// A control group below the test's own. Its members go back when it is dropped.
+pub struct Cgroup(PathBuf);
+
+impl Cgroup {
+    /// `None` where the machine lends out no group of the unified hierarchy.
+    pub fn unified() -> Option<Self> {
+        let own = fs::read_to_string("/proc/self/cgroup").unwrap();
+        let own = own.lines().find_map(|line| line.strip_prefix("0::"))?;
+        let places =
+            ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"].map(|root| format!("{root}{own}"));
+        let place =
+            places.into_iter().map(PathBuf::from).find(|it| it.join("cgroup.procs").exists());
+        let path = place?.join(format!("baton-test-{}", fastrand::u64(..)));
+        fs::create_dir(&path).ok().map(|()| Self(path))
+    }
+
+    /// Moves the shell that runs it into the group.
+    pub fn enter(&self) -> String {
+        format!("echo $$ >{}/cgroup.procs", self.0.display())
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        for pid in fs::read_to_string(self.0.join("cgroup.procs")).unwrap_or_default().lines() {
+            let _ = fs::write(self.0.with_file_name("cgroup.procs"), pid);
+        }
+        let _ = fs::remove_dir(&self.0);
+    }
 }
 
 /// Before Linux 6.5 `move_mount` cannot put a mount beneath another.

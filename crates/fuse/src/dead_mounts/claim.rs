@@ -4,7 +4,7 @@ use baton_wire::Ino;
 use rustix::process::geteuid;
 
 use crate::{
-    descent::Pedigree,
+    descent::{Group, Pedigree},
     kernel::processes::{self, FileId, Process},
 };
 
@@ -16,13 +16,16 @@ pub struct Claim {
     /// The oldest of the taker's ancestors that has, or may have, the descriptor. `None` for one
     /// outside our pid namespace, from which any process may descend.
     pub job: Option<Process>,
+    /// The job's, where the kernel does not say who has made a process.
+    pub group: Group,
 }
 
 impl Claim {
     /// Whether the process may be one of the job's.
     pub fn may_cover(&self, process: u32) -> bool {
         let Some(job) = self.job else { return true };
-        Pedigree::of(process).map_or(true, |it| it.is_some_and(|it| it.may_lead_to(job)))
+        Pedigree::of(process)
+            .map_or(true, |it| it.is_some_and(|it| it.may_lead_to(job, self.group)))
     }
 
     /// Whether a process whose descriptors are hidden may have the job's. A node that is not root
@@ -48,22 +51,23 @@ impl Claim {
     /// Whether a process may descend from the job, though its lineage no longer leads there.
     pub fn has_stray(&self, pedigree: &Pedigree, lineage: &[u32]) -> bool {
         self.job.is_none_or(|job| {
-            !(lineage.contains(&job.pid) && job.is_alive()) && pedigree.may_lead_to(job)
+            !(lineage.contains(&job.pid) && job.is_alive()) && pedigree.may_lead_to(job, self.group)
         })
     }
 
     pub(super) fn name(self) -> String {
         let Process { pid, start } = self.job.unwrap_or_default();
-        let start = if start == 0 { String::new() } else { format!("-{start}") };
-        format!("{}-{}-{pid}{start}", self.ino.0, self.handle)
+        let numbers = [self.ino.0, self.handle, pid.into(), start, self.group.0];
+        let len = numbers.iter().rposition(|it| *it != 0).map_or(0, |last| last + 1).max(3);
+        numbers.map(|it| it.to_string())[..len].join("-")
     }
 
     pub(super) fn named(name: &str) -> Option<Self> {
         let numbers: Vec<u64> = name.split('-').map(|it| it.parse().ok()).collect::<Option<_>>()?;
         let (&[ino, handle, pid], rest) = numbers.split_first_chunk()?;
-        // An earlier release did not note the start, and the earliest clears nobody.
-        let start = if let &[start] = rest { start } else { 0 };
+        // What is left out is not known, and so clears nobody.
+        let [start, group] = [0, 1].map(|at| rest.get(at).copied().unwrap_or(0));
         let job = (pid != 0).then_some(Process { pid: pid as u32, start });
-        Some(Self { ino: Ino(ino), handle, job })
+        Some(Self { ino: Ino(ino), handle, job, group: Group(group) })
     }
 }

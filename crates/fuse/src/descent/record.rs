@@ -21,22 +21,32 @@ pub const GENERATIONS_MAX: usize = 1024;
 /// The dead are dropped after this many births, or as many as are on record if that is more.
 const TIDY_AFTER: usize = 4096;
 
+/// What is known of a birth's parent. The numbers are those in the file.
+#[derive(Clone, Copy)]
+pub enum Witness {
+    /// It is only the one that the process had when it was first seen.
+    None = 0,
+    /// It has made the process.
+    Creator = 1,
+    /// It or any of its children has.
+    Parent = 2,
+}
+
 pub struct Birth {
     pub pid: u32,
     /// A time at which the process had this number, and no earlier than its start.
     pub at: u64,
     /// `None` if that is not known.
     pub parent: Option<Arc<Birth>>,
-    /// If not, the parent is only the one that the process had when it was first seen.
-    pub is_witnessed: bool,
+    pub witness: Witness,
     generation: usize,
 }
 
 impl Birth {
-    pub fn new(pid: u32, at: u64, parent: Option<Arc<Self>>, is_witnessed: bool) -> Arc<Self> {
+    pub fn new(pid: u32, at: u64, parent: Option<Arc<Self>>, witness: Witness) -> Arc<Self> {
         let parent = parent.filter(|it| it.generation < GENERATIONS_MAX);
         let generation = parent.as_ref().map_or(0, |it| it.generation + 1);
-        Arc::new(Self { pid, at, parent, is_witnessed, generation })
+        Arc::new(Self { pid, at, parent, witness, generation })
     }
 
     /// False for a later process with the same number.
@@ -52,13 +62,13 @@ struct Entry {
     pid: u32,
     parent: u32,
     at: u64,
-    is_witnessed: u64,
+    witness: u64,
 }
 
 impl Entry {
     fn of(birth: &Birth) -> Self {
         let parent = birth.parent.as_ref().map_or(0, |it| it.pid);
-        Self { pid: birth.pid, parent, at: birth.at, is_witnessed: birth.is_witnessed.into() }
+        Self { pid: birth.pid, parent, at: birth.at, witness: birth.witness as u64 }
     }
 }
 
@@ -89,7 +99,9 @@ impl Record {
 
     fn enter(&mut self, entry: &Entry) {
         let parent = self.latest.get(&entry.parent).cloned();
-        let birth = Birth::new(entry.pid, entry.at, parent, entry.is_witnessed != 0);
+        let witness =
+            [Witness::Creator, Witness::Parent].into_iter().find(|it| *it as u64 == entry.witness);
+        let birth = Birth::new(entry.pid, entry.at, parent, witness.unwrap_or(Witness::None));
         self.latest.insert(entry.pid, birth);
     }
 
@@ -117,9 +129,11 @@ impl Record {
 
     /// Gives the processes that have been born.
     fn read(&mut self, forks: &Forks) -> Vec<u32> {
+        let witness =
+            if forks.knows_creators() { Witness::Creator } else { Witness::Parent } as u64;
         let (forks, has_overflowed) = forks.drain();
         let entries: Vec<_> = (forks.iter())
-            .map(|it| Entry { pid: it.child, parent: it.parent, at: it.at, is_witnessed: 1 })
+            .map(|it| Entry { pid: it.child, parent: it.parent, at: it.at, witness })
             .collect();
         entries.iter().for_each(|entry| self.enter(entry));
         self.file.take_if(|file| file.write_all(entries.as_bytes()).is_err());
@@ -137,7 +151,7 @@ impl Record {
         for mut pid in found.keys().copied().collect::<Vec<_>>() {
             let mut line = Vec::new();
             while let Some((process, parent)) = found.remove(&pid) {
-                line.push(Entry { pid, parent, at: process.start, is_witnessed: 0 });
+                line.push(Entry { pid, parent, at: process.start, witness: Witness::None as u64 });
                 pid = parent;
             }
             line.iter().rev().for_each(|entry| self.enter(entry));
@@ -188,7 +202,7 @@ mod tests {
         for (pid, parent, at) in
             [(1, 0, 0), (9, 1, 5), (3, 9, 6), (4, 3, 6), (3, 1, 70), (2, 3, 70)]
         {
-            record.enter(&Entry { pid, parent, at, is_witnessed: 1 });
+            record.enter(&Entry { pid, parent, at, witness: 1 });
         }
         record.rewrite().unwrap().write_all(b"torn").unwrap();
         let record = Record::load(&place);

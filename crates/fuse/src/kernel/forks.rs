@@ -86,6 +86,11 @@ impl Forks {
         Ok(Self { socket, creators: creators.ok() })
     }
 
+    /// If not, a process that another has made its sibling is reported as made by their parent.
+    pub fn knows_creators(&self) -> bool {
+        self.creators.is_some()
+    }
+
     /// Gives what is queued, in order, and whether later events have been dropped. A process's
     /// birth is queued before it first runs.
     pub fn drain(&self) -> (Vec<Fork>, bool) {

@@ -32,7 +32,7 @@ use rustix::process::geteuid;
 use super::{Filesystem, Result};
 use crate::{
     dead_mounts::{Claim, DeadLocks, DeadMount, Estate},
-    descent::{self, Pedigree},
+    descent::{self, Group, Pedigree},
     kernel::{
         convert,
         device::Device,
@@ -105,6 +105,17 @@ impl Holders {
         self.estate.sign(owner, id)
     }
 
+    /// The group is noted now, since the job's first process may end before its workers.
+    fn claim(&self, ino: Ino, handle: u64, job: Process) -> Claim {
+        let noted = self.noted.borrow();
+        let earlier = noted.get(&handle).into_iter().flatten().find(|it| it.job == Some(job));
+        earlier.copied().unwrap_or_else(|| {
+            let group =
+                if descent::knows_creators() { Group::default() } else { Group::of(job.pid) };
+            Claim { ino, handle, job: Some(job), group }
+        })
+    }
+
     /// Call it before the program is told that it has a lock.
     pub(super) fn note(&self, claim: Claim) -> Result {
         let mut noted = self.noted.borrow_mut();
@@ -174,7 +185,7 @@ impl Filesystem {
         let (ino, Holders { connection, jobs, inspectors, .. }) = (request.ino, &self.holders);
         let opener = self.files.borrow().get(&handle).ok_or(Errno::BADF)?.opener;
         if !processes::is_visible(request.pid) {
-            return Ok(Claim { ino, handle, job: None });
+            return Ok(Claim { ino, handle, job: None, group: Group::default() });
         }
         let unknown = |error: io::Error| {
             tracing::warn!(%error, pid = request.pid, "EIO: cannot tell whose lock this would be");
@@ -182,10 +193,10 @@ impl Filesystem {
         };
         let taker = processes::process_of(request.pid).and_then(Process::find).map_err(unknown)?;
         if opener == request.pid || processes::has_thread(taker.pid, opener) {
-            return Ok(Claim { ino, handle, job: Some(taker) });
+            return Ok(self.holders.claim(ino, handle, taker));
         }
         if let Some(job) = jobs.borrow().get(&(handle, taker)) {
-            return Ok(Claim { ino, handle, job: Some(*job) });
+            return Ok(self.holders.claim(ino, handle, *job));
         }
         // Only the taker is sure to be waiting for us. A look at any other process can block.
         let file = FileId { connection: *connection, ino };
@@ -197,7 +208,7 @@ impl Filesystem {
             jobs.clear();
         }
         jobs.insert((handle, taker), job);
-        Ok(Claim { ino, handle, job: Some(job) })
+        Ok(self.holders.claim(ino, handle, job))
     }
 
     /// Fails if the caller has lost a lock, or if that cannot be told. `handle` has passed its check.
@@ -398,7 +409,7 @@ impl Inspection {
             for sharer in self.sharers(|file| is_live(file) || is_dead(file))? {
                 if sharer.is_alive()
                     && is_sure_enough(Some(sharer))
-                    && pedigree.may_lead_to(sharer)
+                    && pedigree.may_lead_to(sharer, Group::of(sharer.pid))
                     && visible_descriptors(sharer.pid).iter().any(&mut has_lost_lock)
                 {
                     return Ok(Some(sharer.pid));
