@@ -101,7 +101,7 @@ impl<M: Machine> Groups<M> {
 
     /// Waits for a failed sync, corruption or a poisoned table. All groups have then stopped.
     pub async fn failed(&self) -> Error {
-        self.0.store.health.failed().await
+        self.0.store.failed().await
     }
 }
 

@@ -9,6 +9,8 @@ mod checkpoint;
 mod fuzz;
 #[cfg(test)]
 mod golden;
+mod lineage;
+mod nodes;
 mod pages;
 mod recovery;
 mod ring;
@@ -151,6 +153,15 @@ impl Store {
         }))
     }
 
+    /// Waits for the first failure. Once a read has found damage, redb fails those of other threads
+    /// without saying why, and one of them may be reported first.
+    pub async fn failed(&self) -> Error {
+        match (self.health.failed().await, self.state.borrow().pages.damage()) {
+            (Error::Disk(_), Some(damage)) => damage.into(),
+            (error, _) => error,
+        }
+    }
+
     pub fn replicas(&self) -> Vec<(u32, ReplicaId)> {
         self.groups.borrow().iter().map(|(group, stored)| (*group, stored.replica())).collect()
     }
@@ -206,6 +217,8 @@ impl Store {
         stored.table_id.set(arrived.table);
         stored.table.replace(Some(base));
         stored.log.borrow_mut().restore(applied.clone());
+        let bytes = arrived.bytes.get();
+        self.record(stored.group, Record::Arrived { table: arrived.table, bytes });
         self.record(stored.group, Record::Restore(arrived.table, Box::new(applied)));
     }
 

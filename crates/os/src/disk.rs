@@ -1,6 +1,7 @@
 //! A directory on a local file system as a node's [`Disk`].
 
 mod ballast;
+mod cache;
 mod patient;
 mod tenure;
 
@@ -72,6 +73,13 @@ impl Disk for DataDir {
             }
             outcome => outcome,
         }
+    }
+
+    fn reconcile(&self, path: &str) -> io::Result<()> {
+        let path = self.root.join(path);
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
+        file.sync_data().map_err(failed_sync)?;
+        cache::discard(&file, &path)
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -231,6 +239,10 @@ impl Disk for NoDisk {
     }
 
     fn read_device(&self, _: &str, _: &mut [u8], _: u64) -> io::Result<()> {
+        no_disk()
+    }
+
+    fn reconcile(&self, _: &str) -> io::Result<()> {
         no_disk()
     }
 

@@ -34,7 +34,7 @@ impl Seal {
             if file.size()? < SIZE as u64 {
                 file.write_at(&bytes, 0)?;
             }
-            file.sync()?;
+            disk.reconcile(PATH)?;
             disk.sync_dir(DIR)?;
             file.read_at(&mut bytes, 0)?;
             let read = |at: u64| record::unpack(at, &bytes[at as usize..][..RECORD]).unwrap_or(0);

@@ -15,6 +15,7 @@ use std::{
 
 use baton_host::{Disk, File, Space};
 
+use content::{PAGE, SECTOR};
 pub use tree::Snapshot;
 use tree::{Inode, Tree};
 
@@ -37,6 +38,13 @@ pub struct DiskFaults {
     pub write_errors: f64,
     /// A failed sync also loses some of what it should have saved.
     pub sync_errors: f64,
+    /// What a failed sync loses stays in the page cache, where the next process finds it.
+    pub caches_failed_syncs: bool,
+    /// The chance that a sync succeeds and yet loses some or all of what it should have saved. That
+    /// shows only once the page cache has forgotten it.
+    pub lost_writes: f64,
+    /// Syncs fail or lose writes only where the path begins with this.
+    pub bad_syncs_in: &'static str,
     /// Every read of a file in this directory fails with `EIO`, though nothing is harmed.
     pub unreadable: Option<&'static str>,
     /// Opening a file fails with `EMFILE`.
@@ -52,6 +60,9 @@ impl Default for DiskFaults {
             read_errors: 0.0,
             write_errors: 0.0,
             sync_errors: 0.0,
+            caches_failed_syncs: false,
+            lost_writes: 0.0,
+            bad_syncs_in: "",
             unreadable: None,
             out_of_descriptors: false,
         }
@@ -92,6 +103,10 @@ impl State {
         self.fail(|faults| if is_unreadable { 1.0 } else { faults.read_errors })
     }
 
+    fn fail_sync(&mut self, path: &str) -> io::Result<()> {
+        self.fail(|it| if path.starts_with(it.bad_syncs_in) { it.sync_errors } else { 0.0 })
+    }
+
     fn fail(&mut self, chance: impl Fn(&DiskFaults) -> f64) -> io::Result<()> {
         match self.rng.chance(chance(&self.faults)) {
             true => Err(io::Error::from_raw_os_error(libc::EIO)),
@@ -128,8 +143,11 @@ impl Drive {
         state.rng.duration(state.faults.latency.clone())
     }
 
-    pub fn set_faults(&self, faults: DiskFaults) {
-        self.state().faults = faults;
+    pub fn set_faults(&self, faults: DiskFaults, now: Duration) {
+        let earlier = std::mem::replace(&mut self.state().faults, faults);
+        if earlier.lost_writes > 0.0 {
+            self.disturb(now);
+        }
     }
 
     pub fn disturb(&self, now: Duration) {
@@ -139,7 +157,10 @@ impl Drive {
     pub fn is_disturbed_since(&self, time: Duration) -> bool {
         let state = self.state();
         let fails_reads = state.faults.read_errors > 0.0 || state.faults.unreadable.is_some();
-        fails_reads || self.has_tripped() || state.disturbed_at.is_some_and(|at| at >= time)
+        fails_reads
+            || state.faults.lost_writes > 0.0
+            || self.has_tripped()
+            || state.disturbed_at.is_some_and(|at| at >= time)
     }
 
     pub fn trip_after(&self, operations: u64) {
@@ -160,6 +181,10 @@ impl Drive {
     pub fn lose_power(&self) {
         let state = &mut *self.state();
         state.tree.lose_power(&mut state.rng);
+    }
+
+    pub fn evict(&self) {
+        self.state().tree.files().values().for_each(|inode| lock(inode).evict());
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -248,6 +273,15 @@ impl Disk for Access {
         is_whole.then_some(()).ok_or(ErrorKind::UnexpectedEof.into())
     }
 
+    fn reconcile(&self, path: &str) -> io::Result<()> {
+        self.open(path, false)?.sync()?;
+        if !cfg!(sabotage = "page-cache") {
+            let inode = self.look()?.tree.get(path)?;
+            lock(&inode).evict();
+        }
+        Ok(())
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         self.change()?.tree.remove(path)
     }
@@ -267,7 +301,7 @@ impl Disk for Access {
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
         let mut state = self.change()?;
         state.syncs += 1;
-        state.fail(|faults| faults.sync_errors)?;
+        state.fail_sync(dir)?;
         state.tree.sync_dir(dir)
     }
 
@@ -323,10 +357,20 @@ impl File for OpenFile {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.access.change()?;
         state.syncs += 1;
-        let outcome = state.fail(|faults| faults.sync_errors);
+        let outcome = state.fail_sync(&self.path);
+        let (State { faults, rng, .. }, mut content) = (&mut *state, lock(&self.inode));
+        let is_partial = match outcome {
+            Ok(()) if !self.path.starts_with(faults.bad_syncs_in) => false,
+            Ok(()) => faults.lost_writes > 0.0 && rng.chance(faults.lost_writes),
+            Err(_) => faults.caches_failed_syncs,
+        };
+        if is_partial {
+            let (keep, grain) = (rng.pick(&[0.0, 0.0, 0.5, 0.9]), rng.pick(&[SECTOR, PAGE, PAGE]));
+            content.sync_partly(keep, grain, rng);
+        }
         match outcome {
-            Ok(()) => lock(&self.inode).sync(),
-            Err(_) => lock(&self.inode).fail_sync(&mut state.rng),
+            Ok(()) => content.sync(),
+            Err(_) => content.fail_sync(rng),
         }
         outcome
     }

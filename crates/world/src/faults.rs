@@ -92,7 +92,7 @@ impl World {
 
     /// They last until the next call, through restarts and wipes.
     pub fn set_disk_faults(&self, node: NodeId, faults: DiskFaults) {
-        self.machine(node).drive.set_faults(faults);
+        self.machine(node).drive.set_faults(faults, self.now());
     }
 
     /// The path and size of every file on the node's disk.
@@ -111,7 +111,13 @@ impl World {
         self.machine(node).drive.flip_byte_under_cache(path, offset)
     }
 
-    /// Whether the disk has been wiped, rolled back or rotted within this time, or fails reads now.
+    /// Memory is short, so the kernel forgets its clean pages, with any that never reached the device.
+    pub fn empty_page_cache(&self, node: NodeId) {
+        self.machine(node).drive.evict();
+    }
+
+    /// Whether the disk has been wiped, rolled back, rotted or losing writes within this time, or fails
+    /// reads now.
     pub fn is_disk_disturbed(&self, node: NodeId, within: Duration) -> bool {
         self.machine(node).drive.is_disturbed_since(self.now().saturating_sub(within))
     }

@@ -3,7 +3,7 @@
 //! A checkpoint saves every replica as it is at one instant, with its vote and its unapplied
 //! entries. So it frees all of the log before that instant, and an idle group pins nothing.
 
-use std::rc::Rc;
+use std::{cell::Cell, rc::Rc};
 
 use super::{
     Store,
@@ -27,6 +27,8 @@ const TIGHT_HASTE: u32 = 10;
 pub(crate) struct Arriving {
     store: Rc<Store>,
     pub table: TableId,
+    /// The size of its keys and values so far.
+    pub bytes: Cell<u64>,
 }
 
 /// Why a piece of a snapshot was not stored.
@@ -63,7 +65,7 @@ impl Store {
     pub fn begin_arrival(self: &Rc<Self>) -> Arriving {
         let table = TableId(self.host.random());
         self.arriving.borrow_mut().insert(table);
-        Arriving { store: self.clone(), table }
+        Arriving { store: self.clone(), table, bytes: Cell::new(0) }
     }
 
     fn wants_trim(&self) -> bool {
@@ -151,10 +153,12 @@ impl Arriving {
         let (state, directory) = (store.state.borrow().clone(), store.directory.clone());
         let writing = store.host.blocking(move || {
             state.extend(table, &pairs)?;
-            Ok::<_, Error>((state.base(table)?, state.content_bytes()?, directory.free()))
+            let sizes = (state.table_bytes(table)?, state.content_bytes()?);
+            Ok::<_, Error>((state.base(table)?, sizes, directory.free()))
         });
-        let (base, content, free) =
+        let (base, (bytes, content), free) =
             store.health.check(writing.await).ok_or(Unstored::DiskFailed)?;
+        self.bytes.set(bytes);
         store.contents.update(|contents| contents.after_checkpoint(content, false));
         store.note_free(free);
         Ok(base)

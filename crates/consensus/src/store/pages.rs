@@ -3,7 +3,8 @@
 //! redb checks its own checksums only while it repairs a file; an ordinary read would return
 //! flipped bytes or panic on them. So each run of 1,024 pages is preceded by a page of their
 //! CRCs, which keeps the pages aligned. redb never overwrites a page that a commit can reach, and
-//! syncs before it commits, so a page and its CRC need not be written atomically.
+//! syncs before it commits, so a page and its CRC need not be written atomically. That a
+//! page is also the latest to have been written there is for [`Lineage`] to say.
 //!
 //! redb's header needs no CRC. In its place is the number of pages that the file has at least,
 //! because redb would take a truncation for a resize that a crash had interrupted.
@@ -12,16 +13,16 @@ use std::{
     fmt, io,
     ops::Range,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
         atomic::{AtomicBool, Ordering},
     },
 };
 
 use baton_host::File;
+use smallvec::SmallVec;
 
-use super::trim::Fillers;
+use super::{lineage::Lineage, nodes::PAGE, trim::Fillers};
 
-const PAGE: u64 = 4096;
 const CRC: u64 = 4;
 const RUN: u64 = PAGE / CRC;
 /// The part of redb's header that says where pages are. It never changes, and redb does not check
@@ -36,31 +37,60 @@ pub(super) struct CheckedPages {
     file: Arc<dyn File>,
     /// Once set, nothing more is written.
     abandoned: Arc<AtomicBool>,
-    /// Which pages have been written, or read and found good, since the file was opened.
-    known: Arc<Mutex<Vec<bool>>>,
+    lineage: Arc<Mutex<Lineage>>,
+    /// The first damage that was found.
+    damage: Arc<OnceLock<String>>,
     /// There during a trim.
     fillers: Arc<Mutex<Option<Fillers>>>,
 }
 
 impl CheckedPages {
-    pub fn new(file: Arc<dyn File>) -> Self {
-        Self { file, abandoned: Arc::default(), known: Arc::default(), fillers: Arc::default() }
+    pub fn new(file: Arc<dyn File>) -> io::Result<Self> {
+        let (abandoned, lineage, damage, fillers) = Default::default();
+        let pages = Self { file, abandoned, lineage, damage, fillers };
+        let len = redb::StorageBackend::len(&pages)?;
+        pages.lineage().resize(len / PAGE);
+        Ok(pages)
+    }
+
+    pub fn damage(&self) -> Option<io::Error> {
+        self.damage.get().cloned().map(damaged)
     }
 
     pub fn abandon(&self) {
         self.abandoned.store(true, Ordering::Relaxed);
     }
 
-    /// Reads about `bytes` of the known pages again, starting at page `from`, and gives where to go
-    /// on if there may be more. Nothing must be written meanwhile.
-    pub fn check_known(&self, from: u64, bytes: u64) -> io::Result<Option<u64>> {
+    /// Checks that the device has about `bytes` of the known pages, starting at page `from`, and gives
+    /// where to go on if there may be more. Nothing must be written meanwhile.
+    pub fn check_known(
+        &self,
+        from: u64,
+        bytes: u64,
+        read_device: impl Fn(&mut [u8], u64) -> io::Result<()>,
+    ) -> io::Result<Option<u64>> {
         let limit = (bytes / PAGE) as usize;
-        let pages: Vec<_> = {
-            let known = self.known();
-            (from..known.len() as u64).filter(|page| known[*page as usize]).take(limit).collect()
-        };
-        pages.iter().try_for_each(|page| self.read_page(*page, &mut [0; PAGE as usize]))?;
-        Ok(pages.last().filter(|_| pages.len() == limit).map(|last| last + 1))
+        let pages: Vec<_> = self.lineage().known(from).take(limit).collect();
+        if from == 0 {
+            let [mut cached, mut stored] = [[0; PAGE as usize]; 2];
+            self.file.read_at(&mut cached, PAGE).and_then(|()| read_device(&mut stored, PAGE))?;
+            if cached != stored {
+                return Err(damaged("the header is not the last that was written".into()));
+            }
+        }
+        for row in pages.chunk_by(|(page, _), (next, _)| locate(*page).0 + PAGE == locate(*next).0)
+        {
+            let (at, crcs_at) = locate(row[0].0);
+            let [mut bytes, mut crcs] = [PAGE, CRC].map(|size| vec![0; row.len() * size as usize]);
+            read_device(&mut bytes, at).and_then(|()| read_device(&mut crcs, crcs_at))?;
+            let stored = bytes.chunks(PAGE as usize).zip(crcs.chunks(CRC as usize));
+            for (&(page, known), (bytes, crc)) in row.iter().zip(stored) {
+                if self.check_crc(page, bytes, crc)? != known && !cfg!(sabotage = "old-pages") {
+                    return Err(self.outdated(page));
+                }
+            }
+        }
+        Ok(pages.last().filter(|_| pages.len() == limit).map(|(last, _)| last + 1))
     }
 
     /// From now on, these take the writes that are theirs.
@@ -74,7 +104,7 @@ impl CheckedPages {
         let places = fillers.iter().flat_map(Fillers::places);
         let mut holes = Vec::<Range<u64>>::new();
         for page in places.flat_map(|place| place.start / PAGE..place.end.min(len) / PAGE) {
-            self.known().get_mut(page as usize).into_iter().for_each(|known| *known = false);
+            self.lineage().forget(page);
             let (at, _) = locate(page);
             match holes.last_mut() {
                 Some(hole) if hole.end == at => hole.end += PAGE,
@@ -98,31 +128,40 @@ impl CheckedPages {
         if geometry_checksum(offset, bytes).is_some_and(|found| found != crc) {
             return Err(damaged("the header fails its checksum".into()));
         }
+        if offset == 0 {
+            self.lineage().note_header(bytes);
+        }
         Ok(())
     }
 
-    fn read_page(&self, page: u64, bytes: &mut [u8]) -> io::Result<()> {
+    /// Gives the page's CRC.
+    fn read_page(&self, page: u64, bytes: &mut [u8]) -> io::Result<u32> {
         let (at, crc_at) = locate(page);
         let mut crc = [0; CRC as usize];
         self.file.read_at(bytes, at)?;
         self.file.read_at(&mut crc, crc_at)?;
-        if crc != checksum(page, bytes) {
-            return Err(damaged(format!("the page at byte {at} fails its checksum")));
-        }
-        self.note_known(page);
-        Ok(())
+        self.check_crc(page, bytes, &crc)
     }
 
-    fn note_known(&self, page: u64) {
-        let (mut known, page) = (self.known(), page as usize);
-        if known.len() <= page {
-            known.resize(page + 1, false);
+    fn check_crc(&self, page: u64, bytes: &[u8], stored: &[u8]) -> io::Result<u32> {
+        let crc = checksum(page, bytes);
+        match stored == crc.to_le_bytes() {
+            true => Ok(crc),
+            false => Err(self.note_damage(page, "fails its checksum")),
         }
-        known[page] = true;
     }
 
-    fn known(&self) -> MutexGuard<'_, Vec<bool>> {
-        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    fn outdated(&self, page: u64) -> io::Error {
+        self.note_damage(page, "is not the last that was written there")
+    }
+
+    fn note_damage(&self, page: u64, what: &str) -> io::Error {
+        let describe = || format!("the page at byte {} {what}", locate(page).0);
+        damaged(self.damage.get_or_init(describe).clone())
+    }
+
+    fn lineage(&self) -> MutexGuard<'_, Lineage> {
+        self.lineage.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn least_pages(&self) -> io::Result<u64> {
@@ -146,12 +185,12 @@ fn locate(page: u64) -> (u64, u64) {
 }
 
 /// The page number is mixed in, so that a write to the wrong place shows too.
-fn checksum(page: u64, bytes: &[u8]) -> [u8; CRC as usize] {
-    crc32c::crc32c_append(page as u32, bytes).to_le_bytes()
+fn checksum(page: u64, bytes: &[u8]) -> u32 {
+    crc32c::crc32c_append(page as u32, bytes)
 }
 
 fn geometry_checksum(offset: u64, header: &[u8]) -> Option<[u8; CRC as usize]> {
-    Some(checksum(0, header.get(GEOMETRY).filter(|_| offset == 0)?))
+    Some(checksum(0, header.get(GEOMETRY).filter(|_| offset == 0)?).to_le_bytes())
 }
 
 /// redb's header is rewritten in place, and what changes in it has checksums of its own.
@@ -181,7 +220,7 @@ impl redb::StorageBackend for CheckedPages {
 
     fn set_len(&self, len: u64) -> io::Result<()> {
         let (file, pages) = (self.writable()?, len.div_ceil(PAGE));
-        self.known().truncate(pages as usize);
+        self.lineage().resize(pages);
         let pages = pages + pages.div_ceil(RUN);
         let note = || file.write_at(&(pages as u32).to_le_bytes(), 0);
         // Whenever the power goes, the file is no shorter than it says.
@@ -199,10 +238,14 @@ impl redb::StorageBackend for CheckedPages {
         if self.fillers().as_ref().is_some_and(|fillers| fillers.read(offset, out)) {
             return Ok(());
         }
-        for (page, bytes) in (first_page(offset, out.len())?..).zip(out.chunks_mut(PAGE as usize)) {
-            self.read_page(page, bytes)?;
+        let first = first_page(offset, out.len())?;
+        let pages = (first..).zip(out.chunks_mut(PAGE as usize));
+        let crcs: SmallVec<[u32; 8]> =
+            pages.map(|(page, bytes)| self.read_page(page, bytes)).collect::<Result<_, _>>()?;
+        match self.lineage().admit(first, out, &crcs) || cfg!(sabotage = "old-pages") {
+            true => Ok(()),
+            false => Err(self.outdated(first)),
         }
-        Ok(())
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
@@ -217,10 +260,10 @@ impl redb::StorageBackend for CheckedPages {
             return Ok(());
         }
         for (page, bytes) in (first_page(offset, data.len())?..).zip(data.chunks(PAGE as usize)) {
-            let (at, crc_at) = locate(page);
+            let ((at, crc_at), crc) = (locate(page), checksum(page, bytes));
             file.write_at(bytes, at)?;
-            file.write_at(&checksum(page, bytes), crc_at)?;
-            self.note_known(page);
+            file.write_at(&crc.to_le_bytes(), crc_at)?;
+            self.lineage().note_written(page, crc);
         }
         Ok(())
     }

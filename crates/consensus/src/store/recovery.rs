@@ -48,6 +48,12 @@ pub(super) enum Record {
     Erase {
         serial: u32,
     },
+    /// The size of the table that the next record restores. A state file that has lost its last
+    /// commits is sound in itself, and may have only the first pieces.
+    Arrived {
+        table: TableId,
+        bytes: u64,
+    },
 }
 
 pub(super) struct Recovered {
@@ -75,12 +81,12 @@ impl Directory {
         } else if !has(LOG) {
             return Err(Error::corrupt("there is a state file, but its log is missing"));
         }
-        // Log space is reused on the strength of this checkpoint, which may be only in memory.
-        let file = self.open(STATE, false)?;
-        file.sync()?;
+        // What an earlier process wrote may be only in memory. We are about to vouch for the log, and
+        // to reuse its space on the strength of the checkpoint.
+        [STATE, LOG].into_iter().try_for_each(|name| self.disk.reconcile(&self.path_of(name)))?;
         self.disk.sync_dir(&self.path)?;
 
-        let state = Arc::new(StateFile::open(file, self.cache_bytes)?);
+        let state = Arc::new(StateFile::open(self.open(STATE, false)?, self.cache_bytes)?);
         let Manifest { log_id, records: saved, groups: saved_groups, erased } = state.manifest()?;
         let (ring, replay) = Ring::open(self.open(LOG, false)?, log_id, saved)?;
         let (records, groups) = (saved + replay.len() as u64, BTreeMap::new());
@@ -106,6 +112,10 @@ impl Directory {
         let names = self.disk.list(&self.path)?;
         let gone = [LOG, STATE].into_iter().find(|name| names.iter().all(|it| it != name));
         gone.map_or(Ok(()), |name| Err(Error::corrupt(format!("the {name} file has been deleted"))))
+    }
+
+    pub fn read_state_from_device(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.disk.read_device(&self.path_of(STATE), buffer, offset)
     }
 
     /// Replaces a state file that is nearly empty with a small one. redb gives space back only from
@@ -165,6 +175,11 @@ impl Recovered {
             }
             (Record::Append { hard, first, entries }, Some((_, _, log))) => {
                 log.append(hard, first, &entries)?;
+            }
+            (Record::Arrived { table, bytes }, _) => {
+                if self.state.table_bytes(table)? != bytes && !cfg!(sabotage = "old-pages") {
+                    return Err(Error::corrupt("the state file has lost part of a snapshot"));
+                }
             }
             (Record::Restore(new, applied), Some((table, base, log))) => {
                 (*table, *base) = (new, Some(self.state.base(new)?));

@@ -61,14 +61,13 @@ impl Ring {
         Ok(fill(file, 0..ROOM_MIN)?)
     }
 
-    /// Opens the log, and gives the records after the first `saved`.
+    /// Opens the log, and gives the records after the first `saved`. The file must have been
+    /// [reconciled](baton_host::Disk::reconcile).
     pub fn open<R: DeserializeOwned>(
         file: Arc<dyn File>,
         id: u64,
         saved: u64,
     ) -> Result<(Self, Vec<R>), Error> {
-        // What a killed process wrote may be only in memory, and we are about to vouch for it.
-        file.sync()?;
         let bytes = read_all(&*file)?;
         let size = bytes.len() as u64 / SECTOR * SECTOR;
         let mut frames = find_frames(&bytes, id);

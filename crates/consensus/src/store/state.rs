@@ -55,7 +55,7 @@ type Result<T> = std::result::Result<T, redb::Error>;
 
 impl StateFile {
     pub fn open(file: Arc<dyn File>, cache_bytes: u64) -> std::result::Result<Self, Error> {
-        let pages = CheckedPages::new(file);
+        let pages = CheckedPages::new(file)?;
         let open = || {
             Database::builder()
                 .set_cache_size(cache_bytes as usize)
@@ -112,6 +112,12 @@ impl StateFile {
         self.commit(|transaction| {
             write(transaction, id, pairs.iter().map(|(k, v)| Ok((k, Some(v)))))
         })
+    }
+
+    /// The bytes in one table's keys and values, or none if there is no such table.
+    pub fn table_bytes(&self, id: TableId) -> Result<u64> {
+        let tables = self.database.begin_read()?.open_table(TABLES)?;
+        Ok(tables.get(id.0)?.map_or(0, |bytes| bytes.value()))
     }
 
     /// The bytes in all the tables' keys and values.

@@ -9,10 +9,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use redb::{StorageBackend, TableDefinition};
 
-use super::state::StateFile;
+use super::{nodes::PAGE, state::StateFile};
 
 const FILLERS: TableDefinition<u64, &[u8]> = TableDefinition::new("fillers");
-const PAGE: u64 = 4096;
 /// A filler's page is a header, a key, the marker and then zeros. All but the zeros fit in this.
 const HEAD: usize = 64;
 /// In a large file the fillers are large too, so that time and memory have a bound.
@@ -162,7 +161,8 @@ mod tests {
                 assert_holds(&old_reader, (0..KEYS).filter(|key| key % 8 <= 1));
                 save(&state, KEYS..2 * KEYS, true);
                 assert_holds(&state.base(TABLE).unwrap(), KEYS..2 * KEYS);
-                assert_eq!(state.pages.check_known(0, u64::MAX).unwrap(), None);
+                let device = |buffer: &mut [u8], at| disk.read_device("state", buffer, at);
+                assert_eq!(state.pages.check_known(0, u64::MAX, device).unwrap(), None);
             }
             drop((old_reader, state));
             world.power_cut(node);

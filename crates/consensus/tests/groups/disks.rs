@@ -9,7 +9,7 @@ use baton_world::{DiskFaults, Snapshot};
 
 use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, cramped, others};
 
-const LOG: &str = "groups/log";
+pub const LOG: &str = "groups/log";
 pub const STATE: &str = "groups/state";
 
 /// A cluster with a stopped follower that has a checkpoint and a log after it.
@@ -42,7 +42,7 @@ pub fn contents(cluster: &Cluster, node: u32, path: &str) -> Vec<u8> {
 }
 
 /// Starts a node with no one to catch up from, and gives its whole table's digest or its failure.
-fn digest_alone(cluster: &Cluster, node: u32) -> Result<(u64, u64), Error> {
+pub fn digest_alone(cluster: &Cluster, node: u32) -> Result<(u64, u64), Error> {
     cluster.start(node);
     cluster.world.run_for(10 * MS);
     let digest = cluster.group(node, 0).map(|group| cluster.world.block_on(group.digest()));

@@ -8,3 +8,4 @@ mod ledger;
 mod members;
 mod rollbacks;
 mod room;
+mod syncs;

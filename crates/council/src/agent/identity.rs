@@ -79,7 +79,7 @@ impl IdentityFile {
             file.set_size(2 * SLOT_BYTES as u64)?;
         }
         // A killed process may have left a write that we are about to rely on in the cache.
-        file.sync()?;
+        disk.reconcile(PATH)?;
         disk.sync_dir("")?;
         let mut bytes = vec![0; 2 * SLOT_BYTES];
         file.read_at(&mut bytes, 0)?;

@@ -113,6 +113,10 @@ impl Disk for Patient<dyn Disk> {
         self.persist(|| self.inner.read_device(path, buffer, offset))
     }
 
+    fn reconcile(&self, path: &str) -> io::Result<()> {
+        self.persist(|| self.inner.reconcile(path))
+    }
+
     fn remove(&self, path: &str) -> io::Result<()> {
         self.persist(|| self.inner.remove(path))
     }

@@ -284,9 +284,16 @@ pub fn recover(
     on_damage: impl FnOnce() -> io::Result<()>,
 ) -> io::Result<(Vec<(ChunkRef, Place)>, u64)> {
     let file = disk.open(&segment.path(), false)?;
-    let size = file.size()?;
-    let mut table = vec![0; TABLE as usize];
-    file.read_at(&mut table[..size.min(TABLE.into()) as usize], 0)?;
+    let (size, mut table) = (file.size()?, vec![0; TABLE as usize]);
+    let present = ..size.min(TABLE.into()) as usize;
+    file.read_at(&mut table[present], 0)?;
+    // A sync that failed has left its slots unconfirmed. Other segments keep their cached pages.
+    let is_unconfirmed =
+        |(bytes, slot)| matches!(segment.unpack(slot, bytes), Some((_, State::Unconfirmed(_))));
+    if table.chunks_exact(RECORD).zip(0..=u8::MAX).any(is_unconfirmed) {
+        disk.reconcile(&segment.path())?;
+        file.read_at(&mut table[present], 0)?;
+    }
 
     let (mut chunks, mut unconfirmed, mut vacant) = (Vec::new(), Vec::new(), Vec::new());
     let mut unreadable = Vec::new();

@@ -161,6 +161,26 @@ fn after_a_failed_sync_a_store_acknowledges_nothing() {
 }
 
 #[test]
+fn a_store_that_restarts_after_a_failed_sync_lists_only_what_is_on_the_device() {
+    for seed in 0..12 {
+        let (farm, node) = (Farm::new(seed, 3, &[[0, 1, 2]]), NodeId(0));
+        let mount = farm.mount(HEAD);
+        mount.write(1, KIB);
+        let faults =
+            DiskFaults { sync_errors: 1.0, caches_failed_syncs: true, ..DiskFaults::default() };
+        farm.world.set_disk_faults(node, faults);
+        farm.world.block_on(farm.world.timeout(ms(50), mount.put(100 * KIB)));
+        (0..3).for_each(|node| farm.world.kill(NodeId(node)));
+        farm.world.set_disk_faults(node, DiskFaults::default());
+        farm.start(0);
+        farm.world.run_for(secs(1));
+        let chunks = farm.listed(0, TrioId(0));
+        let found = farm.call(0, &VerifyChunks { chunks });
+        assert!(found.iter().all(|it| *it == Condition::Good), "seed {seed}: {found:?}");
+    }
+}
+
+#[test]
 fn an_image_that_is_damaged_on_the_way_is_refused() {
     let farm = Farm::new(1, 3, &[[0, 1, 2]]);
     let mount = farm.mount(HEAD);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use crate::Rng;
 
 pub const PAGE: usize = 4096;
-const SECTOR: usize = 512;
+pub const SECTOR: usize = 512;
 /// How many of a page's unsynced states are remembered, any of which a sector may fall back to.
 const STATES_MAX: usize = 3;
 static ZEROS: [u8; PAGE] = [0; PAGE];
@@ -23,6 +23,8 @@ pub struct Content {
     synced_size: u64,
     /// Bytes that have rotted on the device, while the kernel still has them as they were.
     hidden_rot: Vec<u64>,
+    /// What the device has in place of pages that the kernel keeps, and takes to be clean.
+    unwritten: BTreeMap<u64, Page>,
 }
 
 /// Splits a run of bytes into each page's number, its part, and where that lies in the run.
@@ -68,6 +70,11 @@ impl Content {
 
     pub fn read_device(&self, buffer: &mut [u8], offset: u64) -> bool {
         let is_whole = self.read(buffer, offset);
+        for (number, within, part) in spans(offset, buffer.len()) {
+            if let Some(page) = self.unwritten.get(&number) {
+                buffer[part].copy_from_slice(&bytes_of(Some(page))[within]);
+            }
+        }
         for at in self.hidden_rot.iter().filter_map(|at| at.checked_sub(offset)) {
             buffer.get_mut(at as usize).into_iter().for_each(|byte| *byte ^= 0xff);
         }
@@ -108,6 +115,7 @@ impl Content {
 
     /// Each unsynced sector, and the size, reaches the device with the chance `keep`.
     pub fn lose_power(&mut self, keep: f64, rng: &mut Rng) {
+        self.evict();
         self.tear(keep, rng);
         std::mem::take(&mut self.hidden_rot).into_iter().for_each(|at| _ = self.flip(at));
         let (old, new) = (self.synced_size, self.size);
@@ -126,6 +134,30 @@ impl Content {
         self.tear(0.5, rng);
         self.set_size(self.size);
         self.earlier.clear();
+    }
+
+    /// Each unsynced run of `grain` bytes reaches the device with the chance `keep`. The kernel keeps
+    /// all of them, and takes them to be clean.
+    pub fn sync_partly(&mut self, keep: f64, grain: usize, rng: &mut Rng) {
+        for (number, states) in std::mem::take(&mut self.earlier) {
+            let Some(cached) = self.pages.get(&number) else { continue };
+            let mut stored = *bytes_of(Some(cached));
+            for lost in (0..PAGE).step_by(grain).filter(|_| !rng.chance(keep)) {
+                let lost = lost..lost + grain;
+                stored[lost.clone()].copy_from_slice(&bytes_of(states.first())[lost]);
+            }
+            if stored != *bytes_of(Some(cached)) {
+                self.unwritten.insert(number, Some(Arc::new(stored)));
+            }
+        }
+    }
+
+    /// The kernel forgets its clean pages.
+    pub fn evict(&mut self) {
+        if !self.unwritten.is_empty() {
+            self.pages.append(&mut self.unwritten);
+            self.punch(self.size, u64::MAX);
+        }
     }
 
     pub fn flip(&mut self, offset: u64) -> bool {
@@ -155,10 +187,12 @@ impl Content {
 
     fn write_page(&mut self, number: u64, within: Range<usize>, bytes: &[u8]) {
         let page = self.pages.entry(number).or_default();
-        if bytes_of(Some(page))[within.clone()] == *bytes {
+        let on_device = self.unwritten.remove(&number);
+        if on_device.is_none() && bytes_of(Some(page))[within.clone()] == *bytes {
             return;
         }
         let states = self.earlier.entry(number).or_default();
+        states.extend(on_device);
         if states.len() < STATES_MAX {
             states.push(page.clone());
         }
