@@ -20,6 +20,8 @@ mod workload;
 pub use check::Violation;
 pub use cluster::{Cluster, Tuning};
 pub use mount::{DISCONNECTED, Mount, name};
-pub use plan::{ABSENCES, ATTRITIONS, MISHAPS, Plan, TURMOILS, Trouble, UPGRADES, UPHEAVALS};
+pub use plan::{
+    ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS, Plan, TURMOILS, Trouble, UPGRADES, UPHEAVALS,
+};
 pub use run::{Report, run};
 pub use workload::Job;

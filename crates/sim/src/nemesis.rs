@@ -9,6 +9,7 @@ mod chaos;
 mod churn;
 mod disks;
 mod mishaps;
+mod syncs;
 mod upgrade;
 mod upheaval;
 
@@ -174,6 +175,10 @@ impl Nemesis {
             }
             Trouble::Absence => {
                 self.absence().await?;
+                None
+            }
+            Trouble::BadSyncs => {
+                self.bad_syncs().await?;
                 None
             }
             Trouble::Mishap => {

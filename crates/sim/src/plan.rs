@@ -46,6 +46,8 @@ pub enum Trouble {
     Attrition,
     /// Holders stay away until they have been replaced, while other copies rot. Nothing may be lost.
     Absence,
+    /// Syncs fail and nodes restart, or syncs lose writes in silence. Nothing may be lost.
+    BadSyncs,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -60,6 +62,8 @@ pub const MISHAPS: Range<u64> = 7_000_000_000..8_000_000_000;
 pub const ATTRITIONS: Range<u64> = 8_000_000_000..9_000_000_000;
 /// The seeds that stand for [`Trouble::Absence`].
 pub const ABSENCES: Range<u64> = 9_000_000_000..10_000_000_000;
+/// The seeds that stand for [`Trouble::BadSyncs`].
+pub const BAD_SYNCS: Range<u64> = 15_000_000_000..16_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -74,16 +78,22 @@ impl Plan {
             _ if MISHAPS.contains(&seed) => Trouble::Mishap,
             _ if ATTRITIONS.contains(&seed) => Trouble::Attrition,
             _ if ABSENCES.contains(&seed) => Trouble::Absence,
+            _ if BAD_SYNCS.contains(&seed) => Trouble::BadSyncs,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
             9..13 => Trouble::Nuisance,
             _ => Trouble::Chaos,
         };
-        let may_fail = matches!(trouble, Trouble::Chaos | Trouble::Upheaval | Trouble::Turmoil);
+        let may_fail = matches!(
+            trouble,
+            Trouble::Chaos | Trouble::Upheaval | Trouble::Turmoil | Trouble::BadSyncs
+        );
+        // Only a cramped cluster makes many checkpoints and snapshots in one run.
+        let cramped = if trouble == Trouble::BadSyncs { 0.8 } else { 0.5 };
         let slowness = match trouble {
             Trouble::Churn | Trouble::Absence => 8,
-            Trouble::Attrition => 3,
+            Trouble::Attrition | Trouble::BadSyncs => 3,
             _ => 1,
         };
         Self {
@@ -101,7 +111,7 @@ impl Plan {
             idle: Duration::from_millis(rng.within(200..900) * count as u64 * slowness),
             trouble,
             // Cramped limits make calls fail, which not every trouble allows.
-            tuning: if rng.chance(0.5) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
+            tuning: if rng.chance(cramped) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
         }
     }
 }

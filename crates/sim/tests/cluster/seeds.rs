@@ -1,6 +1,8 @@
 //! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
 
-use baton_sim::{ABSENCES, ATTRITIONS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run};
+use baton_sim::{
+    ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run,
+};
 use baton_testkit::seed;
 
 fn pass(seeds: impl IntoIterator<Item = u64>) {
@@ -37,6 +39,13 @@ fn some_attritions_pass() {
 #[test]
 fn some_absences_pass() {
     pass(ABSENCES.take(8));
+}
+
+#[test]
+fn some_fixed_and_some_fresh_bad_syncs_pass() {
+    let count = BAD_SYNCS.end - BAD_SYNCS.start;
+    let fresh = (0..4).map(|index| BAD_SYNCS.start + seed(&format!("bad syncs {index}")) % count);
+    pass(BAD_SYNCS.take(16).chain(fresh));
 }
 
 #[test]

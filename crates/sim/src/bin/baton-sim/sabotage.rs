@@ -8,7 +8,7 @@
 use std::{env, process::Command};
 
 use anyhow::{Context, ensure};
-use baton_sim::{ABSENCES, ATTRITIONS, MISHAPS};
+use baton_sim::{ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS};
 
 /// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
@@ -18,7 +18,7 @@ const NEED_MISHAPS: [&str; 3] = ["needed-disk", "probation", "swap-report"];
 const EXPECTED_FAILURES: &str = include_str!("../../../../../expected-failures.txt");
 
 /// Each switch, and what it removes.
-const SWITCHES: [(&str, &str); 11] = [
+const SWITCHES: [(&str, &str); 13] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
     ("promise", "the keeping of promises to withhold things from a mount"),
@@ -26,6 +26,8 @@ const SWITCHES: [(&str, &str); 11] = [
     ("third-sync", "the wait for a chunk's third copy"),
     ("hand-over", "the members' proof of their copies before a former holder drops its own"),
     ("vouch", "the stores' doubts about their copies"),
+    ("old-pages", "the check that a page of the state file is the last that was written"),
+    ("page-cache", "the dropping of cached pages before a file is recovered"),
     (NEED_MISHAPS[0], "the refusal to void a disk that a group or a trio needs"),
     (NEED_MISHAPS[1], "a restarted replica's wait for the silent voters"),
     (NEED_MISHAPS[2], "the silence about a group's voters while they are being swapped"),
@@ -64,6 +66,7 @@ fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
     let mut soak = cargo(switch)?;
     let from = match switch {
         "hand-over" => ABSENCES.start,
+        "old-pages" | "page-cache" => BAD_SYNCS.start,
         "vouch" => ATTRITIONS.start,
         _ if NEED_MISHAPS.contains(&switch) => MISHAPS.start,
         _ => 0,
