@@ -112,6 +112,8 @@ fn run(mut test: Command) -> Result<ExitCode> {
     let is_good = outcome.starts_with("passed") || outcome == "failed-as-expected";
     // Deleting must not reach through a mount. Any that is left goes with the namespace.
     if !mounts::are_any_below(&scratch) {
+        // A node makes its bare mount point immutable.
+        let _ = Command::new("chattr").args(["-R", "-i"]).arg(&scratch).output();
         tidy(&scratch);
         if is_good || end == End::Interrupted {
             let _ = fs::remove_dir_all(&scratch);
