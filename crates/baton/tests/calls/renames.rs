@@ -51,9 +51,10 @@ fn a_hidden_caller_can_move_a_former_ancestor_into_an_open_directory() {
 }
 
 /// Node 1 has `wip/seq/shot` open, and node 2 moves `seq` into a directory that is covered on node 1.
+/// Gives how long the rename took, and how many timeouts it waited for.
 fn rename_below_a_covered_move(
     rename: impl FnOnce(&Path, &fs::File) -> io::Result<()>,
-) -> Duration {
+) -> (Duration, usize) {
     let cluster = Cluster::up();
     let [here, there] = [1, 2].map(|node| cluster.mount(node));
     cluster.sh("mkdir -p mnt/1/wip/seq/shot/takes/old mnt/1/final");
@@ -65,15 +66,16 @@ fn rename_below_a_covered_move(
     let took = began.elapsed();
     cluster.sh("umount -l mnt/1/final || true");
     outcome.unwrap();
-    took
+    (took, cluster.times_logged("a rename goes on before an ancestor's move is followed"))
 }
 
 /// It waited 5 s at each of its four steps.
 #[test]
 fn a_rename_does_not_wait_for_an_ancestors_move_that_cannot_be_followed() {
-    let took = rename_below_a_covered_move(|_, shot| {
+    let (took, timeouts) = rename_below_a_covered_move(|_, shot| {
         Ok(rustix::fs::renameat(shot, "takes/old", shot, "takes/new")?)
     });
+    assert_eq!(timeouts, 0);
     assert!(took < Duration::from_secs(18), "{took:?}");
 }
 

@@ -103,7 +103,8 @@ fn unlinks_on_many_mounts_do_not_wait_for_each_others_lifetimes() {
     const BURSTS: u64 = 5;
     const WORKERS: usize = 15;
     const FILES: usize = 6;
-    let cluster = &Cluster::up();
+    let cluster = &Cluster::empty();
+    cluster.sh("BATON_LOG=info,baton_fuse::cache::eviction=debug baton dev up .");
     let on_every_worker = |burst: u64, work: &(dyn Fn(PathBuf, usize) -> Duration + Sync)| {
         thread::scope(|scope| {
             let dir = |worker: usize| cluster.mount(worker % 5).join(burst.to_string());
@@ -121,6 +122,8 @@ fn unlinks_on_many_mounts_do_not_wait_for_each_others_lifetimes() {
     }
     // Names are cached only in a directory that has been quiet.
     thread::sleep(Duration::from_secs(6));
+    let lifetimes_waited_out = || cluster.times_logged("outlived names in a locked directory");
+    let mut waits = vec![lifetimes_waited_out()];
     let slowest = (0..BURSTS).map(|burst| {
         (0..5).for_each(|node| {
             _ = fs::read_dir(cluster.mount(node).join(burst.to_string())).unwrap().count()
@@ -134,7 +137,9 @@ fn unlinks_on_many_mounts_do_not_wait_for_each_others_lifetimes() {
             (0..FILES).map(unlink).max().unwrap()
         })
     });
-    let mut slowest: Vec<_> = slowest.collect();
+    let mut slowest: Vec<_> = slowest.inspect(|_| waits.push(lifetimes_waited_out())).collect();
+    let bursts_with_no_wait = waits.windows(2).filter(|counts| counts[0] == counts[1]).count();
+    assert!(bursts_with_no_wait >= 2, "lifetimes waited out, after each burst: {waits:?}");
     slowest.sort();
     println!("{slowest:?}");
     assert!(slowest[1] < Duration::from_millis(1200), "{slowest:?}");

@@ -99,6 +99,13 @@ impl Cluster {
         fs::read_to_string(self.dir().join(format!("log/{node}.log"))).unwrap()
     }
 
+    /// How often the nodes have logged these words.
+    pub fn times_logged(&self, words: &str) -> usize {
+        let logs = fs::read_dir(self.dir().join("log")).unwrap();
+        logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap().matches(words).count())
+            .sum()
+    }
+
     /// Where the node serves HTTP.
     pub fn web_address(&self, node: usize) -> String {
         self.status()["nodes"][node]["http"].as_str().unwrap().into()
