@@ -96,6 +96,11 @@ pub enum Query {
     Claim { ino: Ino, number: u64 },
     /// Ends that, unless the sender has made a claim with a higher number.
     Disown { ino: Ino, number: u64 },
+    /// Succeeds once any other owner of the file has shown that it is alive, or its lease has ended.
+    AwaitOwner { ino: Ino },
+    /// Succeeds once each other mount that has the file open has carried out a
+    /// [`Purge`](crate::token::Purge), or can show nothing.
+    Purge { ino: Ino },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

@@ -88,6 +88,15 @@ pub struct Refresh {
 }
 call!(304, Mount, Refresh => Refreshed);
 
+/// Asks a mount to have its kernel drop the pages of the file that another mount's change may have made
+/// old. Unlike a [`Refresh`] it leaves the size alone, and so waits for nothing that waits for a write-back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Purge {
+    pub session: SessionId,
+    pub ino: Ino,
+}
+call!(305, Mount, Purge => Refreshed);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refreshed {
     /// The other files are closed, and will be brought up to date when they are opened.
@@ -114,7 +123,7 @@ pub struct Push(pub Vec<(Ino, Lasting)>);
 call!(309, Mount, Push => bool);
 
 /// The file's owner saves and drops the pages that have any of `bytes`. It must make another
-/// [`Claim`](crate::shard::Query::Claim) before it reads any page.
+/// [`Claim`](crate::shard::Query::Claim) before it reads any page. With no bytes it only answers.
 /// It is repeated until the answer is [`Progress::Done`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct YieldPages {

@@ -14,7 +14,7 @@ use std::{cell::RefCell, ops::Range, rc::Rc};
 use baton_host::{Either, Gate, Map, Permit, Set, race};
 use baton_wire::{
     Ino, SessionId,
-    shard::{Change, Detail, Refusal},
+    shard::{Detail, Refusal},
     token::{Progress, Token, YieldPages},
 };
 
@@ -24,9 +24,12 @@ use super::{
     tokens::Sender,
     waits::{Flights, Waiting, Waits},
 };
-use crate::state::{Command, draft::Footprint, owners::Owner};
-
-const ALL: Range<u64> = 0..u64::MAX;
+use crate::state::{
+    Command,
+    change::Order,
+    draft::Footprint,
+    owners::{ALL, Owner, Yielded, bytes_at_stake},
+};
 
 #[derive(Default)]
 pub struct Pages {
@@ -69,27 +72,6 @@ impl Pages {
     }
 }
 
-/// The file whose bytes this changes, or lets its sender change without asking.
-pub fn file_at_stake(change: &Change) -> Option<Ino> {
-    match change {
-        Change::Acquire { ino } | Change::Demand { ino } => Some(*ino),
-        change => change.rewrites(),
-    }
-}
-
-/// The bytes that it may change in a file of this size. The last page counts if the end moves.
-fn bytes_at_stake(change: &Change, size: u64) -> Range<u64> {
-    match change {
-        Change::Write { extents, .. } => {
-            let from = extents.iter().map(|it| it.offset).min().unwrap_or(0);
-            from.min(size)..extents.iter().map(|it| it.end()).max().unwrap_or(0)
-        }
-        Change::Punch { from, to, .. } => *from..*to,
-        Change::Append { .. } | Change::Grow { .. } => size..u64::MAX,
-        _ => ALL,
-    }
-}
-
 impl Leader {
     pub(super) async fn claim(
         self: &Rc<Self>,
@@ -98,11 +80,15 @@ impl Leader {
         number: u64,
     ) -> Result<Detail, Refusal> {
         // If the answer was lost, whoever has the turn may be waiting for the asker to get it.
-        if self.records().owner(ino) != Some(Owner { session: asker, number }) {
+        if !self.is_granted(asker, ino, number) {
             let work = Box::pin(self.clone().grant_claim(asker, ino, number));
             self.pages.claims.join_or_start(self, (ino, asker, number), work).await?;
         }
         Ok(Detail::Done)
+    }
+
+    fn is_granted(&self, session: SessionId, ino: Ino, number: u64) -> bool {
+        self.records().owner(ino).is_some_and(|it| it.session == session && it.number >= number)
     }
 
     async fn grant_claim(
@@ -114,10 +100,11 @@ impl Leader {
         self.nearly_ready().await?;
         let writer = || self.records().other_writer(&self.records().inode(ino)?, asker);
         // The asker could read nothing yet, and the token's holder may be waiting for a page of its own.
+        let mut yielded = None;
         let _turn = loop {
             let turn = self.pages.turn(ino).await;
             if writer().is_none() {
-                self.take_pages(ino, asker, ALL).await;
+                yielded = self.take_pages(ino, asker, ALL).await.map(|it| it.owner);
                 let waiting = self.pages.progress.join(ino);
                 waiting.signal.until(|| !self.pages.changing.has(&ino)).await;
             }
@@ -134,27 +121,41 @@ impl Leader {
             self.clear(Sender::keeping_all(asker), &views, &mut pins).await;
         }
         // Even if it is the owner already: a leader that has been deposed must grant nothing.
-        let owner = Owner { session: asker, number };
-        self.propose(Command::Own { ino, owner }).await.map(drop)
+        self.propose(Command::Own { ino, session: asker, number, yielded }).await?;
+        if self.is_granted(asker, ino, number) || self.records().inode(ino).is_none() {
+            return Ok(());
+        }
+        self.check_session(asker)?;
+        Err(Refusal::Unavailable)
     }
 
-    pub(super) async fn disown(&self, ino: Ino, owner: Owner) -> Result<Detail, Refusal> {
+    pub(super) async fn disown(
+        &self,
+        session: SessionId,
+        ino: Ino,
+        number: u64,
+    ) -> Result<Detail, Refusal> {
         self.nearly_ready().await?;
-        if self.records().owner(ino).is_some_and(|it| it.session == owner.session) {
-            self.propose(Command::Disown { ino, owner }).await?;
+        // Its sender may have given up on a claim that is still in the queue.
+        self.pages.claims.landed((ino, session, number)).await;
+        if self.records().owner(ino).is_some_and(|it| it.session == session) {
+            self.propose(Command::Disown { ino, session, number }).await?;
         }
         Ok(Detail::Done)
     }
 
+    /// Waits until a change would not have to wait for a silent owner. It takes no page.
+    pub(super) async fn await_owner(&self, asker: SessionId, ino: Ino) -> Detail {
+        if let Some(owner) = self.records().other_owner(ino, asker) {
+            self.await_yield(ino, owner, 0..0).await;
+        }
+        Detail::Done
+    }
+
     /// Keep the result until the change has been applied, but not while waiting for a write token: its
     /// holder may be waiting for a page.
-    pub(super) async fn make_way(
-        self: &Rc<Self>,
-        author: SessionId,
-        ino: Ino,
-        change: &Change,
-    ) -> Changing<'_> {
-        let pages = &self.pages;
+    pub(super) async fn make_way(&self, ino: Ino, order: &mut Order) -> Changing<'_> {
+        let (pages, author) = (&self.pages, order.session);
         // Nobody else can have read a page since the write token was granted.
         let has_token = || {
             let writer = self.records().inode(ino).and_then(|inode| inode.writer);
@@ -168,23 +169,27 @@ impl Leader {
             let way = race(waiting.signal.until(is_yielding), pages.turn(ino)).await;
             if let Either::Right(_turn) = way {
                 let size = self.records().inode(ino).map_or(0, |inode| inode.attr.size);
-                self.take_pages(ino, author, bytes_at_stake(change, size)).await;
+                let bytes = bytes_at_stake(&order.change, size);
+                order.evidence.yielded = self.take_pages(ino, author, bytes).await;
             }
         }
         Changing(pages, ino, pages.changing.join(ino))
     }
 
-    /// A silent owner is waited for until its session has been released, and its stores can no longer be saved.
-    async fn take_pages(self: &Rc<Self>, ino: Ino, taker: SessionId, bytes: Range<u64>) {
-        let Some(Owner { session, number }) = self.records().other_owner(ino, taker) else {
-            return;
-        };
-        let released = self.recalls.voided.until(|| self.records().is_released(session));
-        let request = YieldPages { session, ino, claim: number, bytes };
-        self.pages.yielding.borrow_mut().insert((ino, session));
+    /// Call it with the turn.
+    async fn take_pages(&self, ino: Ino, taker: SessionId, bytes: Range<u64>) -> Option<Yielded> {
+        let owner = self.records().other_owner(ino, taker)?;
+        self.pages.yielding.borrow_mut().insert((ino, owner.session));
         self.pages.progress.notify(&ino);
-        race(released, self.ask_to_yield(&request)).await;
-        self.pages.yielding.borrow_mut().remove(&(ino, session));
+        self.await_yield(ino, owner, bytes.clone()).await;
+        self.pages.yielding.borrow_mut().remove(&(ino, owner.session));
+        Some(Yielded { owner, bytes })
+    }
+
+    /// A silent owner is waited for until its session has been released, and its stores can no longer be saved.
+    async fn await_yield(&self, ino: Ino, Owner { session, number, .. }: Owner, bytes: Range<u64>) {
+        let released = self.recalls.voided.until(|| self.records().is_released(session));
+        race(released, self.ask_to_yield(&YieldPages { session, ino, claim: number, bytes })).await;
     }
 
     async fn ask_to_yield(&self, request: &YieldPages) {

@@ -15,7 +15,6 @@ use crate::state::{
     draft::{Draft, Halt, Stall, verdict},
     inode::Inode,
     locks::Claim,
-    owners::Owner,
 };
 
 /// How long a lock's waiter stays behind others in the queue while no holder is in its way.
@@ -50,9 +49,9 @@ impl Leader {
             Query::Open { ino, len } => return self.open(session, !ask.confirm, ino, len).await,
             Query::Watch { inos } => Ok(self.watch(session, &inos)),
             Query::Claim { ino, number } => Ok(self.claim(session, ino, number).await?),
-            Query::Disown { ino, number } => {
-                Ok(self.disown(ino, Owner { session, number }).await?)
-            }
+            Query::Disown { ino, number } => Ok(self.disown(session, ino, number).await?),
+            Query::AwaitOwner { ino } => Ok(self.await_owner(session, ino).await),
+            Query::Purge { ino } => Ok(self.purge(session, ino).await),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             Query::Push { ino, what } => Ok(self.push(session, ino, what).await),
             query => return self.describe(session, !ask.confirm, &query).await,

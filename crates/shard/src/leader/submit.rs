@@ -15,13 +15,13 @@ use super::{
     Leader, Phase,
     coordinator::Coordinator,
     facts::Report,
-    pages,
     tokens::{Keeps, Moves, Sender},
 };
 use crate::state::{
     Command,
     change::{self, Evidence, Order, Receipt},
     draft::{Footprint, Stall},
+    owners,
 };
 
 impl Leader {
@@ -46,7 +46,7 @@ impl Leader {
         let deadline = self.host().now() + PATIENCE;
         let (mut pins, mut recalled) = (self.pins(), Vec::new());
         let (mut coordinator, mut has_had_company) = (Coordinator::new(&self), false);
-        let (file, mut changing) = (pages::file_at_stake(&order.change), None);
+        let (file, mut changing) = (owners::file_at_stake(&order.change), None);
         let _heir = self.hand_off(&order).await;
         loop {
             self.check()?;
@@ -58,7 +58,7 @@ impl Leader {
                 return Err(Refusal::Unavailable);
             }
             if let Some(ino) = file.filter(|_| changing.is_none()) {
-                changing = Some(Box::pin(self.make_way(order.session, ino, &order.change)).await);
+                changing = Some(Box::pin(self.make_way(ino, &mut order)).await);
                 continue;
             }
             order.now = self.host().wall_clock();
@@ -72,7 +72,7 @@ impl Leader {
             let stall = rehearsed.err();
             let footprint = draft.footprint;
             // Transactions are left until the notice has settled.
-            let is_local = matches!(stall, None | Some(Stall::Writer(..)));
+            let is_local = matches!(stall, None | Some(Stall::Writer(..) | Stall::Owner));
             if self.phase.get() != Phase::Serving && !(is_local && self.may_carry_out(&footprint)) {
                 // Claims need not wait for the notice.
                 changing = None;
@@ -109,6 +109,7 @@ impl Leader {
                     changing = None;
                     self.await_writer(ino, writer).await
                 }
+                Some(Stall::Owner) => changing = None,
                 Some(stall) => Box::pin(coordinator.overcome(stall, &mut order)).await?,
             }
         }

@@ -19,10 +19,11 @@ use std::{
 
 use baton_host::{Either, Set, Time, race};
 use baton_wire::{
-    Ino, NodeId, SessionId,
+    Call, Ino, NodeId, SessionId,
     shard::{Answer, Detail, Query, Refusal},
-    token::{Recall, Refresh, Refreshed, Token},
+    token::{Purge, Recall, Refresh, Refreshed, Token},
 };
+use futures::future::join_all;
 
 use super::{Leader, Phase, recall::RETRY, waits::Waits};
 use crate::state::Command;
@@ -182,6 +183,17 @@ impl Leader {
         Detail::Done
     }
 
+    /// Waits until every other watcher has dropped the pages that it has now, or can show nothing.
+    pub(super) async fn purge(self: &Rc<Self>, asker: SessionId, ino: Ino) -> Detail {
+        self.phase_changed.until(|| self.knows_watchers(ino)).await;
+        let purge = async |session| {
+            let serial = self.tokens.borrow_mut().next_serial();
+            self.ask_to_refresh(session, &Purge { session, ino }, serial).await
+        };
+        join_all(self.watchers_before(ino, asker, u64::MAX).into_iter().map(purge)).await;
+        Detail::Done
+    }
+
     fn content_version(&self, ino: Ino) -> u64 {
         self.records().inode(ino).map_or(0, |inode| inode.attr.content_version)
     }
@@ -202,11 +214,7 @@ impl Leader {
     async fn refresh(self: Rc<Self>, ino: Ino, session: SessionId) {
         let (version, serial) = (self.content_version(ino), self.tokens.borrow_mut().next_serial());
         let request = Refresh { session, files: vec![(ino, version)], attrs: Vec::new() };
-        let voided = self.recalls.voided.until(|| self.is_void(session, serial));
-        let is_open = match race(voided, self.ask_to_refresh(&request, serial)).await {
-            Either::Left(()) => false,
-            Either::Right(open) => !open.is_empty(),
-        };
+        let is_open = !self.ask_to_refresh(session, &request, serial).await.is_empty();
         if let Some(watch) = self.watchers.watches.borrow_mut().get_mut(&(ino, session)) {
             (watch.shown, watch.is_refreshing) = (version, false);
         }
@@ -218,15 +226,28 @@ impl Leader {
 
     /// A mount that is at work is waited for however long it takes, since it is in touch, and so its
     /// kernel goes on serving. A silent one is revoked. Its supervisor drops the pages as its window ends.
-    async fn ask_to_refresh(self: &Rc<Self>, request: &Refresh, serial: u64) -> Vec<Ino> {
-        loop {
-            let pause = self.host().now() + RETRY;
-            match self.call_or_revoke(request.session, serial, request).await {
-                Some(Refreshed::Done { open }) => return open,
-                Some(Refreshed::Working) => {}
-                Some(Refreshed::NotMine) | None => self.revoke(request.session, serial),
+    /// Gives the files that it has open, and none if it has been revoked.
+    async fn ask_to_refresh(
+        self: &Rc<Self>,
+        session: SessionId,
+        request: &(impl Call<Reply = Refreshed> + Clone),
+        serial: u64,
+    ) -> Vec<Ino> {
+        let voided = self.recalls.voided.until(|| self.is_void(session, serial));
+        let asked = async {
+            loop {
+                let pause = self.host().now() + RETRY;
+                match self.call_or_revoke(session, serial, request).await {
+                    Some(Refreshed::Done { open }) => return open,
+                    Some(Refreshed::Working) => {}
+                    Some(Refreshed::NotMine) | None => self.revoke(session, serial),
+                }
+                self.host().sleep_until(pause).await;
             }
-            self.host().sleep_until(pause).await;
+        };
+        match race(voided, asked).await {
+            Either::Left(()) => Vec::new(),
+            Either::Right(open) => open,
         }
     }
 

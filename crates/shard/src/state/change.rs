@@ -14,7 +14,7 @@ use super::{
     draft::{Draft, Footprint, Halt, Stall, verdict},
     intents::Prepared,
     locks, namespace,
-    owners::Owner,
+    owners::{self, Yielded},
     promises::{self, Promises},
     sessions::{self, receipt_key},
 };
@@ -49,9 +49,9 @@ pub struct Evidence {
     pub sighting: Option<Sighting>,
     pub ancestry: Option<Ancestry>,
     pub prepared: Option<Prepared>,
-    /// The owner that has yielded the pages which the change touches.
+    /// What the owner of the file's pages has given up for this change.
     #[serde(with = "Since::<6>")]
-    pub yielded: Option<Owner>,
+    pub yielded: Option<Yielded>,
     /// Reserved for those of the change's projects that the map shows to be over their quotas.
     #[serde(with = "Since::<6>")]
     pub over_quota: Vec<ProjectId>,
@@ -143,6 +143,7 @@ fn dispatch(draft: &mut Draft, order: &Order) -> Result<Detail, Halt> {
     if evidence.is_cramped && takes_room(&order.change) {
         return Err(Errno::NOSPC.into());
     }
+    owners::check(draft, order)?;
     match &order.change {
         Change::Create { dir, name, inode, write, reserved } => {
             if let Some(ino) = reserved.filter(|_| inode.kind == Kind::File) {

@@ -72,6 +72,8 @@ pub enum Stall {
     Claimed(Ino),
     /// Another session has this file's write token.
     Writer(Ino, Writer),
+    /// Another session may have pages of the file that the change touches.
+    Owner,
     /// It needs a look at this inode on another shard, and perhaps at a name in it.
     Sighting(Ino, Option<Name>),
     /// It moves a directory between these two, so it needs the lock on moves and their ancestors.

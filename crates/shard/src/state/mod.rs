@@ -26,7 +26,7 @@ mod tests;
 
 use baton_consensus::{Machine, Table};
 use baton_wire::{
-    ChunkId, Ino, NodeId, ShardId, Since, TrioId,
+    ChunkId, Ino, NodeId, SessionId, ShardId, Since, TrioId,
     fs::{Caller, Kind, Timestamp},
     token::WriteToken,
 };
@@ -96,10 +96,10 @@ pub enum Command {
     Cut { ino: Ino, limit: usize },
     /// Makes sure that no chunk of this trio with a lower `seq` can be committed, unless it already is.
     RaiseTrioFloor { trio: TrioId, floor: u64 },
-    /// Gives a file's pages to an owner. The last one has yielded them all, or has been released.
-    Own { ino: Ino, owner: Owner },
-    /// The owner has no such pages left.
-    Disown { ino: Ino, owner: Owner },
+    /// Gives a file's pages to a session. Their last owner has `yielded` them all, or has been released.
+    Own { ino: Ino, session: SessionId, number: u64, yielded: Option<Owner> },
+    /// The session has no pages left of its claims up to this number.
+    Disown { ino: Ino, session: SessionId, number: u64 },
 }
 
 impl Command {
@@ -149,8 +149,12 @@ impl Machine for ShardMachine {
             Command::RaiseTrioFloor { trio, floor } => draft.records.raise_trio_floor(trio, floor),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
-            Command::Own { ino, owner } => owners::own(&mut draft, ino, owner),
-            Command::Disown { ino, owner } => owners::disown(&mut draft, ino, owner),
+            Command::Own { ino, session, number, yielded } => {
+                owners::own(&mut draft, ino, session, number, yielded)
+            }
+            Command::Disown { ino, session, number } => {
+                owners::disown(&mut draft, ino, session, number)
+            }
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
         }
         draft.commit()
