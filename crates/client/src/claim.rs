@@ -4,16 +4,19 @@
 //! differs in a page is laid over the very bytes that the page was read with.
 //!
 //! A yield never waits long for a read, which may itself be waiting for another mount. The times here
-//! only share the pages out: a read whose claim has ended starts again.
+//! only share the pages out: a read whose claim has ended starts again. It does wait for a [`Cut`], and the
+//! grant lasts meanwhile, so the reads for which that waits need no other mount.
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_host::Time;
 use baton_wire::{
-    Ino, SessionId,
+    Errno, Ino, SessionId,
     shard::Query,
     token::{Progress, YieldPages},
 };
+use futures::channel::oneshot;
+use serde::{Deserialize, Serialize};
 
 use crate::{Client, Result, files::File, recall::ANSWER_WITHIN};
 
@@ -24,14 +27,30 @@ const DOUBLINGS_MAX: usize = 7;
 const TENURE: Duration = Duration::from_millis(1);
 /// A yield commits this many write-backs one by one. For more it is worth getting the write token.
 const FEW_WRITE_BACKS: u64 = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A claim that has been granted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub(crate) session: SessionId,
+    pub(crate) number: u64,
+}
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Claims {
     /// That of the latest claim that was asked for.
     number: u64,
-    is_asking: bool,
-    /// The session that it was granted to, until the next yield.
+    /// That of the claim whose answer is awaited.
+    asking: Option<u64>,
+    /// The log may name this mount as the owner, and it has yet to disown the file.
+    may_own: bool,
+    /// The session that the latest claim was granted to, until the next yield.
     granted: Option<SessionId>,
+    /// The same until the file is disowned.
+    last_grant: Option<Grant>,
+    /// The kernel has filled some pages by itself, with no claim.
+    has_strays: bool,
+    cuts: usize,
     is_yielding: bool,
     /// The first and last of the bytes that the yield has yet to begin on.
     wanted: Option<(u64, u64)>,
@@ -52,6 +71,19 @@ impl File {
 
     pub(crate) fn is_yielding(&self) -> bool {
         self.claims.get().is_yielding
+    }
+
+    /// What a write-back names, so that it is refused if another node has had the file since.
+    pub(crate) fn last_grant(&self) -> Option<Grant> {
+        let claims = self.claims.get();
+        claims.last_grant.filter(|_| !claims.has_strays)
+    }
+
+    /// The node's last process had this claim. A read must make another, since a yield may have begun.
+    pub(crate) fn inherit_grant(&self, grant: Grant) {
+        self.with_claims(|it| {
+            (it.number, it.may_own, it.last_grant) = (grant.number, true, Some(grant))
+        });
     }
 
     fn with_claims(&self, change: impl FnOnce(&mut Claims)) {
@@ -88,6 +120,16 @@ impl Drop for Claim {
     }
 }
 
+/// Leave to give the kernel another size. It clears the page from there on whenever it next gets that page's
+/// lock, so no other mount may lengthen the file before. No yield begins while this lives.
+pub struct Cut(Rc<File>);
+
+impl Drop for Cut {
+    fn drop(&mut self) {
+        self.0.with_claims(|it| it.cuts -= 1);
+    }
+}
+
 /// No yield ends while this lives.
 pub(crate) struct WriteBack<'a>(&'a File);
 
@@ -108,48 +150,120 @@ impl Drop for WriteBack<'_> {
 }
 
 impl Client {
-    /// Call it before reading pages that programs may store into.
-    pub async fn claim_pages(&self, ino: Ino, restarts: usize) -> Result<Claim> {
+    /// Call it before reading pages that programs may store into. `None` if the file is disowned meanwhile.
+    pub async fn claim_pages(&self, ino: Ino, restarts: usize) -> Result<Option<Claim>> {
         let file = self.file(ino);
-        let is_granted = |it: Claims| it.granted.is_some_and(|session| self.session_is(session));
-        loop {
-            file.until_claims(|it| is_granted(it) || !it.is_asking && !it.is_yielding).await;
-            if is_granted(file.claims.get()) {
-                break;
-            }
-            // The leader may remember a claim from when the file was last open.
-            let number = self.0.host.now().0.max(file.claims.get().number + 1);
-            file.with_claims(|it| (it.number, it.is_asking) = (number, true));
-            let asked = async {
-                let session = self.session().await?;
-                self.ask(ino.shard(), Query::Claim { ino, number }).await.map(|_| session)
-            };
-            let asked = asked.await;
-            // A yield that began meanwhile would answer for this claim too.
-            let counts = |it: &Claims| it.number == number && !it.is_yielding;
-            file.with_claims(|it| {
-                (it.is_asking, it.granted) = (false, asked.ok().filter(|_| counts(it)))
-            });
-            asked?;
+        if !self.await_grant(&file).await? {
+            return Ok(None);
         }
         file.with_claims(|it| {
             it.restarts = if it.reads == 0 { restarts } else { it.restarts.max(restarts) };
             it.reads += 1;
         });
-        Ok(Claim { client: self.clone(), number: file.claims.get().number, file })
+        Ok(Some(Claim { client: self.clone(), number: file.claims.get().number, file }))
+    }
+
+    /// The same before the kernel is given another size for a file that has such pages.
+    pub async fn claim_for_cut(&self, ino: Ino) -> Result<Option<Cut>> {
+        let file = self.file(ino);
+        Ok(self.await_grant(&file).await?.then(|| {
+            file.with_claims(|it| it.cuts += 1);
+            Cut(file)
+        }))
+    }
+
+    /// Whether a [`Cut`] keeps the claim, so that no read here waits for another mount.
+    pub fn is_cutting(&self, ino: Ino) -> bool {
+        let claims = self.file_if_open(ino).map(|file| file.claims.get());
+        claims.is_some_and(|it| it.cuts > 0 && it.granted.is_some_and(|it| self.session_is(it)))
+    }
+
+    /// False if the file is disowned first. The caller then needs no claim, and must not wait for one.
+    async fn await_grant(&self, file: &Rc<File>) -> Result<bool> {
+        // A yield may be waiting for a cut under the grant of a session that has ended.
+        file.with_claims(|it| {
+            it.granted.take_if(|session| !self.session_is(*session));
+            it.may_own = true;
+        });
+        let (mut failure, is_idle) = (None, |it: Claims| it.asking.is_none() && !it.is_yielding);
+        loop {
+            file.until_claims(|it| it.granted.is_some() || !it.may_own || is_idle(it)).await;
+            let claims = file.claims.get();
+            if claims.granted.is_some() || !claims.may_own {
+                return Ok(claims.may_own);
+            }
+            if let Some(Ok(Some(error))) = failure.as_mut().map(oneshot::Receiver::try_recv) {
+                return Err(error);
+            }
+            // The leader may remember a claim from when the file was last open.
+            let number = self.0.host.now().0.max(claims.number + 1);
+            file.with_claims(|it| (it.number, it.asking) = (number, Some(number)));
+            let (fails, has_failed) = oneshot::channel();
+            failure = Some(has_failed);
+            self.spawn(|client| client.ask_for_claim(file.clone(), number, fails));
+        }
+    }
+
+    /// It goes on whether or not anyone still waits for it, so that a grant is never overlooked.
+    async fn ask_for_claim(self, file: Rc<File>, number: u64, fails: oneshot::Sender<Errno>) {
+        let asked = async {
+            let (session, ino) = (self.session().await?, file.ino);
+            self.ask(ino.shard(), Query::Claim { ino, number }).await.map(|_| session)
+        };
+        let asked = asked.await.map_err(|error| fails.send(error)).ok();
+        file.with_claims(|it| {
+            it.asking = None;
+            // A yield that began meanwhile would answer for this claim too.
+            if let Some(session) = asked.filter(|_| it.number == number && !it.is_yielding) {
+                (it.granted, it.last_grant) = (Some(session), Some(Grant { session, number }));
+                it.last_read = self.0.host.now();
+            }
+        });
+    }
+
+    /// Whether this mount, or the process that it took over from, has claimed the file.
+    pub fn has_claimed(&self, ino: Ino) -> bool {
+        self.file_if_open(ino).is_some_and(|file| file.claims.get().last_grant.is_some())
+    }
+
+    /// A `write` has filled pages of the file, as it does before Linux 6.6.
+    pub fn note_unclaimed_pages(&self, ino: Ino) {
+        self.file_if_open(ino).inspect(|file| file.with_claims(|it| it.has_strays = true));
     }
 
     /// No handle is left that can store. Until the leader knows, our death would hold up the file's writers.
     pub fn disown(&self, ino: Ino) {
-        let Some(file) = self.file_if_open(ino).filter(|it| it.claims.get().number > 0) else {
-            return;
-        };
-        let number = file.claims.get().number;
-        file.with_claims(|it| (it.granted, it.number) = (None, number + 1));
-        self.spawn(|client| async move {
-            // The record keeps the numbers rising until then.
-            let _ = client.ask(file.ino.shard(), Query::Disown { ino, number }).await;
+        let Some(file) = self.file_if_open(ino) else { return };
+        let Claims { number, may_own, .. } = file.claims.get();
+        file.with_claims(|it| {
+            (it.granted, it.last_grant, it.may_own, it.has_strays) = (None, None, false, false);
+            it.number += u64::from(may_own);
         });
+        if may_own {
+            self.spawn(|client| async move {
+                file.until_claims(|it| it.asking != Some(number)).await;
+                // The record keeps the numbers rising until then.
+                client.tell_disowned(file.ino, number).await;
+            });
+        }
+    }
+
+    async fn tell_disowned(&self, ino: Ino, number: u64) {
+        let Some(session) = self.session_id() else { return };
+        while self.session_is(session)
+            && self.ask(ino.shard(), Query::Disown { ino, number }).await.is_err()
+        {
+            self.0.host.sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Waits until a change to the file's content would wait for no silent writer, and no silent owner.
+    pub async fn await_rivals(&self, ino: Ino) -> Result<()> {
+        self.await_writer(ino).await?;
+        if !self.excludes_writers(ino) {
+            self.ask(ino.shard(), Query::AwaitOwner { ino }).await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn on_yield(self, request: YieldPages) -> Progress {
@@ -158,10 +272,15 @@ impl Client {
             return Progress::NotMine;
         }
         let done = || Progress::Done { expiry: self.0.session.borrow().expiry };
-        let Some(file) = self.file_if_open(ino) else { return done() };
+        let file = self.file_if_open(ino);
+        if file.as_ref().is_none_or(|file| !file.claims.get().may_own) {
+            // A restart may have come between the last release and the word of it.
+            self.spawn(|client| async move { client.tell_disowned(ino, claim).await });
+        }
+        let Some(file) = file.filter(|_| !bytes.is_empty()) else { return done() };
         let yielded = async {
             // The grant may still be on its way to us.
-            file.until_claims(|it| !(it.is_asking && it.number == claim)).await;
+            file.until_claims(|it| it.asking != Some(claim)).await;
             self.start_yield(&file, bytes);
             file.until_claims(|it| !it.is_yielding).await;
         };
@@ -212,6 +331,7 @@ impl Client {
         };
         let patience = READ_PATIENCE * (1 << file.claims.get().restarts.min(DOUBLINGS_MAX));
         let _ = host.timeout(patience, is_quiet).await;
+        file.until_claims(|it| it.cuts == 0 || it.granted.is_none()).await;
         file.with_claims(|it| it.granted = None);
         host.sleep_until(used_at()).await;
     }

@@ -9,7 +9,7 @@ use baton_host::Map;
 use baton_wire::{Errno, Ino, SessionId, ShardId, fs::Lock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Client, Handle, files::File, locks::HeldLocks};
+use crate::{Access, Client, Handle, claim::Grant, files::File, locks::HeldLocks};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename = "Client")]
@@ -20,6 +20,7 @@ pub struct Handover {
     last_handle: u64,
     handles: Vec<OpenHandle>,
     locks: Vec<(Ino, HeldLocks)>,
+    grants: Vec<(Ino, Grant)>,
     waiters: Vec<Waiter>,
     losses: Vec<(Ino, Errno)>,
 }
@@ -132,6 +133,7 @@ impl Client {
             last_handle: files.last_handle,
             handles: files.open_handles(),
             locks: locks.collect(),
+            grants: files.all().iter().filter_map(|it| Some((it.ino, it.last_grant()?))).collect(),
             losses: files.untold_losses(),
             waiters: self.0.waiters.borrow().queued.values().copied().collect(),
         }
@@ -144,6 +146,7 @@ impl Client {
             let file = self.file(open.ino);
             self.0.files.borrow_mut().reopen(file, open);
         }
+        from.grants.into_iter().for_each(|(ino, grant)| self.file(ino).inherit_grant(grant));
         self.0.files.borrow_mut().last_handle = from.last_handle;
         self.0.files.borrow_mut().inherit_losses(from.losses);
         // The predecessor's last keep-alives may be old.

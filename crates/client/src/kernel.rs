@@ -35,6 +35,12 @@ pub trait Kernel {
         Box::pin(ready(Ok(())))
     }
 
+    /// Drops the pages of an open file that another mount's change may have made old. Reads of pages that
+    /// have yet to be answered start again, and are not waited for.
+    fn purge(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
     /// Saves what has been stored into the pages that have these bytes, and drops them. Reads of pages
     /// that have yet to be answered are not waited for.
     fn yield_pages(&self, _ino: Ino, _bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {

@@ -56,7 +56,7 @@ use baton_wire::{
     Errno, Ino, NodeId, SessionId, ShardId, activity::ShardTraffic, council::Usage, token::Token,
 };
 
-pub use claim::Claim;
+pub use claim::{Claim, Cut};
 pub use create::Reservation;
 pub use files::{Access, Handle};
 pub use handover::{Handover, OpenHandle, Stake};

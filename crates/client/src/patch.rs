@@ -64,6 +64,10 @@ impl Client {
         }
         for _ in 0..TRIES {
             let hold = self.hold_for_pages(file).await?;
+            // Within one session the pages pass on only by a yield, which waits for this.
+            if file.last_grant().is_some_and(|grant| !self.session_is(grant.session)) {
+                self.commit_stores(&open, &Runs::default()).await?;
+            }
             if self.buffer_merged(&open, &hold, span.start, before, &after).await? {
                 if is_through {
                     drop(hold);
@@ -94,9 +98,16 @@ impl Client {
         if runs.iter().next().is_none() {
             return Ok(());
         }
+        self.commit_stores(open, &runs).await
+    }
+
+    /// It is refused if another node has changed or claimed the file since our claim ended with its session.
+    /// With no runs, that is all that it finds out.
+    async fn commit_stores(&self, open: &Open, runs: &Runs) -> Result<()> {
+        let (file, ino) = (&open.file, open.file.ino);
         let session = self.session().await?;
         open.check()?;
-        let (extents, mtime) = (self.store(session, ino, &runs).await?, self.0.host.wall_clock());
+        let (extents, mtime) = (self.store(session, ino, runs).await?, self.0.host.wall_clock());
         let write = Change::Write {
             ino,
             extents,
@@ -104,7 +115,7 @@ impl Client {
             times: None,
             token: None,
             strip: Strip::Nothing,
-            claim: None,
+            claim: file.last_grant().map(|grant| grant.number),
             release: false,
         };
         self.change_drained(session, file, write).await.map(drop)

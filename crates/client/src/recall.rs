@@ -6,7 +6,9 @@ use baton_wire::{
     Call, Role, ShardId,
     shard::Query,
     timing::HOLD,
-    token::{Census, Progress, Push, Recall, RecallWrite, Refresh, Stamp, Token, YieldPages},
+    token::{
+        Census, Progress, Purge, Push, Recall, RecallWrite, Refresh, Stamp, Token, YieldPages,
+    },
 };
 
 use crate::Client;
@@ -40,10 +42,13 @@ impl Client {
         self.0.rpc.serve(move |_, push| client.clone().on_push(push));
         let client = self.clone();
         self.0.rpc.serve(move |_, request| client.clone().on_yield(request));
+        let client = self.clone();
+        self.0.rpc.serve(move |_, purge| client.clone().on_purge(purge));
         for method in [
             Recall::METHOD,
             RecallWrite::METHOD,
             Refresh::METHOD,
+            Purge::METHOD,
             Census::METHOD,
             Push::METHOD,
             YieldPages::METHOD,

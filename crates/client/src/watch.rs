@@ -5,7 +5,7 @@
 //! knows who *watches* each file, and has them refresh it after a change. The writer's `fsync` or
 //! `close` waits for that: it *settles* the file.
 //!
-//! A commit must never wait for a refresh. That saves dirty pages, which takes a commit.
+//! Neither a commit nor a write-back may wait for a refresh: that can wait for a read, and so for both.
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
@@ -14,7 +14,7 @@ use baton_wire::{
     fs::Attr,
     shard::{Answer, Change, Query},
     timing::WINDOW,
-    token::{Refresh, Refreshed, Token},
+    token::{Purge, Refresh, Refreshed, Token},
 };
 use futures::{StreamExt, channel::oneshot, stream};
 
@@ -47,6 +47,8 @@ pub(crate) struct Freshness {
     /// What the answer to our last change said.
     is_mapped_elsewhere: bool,
     accounted: Accounted,
+    /// A write token under which the other mounts have dropped their pages. They get no more while it is kept.
+    purged_under: Option<u64>,
 }
 
 /// Up to these versions, each change is ours or is shown: by our kernel, and by all the others.
@@ -261,13 +263,24 @@ impl Client {
         self.settle(file).await
     }
 
-    /// Commits and settles the file's writes. A loss is left for its `fsync` or `close` to report.
-    pub async fn publish(&self, ino: Ino) {
-        if let Some(file) = self.file_if_open(ino)
-            && self.drain(&file).await.is_ok()
-        {
-            let _ = self.settle(&file).await;
+    /// Waits until the file's writes are committed. A loss is left for its `fsync` or `close` to report.
+    pub async fn commit_writes(&self, ino: Ino) {
+        if let Some(file) = self.file_if_open(ino) {
+            let _ = self.drain(&file).await;
         }
+    }
+
+    /// Waits until no other mount has a page from before this mount's writes so far, committed or not.
+    pub async fn purge_others(&self, ino: Ino) -> Result<()> {
+        let Some(file) = self.file_if_open(ino) else { return Ok(()) };
+        let (Freshness { unsettled, purged_under, .. }, token) =
+            (file.freshness.get(), file.kept_token());
+        let may_be_old = unsettled.is_some() || self.unsaved(ino).is_some();
+        if may_be_old && (token.is_none() || token != purged_under) {
+            self.ask(ino.shard(), Query::Purge { ino }).await?;
+            file.with_freshness(|it| it.purged_under = token);
+        }
+        Ok(())
     }
 
     /// For changes that no caller will wait for. It keeps the record of them until they are settled,
@@ -308,8 +321,21 @@ impl Client {
                 file.changed.until(|| file.freshness.get().shown >= *version).await;
             }
         };
-        match self.0.host.timeout(ANSWER_WITHIN, all_shown).await {
-            Ok(()) => Refreshed::Done { open: open.iter().map(|(file, _)| file.ino).collect() },
+        self.report(all_shown, open.iter().map(|(file, _)| file.ino).collect()).await
+    }
+
+    pub(crate) async fn on_purge(self, Purge { session, ino }: Purge) -> Refreshed {
+        match self.file_if_open(ino) {
+            _ if !self.session_is(session) => Refreshed::NotMine,
+            Some(_) => self.report(self.0.kernel.purge(ino), vec![ino]).await,
+            None => Refreshed::Done { open: Vec::new() },
+        }
+    }
+
+    /// Tells the leader how the work on these open files is going.
+    async fn report(&self, work: impl Future<Output = ()>, open: Vec<Ino>) -> Refreshed {
+        match self.0.host.timeout(ANSWER_WITHIN, work).await {
+            Ok(()) => Refreshed::Done { open },
             // The purge may be behind a read that waits for the council, which can take a whole lease.
             Err(_) if self.is_renewal_awaited() => Refreshed::NotMine,
             Err(_) => Refreshed::Working,

@@ -30,6 +30,7 @@ mod recall;
 mod renewal;
 mod renewer;
 mod retries;
+mod rises;
 mod suspend;
 mod twins;
 mod unrest;
@@ -46,7 +47,7 @@ use std::{
     time::Duration,
 };
 
-use baton_client::Stake;
+use baton_client::{Client, Stake};
 use baton_host::{Host, Map, Set, Signal, Task, Time};
 use baton_wire::Ino;
 
@@ -56,6 +57,7 @@ pub use freeze::Freeze;
 pub use handover::Handover;
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
+pub use pages::size_refused;
 pub use recall::Link;
 pub use renewer::{FINISHED, UNFINISHED};
 pub use retries::Retry;
@@ -76,6 +78,7 @@ pub const STEP_LIMIT: Duration = Duration::from_secs(1);
 
 pub struct Caches {
     pub host: Host,
+    client: Client,
     pub device: Arc<Device>,
     pub features: Features,
     pub door: Door,
@@ -117,6 +120,9 @@ pub struct Caches {
     /// For the purges that go round held reads. Those reads wait for them, and other purges wait for the
     /// reads, so they must never queue. Each that is stuck has met another read, which bounds them.
     bypass_threads: Pool,
+    rise_threads: Pool,
+    /// For having pages written back through a copy of a caller's descriptor.
+    pub borrowers: Pool,
     prune_threads: Pool,
     survey_threads: Pool,
 }
@@ -124,6 +130,7 @@ pub struct Caches {
 impl Caches {
     pub fn new(
         host: Host,
+        client: Client,
         device: Arc<Device>,
         features: Features,
         mountpoint: &Path,
@@ -157,9 +164,12 @@ impl Caches {
             name_threads: Pool::new("fuse-names", device.clone()),
             page_threads: Pool::new("fuse-pages", device.clone()),
             bypass_threads: Pool::at_most(usize::MAX, "fuse-bypass", device.clone()),
+            rise_threads: Pool::at_most(rises::RISERS_MAX, "fuse-rise", device.clone()),
+            borrowers: Pool::new("fuse-borrow", device.clone()),
             prune_threads: Pool::new("fuse-prune", device.clone()),
             survey_threads: Pool::new("fuse-survey", device.clone()),
             host,
+            client,
             device,
             features,
         })

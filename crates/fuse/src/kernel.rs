@@ -2,6 +2,7 @@
 
 pub mod abi;
 pub mod aside;
+pub mod borrow;
 pub mod buffer;
 pub mod call;
 pub mod caller;

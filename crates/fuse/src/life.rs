@@ -219,7 +219,8 @@ impl Makings {
         let device = connection.device();
         let watch =
             Watch::start(self.options.supervisor.clone(), device.clone(), &self.mountpoint, kept)?;
-        let mut caches = Caches::new(self.host.clone(), device, features, &self.mountpoint, watch)?;
+        let (host, client) = (self.host.clone(), self.client.clone());
+        let mut caches = Caches::new(host, client, device, features, &self.mountpoint, watch)?;
         caches.renewer.keeps_open = !self.options.expects_umount;
         if self.options.expects_umount {
             caches.door.allow_umount();

@@ -58,6 +58,7 @@ fn golden_public_messages() {
         token::Refresh,
         token::Push,
         token::YieldPages,
+        token::Purge,
         token::Census,
         token::AwaitReleases
     ];

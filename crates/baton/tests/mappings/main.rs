@@ -1,6 +1,7 @@
 //! The calls that use a file's cached pages and size without asking the daemon: mappings, `sendfile`
 //! and read-ahead.
 
+mod circles;
 #[path = "../common/mod.rs"]
 mod common;
 mod gate;

@@ -12,7 +12,6 @@
 use std::{
     cell::Cell,
     fs::File,
-    ops::Range,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
@@ -40,8 +39,6 @@ pub struct Door {
     threads: Pool,
     /// Reads wait for peeks, and knocks wait for reads, so a peek must not queue behind knocks.
     peekers: Pool,
-    /// Reads wait for yields, and yields for these.
-    writers: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
     is_wanted: Cell<bool>,
@@ -52,8 +49,6 @@ pub struct Door {
 struct Way {
     /// The threads that are walking to the door, or to a directory.
     visitors: Set<u32>,
-    /// Those that are opening a file to have it written back.
-    writers: Set<u32>,
     held: Option<Arc<Held>>,
     wants_copy: bool,
 }
@@ -81,14 +76,9 @@ impl Door {
     fn numbered(number: u64, mountpoint: &Path, device: Arc<Device>) -> Self {
         let name = name_of(number);
         let peekers = Pool::new("fuse-peek", device.clone());
-        let writers = Pool::at_most(usize::MAX, "fuse-save", device.clone());
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
-        Self { mountpoint, name, number, threads, peekers, writers, way, is_wanted, is_in_use }
-    }
-
-    pub fn is_writer(&self, thread: u32) -> bool {
-        lock(&self.way).writers.contains(&thread)
+        Self { mountpoint, name, number, threads, peekers, way, is_wanted, is_in_use }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
@@ -140,7 +130,7 @@ impl Door {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.threads.is_busy() || self.peekers.is_busy() || self.writers.is_busy()
+        self.threads.is_busy() || self.peekers.is_busy()
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -171,30 +161,6 @@ impl Door {
     /// Ends once a request of our own has been through the kernel's queue. It waits for no file.
     pub fn pass_queue(&self) -> impl Future<Output = Option<Seen>> + 'static {
         self.look_up(&self.peekers, Ino::default(), "")
-    }
-
-    /// Has the kernel write back the dirty pages that have these bytes, and waits for that. They stay cached.
-    pub fn write_back(
-        &self,
-        ino: Ino,
-        bytes: Range<u64>,
-    ) -> impl Future<Output = Option<()>> + 'static {
-        const ALL_AND_WAIT: u32 = libc::SYNC_FILE_RANGE_WAIT_BEFORE
-            | libc::SYNC_FILE_RANGE_WRITE
-            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        self.run(&self.writers, move |held, way| {
-            let name = format!("{ino}.{}{PEEK}", this_thread());
-            let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-            lock(way).writers.insert(this_thread());
-            let file = rustix::fs::openat(&held.door, name, flags, Mode::empty());
-            lock(way).writers.remove(&this_thread());
-            let file = file.ok()?;
-            let from = i64::try_from(bytes.start).ok()?;
-            let len = i64::try_from(bytes.end).map_or(0, |to| to - from);
-            // SAFETY: it takes only numbers. A write-back that fails is reported by its handler.
-            unsafe { libc::sync_file_range(file.as_raw_fd(), from, len, ALL_AND_WAIT) };
-            Some(())
-        })
     }
 
     /// Runs a job that needs the door's descriptor.
@@ -352,7 +318,7 @@ fn as_visitor<T>(way: &Mutex<Way>, walk: impl FnOnce() -> T) -> T {
     outcome
 }
 
-fn this_thread() -> u32 {
+pub(super) fn this_thread() -> u32 {
     rustix::thread::gettid().as_raw_nonzero().get() as u32
 }
 

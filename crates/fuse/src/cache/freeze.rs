@@ -11,11 +11,7 @@
 use std::{cell::Cell, ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
-use baton_wire::{
-    Errno, Ino,
-    fs::Attr,
-    timing::{PATIENCE, WINDOW},
-};
+use baton_wire::{Errno, Ino, fs::Attr, timing::WINDOW};
 use futures::channel::oneshot;
 
 use super::{Caches, Inode, Tick};
@@ -176,16 +172,7 @@ impl Freeze<'_> {
     pub async fn raise(&self, size: u64) -> Result<(), Errno> {
         let &Self(caches, ino) = self;
         caches.with_inode(ino, |inode| inode.is_rising = true);
-        // Once it has set the size, it may wait for a held read.
-        let mut raising = pin!(caches.page_threads.run(move |it| it.raise_size(ino, size)));
-        let give_up = caches.host.now() + PATIENCE;
-        let has_risen = loop {
-            let has_ended = caches.host.timeout(LOOK_EVERY, &mut raising).await.is_ok();
-            let has_risen = caches.door.peek(ino).await.is_some_and(|seen| seen.size >= size);
-            if has_risen || has_ended || caches.host.now() > give_up {
-                break has_risen;
-            }
-        };
+        let has_risen = caches.store_size(ino, size).await >= size;
         caches.with_inode(ino, |inode| inode.risen(size));
         if !has_risen {
             tracing::error!(%ino, "EIO: cannot raise the kernel's size for a file");
@@ -236,8 +223,9 @@ impl Caches {
                 if self.host.timeout(LOOK_EVERY, &mut purge).await.is_ok() {
                     return true;
                 }
-                // The kernel writes no page back during a truncation.
-                if is(&|inode| inode.storers == 0 || inode.transfers > 0) {
+                // The kernel writes no page back during a truncation. Reads are no sign of progress: they
+                // may be waiting for a yield, and that for the truncation.
+                if is(&|inode| inode.storers == 0 || inode.write_backs > 0) {
                     busy_at = self.host.now();
                 } else if self.host.now() - busy_at > patience {
                     return false;
@@ -264,8 +252,9 @@ impl Caches {
         }
         self.with_inode(ino, |inode| inode.tell(attr, since));
         let Some((resizes, is_short)) = look() else { return false };
-        if !self.owns_pages(ino) && !self.purge_around_reads(ino, 0..u64::MAX, WINDOW).await {
-            return false;
+        self.clone().purge_unowned(ino).await;
+        if self.with_inode(ino, |inode| inode.is_late_short()) == Some(true) {
+            self.await_set_back(ino).await;
         }
         // While this size stays told, no page is padded below it.
         look().is_some_and(|(now, _)| now == resizes)

@@ -70,7 +70,9 @@ impl Caches {
     }
 
     pub fn is_purging(&self) -> bool {
-        self.page_threads.is_busy() || self.bypass_threads.is_busy()
+        [&self.page_threads, &self.bypass_threads, &self.rise_threads, &self.borrowers]
+            .iter()
+            .any(|threads| threads.is_busy())
     }
 
     pub fn hand_over(&self) -> Handover {
@@ -94,6 +96,7 @@ impl Caches {
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
             inode.aliases = Aliases::unknown();
+            inode.has_unclaimed_pages = inode.storers > 0 && !self.client.has_claimed(*ino);
             if inode.readers > 0 {
                 inode.watch_slot = self.watch.get_mut().add(*ino);
             }

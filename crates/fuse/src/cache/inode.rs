@@ -82,6 +82,10 @@ impl Late {
     pub fn thread(self) -> u32 {
         self.thread
     }
+
+    pub fn is_truncation(self) -> bool {
+        self.is_truncation
+    }
 }
 
 /// A handover passes on what describes the kernel, and skips what describes this process.
@@ -108,7 +112,7 @@ pub struct Inode {
     pub readers: u32,
     /// Those among them that can write too, and so store into a mapping.
     pub storers: u32,
-    /// Pages from before the first of those have yet to be purged.
+    /// Pages from before the first of those, or from a daemon that had no claim, have yet to be purged.
     #[serde(skip)]
     pub has_unclaimed_pages: bool,
     /// How many threads of ours are raising the size outside a freeze.
@@ -129,6 +133,9 @@ pub struct Inode {
     /// Reads into its pages, and write-backs, that are waiting for the cluster.
     #[serde(skip)]
     pub transfers: u32,
+    /// The write-backs among those.
+    #[serde(skip)]
+    pub write_backs: u32,
     /// An `fallocate` is waiting for a purge. Until it is answered the kernel takes no new size.
     #[serde(skip)]
     pub is_allocating: bool,
@@ -211,6 +218,7 @@ impl Inode {
             watch_slot: None,
             purging: 0,
             transfers: 0,
+            write_backs: 0,
             is_allocating: false,
             held_size: Default::default(),
             is_rising: false,
@@ -353,7 +361,7 @@ impl Inode {
     pub fn takes_pages_of(&self, attr: &Attr) -> bool {
         let is_still = self.handles == 0 && self.purging == 0 && self.knocks == 0 && !self.settling;
         let is_current = self.newest == Content::of(attr) && !self.has_pages_older_than(attr);
-        is_still && is_current && (self.floor, self.ceiling) == (attr.size, attr.size)
+        is_still && is_current && self.has_size(attr.size)
     }
 
     /// Such pages are being stored, up to `end`.
@@ -402,9 +410,11 @@ impl Inode {
     pub fn size_for_knock(&mut self) -> u64 {
         let size = self.knocked_down_to.map_or(self.told.size, |cap| cap.min(self.told.size));
         let size = size.max(self.rising_to);
+        // A reply that changes nothing clears nothing, and is discarded if the size moves first.
+        let may_clear = self.knocks > 0 && self.is_paged && !self.has_size(size);
         self.floor = self.floor.min(size);
         self.ends.told(size);
-        if self.knocks > 0 && self.is_paged {
+        if may_clear {
             self.knocked_down_to = Some(size);
         }
         size
@@ -498,10 +508,6 @@ impl Inode {
         self.late
     }
 
-    pub fn is_late_truncation(&self) -> bool {
-        self.late.is_some_and(|late| late.is_truncation)
-    }
-
     /// Whether a write has been answered that takes the size no further than `end`.
     pub fn is_late_within(&self, end: u64) -> bool {
         self.late.is_some_and(|late| !late.is_truncation && late.sizes.1 <= end)
@@ -585,6 +591,11 @@ impl Inode {
     /// Whether the kernel might take the padding after a read that ends here for data.
     pub fn may_reach_past(&self, end: u64) -> bool {
         self.ceiling.max(self.incoming) > end
+    }
+
+    /// Whether the kernel's size is surely this.
+    pub fn has_size(&self, size: u64) -> bool {
+        (self.floor, self.ceiling) == (size, size)
     }
 
     pub fn least_size(&self) -> u64 {

@@ -203,7 +203,8 @@ impl Caches {
         let give_up = self.host.now() + PATIENCE;
         let (mut looks, mut patience, mut voided) = (FuturesUnordered::new(), KNOCK_PATIENCE, None);
         // A knock brings the new time as well, for which the kernel purges. It may not be needed.
-        let mut peeks = self.with_inode(ino, |inode| inode.spares_pages()) == Some(true);
+        let has_stores = || self.with_inode(ino, |it| it.storers > 0 && it.is_paged) == Some(true);
+        let mut peeks = has_stores();
         while self.host.now() < give_up {
             self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
@@ -232,13 +233,15 @@ impl Caches {
             }
             looks.push(async move {
                 let seen = if peeks { self.door.peek(ino).await } else { self.knock(ino).await }?;
-                self.with_inode(ino, |inode| inode.confirm_size(check, seen.size))
+                self.with_inode(ino, |it| {
+                    (it.confirm_size(check, seen.size), seen.size > it.told().size)
+                })
             });
             peeks = match race(looks.next(), self.host.sleep(patience)).await {
-                Either::Left(Some(Some(true))) if writer == Writer::HeldUp => return true,
-                Either::Left(Some(Some(_))) => {
+                Either::Left(Some(Some((true, _)))) if writer == Writer::HeldUp => return true,
+                Either::Left(Some(Some((_, is_too_high)))) => {
                     self.await_thaw(ino, size).await;
-                    false
+                    !is_too_high && has_stores()
                 }
                 Either::Left(_) => break,
                 Either::Right(()) => {
@@ -260,22 +263,9 @@ impl Caches {
         }
     }
 
-    /// Waits a moment for the reply that [`Inode::may_be_set_back`] tells of. False if its caller may be
-    /// waiting for a page.
-    pub async fn await_set_back(self: &Rc<Self>, ino: Ino) -> bool {
-        let look = |it: &mut Inode| it.late().filter(|_| it.may_grow_to(it.told().size));
-        let Some(late) = self.with_inode(ino, look).flatten() else { return false };
-        let is_truncation = self.with_inode(ino, |it| it.is_late_truncation()) == Some(true);
-        if is_truncation && caller::is_held_up(late.thread()) != Some(false) {
-            return false;
-        }
-        let _ = self.host.timeout(KNOCK_PATIENCE, self.outwait(ino, late)).await;
-        true
-    }
-
     /// Waits until the caller of a change has woken and let go of the file. False if it has not
     /// within our patience, or we cannot find out.
-    async fn outwait(self: &Rc<Self>, ino: Ino, late: Late) -> bool {
+    pub(super) async fn outwait(self: &Rc<Self>, ino: Ino, late: Late) -> bool {
         let is = |test: &dyn Fn(&Inode) -> bool| self.with_inode(ino, |i| test(i)) == Some(true);
         let is_late = || is(&|inode| inode.late() == Some(late));
         if self.with_inode(ino, |inode| inode.followed.replace(late) != Some(late)) == Some(true) {
@@ -328,12 +318,13 @@ impl Caches {
     /// Gives the kernel the attributes that were told last. The knock is counted until it returns, whether
     /// or not anyone still waits for it.
     pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+        let cut = self.claim_for_knock(ino).await.ok()?;
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
         let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
         self.host.spawn(async move {
             let _ = sender.send(knock.await);
-            drop(disturbance);
+            drop((disturbance, cut));
             caches.with_inode(ino, Inode::end_knock);
             caches.progress.notify();
         });
@@ -350,7 +341,7 @@ impl Caches {
     }
 
     /// Starts dropping all of a file's pages, if it has any.
-    pub(super) fn start_purge(self: &Rc<Self>, ino: Ino) {
+    pub fn start_purge(self: &Rc<Self>, ino: Ino) {
         let begun = self.with_inode(ino, |inode| {
             let has_pages = inode.take_pages();
             inode.purging += u32::from(has_pages);
@@ -373,7 +364,7 @@ impl Caches {
         });
     }
 
-    pub(super) async fn purged(&self, ino: Ino) {
+    pub async fn purged(&self, ino: Ino) {
         let is_purging = || self.with_inode(ino, |inode| inode.purging > 0) == Some(true);
         self.progress.until(|| !is_purging()).await;
     }
@@ -506,7 +497,7 @@ impl Caches {
     }
 }
 
-pub(super) fn size_refused(ino: Ino) -> Errno {
+pub fn size_refused(ino: Ino) -> Errno {
     tracing::error!(%ino, "EIO: cannot set the kernel's size for a file; has the mount been moved?");
     Errno::IO
 }

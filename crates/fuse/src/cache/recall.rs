@@ -75,6 +75,13 @@ impl Kernel for Link {
         }
     }
 
+    fn purge(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
+        match self.caches() {
+            Some(caches) => Box::pin(caches.purge_unowned(ino)),
+            None => Box::pin(async {}),
+        }
+    }
+
     fn yield_pages(&self, ino: Ino, bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {
         match self.caches() {
             Some(caches) => Box::pin(caches.yield_pages(ino, bytes)),

@@ -6,7 +6,7 @@
 //! Reading these files waits for an `execve` in the caller's process. That is safe here: an `execve`
 //! takes that lock only once all other threads have ended, and this one is waiting for our reply.
 
-use std::time::Duration;
+use std::{os::fd::RawFd, time::Duration};
 
 use baton_host::Host;
 
@@ -133,6 +133,15 @@ impl Call {
             Self(libc::SYS_openat, [_, _, flags, ..]) => Some(flags as i32),
             #[cfg(target_arch = "x86_64")]
             Self(libc::SYS_open, [_, flags, ..]) => Some(flags as i32),
+            _ => None,
+        }
+    }
+
+    /// The descriptor through which the call sets a lock or a time.
+    pub fn descriptor(self) -> Option<RawFd> {
+        match self {
+            Self(libc::SYS_fcntl | libc::SYS_flock, [fd, ..])
+            | Self(libc::SYS_utimensat, [fd, 0, ..]) => Some(fd as RawFd),
             _ => None,
         }
     }

@@ -49,10 +49,28 @@ pub fn is_programs_own(thread: u32) -> bool {
     read(thread, "comm").is_some_and(|name| !name.starts_with("iou-"))
 }
 
-/// Whether the thread is waiting for a lock. `None` if we cannot see it.
-pub fn is_held_up(thread: u32) -> Option<bool> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// It has a CPU, or is waiting for one.
+    Runnable,
+    /// It is waiting for a lock.
+    HeldUp,
+    /// It is waiting for something that a signal would end, or has been stopped.
+    Idle,
+}
+
+/// `None` if we cannot see the thread.
+pub fn state(thread: u32) -> Option<State> {
     // It may have gone on to an `execve`, which `stat` can wait for. A name's newlines are escaped.
-    Some(read(thread, "status")?.split_once("\nState:\t")?.1.starts_with('D'))
+    Some(match read(thread, "status")?.split_once("\nState:\t")?.1.chars().next()? {
+        'R' => State::Runnable,
+        'D' => State::HeldUp,
+        _ => State::Idle,
+    })
+}
+
+pub fn is_held_up(thread: u32) -> Option<bool> {
+    Some(state(thread)? == State::HeldUp)
 }
 
 /// Whether the thread has a CPU or is waiting for one, and how many clock ticks it has spent

@@ -84,8 +84,8 @@ impl Device {
         let args = abi::Store { node: ino.0, offset: size - 1, size: 1, padding: 0 };
         let len = (HEADER_LEN + size_of_val(&args) + 1) as u32;
         let header = abi::OutHeader { len, error: notify::STORE, unique: 0 };
-        let message = [header.as_bytes(), args.as_bytes()].concat();
-        let parts = [(message.as_ptr(), message.len()), (std::ptr::null(), 1)]
+        let [header, args] = [header.as_bytes(), args.as_bytes()].map(|it| (it.as_ptr(), it.len()));
+        let parts = [header, args, (std::ptr::null(), 1)]
             .map(|(start, iov_len)| libc::iovec { iov_base: start as *mut _, iov_len });
         // SAFETY: only the kernel reads through these pointers, and it checks them.
         unsafe { libc::writev(self.as_raw_fd(), parts.as_ptr(), parts.len() as i32) };

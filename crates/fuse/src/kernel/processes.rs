@@ -44,6 +44,10 @@ pub struct Descriptor {
 }
 
 impl Descriptor {
+    pub fn new(thread: u32, fd: RawFd, file: FileId) -> Self {
+        Self { thread, fd, file }
+    }
+
     /// Gives the calling thread the same open file. `None` if it has been closed meanwhile.
     pub fn duplicate(&self) -> io::Result<Option<OwnedFd>> {
         match duplicate(self.thread, self.fd) {

@@ -113,7 +113,7 @@ impl Filesystem {
         self.lock_ends(request.ino);
         if set.mtime.is_some() {
             // Or the write-back of earlier stores would replace this time.
-            self.caches.save_stores(request.ino).await;
+            self.save_stores(request).await;
         }
         let attr = self.set_attr_for(request, set).await?;
         // If this reply raised the size, its caller would clear a page that a first fault may just have filled.

@@ -126,7 +126,12 @@ impl Filesystem {
         if (flags.has(libc::O_TRUNC) || !flags.writes())
             && !self.refusals.may_be_last_try(request.pid)
         {
-            let waiting = self.client.await_writer(found.ino);
+            let waiting = async {
+                match flags.has(libc::O_TRUNC) {
+                    true => self.client.await_rivals(found.ino).await,
+                    false => self.client.await_writer(found.ino).await,
+                }
+            };
             if self.host().timeout(WRITER_LIMIT, waiting).await.is_err() {
                 self.caches.send_back(request, found.ino);
                 return Err(Errno::STALE);

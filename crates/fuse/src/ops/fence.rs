@@ -77,7 +77,7 @@ impl Filesystem {
         if let Some(answered) = self.answer_inspection(request, &op) {
             return answered;
         }
-        if let Some(answered) = self.answer_own_write_back(request, &op) {
+        if let Some(answered) = self.answer_borrower(request, &op) {
             return answered;
         }
         let size = if let Op::Write(io, _) = &op { io.size } else { 0 };

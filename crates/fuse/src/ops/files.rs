@@ -256,10 +256,7 @@ impl Filesystem {
             self.catch_up_for_pages(ino, &pages).await;
             let mut claim = None;
             if self.caches.needs_twins(ino) {
-                let _waiting = self.caches.hold_read(ino, pages.clone());
-                let claimed =
-                    self.caches.transfer(ino, Box::pin(self.client.claim_pages(ino, restarts)));
-                claim = Some(claimed.await?);
+                claim = Box::pin(self.claim_pages(ino, &pages, restarts)).await?;
             }
             // It may have to wait for another node's write token.
             let held = self.caches.hold_read(ino, pages.clone());
@@ -356,6 +353,7 @@ impl Filesystem {
         if !file.direct {
             self.caches.with_inode(ino, Inode::read_pages);
             self.caches.writing_pages(ino, args, &data);
+            self.client.note_unclaimed_pages(ino);
             // The kernel has filled the pages already, so the supervisor finds them as this contact ends.
             self.caches.transfer(ino, Box::pin(self.client.await_contact())).await?;
         }

@@ -49,7 +49,7 @@ const CLEARED_MAX: usize = 4096;
 type Sharers = Arc<Mutex<Option<Vec<Process>>>>;
 
 pub struct Holders {
-    connection: u32,
+    pub(super) connection: u32,
     pub estate: Estate,
     /// The node and this mount's incarnation, by which the estate is found once it is unmounted.
     signature: Option<(u64, u64)>,

@@ -69,7 +69,7 @@ impl Filesystem {
             let lock = self.range_for(request, lock).await?;
             // Whoever is let in by this must find what was stored under the lock.
             if lock.mode != LockMode::Exclusive && self.client.has_locks(request.ino) {
-                self.caches.save_stores(request.ino).await;
+                self.save_stores(request).await;
             }
             self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await?;
             Result::Ok(claim)

@@ -1,19 +1,20 @@
 //! Serving the calls that use the kernel's pages and size without asking: mappings and `sendfile`.
 
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, rc::Rc, time::Duration};
 
-use baton_client::{Handle, Stake};
+use baton_client::{Claim, Handle, Stake};
 use baton_host::race;
-use baton_wire::{Errno, Ino, fs::Attr};
+use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Freeze, Inode, Need, STEP_LIMIT},
+    cache::{Freeze, Inode, Need, size_refused},
     kernel::{
-        abi::{self, flag},
-        convert,
+        abi, borrow,
+        call::Call,
+        processes::{Descriptor, FileId},
         request::{Op, Request},
     },
 };
@@ -23,8 +24,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 const READS_PATIENCE: Duration = Duration::from_millis(20);
 /// How long it waits for a knock or a truncation that has lowered the size, and is behind such a read.
 const CUTS_PATIENCE: Duration = Duration::from_millis(100);
-/// The handle through which we have pages written back. The client's count from 1.
-const OWN_HANDLE: u64 = 0;
 
 impl Filesystem {
     /// Saves what has been stored into some dirty pages. A purge may be waiting for this.
@@ -41,45 +40,86 @@ impl Filesystem {
             return Err(Errno::IO);
         };
         let patch = self.client.patch(Handle(args.handle), args.offset, &twins, data);
-        self.caches.transfer(ino, patch).await?;
+        self.caches.with_inode(ino, |inode| inode.write_backs += 1);
+        let saved = self.caches.transfer(ino, patch).await;
+        self.caches.with_inode(ino, |it| it.write_backs = it.write_backs.saturating_sub(1));
+        saved?;
         self.caches.raise_stake(ino, Stake::Writes);
         if self.caches.with_inode(ino, |inode| inode.has_closed_storer) == Some(true) {
-            // A write-back is all that `munmap` waits for.
-            Box::pin(race(self.until_out_of_touch(), self.client.publish(ino))).await;
+            // A write-back is all that `munmap` waits for. But the supervisor's purge may be waiting too.
+            Box::pin(race(self.until(|| !self.client.is_renewing()), self.publish(ino))).await;
         }
         self.answer(request, &abi::SizeOut { size: args.size, padding: 0 })
     }
 
-    /// The supervisor's purge may then be waiting for a write-back.
-    async fn until_out_of_touch(&self) {
-        while self.client.is_renewing() {
+    /// Has other nodes' mappings show the stores that have been written back. A whole refresh could be
+    /// waiting for this very write-back, and is not needed: stores change no size.
+    async fn publish(&self, ino: Ino) {
+        // A purge sends its pages one by one, and a commit for each would take minutes.
+        let calm = self.caches.calm_since();
+        let is_purging = || calm.is_none() || self.caches.calm_since() != calm;
+        race(self.until(is_purging), self.client.commit_writes(ino)).await;
+        if let Err(cause) = self.client.purge_others(ino).await {
+            tracing::warn!(%ino, %cause, "other nodes' mappings may be late to show some stores");
+        }
+    }
+
+    async fn until(&self, holds: impl Fn() -> bool) {
+        while !holds() {
             self.host().sleep(LOOK_EVERY).await;
         }
     }
 
-    /// Serves the `open` and `close` of [`Door::write_back`](crate::cache::Door::write_back), which must wait for nothing.
-    pub(super) fn answer_own_write_back(&self, request: &Request, op: &Op) -> Option<Result> {
-        let is_ours =
-            || self.caches.needs_twins(request.ino) && self.caches.door.is_writer(request.pid);
-        match op {
-            Op::Open(_) if self.caches.door.is_writer(request.pid) => {
-                let flags =
-                    flag::OPENED_KEEP_CACHE | flag::OPENED_DIRECT_IO | flag::OPENED_NO_FLUSH;
-                Some(self.answer(request, &abi::OpenOut { handle: OWN_HANDLE, flags, padding: 0 }))
-            }
-            Op::GetAttr(_) if is_ours() => {
-                let attr = self.caches.with_inode(request.ino, |inode| *inode.told())?;
-                self.caches.device.drop_attr(request.node);
-                Some(self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO)))
-            }
-            Op::GetXattr { .. } if is_ours() => {
-                self.caches.device.drop_attr(request.node);
-                Some(Err(Errno::NODATA))
-            }
-            Op::Flush(abi::FlushIn { handle: OWN_HANDLE, .. })
-            | Op::Release { handle: OWN_HANDLE } => Some(self.done(request)),
-            _ => None,
+    /// Has the kernel write back whatever has been stored into mappings of the request's file.
+    pub(super) async fn save_stores(&self, request: &Request) {
+        let (caches, ino) = (&self.caches, request.ino);
+        if caches.with_inode(ino, |inode| inode.spares_pages()) == Some(true)
+            && !(caches.features.waits_for_write_backs() && self.write_back_for(request).await)
+        {
+            caches.start_purge(ino);
         }
+        if caches.needs_twins(ino) {
+            caches.purged(ino).await;
+        }
+    }
+
+    /// Does that through the caller's own descriptor, so that the pages stay. False if it has none that we see.
+    async fn write_back_for(&self, request: &Request) -> bool {
+        let Some(fd) = Call::of(self.host(), request.pid).await.and_then(Call::descriptor) else {
+            return false;
+        };
+        let file = FileId { connection: self.holders.connection, ino: request.ino };
+        let (descriptor, (sender, is_saved)) =
+            (Descriptor::new(request.pid, fd, file), oneshot::channel());
+        drop(
+            self.caches
+                .borrowers
+                .run(move |_| borrow::write_back(descriptor, || _ = sender.send(()))),
+        );
+        is_saved.await.is_ok()
+    }
+
+    /// Serves the `close` of that descriptor's copy. It is no program's, and so reports no loss and ends no lock.
+    pub(super) fn answer_borrower(&self, request: &Request, op: &Op) -> Option<Result> {
+        let is_ours =
+            || self.caches.borrowers.is_busy() && request.is_from_process(std::process::id());
+        (matches!(op, Op::Flush(_)) && is_ours()).then(|| self.done(request))
+    }
+
+    /// Gives leave to fill these pages, if programs may store into them.
+    pub(super) async fn claim_pages(
+        &self,
+        ino: Ino,
+        pages: &Range<u64>,
+        restarts: usize,
+    ) -> Result<Option<Claim>> {
+        let _waiting = self.caches.hold_read(ino, pages.clone());
+        // The size could not rise over pages that may be padded.
+        self.caches.clone().purge_unowned(ino).await;
+        if !self.caches.needs_twins(ino) {
+            return Ok(None);
+        }
+        self.caches.transfer(ino, self.client.claim_pages(ino, restarts)).await
     }
 
     /// A read is about to fill pages that programs may store into, up to `end`. The kernel would clear
@@ -88,17 +128,15 @@ impl Filesystem {
         let is = |test: &dyn Fn(&Inode) -> bool| {
             self.caches.with_inode(ino, |it| test(it)) == Some(true)
         };
-        let give_up = self.host().now() + STEP_LIMIT;
-        while is(&|it| it.owns_pages() && it.least_size() < end) && self.host().now() < give_up {
+        let give_up = self.host().now() + PATIENCE;
+        while is(&|it| it.owns_pages() && it.least_size() < end) {
+            if self.host().now() > give_up {
+                return Err(size_refused(ino));
+            }
             if is(&|it| it.told().size < end) {
-                let since = self.caches.now();
-                let attr = self.client.stat(ino).await?;
-                if attr.size < end {
+                // If the file has been cut since it was read, that was done here, and will drop these pages.
+                if self.caches.tell_if_owned(ino).await?.size < end {
                     break;
-                }
-                if !is(&|it| it.supersedes(&attr, since)) {
-                    self.caches.with_inode(ino, |inode| inode.tell(&attr, since));
-                    self.caches.show(&attr);
                 }
             } else if is(&Inode::may_be_set_back) {
                 // Whoever has lowered the size may be waiting for these pages, and will drop them.
@@ -106,7 +144,7 @@ impl Filesystem {
                     break;
                 }
             } else if !self.caches.raise_size(ino).await {
-                break;
+                return Err(size_refused(ino));
             }
         }
         Ok(())

@@ -86,7 +86,7 @@ impl Filesystem {
             if may_pause && may_wait && stack.as_ref().is_some_and(Stack::confirms_name_to_link) {
                 // Later it would wait for the file's lock with a directory's, behind a write that
                 // waits for a dead node. The name may mean another file afterwards.
-                let _the_link_need_not_fail = Box::pin(self.client.await_writer(found.ino)).await;
+                let _the_link_need_not_fail = Box::pin(self.client.await_rivals(found.ino)).await;
                 return Box::pin(self.find(request, name, false)).await;
             }
             let is_in_doubt = || self.caches.may_find_twice(request, name, &found);

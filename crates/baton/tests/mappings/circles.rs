@@ -1,0 +1,160 @@
+//! Three healthy nodes use one file in every way that makes them wait for each other. No call may hang.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::fs::FallocateFlags;
+
+use crate::{Mapping, common::Cluster, finishes, truncate, updater};
+
+const NODES: usize = 3;
+const FILES: usize = 6;
+/// It ends within a page.
+const SIZE: usize = 13_000;
+const RUN: Duration = Duration::from_secs(10);
+
+type Step = fn(&Path, &mut fastrand::Rng);
+
+fn pause(micros: u64, rng: &mut fastrand::Rng) {
+    thread::sleep(Duration::from_micros(rng.u64(..micros)));
+}
+
+fn store(path: &Path, rng: &mut fastrand::Rng) {
+    let file = updater(path);
+    let mapping = Mapping::to_write(&file, SIZE);
+    for _ in 0..3 {
+        mapping.store(rng.usize(..SIZE / 8) * 8, rng.u64(..));
+        pause(2000, rng);
+        mapping.sync();
+    }
+}
+
+/// Its write-back waits for the other nodes, and is all that the `munmap` waits for.
+fn store_after_closing(path: &Path, rng: &mut fastrand::Rng) {
+    let mapping = Mapping::to_write(&updater(path), SIZE);
+    mapping.store(SIZE - 8, rng.u64(..));
+    pause(2000, rng);
+}
+
+fn load(path: &Path, rng: &mut fastrand::Rng) {
+    let mapping = Mapping::to_read(&File::open(path).unwrap(), SIZE);
+    for _ in 0..100 {
+        (0..SIZE).step_by(4096).for_each(|offset| _ = mapping.load(offset));
+        pause(400, rng);
+    }
+}
+
+fn write(path: &Path, rng: &mut fastrand::Rng) {
+    updater(path).write_all_at(b"x", rng.u64(..SIZE as u64)).unwrap();
+}
+
+fn resize(path: &Path, rng: &mut fastrand::Rng) {
+    updater(path).set_len(SIZE as u64 + rng.u64(..SIZE as u64)).unwrap();
+}
+
+/// It waits for the other nodes, while its own kernel writes no page back.
+fn resize_by_name(path: &Path, rng: &mut fastrand::Rng) {
+    truncate(path, SIZE as u64 + rng.u64(..3000)).unwrap();
+}
+
+/// Each step has a thread for each file, which repeats it on any node. On the `keepers`, the file stays
+/// open for reading and writing throughout.
+fn mix(keepers: usize, steps: &'static [Step]) {
+    let cluster = Cluster::up();
+    let seed = baton_testkit::seed("steps");
+    let files: Vec<[PathBuf; NODES]> = (0..FILES)
+        .map(|number| {
+            std::array::from_fn(|node| cluster.mount(node).join(format!("{number}/file")))
+        })
+        .collect();
+    finishes(move || {
+        let (mut rng, mut kept) = (fastrand::Rng::with_seed(seed), Vec::new());
+        for paths in &files {
+            fs::create_dir(paths[0].parent().unwrap()).unwrap();
+            fs::write(&paths[0], [0; SIZE]).unwrap();
+            kept.extend(paths[..keepers].iter().map(|path| updater(path)));
+        }
+        let end = Instant::now() + RUN;
+        thread::scope(|scope| {
+            for (paths, step) in
+                files.iter().flat_map(|it| steps.iter().map(move |step| (it, step)))
+            {
+                let mut rng = rng.fork();
+                scope.spawn(move || {
+                    while Instant::now() < end {
+                        pause(4000, &mut rng);
+                        step(&paths[rng.usize(..NODES)], &mut rng);
+                    }
+                });
+            }
+        });
+    });
+}
+
+#[test]
+fn a_file_that_three_nodes_map_store_into_and_close_does_not_hang() {
+    mix(0, &[store, store, store, load, load, load, write]);
+}
+
+#[test]
+fn a_file_that_three_nodes_store_into_while_it_is_resized_does_not_hang() {
+    mix(NODES, &[store, store, store_after_closing, load, load, load, write, resize]);
+}
+
+#[test]
+fn a_file_that_is_resized_by_name_while_its_storers_come_and_go_does_not_hang() {
+    mix(1, &[store, store_after_closing, load, load, write, resize, resize_by_name]);
+}
+
+/// Each node's claims compete with the others' write tokens.
+#[test]
+fn three_nodes_that_lengthen_a_file_and_store_into_its_header_all_get_their_turns() {
+    const HEADER: u64 = 64;
+    const RECORDS: u64 = 240;
+    let cluster = Cluster::up();
+    for closes in [false, true] {
+        let paths = [0, 1, 2, 3].map(|node| cluster.mount(node).join(closes.to_string()));
+        fs::write(&paths[0], [1; HEADER as usize]).unwrap();
+        let work = move |node: usize, path: &Path| {
+            let (file, is_over) = (updater(path), AtomicBool::new(false));
+            let header = Mapping::to_write(&file, HEADER as usize);
+            if closes {
+                drop(file.try_clone());
+            }
+            let last_stored = thread::scope(|scope| {
+                let storer = scope.spawn(|| {
+                    (1..).find(|count| {
+                        header.store(node * 8, *count);
+                        thread::sleep(Duration::from_micros(200));
+                        is_over.load(SeqCst)
+                    })
+                });
+                let written = (node as u64..RECORDS).step_by(NODES).try_for_each(|record| {
+                    let offset = HEADER + 16 * record;
+                    rustix::fs::fallocate(&file, FallocateFlags::empty(), offset, 16)?;
+                    file.write_all_at(&[b'x'; 16], offset)
+                });
+                is_over.store(true, SeqCst);
+                written.map(|()| storer.join().unwrap())
+            });
+            file.sync_all().unwrap();
+            last_stored.unwrap().unwrap()
+        };
+        finishes(move || {
+            let counts: [u64; NODES] = thread::scope(|scope| {
+                let paths = &paths;
+                let workers = [0, 1, 2].map(|node| scope.spawn(move || work(node, &paths[node])));
+                workers.map(|worker| worker.join().unwrap())
+            });
+            let saved = fs::read(&paths[3]).unwrap();
+            assert_eq!(saved[..8 * NODES], counts.map(u64::to_le_bytes).concat());
+            assert_eq!(saved[HEADER as usize..], [b'x'; 16 * RECORDS as usize]);
+        });
+    }
+}
