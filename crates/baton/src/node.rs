@@ -23,7 +23,7 @@ use baton_fuse::Restrictions;
 use baton_host::Disk;
 use baton_os::{Credentials, DataDir, Listener, Machine, NoDisk, Rights};
 use baton_rpc::Rpc;
-use baton_wire::Role;
+use baton_wire::{Level, Role};
 use futures::{FutureExt, channel::mpsc, future::select_all};
 
 use self::ending::Node;
@@ -207,6 +207,8 @@ struct Tenancy {
     /// Why the data directory is not this node's. The machine then has no disk, so that not even
     /// the mount's cache touches it.
     refusal: Option<baton_council::Error>,
+    /// The storage roles will shut the last release out of the disk.
+    is_upgrade: bool,
 }
 
 /// Takes the data directory and the port, from a stand-in if need be.
@@ -224,10 +226,10 @@ fn occupy(
         let disk = DataDir::lock(&config.data_dir).with_context(|| cannot_use(config))?;
         let (identity, cluster) = (credentials.identity()?, cluster_name(&credentials.authority));
         let refusal = baton_council::check_owner(&disk, cluster, identity.node).err();
-        if identity.rights == Rights::Storage {
-            baton_council::check_format(&disk)
-                .with_context(|| format!("cannot use {}", config.data_dir.display()))?;
-        }
+        let is_upgrade = identity.rights == Rights::Storage
+            && baton_council::check_format(&disk)
+                .with_context(|| format!("cannot use {}", config.data_dir.display()))?
+                < Level::NEWEST;
         let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
         let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
         let machine = Machine::new(credentials, source, disk)?;
@@ -238,7 +240,7 @@ fn occupy(
             false => machine.listen(config.listen),
         };
         let listener = listener.with_context(|| format!("cannot listen on {}", config.listen))?;
-        Ok((machine, listener, Tenancy { cluster, refusal }))
+        Ok((machine, listener, Tenancy { cluster, refusal, is_upgrade }))
     };
     let mut outcome = attempt();
     if outcome.is_err() && !is_stand_in {
@@ -279,7 +281,7 @@ async fn serve(
     config: &Config,
     machine: &Machine,
     listener: Listener,
-    Tenancy { cluster, refusal }: Tenancy,
+    Tenancy { cluster, refusal, is_upgrade }: Tenancy,
     mount: Option<(baton_fuse::Options, mpsc::Receiver<baton_fuse::Order>)>,
 ) -> Result<()> {
     let stores = node.stores;
@@ -288,6 +290,11 @@ async fn serve(
     tracing::info!(node = %machine.identity().node, version, stores, "starting");
     if node.is_stand_in {
         tracing::error!(pid = std::process::id(), "{}", successor::STANDING_IN);
+    }
+
+    // If that release still has the mount, it needs its disk in order to stand in.
+    if let Some((options, _)) = mount.as_ref().filter(|_| is_upgrade) {
+        baton_fuse::vet_inheritance(&options.supervisor, &options.mountpoint)?;
     }
 
     // The first of these to finish ends the process.

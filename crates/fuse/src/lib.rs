@@ -38,4 +38,4 @@ pub use kernel::{
 };
 pub use life::{Options, Order, serve};
 pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
-pub use supervisor::{Kept, Supervisor, supervise};
+pub use supervisor::{Kept, Supervisor, supervise, vet_inheritance};

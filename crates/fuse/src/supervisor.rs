@@ -38,7 +38,7 @@ use rustix::{
     process::{Pid, PidfdFlags, pidfd_open},
     time::{ClockId, clock_gettime},
 };
-pub use succession::{Inheritance, inherit};
+pub use succession::{Inheritance, inherit, vet_inheritance};
 pub use watch::Watch;
 
 use self::{

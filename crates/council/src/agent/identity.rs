@@ -116,17 +116,19 @@ impl IdentityFile {
     }
 }
 
-/// Fails only for a disk that a release with another format wrote. Other trouble is the agent's.
-pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
-    let mut slots = vec![0; 2 * SLOT_BYTES];
-    match disk.open(PATH, false).and_then(|file| file.read_at(&mut slots, 0)) {
-        Ok(_) => slots
-            .chunks(SLOT_BYTES)
-            .filter_map(|slot| read_slot(slot).err())
-            .find(|error| error.kind() == io::ErrorKind::Unsupported)
-            .map_or(Ok(()), Err),
-        Err(_) => Ok(()),
+/// The level that the disk is at. It fails only for one that this release does not read: other trouble
+/// is the agent's.
+pub fn check_format(disk: &dyn Disk) -> io::Result<Level> {
+    let (mut slots, mut level) = (vec![0; 2 * SLOT_BYTES], None);
+    let _ = disk.open(PATH, false).and_then(|file| file.read_at(&mut slots, 0));
+    for slot in slots.chunks(SLOT_BYTES).map(read_slot) {
+        match slot {
+            Ok(Some(slot)) => level = level.max(Some(slot.level)),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+            _ => {}
+        }
     }
+    Ok(level.unwrap_or(Level::NEWEST))
 }
 
 /// Fails only for a disk that names another cluster or another node. It writes nothing.

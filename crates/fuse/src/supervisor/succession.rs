@@ -173,8 +173,30 @@ fn start_executor(how: &Supervisor, mountpoint: &Path, deposited: &Kept) -> Opti
 }
 
 fn take_over(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<Inheritance>> {
+    let Some((mut keeper, fd, pid, handover)) = hear_offer(how, mountpoint)? else {
+        return Ok(None);
+    };
+    let kept = Kept::receive(&keeper)?;
+    // This fails if the supervisor has given up on us, and may be offering the same to another.
+    keeper.write_all(&[1])?;
+    keeper.set_read_timeout(None)?;
+    keeper.read_to_end(&mut Vec::new())?;
+    reap(pid);
+    Ok(Some(Inheritance { device: Device::new(fd), handover, kept }))
+}
+
+/// Fails if a mount is being kept there that this release cannot take over. It stays where it is.
+pub fn vet_inheritance(how: &Supervisor, mountpoint: &Path) -> io::Result<()> {
+    hear_offer(how, mountpoint).map(drop)
+}
+
+/// Gives the supervisor's socket, the connection, the supervisor's pid and the handover.
+fn hear_offer(
+    how: &Supervisor,
+    mountpoint: &Path,
+) -> io::Result<Option<(UnixStream, OwnedFd, u64, Handover)>> {
     let Some(connection) = mount::connection_at(mountpoint)? else { return Ok(None) };
-    let Ok(mut keeper) = baton_os::connect_within(&name(how.owner, connection), STEP_LIMIT) else {
+    let Ok(keeper) = baton_os::connect_within(&name(how.owner, connection), STEP_LIMIT) else {
         return Ok(None);
     };
     // A supervisor that has nothing to pass on hangs up.
@@ -184,13 +206,7 @@ fn take_over(how: &Supervisor, mountpoint: &Path) -> io::Result<Option<Inheritan
     let mut bytes = Vec::new();
     (&keeper).take(len).read_to_end(&mut bytes)?;
     let handover = Handover::decode(&bytes)?;
-    let kept = Kept::receive(&keeper)?;
-    // This fails if the supervisor has given up on us, and may be offering the same to another.
-    keeper.write_all(&[1])?;
-    keeper.set_read_timeout(None)?;
-    keeper.read_to_end(&mut Vec::new())?;
-    reap(pid);
-    Ok(Some(Inheritance { device: Device::new(fd), handover, kept }))
+    Ok(Some((keeper, fd, pid, handover)))
 }
 
 fn receive_header(keeper: &UnixStream) -> io::Result<(OwnedFd, [u64; 2])> {
