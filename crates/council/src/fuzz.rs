@@ -20,7 +20,11 @@ fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
 
 #[test]
 fn fuzz_council_rows_and_messages() {
-    let examples: Vec<_> = (0..7).map(|tag| [vec![tag], zeros()].concat()).collect();
+    let examples: Vec<_> = (0..8_u8)
+        .flat_map(|tag| {
+            [Level::UNMARKED, Level::NEWEST].map(|level| [level.encode(&tag), zeros()].concat())
+        })
+        .collect();
     fuzz(&examples, 5_000, |input| {
         calls!(input => CheckIn, Disclaim, Register, Report, Vouch, Forward);
         values!(input => Command);
@@ -34,15 +38,20 @@ fn fuzz_council_rows_and_messages() {
 fn fuzz_identity_and_founders() {
     let founder = Founder { node: NodeId(1), endpoint: "a:1".into(), rack: "r".into() };
     let identity = Identity { peers: vec![(NodeId(1), "a:1".into())], ..Identity::default() };
-    fuzz(&[encode(&(Level::NEWEST, 1, identity)), encode(&vec![founder; 5])], 2_000, |input| {
-        let (disk, mut slot) = (World::new(0).disk(NodeId(0)), input.to_vec());
-        slot.resize(4092, 0);
-        disk.open("identity", true).unwrap().write_at(&with_checksum(slot), 0).unwrap();
-        drop(IdentityFile::open(&*disk));
+    let slot = |level: Level| level.scope(|| encode(&(level, 1, &identity)));
+    fuzz(
+        &[slot(Level::UNMARKED), slot(Level::NEWEST), encode(&vec![founder; 5])],
+        2_000,
+        |input| {
+            let (disk, mut slot) = (World::new(0).disk(NodeId(0)), input.to_vec());
+            slot.resize(4092, 0);
+            disk.open("identity", true).unwrap().write_at(&with_checksum(slot), 0).unwrap();
+            drop(IdentityFile::open(&*disk));
 
-        disk.create_dir("council").unwrap();
-        let file = disk.open("council/founders", true).unwrap();
-        file.write_at(&with_checksum(input.to_vec()), 0).unwrap();
-        first_seats(&read_founders(&*disk).unwrap());
-    });
+            disk.create_dir("council").unwrap();
+            let file = disk.open("council/founders", true).unwrap();
+            file.write_at(&with_checksum(input.to_vec()), 0).unwrap();
+            first_seats(&read_founders(&*disk).unwrap());
+        },
+    );
 }

@@ -9,7 +9,7 @@ mod blind;
 #[cfg(fuzzing)]
 mod guided;
 
-use baton_wire::{decode, encode};
+use baton_wire::{Level, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Stands between the parts of an input. Unlike a length, it survives an insertion before it.
@@ -52,10 +52,22 @@ pub fn value<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     Some(value)
 }
 
-/// Tries [`value`] with each of these types.
+/// The same at the level that the bytes name, which is mostly the one that had no mark.
+pub fn marked_value<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    if let (Ok((level, _)), Ok(value)) = (Level::split(bytes), Level::decode::<T>(bytes)) {
+        let written = level.encode(&value);
+        let again = Level::decode::<T>(&written).expect("what we write, we can read");
+        assert_eq!(level.encode(&again), written);
+    }
+}
+
+/// Tries [`value`] and [`marked_value`] with each of these types.
 #[macro_export]
 macro_rules! values {
-    ($bytes:expr => $($type:ty),+ $(,)?) => { $($crate::value::<$type>($bytes);)+ };
+    ($bytes:expr => $($type:ty),+ $(,)?) => {$(
+        $crate::value::<$type>($bytes);
+        $crate::marked_value::<$type>($bytes);
+    )+};
 }
 
 /// Tries [`value`] with each of these calls, and with its reply.

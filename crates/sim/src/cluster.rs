@@ -89,8 +89,20 @@ impl Cluster {
     pub fn found(seed: u64, racks: Vec<String>, tuning: Tuning) -> Self {
         let world = World::new(seed);
         let founder = |(node, rack)| Founder { node, endpoint: endpoint(node), rack };
-        let founders: Vec<_> = (0..).map(NodeId).zip(racks).map(founder).collect();
-        let seeds: Vec<_> = founders.iter().map(|f| (f.node, f.endpoint.clone())).collect();
+        let founders: Vec<_> = (0..).map(NodeId).zip(racks.clone()).map(founder).collect();
+        for Founder { node, .. } in &founders {
+            baton_council::found(&*world.disk(*node), seed, &founders).expect("a fresh disk");
+        }
+        let cluster = Self::resume(world, seed, racks, tuning);
+        let ready = cluster.world.timeout(START_LIMIT, cluster.until(|status| status.ready));
+        cluster.world.block_on(ready).expect("a new cluster becomes ready");
+        cluster
+    }
+
+    /// Starts the nodes on the disks that they have in this world, which are of the cluster `name`.
+    pub fn resume(world: World, name: u64, racks: Vec<String>, tuning: Tuning) -> Self {
+        let seeds: Vec<_> =
+            (0..racks.len() as u32).map(NodeId).map(|it| (it, endpoint(it))).collect();
         let operator = Rpc::new(world.host(OPERATOR, Role::Admin));
         let council = CouncilLink::new(operator.clone(), &seeds);
         let (history, nodes, stops) = Default::default();
@@ -98,7 +110,7 @@ impl Cluster {
             world,
             history,
             custody: Rc::default(),
-            name: seed,
+            name,
             seeds,
             nodes,
             tuning,
@@ -106,13 +118,9 @@ impl Cluster {
             operator,
             council,
         }));
-        for Founder { node, rack, .. } in &founders {
-            baton_council::found(&*cluster.world.disk(*node), seed, &founders)
-                .expect("a fresh disk");
-            cluster.add(Some(rack.clone()));
+        for rack in racks {
+            cluster.add(Some(rack));
         }
-        let ready = cluster.world.timeout(START_LIMIT, cluster.until(|status| status.ready));
-        cluster.world.block_on(ready).expect("a new cluster becomes ready");
         cluster
     }
 

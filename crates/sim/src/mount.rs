@@ -346,10 +346,18 @@ impl Mount {
 
     /// Empty if it has never been set.
     pub async fn xattr(&self, ino: Ino) -> Outcome<Bytes> {
+        Ok(self.xattrs(ino).await?.first().map_or(Bytes::new(), |all| all.1.clone()))
+    }
+
+    pub async fn xattrs(&self, ino: Ino) -> Outcome<Vec<(Bytes, Bytes)>> {
         self.request("xattr", ino, async |daemon, ino| {
-            Ok(daemon.client.xattrs(ino).await?.first().map_or(Bytes::new(), |all| all.1.clone()))
+            Ok(daemon.client.xattrs(ino).await?.to_vec())
         })
         .await
+    }
+
+    pub async fn read_link(&self, ino: Ino) -> Outcome<Bytes> {
+        self.request("read link", ino, async |daemon, ino| daemon.client.readlink(ino).await).await
     }
 
     pub async fn sync(&self, handle: Handle) -> Outcome<()> {

@@ -55,6 +55,15 @@ fn fuzz_map_updates() {
 }
 
 #[test]
+fn fuzz_marks() {
+    let change = MapChange::Node(NodeId(1), Default::default());
+    let examples = [5, 6, 7].map(|level| Level(level).encode(&change));
+    fuzz(&examples, 20_000, |bytes| {
+        values!(bytes => MapChange, ClusterMap);
+    });
+}
+
+#[test]
 fn fuzz_images() {
     let chunk = ChunkRef { id: Default::default(), trio: TrioId(0), len: 5 };
     let example = (Blocks::all(chunk), make_image(chunk, &["hello".into()]), 1, 4);

@@ -44,7 +44,7 @@ fn fuzz_log_records() {
 /// A part is a sector's number, and a frame from after its checksum, which is made to fit.
 #[test]
 fn fuzz_log_frames() {
-    let payload = encode(&records()[..]);
+    let payload = baton_wire::Level::NEWEST.encode(&records()[..]);
     let header =
         [&(payload.len() as u32).to_le_bytes()[..], &3_u64.to_le_bytes(), &[0; 8]].concat();
     fuzz(&[[&[8], &header[..], &payload].concat()], 300, |input| {

@@ -203,3 +203,24 @@ fn write<B: AsRef<[u8]>>(
 fn definition(name: &str) -> TableDefinition<'_, &'static [u8], &'static [u8]> {
     TableDefinition::new(name)
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_wire::{NodeId, OtherFormat};
+    use baton_world::World;
+
+    use super::*;
+
+    #[test]
+    fn a_manifest_of_a_later_format_is_not_called_corrupt() {
+        let file = World::new(0).disk(NodeId(0)).open("state", true).unwrap();
+        let (state, later) = (StateFile::open(file, 1 << 16).unwrap(), Level::NEWEST.0 + 1);
+        let write = |transaction: &WriteTransaction| {
+            let bytes = Level(later).encode(&"anything");
+            transaction.open_table(MANIFEST)?.insert(u32::from(later), &*bytes)?;
+            Ok(())
+        };
+        state.commit(write).unwrap();
+        assert_eq!(state.manifest().unwrap_err(), OtherFormat(later.into()).into());
+    }
+}

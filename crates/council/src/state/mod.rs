@@ -8,6 +8,8 @@ mod nodes;
 mod placement;
 mod requests;
 mod sessions;
+#[cfg(test)]
+mod tests;
 
 use std::cell::{Ref, RefCell};
 

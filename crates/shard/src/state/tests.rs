@@ -7,7 +7,7 @@ mod heirs;
 use std::collections::BTreeSet;
 
 use baton_wire::{
-    Errno, NodeId, SessionId, TrioId, decode, encode,
+    Errno, Level, NodeId, SessionId, TrioId, decode, encode,
     fs::{ChunkRef, Data, Extent, Name, NewInode, SetAttr, XattrMode},
     shard::{Change, Detail},
 };
@@ -252,7 +252,7 @@ fn a_buffered_write_in_a_log_of_format_4_still_gets_the_leaders_ctime() {
     let [mtime, now] = [5, 7].map(|secs| Timestamp { secs, nanos: 0 });
     let extents = vec![Extent { offset: 0, data: Data::Inline("x".into()) }];
     let logged = encode(&(9u8, ino, extents, mtime, None::<()>, Some(token.number), true, 0u8));
-    let order = Order { now, ..*shard.rehearse(baton_wire::Level::decode(&logged).unwrap()) };
+    let order = Order { now, ..*shard.rehearse(Level::decode(&logged).unwrap()) };
     shard.apply(Command::Change(Box::new(order)));
     let attr = shard.inode(ino).attr;
     assert_eq!((attr.size, attr.mtime, attr.ctime, attr.content_version), (1, mtime, now, 2));
@@ -431,4 +431,19 @@ fn one_entry_overwrites_only_so_many_extents_and_the_rest_keep_their_chunks() {
     extents::shed(shard.records(), shard.index, ino, usize::MAX);
     shard.finish_cuts();
     assert_eq!(shard.records().garbage(u64::MAX, usize::MAX).len(), chunks.len());
+}
+
+#[test]
+fn a_record_has_the_level_of_the_entry_that_wrote_it_and_from_6_on_a_birth() {
+    let shard = Shard::new();
+    let (key, index) = (records::Space::Calm.key(), shard.index + 1);
+    let stored_after = |level: Level, command: Command| {
+        shard.table.apply(&ShardMachine(ShardId(0)), index, &level.encode(&command)).unwrap();
+        shard.table.get(key.as_slice()).unwrap_or_default()
+    };
+    stored_after(Level(5), Command::fence(3, Vec::new()));
+    assert_eq!(stored_after(Level(5), Command::Calm { through: 9 }), [9][..]);
+    assert_eq!(Records(&shard.table).birth(key), Some(0));
+    assert_eq!(stored_after(Level(6), Command::Calm { through: 9 }), [0x86, 0, 3, 9][..]);
+    assert_eq!(Records(&shard.table).birth(key), Some(3));
 }

@@ -1,0 +1,72 @@
+//! The cluster's level, and the rows that a replica reads back.
+
+use baton_wire::{
+    Life, OtherFormat, ProjectId,
+    council::Joined,
+    map::{NodeInfo, Quota, SessionInfo, Snapshot},
+};
+
+use super::*;
+use crate::messages::Unwelcome;
+
+const NEXT: Level = Level(Level::NEWEST.0 + 1);
+const STORE: NodeId = NodeId(0);
+const WORKSTATION: NodeId = NodeId(1);
+
+fn registration(count: u64, level: Level) -> Registration {
+    let (stamp, endpoint, rack) = (Stamp { disk: 1, count }, String::new(), String::new());
+    Registration { recorded: None, stamp, endpoint, rack, capacity: 0, level }
+}
+
+fn arrival(after: u32, level: Level) -> Arrival {
+    Arrival { after, nonce: after.into(), endpoint: String::new(), level }
+}
+
+#[test]
+fn the_level_rises_only_once_every_node_speaks_it_and_then_shuts_older_releases_out() {
+    let (council, table) = (Council::default(), Table::in_memory());
+    let raise_after = |command| {
+        council.apply(&table, 0, command).unwrap();
+        council.apply(&table, 0, Command::RaiseLevel(NEXT)).unwrap();
+        council.state().map().level
+    };
+    assert_eq!(raise_after(Command::Join(WORKSTATION, arrival(0, Level::NEWEST))), Level::NEWEST);
+    assert_eq!(raise_after(Command::Register(STORE, registration(1, NEXT))), Level::NEWEST);
+    // One goes back as the other goes on.
+    let back = Command::Register(STORE, registration(2, Level::NEWEST));
+    assert_eq!(raise_after(back), Level::NEWEST);
+    assert_eq!(raise_after(Command::Join(WORKSTATION, arrival(1, NEXT))), Level::NEWEST);
+    assert_eq!(raise_after(Command::Register(STORE, registration(3, NEXT))), NEXT);
+
+    let (state, format) = (State::load(&table).unwrap(), OtherFormat(NEXT.0.into()));
+    let answer = state.answer_register(STORE, &registration(4, Level::NEWEST));
+    assert_eq!(answer, Some(Err(Unwelcome::Outdated(format))));
+    let answer = state.answer_join(WORKSTATION, &arrival(2, Level::NEWEST));
+    assert!(matches!(answer, Some(Joined::Outdated(named)) if named == format));
+}
+
+#[test]
+fn the_map_reads_back_from_its_rows_after_changes_that_remove_things() {
+    let (mut state, table) = (State::default(), Table::in_memory());
+    let (name, taken) = ("nightly".to_owned(), Default::default());
+    let snapshot = Snapshot { name, taken, is_scheduled: true, is_suspect: false };
+    let quota = Quota { bytes: Some(1), files: None, is_exceeded: false };
+    for change in [
+        MapChange::Node(WORKSTATION, NodeInfo::default()),
+        MapChange::Session(WORKSTATION, SessionInfo { expiry: 1, ..SessionInfo::default() }),
+        MapChange::Forget(WORKSTATION),
+        MapChange::Snapshot(2, Some(snapshot.clone())),
+        MapChange::Snapshot(1 << 40, Some(snapshot)),
+        MapChange::Snapshot(1 << 40, None),
+        MapChange::Quota(ProjectId(1), Some(quota)),
+        MapChange::Quota(ProjectId(1), None),
+        MapChange::Life(Life(1)),
+        MapChange::Window(Some(Default::default())),
+    ] {
+        let mut writer = Writer::new(&mut state, &table);
+        writer.change(change);
+        writer.finish();
+        assert_eq!(State::load(&table).unwrap().map(), state.map());
+    }
+    assert_eq!((state.map().expiry, state.map().snapshots.len()), (1 << 40, 1));
+}
