@@ -1,6 +1,7 @@
 //! `baton status`: whether the data is safe, then what is wrong and what to do.
 
 mod no_quorum;
+mod witnesses;
 
 use std::{process::ExitCode, time::Duration};
 
@@ -45,21 +46,23 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<ExitCode> {
     let answer = args.target.run(async |admin| {
         Ok(match survey(&admin).await {
-            Ok(status) => Ok(status),
+            Ok(status) => Ok((witnesses::advice(&admin, &status).await, status)),
             Err(_) => Err(no_quorum::diagnose(&admin).await),
         })
     })?;
-    let status = match answer {
-        Ok(status) => status,
+    let (of_mounts, status) = match answer {
+        Ok(answer) => answer,
         Err(diagnosis) => {
             eprintln!("{diagnosis}");
             return Ok(ExitCode::FAILURE);
         }
     };
     if args.json {
-        println!("{:#}", to_json(&status));
+        let mut json = to_json(&status);
+        json["advice"] = [advice(&status), of_mounts].concat().into();
+        println!("{json:#}");
     } else {
-        print(&status, args.all);
+        print(&status, &of_mounts, args.all);
     }
     Ok(ExitCode::from(match status.safety {
         Safety::Safe => 0,
@@ -103,9 +106,9 @@ pub fn verdict(safety: Safety) -> (&'static str, &'static str) {
     }
 }
 
-fn print(status: &Status, all: bool) {
+fn print(status: &Status, of_mounts: &[String], all: bool) {
     println!("{}", verdict(status.safety).1);
-    advice(status).iter().for_each(|line| println!("  - {line}"));
+    advice(status).iter().chain(of_mounts).for_each(|line| println!("  - {line}"));
     let stores = status.nodes.iter().filter(|node| node.info.stores);
     let mounts = status.nodes.iter().filter(|node| node.session.is_some()).count();
     let (in_touch, usage) = (stores.clone().filter(|node| !node.info.silent).count(), status.usage);

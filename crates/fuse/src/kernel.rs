@@ -3,6 +3,7 @@
 pub mod abi;
 pub mod aside;
 pub mod borrow;
+pub mod bpf;
 pub mod buffer;
 pub mod call;
 pub mod caller;
@@ -21,5 +22,7 @@ pub mod remains;
 pub mod request;
 pub mod restrictions;
 pub mod seal;
+pub mod shelf;
 pub mod sleeve;
 pub mod stack;
+pub mod witness;

@@ -235,6 +235,7 @@ impl Makings {
         let holders = Holders::new(&stack, owner, connection.device());
         let gatekeeper = Gatekeeper::start(&caches, gate)?;
         let filesystem = Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper);
+        filesystem.start_witness();
         link.attach_filesystem(&filesystem);
         let session = Session::new(connection, filesystem.clone());
         Ok(Mount { session, filesystem, caches, client, mountpoint })

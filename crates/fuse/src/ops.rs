@@ -176,6 +176,7 @@ impl Filesystem {
                     filesystem.let_go_of_gate_if_detached();
                 }
                 caches.tidy();
+                filesystem.tend_witness().await;
                 filesystem.refusals.sweep(caches.host.now());
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;

@@ -28,6 +28,8 @@ pub struct Activity {
     pub traffic: ShardTraffic,
     /// How many the kernel has cached.
     pub inodes: u64,
+    /// Why the mount cannot see bytes vanish that direct I/O puts into a mapping, if it cannot.
+    pub why_no_witness: Option<String>,
     /// Indexed by [`Work`].
     pub times: [Times; Work::ALL.len()],
 }

@@ -1,9 +1,13 @@
-//! Reads into a shared mapping whose buffer the daemon cannot see.
+//! Direct I/O whose buffer is a shared mapping, and whose pages are purged meanwhile (K4).
+
+mod foreign;
+mod toy;
 
 use std::{
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
+    path::Path,
     ptr, thread,
     time::Duration,
 };
@@ -13,10 +17,47 @@ use rustix::{
     process::{Pid, Signal, kill_process},
 };
 
-use crate::{Blind, Cluster, rings::Ring};
+use crate::{Blind, Cluster, rings::Ring, within};
 
 const PAGE: usize = 4096;
 const WORD: usize = 8;
+
+fn updater(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+/// A shared mapping that can be stored into.
+struct Mapping {
+    address: usize,
+    len: usize,
+}
+
+impl Mapping {
+    fn new(file: &File, len: usize) -> Self {
+        let both = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks the address.
+        let start = unsafe { mmap(ptr::null_mut(), len, both, MapFlags::SHARED, file, 0) }.unwrap();
+        Self { address: start.expose_provenance(), len }
+    }
+
+    /// Do not use them once the mapping has gone.
+    fn bytes(&self) -> &'static mut [u8] {
+        // SAFETY: the tests heed that, and no two threads use the same bytes.
+        unsafe { std::slice::from_raw_parts_mut(self.address as _, self.len) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        // SAFETY: it changes nothing in this process.
+        Ok(unsafe { msync(self.address as _, self.len, MsyncFlags::SYNC) }?)
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: nothing refers to it any more.
+        unsafe { munmap(self.address as _, self.len) }.unwrap();
+    }
+}
 
 /// Reads a word into a mapping on node 1, whose page is purged while the read waits.
 fn read_across_a_purge(
@@ -24,17 +65,11 @@ fn read_across_a_purge(
     read: impl Fn(&File, &mut [u8]) -> io::Result<usize> + Sync,
 ) {
     let path = |node, name: &str| cluster.mount(node).join(name);
-    let open = |node, name| File::options().read(true).write(true).open(path(node, name)).unwrap();
+    let open = |node, name| updater(&path(node, name));
     ["source", "target"].iter().for_each(|name| fs::write(path(1, name), [0; PAGE]).unwrap());
     let (source, target) = (open(1, "source"), open(1, "target"));
-    let both = ProtFlags::READ | ProtFlags::WRITE;
-    // SAFETY: the mapping is new, and lasts until the end of this function.
-    let (page, buffer) = unsafe {
-        let page = mmap(ptr::null_mut(), PAGE, both, MapFlags::SHARED, &target, 0).unwrap();
-        (page, std::slice::from_raw_parts_mut(page.cast::<u8>(), WORD))
-    };
-    // SAFETY: as above.
-    let save = || unsafe { msync(page, PAGE, MsyncFlags::SYNC).unwrap() };
+    let mapping = Mapping::new(&target, PAGE);
+    let (buffer, save) = (&mut mapping.bytes()[..WORD], || mapping.sync().unwrap());
     buffer.fill(2);
     save();
 
@@ -55,8 +90,6 @@ fn read_across_a_purge(
     });
     save();
     assert_eq!(fs::read(path(2, "target")).unwrap()[..WORD], [1; WORD]);
-    // SAFETY: nothing refers to it any more.
-    unsafe { munmap(page, PAGE).unwrap() };
 }
 
 #[test]
@@ -77,32 +110,89 @@ fn so_does_that_of_a_caller_whom_the_daemon_cannot_see() {
     read_across_a_purge(&cluster, |file, buffer| file.read_at(buffer, 0));
 }
 
-/// An open bug: the kernel turns our refusal of a later piece into a short count.
+/// The kernel would turn a refusal of a later piece into a short count.
 #[test]
 fn such_a_read_into_ordinary_memory_is_not_cut_short() {
     const LEN: usize = 32 << 20;
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     let path = |name: &str| cluster.mount(1).join(name);
-    let open = |name| File::options().read(true).write(true).open(path(name)).unwrap();
+    let open = |name| updater(&path(name));
     fs::write(path("source"), vec![1; LEN]).unwrap();
     fs::write(path("other"), [0; PAGE]).unwrap();
     let (source, other) = (open("source"), open("other"));
-    let both = ProtFlags::READ | ProtFlags::WRITE;
-    // SAFETY: the mapping is new, and lasts until the end of this function.
-    let page = unsafe { mmap(ptr::null_mut(), PAGE, both, MapFlags::SHARED, &other, 0).unwrap() };
+    let mapping = Mapping::new(&other, PAGE);
     let counts = thread::scope(|scope| {
         let read = |_| source.read_at(&mut vec![0; LEN], 0).ok();
         let reader = scope.spawn(move || Vec::from_iter((0..50).filter_map(read)));
         while !reader.is_finished() {
-            // SAFETY: as above.
-            unsafe { page.cast::<u8>().write_volatile(1) };
+            // SAFETY: it is within the mapping.
+            unsafe { mapping.bytes().as_mut_ptr().write_volatile(1) };
             other.write_all_at(&[1], WORD as u64).unwrap();
             thread::sleep(Duration::from_millis(10));
         }
         reader.join().unwrap()
     });
-    // SAFETY: nothing refers to it any more.
-    unsafe { munmap(page, PAGE).unwrap() };
     assert!(counts.iter().all(|count| *count == LEN), "{counts:?}");
+}
+
+/// Purges by the kernel itself fall before the reply, and between that and the caller's waking.
+#[test]
+fn reads_into_a_mapping_and_writes_from_it_outlast_further_mappings() {
+    const PIECE: usize = 64 * PAGE;
+    const LEN: usize = 16 * PIECE;
+    let cluster = Cluster::up();
+    let path = |node, name: &str| cluster.mount(node).join(name);
+    let bytes = Vec::from_iter((0..LEN).map(|at| (at % 251) as u8 + 1));
+    fs::write(path(1, "source"), &bytes).unwrap();
+    File::create(path(1, "target")).unwrap().set_len(LEN as u64).unwrap();
+    let (source, target) = (updater(&path(1, "source")), updater(&path(1, "target")));
+    let mapping = Mapping::new(&target, LEN);
+    // A `munmap` would clean the pinned pages, and then a purge just after a reply does lose its bytes.
+    let mut others = Vec::new();
+    thread::scope(|scope| {
+        let copier = scope.spawn(|| {
+            for (piece, at) in mapping.bytes().chunks_mut(PIECE).zip((0..).step_by(PIECE)) {
+                for _ in 0..20 {
+                    piece.fill(0);
+                    source.read_exact_at(piece, at).unwrap();
+                    source.write_all_at(piece, at).unwrap();
+                }
+            }
+        });
+        for _ in (0..300).take_while(|_| !copier.is_finished()) {
+            others.push(Mapping::new(&target, PAGE));
+            thread::sleep(Duration::from_millis(1));
+        }
+    });
+    mapping.sync().unwrap();
+    assert!(fs::read(path(2, "target")).unwrap() == bytes);
+}
+
+/// Has the kernel refuse `bpf` to this thread, and to whatever it starts.
+fn forbid_bpf() {
+    let step = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut filter = [
+        step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+        step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_bpf as u32),
+        step(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::EPERM as u32),
+        step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+    ];
+    let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+    // SAFETY: the kernel copies the filter.
+    assert_eq!(
+        unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &program) },
+        0
+    );
+}
+
+#[test]
+fn a_mount_that_may_use_no_bpf_shows_in_the_status_and_still_guards_its_own_reads() {
+    forbid_bpf();
+    let cluster = Cluster::up();
+    let warning = "Nodes 0, 1, 2, 3, 4: no eBPF tracepoints (Operation not permitted";
+    for command in ["baton status || true", "baton status --json || true"] {
+        within(Duration::from_secs(60), || cluster.sh(command).contains(warning).then_some(()));
+    }
+    read_across_a_purge(&cluster, |file, buffer| file.read_at(buffer, 0));
 }

@@ -91,13 +91,18 @@ impl Filesystem {
         if let (Author::Mapping(_), Err(cause)) = (author, outcome) {
             // The kernel would give an error to the file's next `close`, which may be anyone's, and then
             // send no `FLUSH`. So we report the loss ourselves, as for buffered writes.
-            self.client.lose_writes(request.ino, cause);
-            self.caches.raise_stake(request.ino, Stake::Writes);
-            tracing::warn!(ino = %request.ino, %cause, "stores into a mapping have been lost");
-            Box::pin(self.barriers.tell_loss()).await;
+            Box::pin(self.lose_stores(request.ino, cause)).await;
             return self.answer(request, &SizeOut { size, padding: 0 });
         }
         outcome
+    }
+
+    /// From now on the file's writers fail. The loss is recorded before anything is awaited.
+    pub(super) async fn lose_stores(&self, ino: Ino, cause: Errno) {
+        self.client.lose_writes(ino, cause);
+        self.caches.raise_stake(ino, Stake::Writes);
+        tracing::warn!(%ino, %cause, "stores into a mapping have been lost");
+        self.barriers.tell_loss().await;
     }
 
     /// Gives the session in which the change may be made.

@@ -223,19 +223,14 @@ impl Filesystem {
         // Only a read that goes past the page cache names a lock owner.
         let is_paged = args.io_flags & flag::READ_LOCK_OWNER == 0;
         let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
-        let arrival = self.arrival(request, args);
-        let parts = match is_paged {
-            true => self.read_pages(request.ino, args).await?,
-            false => self.client.read(Handle(args.handle), args.offset, args.size).await?,
+        let (parts, may_fill_mapping) = if is_paged {
+            let parts = self.read_pages(request.ino, args).await?;
+            self.watch_pages(request.ino);
+            (parts, false)
+        } else {
+            self.guard_buffer(request, args, self.read_direct(request.ino, args)).await?
         };
         let len = parts.iter().map(Bytes::len).sum::<usize>();
-        if !is_paged && len > 0 {
-            self.make_storable(request.ino, args.offset + len as u64).await?;
-        }
-        let may_fill_mapping = !is_paged && len > 0 && self.caches.has_twins();
-        if may_fill_mapping {
-            Box::pin(self.check_buffer(request, args, arrival, len as u64)).await?;
-        }
         self.activity.borrow_mut().bytes_read += len as u64;
         // That, and a short read into the page cache, must land before anything else happens here.
         let may_lag = if is_paged { len == args.size as usize } else { !may_fill_mapping };
@@ -246,6 +241,15 @@ impl Filesystem {
             self.caches.device.reply_in_parts(request.unique, &parts);
         }
         Ok(())
+    }
+
+    async fn read_direct(&self, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+        let parts = self.client.read(Handle(args.handle), args.offset, args.size).await?;
+        let len = parts.iter().map(Bytes::len).sum::<usize>();
+        if len > 0 {
+            self.make_storable(ino, args.offset + len as u64).await?;
+        }
+        Ok(parts)
     }
 
     async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
@@ -543,6 +547,7 @@ impl Filesystem {
     pub(super) async fn fsync(&self, request: &Request, handle: u64) -> Result {
         // The caller has the file's lock.
         self.caches.with_inode(request.ino, Inode::locked_again);
+        self.settle_orphans(request.ino).await;
         self.client.sync(Handle(handle)).await?;
         self.refresh_after_appends(request.ino).await?;
         self.done(request)
@@ -553,6 +558,9 @@ impl Filesystem {
         self.files.borrow_mut().entry(args.handle).and_modify(|file| file.awaits_flush = false);
         if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.may_store()) {
             self.caches.with_inode(request.ino, |inode| inode.has_closed_storer = true);
+        }
+        if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {
+            self.settle_orphans(request.ino).await;
         }
         self.client.flush(Handle(args.handle), args.lock_owner).await?;
         if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {

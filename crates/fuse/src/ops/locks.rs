@@ -70,6 +70,7 @@ impl Filesystem {
             // Whoever is let in by this must find what was stored under the lock.
             if lock.mode != LockMode::Exclusive && self.client.has_locks(request.ino) {
                 self.save_stores(request).await;
+                self.settle_orphans(request.ino).await;
             }
             self.client.lock(Handle(args.handle), lock, wait, interrupted.map(drop)).await?;
             Result::Ok(claim)

@@ -1,203 +1,185 @@
-//! Refusing a `read` whose bytes would vanish.
+//! Bytes that direct I/O puts into a shared mapping whose pages have been purged meanwhile.
 //!
-//! A read past the page cache pins its buffer before we hear of it. If that is a shared mapping of
-//! one of our files, a purge may since have dropped its pages, and our reply would fill orphans. The
-//! purge has also unmapped them, which `/proc` shows, unless another thread has had them read anew,
-//! which their twins show. Once we have replied they are dirty, so a later purge saves them.
-//!
-//! If the buffer cannot be seen, it may be any shared mapping that the caller may have. A pin dirties
-//! its page, so that page cannot be purged without being written back first. Both must have happened
-//! since the caller's last read was answered, or else the buffer is whole.
+//! A read from this mount is refused before that happens. Any other is beyond our reach, so the
+//! [`Witness`] sees the loss, and the calls that would confirm those bytes report it. Where the kernel
+//! will have no witness, such a loss is silent, and our own reads are refused on a [`guess`].
 
-use std::{cell::RefCell, time::Duration};
+mod guess;
 
-use baton_host::Map;
-use baton_wire::{Errno, Ino};
-
-use super::{Filesystem, Result};
-use crate::{
-    cache::Tick,
-    kernel::{
-        abi,
-        buffer::{Buffer, Piece, Reach, Target, uptime},
-        call::Call,
-        request::Request,
-    },
+use std::{
+    cell::{Cell, RefCell, RefMut},
+    io,
+    os::fd::AsFd,
+    time::Duration,
 };
 
-/// How often, and how many times, to look again while pages are being purged.
-const LOOK_EVERY: Duration = Duration::from_millis(1);
-const LOOKS_MAX: usize = 1000;
+use baton_client::Handle;
+use baton_host::{Set, Time};
+use baton_wire::{Errno, Ino};
+use bytes::Bytes;
+
+use super::{Filesystem, Result};
+use crate::kernel::{
+    abi,
+    request::Request,
+    witness::{Findings, Witness},
+};
+
+/// The name under which the supervisor keeps the witness.
+const KEPT_AS: &str = "witness";
+/// Attaching interrupts every CPU, so it is not done anew for each of a run of short mappings.
+const STAYS_FOR: Duration = Duration::from_secs(5);
+/// How long another file system's I/O may keep an orphan pinned before it is taken for a read.
+const PIN_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(super) struct Orphans {
-    /// The threads whose `read` has more pieces to come.
-    unfinished: RefCell<Map<u32, Progress>>,
-    /// When each file that can be stored into was last written back, by our clock and by that of `/proc`.
-    written_back: RefCell<Map<Ino, (Tick, Duration)>>,
-    /// By handle.
-    unseen: RefCell<Map<u64, Unseen>>,
-}
-
-/// Times before which the next read through a handle cannot have pinned its buffer.
-#[derive(Default)]
-struct Unseen {
-    opened: Moment,
-    /// By thread and lock owner. Outside our pid namespace a process's threads count as one.
-    answered: Map<(u32, u64), Moment>,
-}
-
-#[derive(Clone, Copy)]
-struct Progress {
-    call: Call,
-    next_offset: u64,
-    filled: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Moment {
-    at: Tick,
-    calm: Option<u64>,
-}
-
-/// How things stood before a request's buffer was pinned, and when the request came.
-#[derive(Clone, Copy)]
-pub(super) struct Arrival {
-    before: Moment,
-    came: Moment,
+    witness: RefCell<Option<Witness>>,
+    needed_at: Cell<Time>,
+    guesses: guess::Guesses,
 }
 
 impl Filesystem {
-    fn moment(&self) -> Moment {
-        Moment { at: self.caches.now(), calm: self.caches.calm_since() }
-    }
-
-    pub(super) fn arrival(&self, request: &Request, args: &abi::IoIn) -> Arrival {
-        let before = self.orphans.unseen.borrow().get(&args.handle).map(|unseen| {
-            *unseen.answered.get(&(request.pid, args.lock_owner)).unwrap_or(&unseen.opened)
-        });
-        Arrival { before: before.unwrap_or_default(), came: self.moment() }
-    }
-
-    pub(super) fn note_open(&self, handle: u64) {
-        let unseen = Unseen { opened: self.moment(), answered: Map::default() };
-        self.orphans.unseen.borrow_mut().insert(handle, unseen);
-    }
-
-    pub(super) fn note_close(&self, ino: Ino, handle: u64) {
-        self.orphans.unseen.borrow_mut().remove(&handle);
-        if !self.caches.needs_twins(ino) {
-            self.orphans.written_back.borrow_mut().remove(&ino);
+    /// Call it before any request is served.
+    pub fn start_witness(&self) {
+        let mut watch = self.caches.watch.borrow_mut();
+        let witness = match watch.kept(KEPT_AS) {
+            Some(shelf) => shelf.try_clone_to_owned().and_then(Witness::inherit),
+            None => Witness::load(watch.connection()).and_then(|witness| {
+                watch.keep(KEPT_AS, Some(witness.as_fd().try_clone_to_owned()?));
+                Ok(witness)
+            }),
+        };
+        drop(watch);
+        match witness {
+            Ok(witness) => drop(self.orphans.witness.replace(Some(witness))),
+            Err(error) => self.do_without_witness(&error),
         }
     }
 
-    pub(super) fn note_write_back(&self, ino: Ino) {
-        self.orphans.written_back.borrow_mut().insert(ino, (self.caches.tick(), uptime()));
+    /// Call it before a read into the page cache is answered.
+    pub(super) fn watch_pages(&self, ino: Ino) {
+        if self.caches.needs_twins(ino) {
+            self.orphans.needed_at.set(self.host().now());
+            let attached = self.orphans.witness.borrow_mut().as_mut().map(Witness::attach);
+            if let Some(Err(error)) = attached {
+                self.do_without_witness(&error);
+            }
+        }
     }
 
-    /// Call it before answering with `len` bytes, and await nothing between this and the reply. A
-    /// refusal is `EINTR`: nothing has been read, and the same call will work.
-    pub(super) async fn check_buffer(
+    /// Makes a read past the page cache, unless its bytes would vanish. A refusal is `EINTR`: nothing
+    /// has been read, and the same call will work. Gives the bytes, and whether they may be going into
+    /// a mapping. If so, await nothing between this and the reply.
+    pub(super) async fn guard_buffer(
         &self,
         request: &Request,
         args: &abi::IoIn,
-        arrival: Arrival,
-        len: u64,
-    ) -> Result {
-        let earlier = self.orphans.unfinished.borrow_mut().remove(&request.pid);
-        let call = Call::of(self.host(), request.pid).await;
-        let Some((call, target)) = call.and_then(|call| Some((call, call.as_read()?))) else {
-            return self.check_unseen(request, args, arrival.before).await;
-        };
-        let earlier = earlier.filter(|it| (it.call, it.next_offset) == (call, args.offset));
-        let (thread, filled) = (request.pid, earlier.map_or(0, |earlier| earlier.filled));
-        let piece = Piece { ino: request.ino, offset: args.offset, len, filled };
-        let Some(has_sequel) = self.check_pins(thread, target, piece, arrival.came).await? else {
-            return self.check_unseen(request, args, arrival.before).await;
-        };
-        if len == u64::from(args.size) && has_sequel {
-            let progress = Progress { call, next_offset: args.offset + len, filled: filled + len };
-            self.orphans.unfinished.borrow_mut().insert(request.pid, progress);
+        read: impl Future<Output = Result<Vec<Bytes>>>,
+    ) -> Result<(Vec<Bytes>, bool)> {
+        let arrival = self.arrival(request, args);
+        let parts = read.await;
+        let len = parts.iter().flatten().map(Bytes::len).sum::<usize>();
+        if self.orphans.witness.borrow().is_none() {
+            let may_fill_mapping = len > 0 && self.caches.has_twins();
+            if may_fill_mapping {
+                Box::pin(self.guess_at_buffer(request, args, arrival, len as u64)).await?;
+            }
+            return Ok((parts?, may_fill_mapping));
         }
-        Ok(())
-    }
-
-    async fn check_unseen(&self, request: &Request, args: &abi::IoIn, before: Moment) -> Result {
-        let is_calm = before.calm.is_some() && before.calm == self.caches.calm_since();
-        let is_at_risk = !is_calm && self.may_have_lost_pages(request.pid, before.at).await;
-        let mut unseen = self.orphans.unseen.borrow_mut();
-        let answered = &mut unseen.entry(args.handle).or_default().answered;
-        answered.insert((request.pid, args.lock_owner), self.moment());
-        if is_at_risk {
-            tracing::debug!(request.pid, "EINTR: a hidden read may be into a purged mapping");
+        let Some(mut witness) = self.attached_witness() else { return Ok((parts?, false)) };
+        // If either of these fails, the read's orphans count as lost.
+        let pins = witness.pins_of(request.unique).unwrap_or_default();
+        let is_refused = len > 0 && pins.iter().any(|pin| witness.is_doomed(pin));
+        if let Err(error) = witness.excuse(&pins, len > 0 && !is_refused) {
+            tracing::warn!(%error, "a read into a mapping may be taken for a lost write");
+        }
+        if is_refused {
+            tracing::debug!(
+                request.pid,
+                "EINTR: the mapping that a read would fill has been purged"
+            );
             return Err(Errno::INTR);
         }
-        Ok(())
+        Ok((parts?, !pins.is_empty()))
     }
 
-    async fn may_have_lost_pages(&self, thread: u32, since: Tick) -> bool {
-        let reach = self.lookers.run(move |_| Reach::of(thread)).await.flatten();
-        let has_twins = |ino: &Ino| self.caches.needs_twins(*ino);
-        if reach.as_ref().is_some_and(|it| !it.files.iter().any(has_twins)) {
-            return false;
+    /// Records the loss of whatever any read that has ended by now has put into orphans of this file.
+    pub(super) async fn settle_orphans(&self, ino: Ino) {
+        if !self.caches.needs_twins(ino) {
+            return;
         }
-        // Once a purge has ended, its write-backs have all been noted.
-        for _ in 0..LOOKS_MAX {
-            if self.caches.calm_since().is_some() {
-                return self.orphans.written_back.borrow().iter().any(|(ino, &(tick, time))| {
-                    tick > since
-                        && reach
-                            .as_ref()
-                            .is_none_or(|it| it.files.contains(ino) && it.since <= time)
-                });
+        let give_up = self.host().now() + PIN_PATIENCE;
+        while Box::pin(self.record_orphans()).await.doubtful.contains(&ino) {
+            if self.host().now() > give_up {
+                self.attached_witness().inspect(|witness| witness.write_off_orphans_of(ino));
+                tracing::warn!(%ino, "a purged page of a mapping is still pinned, perhaps for a read");
+                return Box::pin(self.lose_stores(ino, Errno::IO)).await;
             }
             self.host().sleep(LOOK_EVERY).await;
         }
-        true
     }
 
-    /// Gives whether the call has room for another piece, or `None` if its buffer cannot be seen.
-    async fn check_pins(
-        &self,
-        thread: u32,
-        target: Target,
-        piece: Piece,
-        arrival: Moment,
-    ) -> Result<Option<bool>> {
-        for _ in 0..LOOKS_MAX {
-            let calm = self.caches.calm_since();
-            // The usual case needs no list of mappings, which is slow to make.
-            let survey = self.lookers.run(move |_| {
-                let buffer = Buffer::of(thread, target, piece)?;
-                let is_mapped = buffer.is_mapped()?;
-                let is_usual = is_mapped && calm.is_some() && calm == arrival.calm;
-                Some((
-                    is_mapped,
-                    if is_usual { None } else { Some(buffer.places()?) },
-                    buffer.has_sequel,
-                ))
-            });
-            let Some((is_mapped, places, has_sequel)) = survey.await.flatten() else {
-                return Ok(None);
-            };
-            if places
-                .as_ref()
-                .is_some_and(|it| !it.iter().any(|(ino, _)| self.caches.needs_twins(*ino)))
-            {
-                return Ok(Some(has_sequel));
-            }
-            let is_new =
-                |(ino, bytes): &(_, _)| self.caches.has_filled_since(*ino, bytes, arrival.at);
-            if !is_mapped || places.iter().flatten().any(is_new) {
-                break;
-            }
-            match calm {
-                Some(_) if calm == self.caches.calm_since() => return Ok(Some(has_sequel)),
-                Some(_) => {}
-                None => self.host().sleep(LOOK_EVERY).await,
-            }
+    /// Call it regularly.
+    pub(super) async fn tend_witness(&self) {
+        if self.attached_witness().is_none() {
+            return;
         }
-        tracing::debug!(thread, "EINTR: the mapping that a read would fill has been purged");
-        Err(Errno::INTR)
+        self.record_orphans().await;
+        let now = self.host().now();
+        if !self.mapped_files().is_empty() {
+            self.orphans.needed_at.set(now);
+        } else if now - self.orphans.needed_at.get() > STAYS_FOR
+            && let Some(Err(error)) = self.attached_witness().map(|mut it| it.detach())
+        {
+            tracing::warn!(%error, "the witness of lost pages has not been put away");
+        }
+    }
+
+    async fn record_orphans(&self) -> Findings {
+        let Some(findings) = self.attached_witness().map(|witness| witness.findings()) else {
+            return Findings::default();
+        };
+        let mut findings = findings.unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot ask the witness of lost pages");
+            Findings { has_missed: true, ..Findings::default() }
+        });
+        if findings.has_missed {
+            tracing::warn!("too many pages in use have been purged to tell which have lost bytes");
+            findings.lost.extend(self.mapped_files());
+        }
+        for ino in &findings.lost {
+            tracing::warn!(%ino, "direct I/O has filled a page of a mapping after its purge");
+        }
+        // Each is recorded at its first poll, so no other call finds the witness empty before that.
+        futures::future::join_all(
+            findings.lost.iter().map(|ino| self.lose_stores(*ino, Errno::IO)),
+        )
+        .await;
+        findings
+    }
+
+    /// Those that programs may have stored into, since they opened them.
+    fn mapped_files(&self) -> Set<Ino> {
+        let files = self.files.borrow();
+        let storers = files.iter().filter(|(_, file)| file.flags().may_store());
+        let inos = storers.filter_map(|(handle, _)| self.client.ino_of(Handle(*handle)));
+        inos.filter(|ino| self.caches.with_inode(*ino, |it| it.is_paged) == Some(true)).collect()
+    }
+
+    fn attached_witness(&self) -> Option<RefMut<'_, Witness>> {
+        let witness = self.orphans.witness.borrow_mut();
+        RefMut::filter_map(witness, |it| it.as_mut().filter(|it| it.is_attached())).ok()
+    }
+
+    fn do_without_witness(&self, cause: &io::Error) {
+        tracing::warn!(
+            %cause,
+            "no eBPF tracepoints: bytes that direct I/O puts into a shared mapping can vanish with no error"
+        );
+        self.orphans.witness.take();
+        self.caches.watch.borrow_mut().keep(KEPT_AS, None);
+        self.activity.borrow_mut().why_no_witness = Some(cause.to_string());
     }
 }

@@ -1,0 +1,226 @@
+//! Direct I/O on another file system, whose buffer is a shared mapping of a file of ours (K4).
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::{
+        fd::IntoRawFd,
+        unix::fs::{FileExt, OpenOptionsExt},
+    },
+    path::PathBuf,
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use rustix::fs::{FallocateFlags, FlockOperation, fallocate, fcntl_lock};
+
+use super::{
+    Mapping, PAGE,
+    toy::{MARK, REQUEST_MAX, Toy},
+    updater,
+};
+use crate::Cluster;
+
+const SIZE: u64 = 64 * PAGE as u64;
+/// In the pinned page, and in another.
+const BESIDE: u64 = 2048;
+const APART: u64 = 9 * PAGE as u64;
+
+/// A file that node 1 has mapped.
+struct Target {
+    file: File,
+    mapping: Mapping,
+    here: PathBuf,
+    there: PathBuf,
+}
+
+impl Target {
+    fn new(cluster: &Cluster, name: &str, size: u64) -> Self {
+        let [here, there] = [1, 2].map(|node| cluster.mount(node).join(name));
+        let mut new = File::create(&here).unwrap();
+        new.write_all(&[b'.'; SIZE as usize]).and_then(|()| new.set_len(size)).unwrap();
+        let file = updater(&here);
+        Self { mapping: Mapping::new(&file, size as usize), file, here, there }
+    }
+
+    /// The kernel drops all of a file's pages at each `mmap`.
+    fn purge(&self) {
+        Mapping::new(&self.file, PAGE);
+    }
+
+    fn change_there(&self, append: bool, change: impl FnOnce(&mut File) -> io::Result<()>) {
+        let mut file = File::options().write(true).append(append).open(&self.there).unwrap();
+        change(&mut file).and_then(|()| file.sync_all()).unwrap();
+    }
+
+    fn has_mark(&self) -> bool {
+        fs::read(&self.there).unwrap().starts_with(&MARK)
+    }
+}
+
+type Event = (&'static str, fn(&Target));
+
+/// Has each event happen to a file of its own, during a read into its first page. Gives how `msync` ends.
+fn during_a_read(events: &[Event], check: impl Fn(&str, &Target, io::Result<()>)) {
+    let cluster = Cluster::up();
+    let toy = Toy::mount(cluster.dir());
+    let begin = |(name, event): &Event| {
+        let target = Target::new(&cluster, name, SIZE);
+        let read = toy.read_to(target.mapping.address);
+        event(&target);
+        (*name, target, read)
+    };
+    let trials = Vec::from_iter(events.iter().map(begin));
+    // An unsettled change is passed on within half a second.
+    thread::sleep(Duration::from_millis(600));
+    for (name, target, read) in trials {
+        read.finish();
+        check(name, &target, target.mapping.sync());
+    }
+}
+
+#[track_caller]
+fn assert_eio(outcome: io::Result<()>) {
+    assert_eq!(outcome.map_err(|error| error.raw_os_error()), Err(Some(libc::EIO)));
+}
+
+#[test]
+fn a_foreign_read_into_a_mapping_outlasts_what_needs_no_purge_of_its_page() {
+    let events: [Event; _] = [
+        ("nothing", |_| {}),
+        ("fstat and fsync", |it| it.file.metadata().and_then(|_| it.file.sync_all()).unwrap()),
+        ("lock and unlock", |it| {
+            fcntl_lock(&it.file, FlockOperation::LockExclusive).unwrap();
+            fcntl_lock(&it.file, FlockOperation::Unlock).unwrap();
+        }),
+        ("futimens", |it| it.file.set_modified(UNIX_EPOCH).unwrap()),
+        ("write to another page", |it| it.file.write_all_at(b"x", APART).unwrap()),
+        ("write that lengthens", |it| {
+            it.file.write_all_at(b"x", 2 * SIZE).unwrap();
+            it.file.metadata().unwrap();
+        }),
+        ("fallocate that lengthens", |it| {
+            fallocate(&it.file, FallocateFlags::empty(), 0, 2 * SIZE).unwrap();
+            it.file.metadata().unwrap();
+        }),
+        ("ftruncate that lengthens", |it| it.file.set_len(2 * SIZE).unwrap()),
+        ("read there", |it| drop(fs::read(&it.there).unwrap())),
+        ("write to another page there", |it| {
+            it.change_there(false, |file| file.write_all_at(b"x", APART));
+        }),
+        ("append there", |it| it.change_there(true, |file| file.write_all(b"x"))),
+    ];
+    during_a_read(&events, |name, target, synced| {
+        assert!(synced.is_ok() && target.has_mark(), "{name}: {synced:?}");
+    });
+}
+
+#[test]
+fn a_foreign_read_into_a_purged_page_is_never_lost_in_silence() {
+    let events: [Event; _] = [
+        ("ftruncate that shortens", |it| it.file.set_len(SIZE / 2).unwrap()),
+        ("second mmap", Target::purge),
+        ("write to that page", |it| it.file.write_all_at(b"x", BESIDE).unwrap()),
+        ("direct write to that page", |it| {
+            let mut options = File::options();
+            let file = options.write(true).custom_flags(libc::O_DIRECT).open(&it.here).unwrap();
+            file.write_all_at(&[0; 512], BESIDE).unwrap();
+            // Its `close` would wait for the read.
+            thread::spawn(move || drop(file));
+        }),
+        ("write to that page there", |it| {
+            it.change_there(false, |file| file.write_all_at(b"x", BESIDE));
+        }),
+        ("truncation there", |it| it.change_there(false, |file| file.set_len(SIZE / 2))),
+        ("load through O_RDWR there", |it| {
+            assert_eq!(Mapping::new(&updater(&it.there), PAGE).bytes()[0], b'.');
+        }),
+    ];
+    during_a_read(&events, |name, target, synced| match synced {
+        Ok(()) => assert!(target.has_mark(), "{name}"),
+        failed => assert_eio(failed),
+    });
+}
+
+#[test]
+fn fsync_close_and_unlock_report_a_foreign_read_into_a_purged_page() {
+    let cluster = Cluster::up();
+    let toy = Toy::mount(cluster.dir());
+    let bystander = Target::new(&cluster, "bystander", SIZE);
+    bystander.mapping.bytes()[..MARK.len()].copy_from_slice(&MARK);
+    let calls: [fn(&File) -> io::Result<()>; _] = [
+        File::sync_all,
+        // SAFETY: the descriptor is a new one.
+        |file| match unsafe { libc::close(file.try_clone()?.into_raw_fd()) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        },
+        |file| Ok(fcntl_lock(file, FlockOperation::Unlock)?),
+    ];
+    for (number, call) in calls.into_iter().enumerate() {
+        let target = Target::new(&cluster, &number.to_string(), SIZE);
+        // Another mount of this machine has a page of the same inode number.
+        let elsewhere = updater(&target.there);
+        assert_eq!(Mapping::new(&elsewhere, PAGE).bytes()[0], b'.');
+        fcntl_lock(&target.file, FlockOperation::LockExclusive).unwrap();
+        let read = toy.read_to(target.mapping.address);
+        target.purge();
+        read.finish();
+        assert_eio(call(&target.file));
+        elsewhere.sync_all().unwrap();
+    }
+    assert!(bystander.mapping.sync().is_ok() && bystander.has_mark());
+}
+
+#[test]
+fn a_foreign_write_from_a_purged_page_is_no_loss() {
+    let cluster = Cluster::up();
+    let (toy, target) = (Toy::mount(cluster.dir()), Target::new(&cluster, "plate", SIZE));
+    target.mapping.bytes()[..MARK.len()].copy_from_slice(&MARK);
+    let write = toy.write_from(&target.mapping.bytes()[..PAGE]);
+    target.purge();
+    write.finish();
+    target.mapping.sync().unwrap();
+    assert!(target.has_mark());
+}
+
+#[test]
+fn a_foreign_read_into_a_page_that_is_cut_off_is_no_loss() {
+    let cluster = Cluster::up();
+    let (toy, target) = (Toy::mount(cluster.dir()), Target::new(&cluster, "plate", SIZE));
+    let read = toy.read_to(target.mapping.address + APART as usize);
+    target.file.set_len(APART).unwrap();
+    read.finish();
+    target.file.sync_all().unwrap();
+}
+
+#[test]
+fn a_foreign_read_that_is_lost_during_a_reload_is_reported() {
+    let cluster = Cluster::up();
+    let (toy, target) = (Toy::mount(cluster.dir()), Target::new(&cluster, "plate", SIZE));
+    let read = toy.read_to(target.mapping.address);
+    // The page is clean, so the supervisor can drop it while there is no daemon.
+    target.mapping.sync().unwrap();
+    cluster.dev("reload", &["1"]);
+    target.purge();
+    read.finish();
+    assert_eio(target.mapping.sync());
+}
+
+#[test]
+fn a_lost_foreign_read_is_reported_though_the_witness_has_no_room_for_it() {
+    const RECORDS: usize = 16_384;
+    let cluster = Cluster::up();
+    let toy = Toy::mount(cluster.dir());
+    let crowd = Target::new(&cluster, "crowd", (RECORDS * PAGE) as u64);
+    let target = Target::new(&cluster, "plate", SIZE);
+    let pieces = crowd.mapping.bytes().chunks(REQUEST_MAX);
+    let writes = Vec::from_iter(pieces.map(|piece| toy.write_from(piece)));
+    let read = toy.read_to(target.mapping.address);
+    crowd.purge();
+    target.purge();
+    read.finish();
+    assert_eio(target.mapping.sync());
+    assert!(cluster.log(1).contains("too many pages in use have been purged"));
+    writes.into_iter().for_each(|write| write.finish());
+}

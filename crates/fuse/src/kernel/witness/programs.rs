@@ -1,0 +1,312 @@
+//! The witness's eBPF programs. Each reads the kernel's memory, and writes only to its own maps.
+
+use std::{io, mem::offset_of};
+
+use super::{Count, Excuse, Maps, Orphan, Pin, Sight};
+use crate::kernel::{
+    bpf::{
+        Assembler, Btf, Field, Helper, Label, Program, ProgramKind, Register, Register::*, Test::*,
+    },
+    init::MAX_PAGES_PER_REQUEST,
+};
+
+/// The kernel lets only a program under a licence like its own read its memory.
+const LICENCE: &std::ffi::CStr = c"Dual MIT/GPL";
+/// The references to a page that is being purged: the cache's, and the purger's.
+const REFERENCES_OF_A_PURGE: i32 = 2;
+/// A pin adds `GUP_PIN_COUNTING_BIAS` to a small folio's references.
+const PIN_SHIFT: u32 = 10;
+/// The low bits of a `mapping` that is no file's.
+const NO_FILES: i32 = 3;
+
+const WORD: usize = 8;
+/// Places on the stack.
+const SCRATCH: i16 = -8;
+const KEY: i16 = -16;
+const VALUE: i16 = -64;
+
+/// Where the running kernel has what the programs read.
+pub struct Layout {
+    flags: Field,
+    is_large: i32,
+    is_dirty: i32,
+    references: Field,
+    large_pins: Field,
+    mapped: Field,
+    mapping: Field,
+    index: Field,
+    host: Field,
+    superblock: Field,
+    device: Field,
+    ino: Field,
+    size: Field,
+    writers: Field,
+    /// From a request to the number of its connection.
+    connection: [Field; 3],
+    users: Field,
+    unique: Field,
+    args: Field,
+    is_pinned: (Field, i32),
+    pages: Field,
+    page_count: Field,
+    /// Where a request's arguments are in the block that is freed once its pages are unpinned.
+    args_in_block: i32,
+}
+
+impl Layout {
+    pub fn of(btf: &Btf) -> io::Result<Self> {
+        let either = |new, old| btf.field(new).or_else(|_| btf.field(old));
+        let page_flag = |name| btf.constant("pageflags", name).map(|bit| 1 << bit);
+        if !btf.has_tracepoint("fuse_request_send") {
+            return Err(io::Error::other("FUSE has no tracepoints, which came with Linux 6.12"));
+        }
+        let [by, conn] = match btf.field("fuse_req.chan") {
+            Ok(channel) => [channel, btf.field("fuse_chan.conn")?],
+            Err(_) => [btf.field("fuse_req.fm")?, btf.field("fuse_mount.fc")?],
+        };
+        Ok(Self {
+            flags: btf.field("folio.flags")?,
+            is_large: page_flag("PG_head")?,
+            is_dirty: page_flag("PG_dirty")?,
+            references: btf.field("folio._refcount")?,
+            large_pins: btf.field("folio._pincount")?,
+            mapped: btf.field("folio._mapcount")?,
+            mapping: btf.field("folio.mapping")?,
+            index: btf.field("folio.index")?,
+            host: btf.field("address_space.host")?,
+            superblock: btf.field("inode.i_sb")?,
+            device: btf.field("super_block.s_dev")?,
+            ino: btf.field("inode.i_ino")?,
+            size: btf.field("inode.i_size")?,
+            writers: btf.field("inode.i_writecount")?,
+            connection: [by, conn, btf.field("fuse_conn.dev")?],
+            users: btf.field("fuse_req.count")?,
+            unique: btf.field("fuse_req.in.h.unique")?,
+            args: btf.field("fuse_req.args")?,
+            is_pinned: btf.flag("fuse_args.is_pinned")?,
+            pages: either("fuse_args_pages.folios", "fuse_args_pages.pages")?,
+            page_count: either("fuse_args_pages.num_folios", "fuse_args_pages.num_pages")?,
+            args_in_block: btf.offset("fuse_io_args.ap.args")?,
+        })
+    }
+}
+
+pub struct Author<'a> {
+    pub layout: &'a Layout,
+    pub maps: &'a Maps,
+    /// The mount's device number, which is also that of its connection.
+    pub device: i32,
+}
+
+/// A field of the record that is being made on the stack.
+macro_rules! new {
+    ($record:ty, $field:ident) => {
+        (Stack, VALUE + offset_of!($record, $field) as i16)
+    };
+}
+
+/// A field of the record that a register points at.
+macro_rules! at {
+    ($register:expr, $record:ty, $field:ident) => {
+        ($register, offset_of!($record, $field) as i16)
+    };
+}
+
+impl Author<'_> {
+    /// A page leaves the cache. If it is ours and somebody still has it, it is an orphan.
+    pub fn on_drop(&self) -> io::Result<Program> {
+        let (layout, maps, mut code) = (self.layout, self.maps, Assembler::default());
+        let [record, missed, end] = code.labels();
+        let (page, inode, pins) = (R6, R7, R8);
+        code.load(page, (R1, 0), WORD).store((Stack, KEY), page, WORD);
+        code.fetch(R0, page, &[layout.references]);
+        code.jump_if(R0, IsAtMost, REFERENCES_OF_A_PURGE, end);
+        code.fetch(inode, page, &[layout.mapping, layout.host]);
+        code.fetch(R0, inode, &[layout.superblock, layout.device]);
+        code.jump_if(R0, IsNot, self.device, end);
+        code.fetch(R0, inode, &[layout.writers]).jump_if(R0, Is, 0, end);
+        // A truncation lowers the size first, and what it cuts off is not lost.
+        code.fetch(R9, page, &[layout.index]).store(new!(Orphan, index), R9, WORD);
+        code.shift_left(R9, rustix::param::page_size().ilog2());
+        code.fetch(R0, inode, &[layout.size]).jump_if(R9, IsAtLeast, R0, end);
+        code.fetch(R0, inode, &[layout.ino]).store(new!(Orphan, ino), R0, WORD);
+        self.count_pins(&mut code, pins, page);
+        code.store(new!(Orphan, pins), pins, WORD).set(R0, 0);
+        code.store(new!(Orphan, excused), R0, WORD).store(new!(Orphan, excused_by), R0, WORD);
+
+        // An excuse holds while its read is landing.
+        code.look_up(&maps.excuses, KEY).jump_if(R0, Is, 0, record).set(R9, R0);
+        code.load(R0, at!(R9, Excuse, block), WORD).store((Stack, SCRATCH), R0, WORD);
+        code.look_up(&maps.landings, SCRATCH).jump_if(R0, Is, 0, record).load(R0, (R0, 0), WORD);
+        code.load(R1, at!(R9, Excuse, unique), WORD).jump_if(R0, IsNot, R1, record);
+        code.store(new!(Orphan, excused_by), R1, WORD);
+        code.load(R0, at!(R9, Excuse, pins), WORD).store(new!(Orphan, excused), R0, WORD);
+
+        // The count rises first, so that it is never 0 beside a record.
+        self.count(code.here(record), Count::Orphans, 1);
+        code.put(&maps.orphans, KEY, VALUE).jump_if(R0, IsNot, 0, missed).exit(0);
+        self.count(code.here(missed), Count::Orphans, -1);
+        self.count(&mut code, Count::Missed, 1);
+        code.here(end).exit(0);
+        load(code)
+    }
+
+    /// Any page is freed. If it is an orphan, its last user has left it dirty or clean.
+    pub fn on_free(&self) -> io::Result<Program> {
+        let (maps, mut code) = (self.maps, Assembler::default());
+        let [lost, forget, end] = code.labels();
+        let (page, orphan) = (R6, R7);
+        code.load(page, (R1, 0), WORD);
+        self.point_at_count(&mut code, Count::Orphans, end);
+        code.load(R0, (R0, 0), WORD).jump_if(R0, Is, 0, end);
+        self.judge(&mut code, (page, orphan), [end, forget, lost]);
+        code.jump(forget);
+        code.here(lost).load(R0, at!(orphan, Orphan, ino), WORD).store((Stack, VALUE), R0, WORD);
+        code.put(&maps.losses, VALUE, VALUE).jump_if(R0, Is, 0, forget);
+        self.count(&mut code, Count::Missed, 1);
+        code.here(forget).remove(&maps.orphans, KEY).jump_if(R0, IsNot, 0, end);
+        self.count(&mut code, Count::Orphans, -1);
+        code.here(end).exit(0);
+        load(code)
+    }
+
+    /// Run with a page, it gives the [`Sight`] of that orphan.
+    pub fn look(&self) -> io::Result<Program> {
+        let mut code = Assembler::default();
+        let [harmless, lost] = code.labels();
+        let (page, orphan) = (R6, R7);
+        code.load(page, (R1, 0), WORD);
+        // A page is dirtied before it is unpinned, so the pins are read first.
+        self.count_pins(&mut code, R9, page);
+        self.judge(&mut code, (page, orphan), [harmless, harmless, lost]);
+        code.jump_if(R9, Is, 0, harmless).exit(Sight::Pinned as i32);
+        code.here(harmless).exit(Sight::Harmless as i32);
+        code.here(lost).exit(Sight::Lost as i32);
+        load(code)
+    }
+
+    /// A FUSE request is sent, or has its answer.
+    pub fn on_request(&self, is_sent: bool) -> io::Result<Program> {
+        let mut code = Assembler::default();
+        let [end] = code.labels();
+        code.load(R6, (R1, 0), WORD).store((Stack, KEY), R6, WORD);
+        self.require_own_pinning_request(&mut code, R6, end);
+        match is_sent {
+            true => code.put(&self.maps.requests, KEY, KEY),
+            false => code.remove(&self.maps.requests, KEY),
+        };
+        code.here(end).exit(0);
+        load(code)
+    }
+
+    /// Run with a request, it queues a [`Pin`] for each of its pages that is ours, or in no file. A
+    /// second argument other than 0 is the unique number that the request must have.
+    pub fn list_pins(&self) -> io::Result<Program> {
+        let (layout, mut code) = (self.layout, Assembler::default());
+        let [wanted, next, found, end] = code.labels();
+        code.load(R6, (R1, 0), WORD).load(R7, (R1, WORD as i16), WORD);
+        code.fetch(R0, R6, &[layout.unique]).store(new!(Pin, unique), R0, WORD);
+        code.jump_if(R7, Is, 0, wanted).jump_if(R7, IsNot, R0, end).here(wanted);
+        // A request whose caller is killed in the queue is freed with no word to us.
+        code.fetch(R0, R6, &[layout.users]).jump_if(R0, Is, 0, end);
+        self.require_own_pinning_request(&mut code, R6, end);
+        let (cursor, count, done, page) = (R6, R7, R8, R9);
+        code.fetch(R6, R6, &[layout.args]);
+        code.set(R0, R6).add(R0, -layout.args_in_block).store(new!(Pin, block), R0, WORD);
+        code.fetch(count, R6, &[layout.page_count]).fetch(cursor, R6, &[layout.pages]).set(done, 0);
+
+        code.here(next).jump_if(done, IsAtLeast, count, end);
+        code.jump_if(done, IsAtLeast, i32::from(MAX_PAGES_PER_REQUEST), end).add(done, 1);
+        code.fetch(page, cursor, &[Field { offset: 0, size: WORD }]).add(cursor, WORD as i32);
+        code.fetch(R0, page, &[layout.mapping]).store(new!(Pin, mapping), R0, WORD);
+        code.jump_if(R0, Is, 0, found).jump_if(R0, HasAnyOf, NO_FILES, next);
+        code.fetch(R0, R0, &[layout.host, layout.superblock, layout.device]);
+        code.jump_if(R0, IsNot, self.device, next);
+        code.here(found).store(new!(Pin, page), page, WORD);
+        code.fetch(R0, page, &[layout.flags]).and(R0, layout.is_dirty);
+        code.store(new!(Pin, dirty), R0, WORD);
+        code.fetch(R0, page, &[layout.mapped]).store(new!(Pin, map_count), R0, WORD);
+        code.set_to_map(R1, &self.maps.pins).point(R2, VALUE).set(R3, 0).call(Helper::MapPush);
+        code.jump(next).here(end).exit(0);
+        load(code)
+    }
+
+    /// Any block of the kernel's heap is freed. If it is a read's, that has unpinned its pages.
+    pub fn on_kfree(&self) -> io::Result<Program> {
+        let mut code = Assembler::default();
+        let [end] = code.labels();
+        code.load(R0, (R1, WORD as i16), WORD).store((Stack, KEY), R0, WORD);
+        // Unlike a removal, this takes no lock.
+        code.look_up(&self.maps.landings, KEY).jump_if(R0, Is, 0, end);
+        code.remove(&self.maps.landings, KEY).here(end).exit(0);
+        load(code)
+    }
+
+    /// Goes on if the page is a clean orphan, with its key on the stack.
+    fn judge(
+        &self,
+        code: &mut Assembler,
+        (page, orphan): (Register, Register),
+        [no_orphan, excused, lost]: [Label; 3],
+    ) {
+        let [unexcused] = code.labels();
+        code.store((Stack, KEY), page, WORD).look_up(&self.maps.orphans, KEY);
+        code.jump_if(R0, Is, 0, no_orphan).set(orphan, R0);
+        code.load(R0, at!(orphan, Orphan, excused), WORD).jump_if(R0, Is, 0, unexcused);
+        code.load(R1, at!(orphan, Orphan, pins), WORD).jump_if(R0, IsAtLeast, R1, excused);
+        code.here(unexcused).fetch(R0, page, &[self.layout.flags]);
+        code.jump_if(R0, HasAnyOf, self.layout.is_dirty, lost);
+        // The kernel skips a program that would interrupt itself. So the page may have been freed
+        // unseen, and have another use by now.
+        code.fetch(R0, page, &[self.layout.index]).load(R1, at!(orphan, Orphan, index), WORD);
+        code.jump_if(R0, IsNot, R1, lost);
+    }
+
+    fn count_pins(&self, code: &mut Assembler, to: Register, page: Register) {
+        let [large, counted] = code.labels();
+        code.fetch(R0, page, &[self.layout.flags]);
+        code.jump_if(R0, HasAnyOf, self.layout.is_large, large);
+        code.fetch(to, page, &[self.layout.references]).shift_right(to, PIN_SHIFT).jump(counted);
+        code.here(large).fetch(to, page, &[self.layout.large_pins]).here(counted);
+    }
+
+    fn require_own_pinning_request(&self, code: &mut Assembler, request: Register, or: Label) {
+        let (byte, is_pinned) = self.layout.is_pinned;
+        code.fetch(R0, request, &[self.layout.args, byte])
+            .and(R0, is_pinned)
+            .jump_if(R0, Is, 0, or);
+        code.fetch(R0, request, &self.layout.connection).jump_if(R0, IsNot, self.device, or);
+    }
+
+    fn count(&self, code: &mut Assembler, which: Count, change: i32) {
+        let [counted] = code.labels();
+        self.point_at_count(code, which, counted);
+        code.set(R1, change).add_atomically(R0, R1).here(counted);
+    }
+
+    /// The verifier wants a way out, though an array has all its entries.
+    fn point_at_count(&self, code: &mut Assembler, which: Count, never: Label) {
+        code.set(R0, which as i32).store((Stack, SCRATCH), R0, size_of::<u32>());
+        code.look_up(&self.maps.counts, SCRATCH).jump_if(R0, Is, 0, never);
+    }
+}
+
+trait Fetch {
+    /// Reads a field, by way of the pointers before it. What cannot be read is 0.
+    fn fetch(&mut self, to: Register, from: Register, path: &[Field]) -> &mut Self;
+}
+
+impl Fetch for Assembler {
+    fn fetch(&mut self, to: Register, mut from: Register, path: &[Field]) -> &mut Self {
+        for field in path {
+            self.set(R3, from).add(R3, field.offset).point(R1, SCRATCH).set(R2, field.size as i32);
+            self.call(Helper::ProbeReadKernel).load(to, (Stack, SCRATCH), field.size);
+            from = to;
+        }
+        self
+    }
+}
+
+fn load(code: Assembler) -> io::Result<Program> {
+    Program::load(ProgramKind::RawTracepoint, code, LICENCE)
+}
