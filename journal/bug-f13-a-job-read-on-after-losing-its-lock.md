@@ -26,3 +26,5 @@ The next tester found that this let a hidden orphan read the locked file itself,
 - The job can read on through a descriptor or mapping of another file that it opened before the loss, and can `stat` and list. The kernel serves those from caches that all programs share, and does not ask the daemon.
 - A job outside the daemon's pid namespace can open other files than the locked one. The daemon cannot tell it from other programs there.
 - An orphan that has closed the descriptor can open any file, if its birth was not reported.
+
+**Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

@@ -53,8 +53,18 @@ children inherit, missed orphans that had reset it or were older than the lock, 
 **Found by reading.** Reports that came just after an overflow were read before the numbers had been put right, so they could name a dead process as the parent. They are now dropped, and the test is in `fuse/src/kernel/forks.rs`.
 **With no test:** on the kernels of [F11](bug-f11-execve-could-hang-the-mount.md), a process that is stuck in `execve` holds up the reading of `/proc` at a start, and with it every change while a lost lock is open.
 
-**Still open before Linux 6.10,** or where `bpf` is denied, for `CLONE_PARENT`: there the filter cannot ask for its process. `a_worker_that_the_job_has_made_its_sibling_is_refused` is expected to fail
-on those kernels; it has been run only on 7.3, where it fails without the filter. Refusing all that the job's parent has started since would refuse an agent's every later job.
+**Before Linux 6.10,** or where `bpf` is denied, the filter cannot ask for its process, and a `CLONE_PARENT` worker went on. There a birth is now on record as made by its parent or by any child of that.
+It leaves the same doubt as a missed birth, but only within the control group that the job was in when it took the lock, or is in now (`fuse/src/descent/group.rs`).
+
+| Option | Why not, or why |
+|---|---|
+| Refuse all that the job's parent has started since | It refuses an agent's every later job, wherever that runs. |
+| Make the job its control group, and drop the record of births | It would refuse older programs in the group too, and be less exact on new kernels. |
+| Read the group only at the loss | The job's first process may have ended by then. |
+| **Younger siblings within the group** | Exact where each task has a group. It costs a read of `/proc` at a handle's first lock, on such kernels only. |
+
+`a_node_that_cannot_use_bpf_refuses_a_jobs_younger_siblings_within_its_control_group` denies `bpf` with seccomp, and failed before. All of `holders` was also run once in that way, with a group for each job.
+One more test then failed, as it must: in `an_opener_that_has_passed_the_file_on_is_not_part_of_the_job` two jobs share a group. A sibling that is put in another group counts as no part of the job.
 
 **Who is not a child.** A process that the job asks a service to start counts only if it has the descriptor.
 

@@ -29,3 +29,5 @@ send its unanswered requests again, and fails every request until the threads ha
 
 **Still open.** That needs Linux 6.9, and the right to trace the dead daemon, which Yama can deny. `and_though_its_killer_may_not_trace_it` shows it, and is expected to fail. `PR_SET_PTRACER_ANY` would let every
 program of that user read a live node's keys from memory, so we did not try it. Nor can `/dev/fuse` be kept from the stuck threads: those that drop pages or names wait inside a write to it.
+
+**Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

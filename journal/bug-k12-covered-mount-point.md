@@ -1,4 +1,4 @@
-# K12: covering the mount point gave `EIO` (partly fixed)
+# K12: covering the mount point gave `EIO`
 
 **How it showed.** Something is mounted over the mount point. A program reaches the tree through a bind mount, opens a file, and gets `EIO` once another node has lengthened it.
 
@@ -15,3 +15,5 @@ a few seconds after the real one has gone. Only root may ask for such a copy. An
 Where the machine forbids user namespaces, such a node holds them only while a file is open, as before.
 
 **Tests.** Those in `coherence/places.rs` that cover the mount point. The last, with no namespace to be had, is expected to fail.
+
+**Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

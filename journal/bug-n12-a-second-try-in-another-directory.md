@@ -21,3 +21,5 @@ but the kernel may look one name up several times. Both names could be given spa
 
 **Tests.** `retries::nor_while_a_directory_on_the_path_is_exchanged` in the `coherence` suite, and a unit test in `cache/retries.rs`.
 The first and the last in `calls/renames.rs` show what is left, and are expected to fail.
+
+**Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

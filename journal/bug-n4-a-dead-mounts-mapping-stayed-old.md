@@ -27,3 +27,5 @@ was still old after each. Refusing to mount until the dead file system has gone 
 
 **The fault trials had to learn of the kill.** Their recorder maps a file for a moment at a time. On a busy machine a restart once caught it so and killed it, and the trial failed waiting for it.
 The nemesis now runs it again, but only after a fault that ends that node's mount, and if it died of `SIGKILL` and the node's log names its pid as killed for a mapping. The new recorder must meet the same deadline.
+
+**Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

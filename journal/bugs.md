@@ -37,6 +37,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
 - [F12](bug-f12-a-write-under-flock-was-buffered.md): a write under `flock` was only buffered
 - [F13](bug-f13-a-job-read-on-after-losing-its-lock.md): a job that had lost its lock went on reading (partly fixed)
+- [F15](bug-f15-no-mount-after-a-crash-on-older-kernels.md): on Linux 6.1 a crashed node could not mount again
+- [Lesser nodes](only-root-on-the-host-mounts.md): a daemon that is not root on the host could not keep the promises
 
 **The kernel's caches**
 
@@ -58,7 +60,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K9](bug-k9-zeros-behind-a-starved-appender.md): `sendfile` gave zeros when an appender woke late
 - [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
 - [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
-- [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO` (partly fixed)
+- [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO`
 - [K14](bug-k14-pages-filled-out-of-touch.md): a node with no window still filled pages, which were old at once (partly fixed)
 - [K16](bug-k16-appender-with-a-size-limit.md): a pause or cut kills an appender that has a limit on file size (open)
 
@@ -121,6 +123,9 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A10](bug-a10-import-skipped-damaged-copies.md): `import` reported success, and left a damaged copy as it was
 - [A11](bug-a11-a-seed-with-a-former-number.md): a reinstalled machine did not mount once its other seeds were retired
 - [A12](bug-a12-a-reload-with-a-rack-down.md): with a rack down, a reload of one more node stopped the tree
+- [A13 and A15](bug-a13-a15-writes-beneath-the-mount-point.md): programs wrote beneath the mount point, and were told that they had succeeded
+- [A14](bug-a14-mount-options-were-ignored.md): `ro` and `noexec` in fstab were ignored
+- [A16](bug-a16-labels-were-taken-as-typed.md): a rack label with a stray space was another rack
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**

@@ -75,22 +75,3 @@ fn hidden_callers_can_open_a_files_two_names_at_once_and_with_o_creat() {
         fs::File::options().append(true).create(true).open(here.join(name)).unwrap();
     }
 }
-
-/// An open bug: while others are waiting for the directory's lock, any lookup could be a rename's.
-#[test]
-fn a_hidden_caller_can_reopen_such_a_file_while_its_directory_is_being_changed() {
-    let cluster = Cluster::up();
-    let _blind = Blind::restart(&cluster, 1);
-    let [here, there] = [1, 2].map(|node| cluster.mount(node));
-    fs::write(there.join("a"), "plate").unwrap();
-    fs::hard_link(there.join("a"), there.join("b")).unwrap();
-    let (here, flags) = (&here, OFlags::PATH | OFlags::CLOEXEC);
-    thread::scope(|scope| {
-        let maker =
-            scope.spawn(|| (0..500).try_for_each(|n| fs::create_dir(here.join(n.to_string()))));
-        for name in ["a", "b"].iter().cycle().take_while(|_| !maker.is_finished()) {
-            let handle = rustix::fs::open(here.join(name), flags, Mode::empty()).unwrap();
-            fs::read(format!("/proc/self/fd/{}", handle.as_raw_fd())).unwrap();
-        }
-    });
-}

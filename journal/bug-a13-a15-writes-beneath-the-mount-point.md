@@ -1,0 +1,41 @@
+# A13 and A15: programs wrote beneath the mount point, and were told that they had succeeded
+
+**How it showed.** The unit was `Type=exec`, so jobs that were ordered after it started as soon as the binary had. After a blackout the node mounts only when the council answers.
+A job's `mkdir`, `write` and `fsync` all succeeded on the local disk, and the mount then hid the file (A13). `mount.baton` waited with `mountpoint -q`, which is true of an automounter's
+trigger or a container's volume, so it succeeded within milliseconds with the cluster down (A15).
+
+**Two causes.** Success was reported early, and nothing guarded the bare directory. Mending only the first leaves cron jobs, logins, and every moment after a stop.
+
+## Reporting
+
+The unit is `Type=notify`, and the node says `READY=1` once its mount is made or taken over. A stand-in says nothing. The helper waits for a mount of our type that answers, and has the options asked for.
+
+| While the cluster is away | Why not, or why |
+|---|---|
+| The default `TimeoutStartSec` | It kills a storage node that the others are waiting for. |
+| No limit | Logins are ordered after `remote-fs.target`, so nobody could log in to run `carry-on`. |
+| **`JobRunningTimeoutSec`, and no limit on the unit** | The start fails, units that require it do not run, the boot goes on, and the node keeps waiting. |
+
+## Guarding
+
+| Option | Why not, or why |
+|---|---|
+| Mode 0 | Root passes. |
+| Mounting at once, and letting calls wait | It covers neither the boot nor a stop. |
+| A read-only bind mount, or an empty tmpfs | `mountpoint -q` is true, so scripts would take it for the tree. It is gone after a reboot. |
+| **The immutable flag** | It binds root, and needs nothing of ours to be running. It does not reach what is already inside, and ramfs and NFS lack it. |
+| **In those cases also a FUSE mount with no daemon** | Every call gives `ENOTCONN`, and `mountpoint -q` fails. A unit puts it back before `sysinit.target`. |
+
+Files that already lie there are left alone, and named in the log. They may be the only copy of somebody's work, or the mount point may be a slip for a directory that is in use. `init` and `join` refuse such a directory.
+
+**A wrong turn.** The node first sealed again as it ended, for a dead mount of 0.1.0 with files beneath it. That would race `baton dev down`, and leave a directory that cannot be deleted. It is an upgrade step instead.
+
+**Cost.** The mount point cannot be removed until `chattr -i`. A read of the bare directory still finds it empty.
+
+**Left.** If fstab names another mount point than `node.toml`, and that cannot hold the flag or has directories in it, it is open from boot until `mount` runs.
+
+**Tests.** `guards/mounting.rs`; all nine failed with 0.1.0. The units were also run once under a user instance of systemd 252: the start timed out with the cluster down, the unit stayed
+`activating`, became active when the others came, and lived through a reload and a `kill -9`. **Not run:** a real boot, and `x-systemd.automount`, since the kernel that we test on has no autofs.
+The helper leaves the node in the automounter's process group there, because we expect autofs to hold every other process at the mount point.
+
+**The slice.** `MemoryMin=` is limited by that of each slice above, and `system.slice` has none. So the service now has `baton.slice`, with the same protection and CPU weight. That it lands there was seen; its effect was not measured.
