@@ -42,6 +42,7 @@ use crate::{
         pool::Pool,
         request::{Node, Op, Request, UNKNOWN_THREAD},
     },
+    supervisor::HOLD_APPENDS,
 };
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -149,6 +150,7 @@ impl Filesystem {
         for (handle, file) in &from.files {
             if let Some(ino) = self.client.ino_of(Handle(*handle)) {
                 self.caches.enter_handle(*handle, ino, *file, true);
+                self.caches.note_use(ino, file.flags().has(libc::O_APPEND));
             }
         }
         self.caches.review_stakes(&self.client);
@@ -284,6 +286,9 @@ impl Filesystem {
             }
             Op::ReadDir { io, plus } => Box::pin(self.read_dir(request, &io, plus)).await,
             Op::ReleaseDir { handle } => self.release_dir(request, handle),
+            Op::SetXattr { name, value: None, .. } if name == HOLD_APPENDS => {
+                Box::pin(self.hold_appends(request.ino)).await
+            }
             Op::SetXattr { name, value, args } => {
                 Box::pin(self.set_xattr(request, name, value, &args)).await
             }

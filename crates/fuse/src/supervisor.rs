@@ -12,6 +12,7 @@
 //! and calls fail.
 
 mod alarm;
+mod appenders;
 mod ending;
 pub mod kept;
 mod purger;
@@ -31,6 +32,7 @@ use std::{
     time::Duration,
 };
 
+pub use appenders::HOLD_APPENDS;
 use baton_host::Time;
 use baton_wire::{Ino, fs::Kind};
 pub use kept::Kept;
@@ -112,13 +114,15 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
         && device.is_connected()
         && let Some(handover) = legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
     {
-        warden.gate().inspect(|gate| gate.fail_taken());
+        warden.fail_its_waiters(table);
+        warden.hold_appends(table);
         if let Some(successor) =
             listening.pass_on(&device, is_in_place, (&handover, &warden.kept), stand_in)
         {
             table.is_spent.store(true.into(), SeqCst);
             // The successor does nothing until we hang up, and its own supervisor will want the name.
             drop((keeper, successor));
+            warden.retire();
             return Ok(());
         }
     }
@@ -137,7 +141,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
 
 /// It returns once the daemon has gone.
 fn watch_over(table: &Table, device: &Device, purger: &Purger, warden: &mut Warden, alarm: &Alarm) {
-    let (mut purged_for, mut purged_at) = (None, Time(0));
+    let (mut held_for, mut purged_for, mut purged_at) = (None, None, Time(0));
     loop {
         while let Ok(kept) = Kept::receive(io::stdin()) {
             warden.keep(kept);
@@ -149,17 +153,24 @@ fn watch_over(table: &Table, device: &Device, purger: &Purger, warden: &mut Ward
         let is_sure = now + LEAD < sure_until;
         let next_look = if is_sure { sure_until - LEAD } else { now + LOOK_EVERY };
         // Before any work, so that a stop in the middle of that is ended too.
-        alarm.set(if now < heard_until { next_look.min(heard_until) } else { next_look });
+        let ends = [sure_until, heard_until].into_iter().filter(|end| *end > now);
+        alarm.set(ends.fold(next_look, Time::min));
         warden.set_open(is_sure && table.daemon.load(SeqCst) != 0);
-        if heard_until <= now {
-            if purged_for.replace(heard_until) != Some(heard_until) {
-                purger.purge(table.open_files());
-                drop_attributes(&table.ledger, device);
-                purged_at = now;
-            } else if now - purged_at >= REPEAT_EVERY {
-                purger.purge_again(table.open_files());
-                purged_at = now;
-            }
+        let has_just_lapsed =
+            heard_until <= now && purged_for.replace(heard_until) != Some(heard_until);
+        if has_just_lapsed {
+            purger.purge(table.open_files());
+            purged_at = now;
+        } else if heard_until <= now && now - purged_at >= REPEAT_EVERY {
+            purger.purge_again(table.open_files());
+            purged_at = now;
+        }
+        if sure_until <= now && held_for.replace(sure_until) != Some(sure_until) || has_just_lapsed
+        {
+            warden.hold_appends(table);
+        }
+        if has_just_lapsed {
+            drop_attributes(&table.ledger, device);
         }
         if !alarm.wait() {
             break;

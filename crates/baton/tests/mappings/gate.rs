@@ -116,8 +116,22 @@ fn an_append_during_a_lapse_follows_what_another_node_has_appended() {
     let scene = Scene::new();
     let mut log = File::options().read(true).append(true).open(&scene.here).unwrap();
     assert_eq!(scene.after_growth(b"new", || log.write(b"est")).unwrap(), 3);
+    assert_eq!(log.stream_position().unwrap(), 9);
     log.sync_all().unwrap();
     assert_eq!(fs::read(&scene.there).unwrap(), b"oldnewest");
+}
+
+#[test]
+fn an_append_that_begins_between_two_daemons_leaves_the_right_position() {
+    let scene = Scene::new();
+    let mut log = File::options().read(true).append(true).open(&scene.here).unwrap();
+    // The supervisor starts a stand-in after three seconds.
+    let daemon = scene.cluster.pid(NODE);
+    signal(daemon, libc::SIGUSR2);
+    within(PATIENT, || (!is_open(daemon)).then_some(()));
+    fs::write(&scene.there, "oldnew").unwrap();
+    log.write_all(b"est").unwrap();
+    assert_eq!(log.stream_position().unwrap(), 9);
 }
 
 #[test]

@@ -99,7 +99,9 @@ impl Manager {
 }
 
 /// The manager has a thread of its own, whose children inherit no file of the test's.
-struct Service(mpsc::Sender<Box<dyn FnOnce(&mut Manager) + Send>>);
+struct Service(mpsc::Sender<Order>);
+
+type Order = Box<dyn FnOnce(&mut Manager) + Send>;
 
 impl Service {
     fn new(farm: &Farm) -> Self {

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use baton_host::{Map, Time};
+use baton_host::{Map, Set, Time};
 use baton_wire::Ino;
 
 use super::{Caches, Tick};
@@ -19,6 +19,8 @@ pub struct Doubts {
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
     /// that the latest lapse has hidden.
     moved: Map<Ino, Range<u64>>,
+    /// The open files to which a program here appends.
+    appended: Set<Ino>,
 }
 
 struct Doubt {
@@ -69,6 +71,7 @@ impl Caches {
     pub(super) fn forget_doubt(&self, ino: Ino) {
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
+        doubts.appended.remove(&ino);
         self.end_doubt(&mut doubts, ino);
     }
 
@@ -79,6 +82,20 @@ impl Caches {
                 self.watch.borrow().doubt_from(None);
             }
             self.doubts_changed.notify();
+        }
+    }
+
+    /// Call it for each handle, and each append. The supervisor holds appends back only if the file is
+    /// open for reading too, so that a mere log goes on for as long as it can be saved.
+    pub fn note_use(&self, ino: Ino, appends: bool) {
+        let appended = &mut self.doubts.borrow_mut().appended;
+        if appends {
+            appended.insert(ino);
+        }
+        if appended.contains(&ino)
+            && let Some(slot) = self.with_inode(ino, |inode| inode.watch_slot).flatten()
+        {
+            self.watch.borrow().note_appender(slot);
         }
     }
 

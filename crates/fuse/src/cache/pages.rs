@@ -475,6 +475,7 @@ impl Caches {
                     inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
             }
         });
+        self.note_use(attr.ino, flags.has(libc::O_APPEND));
     }
 
     pub fn remove_handle(&self, ino: Ino, flags: OpenFlags) {

@@ -31,23 +31,20 @@ use super::{
 
 /// The handle of a file that was opened by [`Gate::take`]. The client's never get so high.
 pub const HANDLE: u64 = u64::MAX;
-/// A call that has been taken from the queue is known by a descriptor, whose number is below this.
-const NUMBERS: usize = 4096;
-/// How many of those numbers the taking thread may have used otherwise.
-const NUMBERS_SPARE: usize = 8;
+/// A call that has been taken from the queue is known by a descriptor. A daemon has no more than this.
+const DESCRIPTORS_MAX: u64 = 1 << 20;
 const TAKEN_AT_ONCE: usize = 64;
 /// Where an answer has its error, from Linux 6.14 on.
 const ERROR_SHIFT: u32 = 24;
 
 pub struct Gate(OwnedFd);
 
-/// A call that has been taken from the queue, and waits for its answer.
-#[derive(Clone, Copy)]
+/// A call that has been taken from the queue, and waits for its answer. Keep it until then.
 pub struct Waiter {
     pub ino: Ino,
     /// 0 if it is outside our pid namespace.
     pub thread: u32,
-    number: RawFd,
+    file: OwnedFd,
 }
 
 impl Gate {
@@ -102,37 +99,16 @@ impl Gate {
         }
     }
 
-    /// Makes the calling thread the one that takes calls. It gets a table of descriptors of its own, so
-    /// that their numbers are low, and no child process inherits one.
-    ///
-    /// # Safety
-    ///
-    /// The thread must not use or drop any descriptor that is open already, other than the gate. To log
-    /// or to wake a task would.
-    pub unsafe fn become_taker(&self) -> io::Result<()> {
-        let own = self.as_raw_fd() as u32;
-        // SAFETY: it closes only this thread's own copies.
-        let close = |from: u32, to: u32| unsafe {
-            libc::syscall(libc::SYS_close_range, from, to, libc::CLOSE_RANGE_UNSHARE) == 0
-        };
-        match close(own + 1, u32::MAX) && (own <= 3 || close(3, own - 1)) {
-            true => Ok(()),
-            false => Err(io::Error::last_os_error()),
-        }
-    }
-
     /// How many calls can be in hand at once. The kernel refuses one for which it gets no descriptor.
     pub fn capacity() -> usize {
-        let limit = getrlimit(Resource::Nofile).current.map_or(NUMBERS, |limit| limit as usize);
-        limit.min(NUMBERS).saturating_sub(NUMBERS_SPARE).max(1)
+        (descriptors() / 4).max(1) as usize
     }
 
-    /// Takes up to this many calls from the queue, and none only if it is empty. Close each one's
-    /// descriptor once it has been answered.
+    /// Takes up to this many calls from the queue, and none only if it is empty.
     ///
     /// The kernel opens each call's file for us, so another thread must be ready to [answer](Self::answer_open)
     /// that. If it fails, the kernel refuses the call by itself.
-    pub fn take(&self, most: usize) -> Vec<(Waiter, OwnedFd)> {
+    pub fn take(&self, most: usize) -> Vec<Waiter> {
         const EVENT_LEN: usize = size_of::<libc::fanotify_event_metadata>();
         let mut buffer = [0; TAKEN_AT_ONCE * EVENT_LEN];
         let room = most.clamp(1, TAKEN_AT_ONCE) * EVENT_LEN;
@@ -154,7 +130,7 @@ impl Gate {
             let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
             let status = rustix::fs::statx(&file, "", flags, StatxFlags::INO);
             let ino = status.map_or(Ino::default(), |status| Ino(status.stx_ino));
-            (Waiter { ino, thread: event.pid as u32, number: event.fd }, file)
+            Waiter { ino, thread: event.pid as u32, file }
         };
         buffer[..len].as_chunks().0.iter().map(waiter).collect()
     }
@@ -166,23 +142,26 @@ impl Gate {
     }
 
     /// Lets the call go on, or fails it. Before Linux 6.14 every error is `EPERM`.
-    pub fn answer(&self, waiter: Waiter, verdict: Result<(), Errno>) {
-        self.answer_number(waiter.number, verdict);
+    pub fn answer(&self, waiter: &Waiter, verdict: Result<(), Errno>) {
+        self.answer_number(waiter.file.as_raw_fd(), verdict);
     }
 
-    /// Fails the calls that a dead daemon had taken, which would otherwise wait for ever.
+    /// Fails the calls that a dead daemon had taken, which would otherwise wait for ever. Nobody knows their
+    /// descriptors, so every one is tried, which takes some tenths of a second.
     pub fn fail_taken(&self) {
-        (0..NUMBERS as RawFd).for_each(|number| self.answer_number(number, Err(Errno::IO)));
+        (0..descriptors() as RawFd).for_each(|number| self.answer_number(number, Err(Errno::IO)));
     }
 
     /// A caller that has been killed is no longer there, which is no matter.
     fn answer_number(&self, number: RawFd, verdict: Result<(), Errno>) {
         let send = |response: u32| rustix::io::write(&self.0, [number as u32, response].as_bytes());
-        let _ = match verdict {
-            Ok(()) => send(libc::FAN_ALLOW),
-            Err(Errno(error)) => send(libc::FAN_DENY | (error as u32) << ERROR_SHIFT)
-                .or_else(|_| send(libc::FAN_DENY)),
+        let response = match verdict {
+            Ok(()) => libc::FAN_ALLOW,
+            Err(Errno(error)) => libc::FAN_DENY | (error as u32) << ERROR_SHIFT,
         };
+        if send(response) == Err(OsError::INVAL) {
+            let _ = send(libc::FAN_DENY);
+        }
     }
 }
 
@@ -196,6 +175,10 @@ impl AsRawFd for Gate {
     fn as_raw_fd(&self) -> RawFd {
         self.0.as_raw_fd()
     }
+}
+
+fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(DESCRIPTORS_MAX)
 }
 
 fn explain(error: io::Error) -> io::Error {

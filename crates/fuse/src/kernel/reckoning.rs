@@ -39,7 +39,8 @@ impl Call {
     /// The origin of the lock that this call has asked for, or `None` if that cannot be told.
     pub fn lock_origin(self, thread: u32) -> Option<Origin> {
         let is_native = self.number() == libc::SYS_fcntl;
-        if !is_native && !(cfg!(target_arch = "x86_64") && FCNTL_32.contains(&self.number())) {
+        let is_narrow = cfg!(target_arch = "x86_64") && FCNTL_32.contains(&self.number());
+        if !is_native && !is_narrow {
             // The kernel unlocks all of a file by itself, as that is closed.
             return Some(Origin::Elsewhere);
         }

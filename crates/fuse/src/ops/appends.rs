@@ -101,6 +101,7 @@ impl Filesystem {
             return Ok(None);
         }
         let (intent, length) = self.intent(request, args.offset, by_descriptor).await;
+        self.caches.note_use(ino, matches!(intent, Intent::End));
         let is_whole = length == Some(Length::Bytes(args.size.into()));
         let follows = sequel.filter(|_| !is_whole).map(|sequel| sequel.at);
         let may_be_append = sequel.is_some() || ends.include(args.offset);

@@ -7,11 +7,13 @@ use std::{
     os::fd::AsFd,
     process,
     rc::Rc,
-    sync::{Arc, mpsc},
-    thread,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::SeqCst},
+    },
 };
 
-use baton_host::{Map, Signal};
+use baton_host::Signal;
 use baton_wire::{
     Errno, Ino,
     timing::{PATIENCE, RENEW_EVERY},
@@ -26,28 +28,23 @@ use crate::{
         gate::{self, Gate, Waiter},
         mount,
         pool::Pool,
-        request::{Op, Request},
+        request::{Op, Request, UNKNOWN_THREAD},
     },
     supervisor::kept,
 };
 
 pub struct Gatekeeper {
     gate: AsyncFd<Arc<Gate>>,
-    /// The thread that takes calls from the queue. It waits for us meanwhile.
-    taker: (u32, mpsc::Sender<Errand>),
-    /// The taker cannot wake a task, so this waits for it.
-    relay: Pool,
+    /// Takes calls from the queue, and waits for us meanwhile.
+    taker: Pool,
+    /// Its thread while it does, or else 0.
+    taking: Arc<AtomicU32>,
     is_up: Cell<bool>,
     /// How many calls have been taken and not answered. An attempt to take some counts as one.
     in_hand: Cell<usize>,
     /// How often calls may yet be taken, if the mount is being wound down.
     rounds: Cell<Option<usize>>,
     changed: Signal,
-}
-
-enum Errand {
-    Take(usize, mpsc::Sender<Vec<(u64, Waiter)>>),
-    Close(u64),
 }
 
 impl Gatekeeper {
@@ -63,22 +60,11 @@ impl Gatekeeper {
             (None, None) => return Ok(None),
         };
         let is_up = watch.kept(kept::DOOR).is_some();
-        let (gate, (errands, to_do), (started, has_started)) =
-            (Arc::new(gate), mpsc::channel(), mpsc::channel());
-        // The taker must never close it, since that would not be in the process's table.
-        let takers = std::mem::ManuallyDrop::new(gate.clone());
-        thread::Builder::new().name("fuse-gate".into()).spawn(move || {
-            // SAFETY: the thread has nothing but the gate and its channels.
-            let became = unsafe { takers.become_taker() };
-            let _ = started.send(became.map(|()| rustix::thread::gettid().as_raw_nonzero().get()));
-            run_errands(&takers, to_do);
-        })?;
-        let taker = (has_started.recv().map_err(io::Error::other)?? as u32, errands);
         // SAFETY: the gate owns its descriptor, and never replaces it.
-        let gate = unsafe { AsyncFd::register_with_interest(gate, Interest::READABLE)? };
-        let (in_hand, rounds, changed) = Default::default();
-        let relay = Pool::at_most(1, "fuse-relay", caches.device.clone());
-        Ok(Some(Self { gate, taker, relay, is_up: is_up.into(), in_hand, rounds, changed }))
+        let gate = unsafe { AsyncFd::register_with_interest(Arc::new(gate), Interest::READABLE)? };
+        let (taking, in_hand, rounds, changed) = Default::default();
+        let taker = Pool::at_most(1, "fuse-gate", caches.device.clone());
+        Ok(Some(Self { gate, taker, taking, is_up: is_up.into(), in_hand, rounds, changed }))
     }
 
     /// Leaves further calls in the queue, where a successor finds them, but for so many rounds.
@@ -91,45 +77,42 @@ impl Gatekeeper {
         self.in_hand.get() == 0
     }
 
-    async fn next_waiters(&self) -> io::Result<Vec<(u64, Waiter)>> {
+    async fn next_waiters(&self, caches: &Caches) -> io::Result<Vec<Waiter>> {
         let room = || Gate::capacity().saturating_sub(self.in_hand.get());
         let mut ready = self.gate.readable().await?;
         self.changed.until(|| room() > 0 && self.rounds.get() != Some(0)).await;
         self.rounds.update(|rounds| rounds.map(|rounds| rounds - 1));
-        let (sender, taken) = mpsc::channel();
-        let _ = self.taker.1.send(Errand::Take(room(), sender));
-        self.in_hand.update(|count| count + 1);
-        let taken = self.relay.run(move |_| taken.recv().ok()).await.flatten();
-        let taken = taken.ok_or_else(|| io::Error::other("the gate's thread has ended"))?;
-        self.in_hand.update(|count| count + taken.len() - 1);
+        self.count(caches, self.in_hand.get() + 1);
+        let (gate, taking, room) = (self.gate.get_ref().clone(), self.taking.clone(), room());
+        let taken = self.taker.run(move |_| {
+            taking.store(rustix::thread::gettid().as_raw_nonzero().get() as u32, SeqCst);
+            let taken = gate.take(room);
+            taking.store(0, SeqCst);
+            taken
+        });
+        let taken = taken.await.unwrap_or_default();
+        self.count(caches, self.in_hand.get() + taken.len() - 1);
         if taken.is_empty() {
             ready.clear_ready();
         }
         Ok(taken)
     }
 
-    fn answer(&self, (key, waiter): (u64, Waiter), verdict: Result) {
-        self.gate.get_ref().answer(waiter, verdict);
-        let _ = self.taker.1.send(Errand::Close(key));
-        self.in_hand.update(|count| count - 1);
+    async fn answer(&self, caches: &Caches, waiter: Waiter, verdict: Result) {
+        self.gate.get_ref().answer(&waiter, verdict);
+        // The thread that serves requests must make no call on the mount.
+        self.taker.run(move |_| drop(waiter)).await;
+        self.count(caches, self.in_hand.get() - 1);
+    }
+
+    fn count(&self, caches: &Caches, in_hand: usize) {
+        self.in_hand.set(in_hand);
+        caches.watch.borrow().has_waiters_in_hand(in_hand > 0);
         self.changed.notify();
     }
-}
 
-fn run_errands(gate: &Gate, errands: mpsc::Receiver<Errand>) {
-    let (mut files, mut keys) = (Map::default(), 0..);
-    for errand in errands {
-        match errand {
-            Errand::Close(key) => drop(files.remove(&key)),
-            Errand::Take(most, sender) => {
-                let taken =
-                    gate.take(most).into_iter().zip(&mut keys).map(|((waiter, file), key)| {
-                        files.insert(key, file);
-                        (key, waiter)
-                    });
-                let _ = sender.send(taken.collect());
-            }
-        }
+    fn is_taker(&self, thread: u32) -> bool {
+        thread != UNKNOWN_THREAD && thread == self.taking.load(SeqCst)
     }
 }
 
@@ -141,11 +124,13 @@ impl Filesystem {
             self.put_up_gate(keeper).await?;
         }
         loop {
-            for taken in keeper.next_waiters().await? {
+            for waiter in keeper.next_waiters(&self.caches).await? {
                 let filesystem = self.clone();
                 self.host().spawn(async move {
-                    let verdict = filesystem.judge(taken.1).await;
-                    filesystem.gatekeeper.iter().for_each(|it| it.answer(taken, verdict));
+                    let verdict = filesystem.judge(waiter.ino, waiter.thread).await;
+                    if let Some(keeper) = &filesystem.gatekeeper {
+                        keeper.answer(&filesystem.caches, waiter, verdict).await;
+                    }
                 });
             }
         }
@@ -192,7 +177,7 @@ impl Filesystem {
     /// Serves the `open` and `close` that go with taking a call, which must wait for nothing.
     pub fn answer_taker(&self, request: &Request, op: &Op) -> bool {
         match op {
-            Op::Open(_) if self.gatekeeper.as_ref().is_some_and(|it| it.taker.0 == request.pid) => {
+            Op::Open(_) if self.gatekeeper.as_ref().is_some_and(|it| it.is_taker(request.pid)) => {
                 Gate::answer_open(&self.caches.device, request.unique);
             }
             Op::Release { handle: gate::HANDLE } => self.caches.device.reply(request.unique, &[]),
@@ -215,7 +200,7 @@ impl Filesystem {
         }
     }
 
-    async fn judge(self: &Rc<Self>, Waiter { ino, thread, .. }: Waiter) -> Result {
+    async fn judge(self: &Rc<Self>, ino: Ino, thread: u32) -> Result {
         let caught_up = async {
             while self.caches.may_be_behind(ino) {
                 self.client.await_contact().await?;

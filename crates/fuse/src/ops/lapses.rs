@@ -16,7 +16,7 @@ use futures::{
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::STEP_LIMIT,
+    cache::{Inode, STEP_LIMIT},
     kernel::{
         call::Call,
         reckoning::{Origin, range_from_end},
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// It outlasts the election of a leader, and the window for which that may show nothing.
+const HOLD_LIMIT: Duration = Duration::from_secs(5);
 
 /// A refresh that any number of calls may wait for.
 pub type CatchUp = Shared<LocalBoxFuture<'static, Result>>;
@@ -75,6 +77,22 @@ impl Filesystem {
             let catch_up = self.host().timeout(STEP_LIMIT, self.catch_up_with(ino));
             let _ = self.caches.transfer(ino, Box::pin(catch_up)).await;
         }
+    }
+
+    /// Serves the call with which the supervisor keeps the file's lock from appends. That wait is bounded
+    /// too, since a refresh can be behind a call that wants the lock.
+    pub(super) async fn hold_appends(self: &Rc<Self>, ino: Ino) -> Result {
+        self.caches.with_inode(ino, Inode::locked_again);
+        let is_read = || self.caches.with_inode(ino, |inode| inode.readers > 0) == Some(true);
+        while is_read()
+            && self.caches.may_be_behind(ino)
+            && self.client.await_contact().await.is_ok()
+        {
+            if self.host().timeout(HOLD_LIMIT, self.catch_up_with(ino)).await != Ok(Ok(())) {
+                break;
+            }
+        }
+        Err(Errno::NOTSUP)
     }
 
     /// The kernel turns `SEEK_END` into an offset by its own size, and asks nothing first. If that may have

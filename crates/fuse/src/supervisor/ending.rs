@@ -50,6 +50,7 @@ pub fn wind_up(
             has_poisoned.store(true, SeqCst);
             warden.set_open(true);
         }
+        warden.fail_its_waiters(table);
         warden.gate().inspect(|gate| answer_waiters(gate, has_poisoned.load(SeqCst)));
     });
     let _older_kernels_cannot = device.resend();
@@ -77,12 +78,11 @@ pub fn wind_up(
 /// A call that is let go asks for a poisoned file's pages, and fails like any other. But
 /// `copy_file_range` has cut its length to the old size already.
 fn answer_waiters(gate: &Gate, is_poisoned: bool) {
-    gate.fail_taken();
     while let taken @ [_, ..] = &gate.take(usize::MAX)[..] {
-        for (waiter, _) in taken {
+        for waiter in taken {
             let may_go =
                 is_poisoned && Call::if_asleep(waiter.thread).is_some_and(|it| !it.is_copy());
-            gate.answer(*waiter, if may_go { Ok(()) } else { Err(Errno::IO) });
+            gate.answer(waiter, if may_go { Ok(()) } else { Err(Errno::IO) });
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{
         unix::fs::{FileExt, MetadataExt},
     },
     ptr::{self, NonNull},
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst},
 };
 
 use baton_host::Time;
@@ -41,6 +41,8 @@ pub struct Table {
     pub heard_until: AtomicU64,
     /// One more than the time from which the kernel's size for some open file may be old, or 0.
     doubts_due: AtomicU64,
+    /// Not 0 while the daemon may have taken calls from the gate that it has not answered.
+    pub has_waiters_in_hand: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.
     pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
@@ -51,6 +53,8 @@ pub struct Table {
     pub slots_used: AtomicU64,
     /// Inode numbers, or 0.
     pub slots: [AtomicU64; SLOTS],
+    /// Not 0 if a program here appends to that slot's file.
+    pub has_appender: [AtomicU8; SLOTS],
 }
 
 impl Table {
@@ -74,6 +78,12 @@ impl Table {
     pub fn open_files(&self) -> impl Iterator<Item = Ino> {
         let used = self.slots.iter().take(self.slots_used());
         used.map(|slot| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
+    }
+
+    pub fn files_with_appenders(&self) -> impl Iterator<Item = Ino> {
+        let used = self.slots.iter().zip(&self.has_appender).take(self.slots_used());
+        let marked = used.filter(|(_, mark)| mark.load(SeqCst) != 0);
+        marked.map(|(slot, _)| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
     }
 }
 

@@ -1,9 +1,15 @@
-//! Shutting and opening the gate. Only the supervisor opens it: a daemon could be stopped between
+//! Holding calls back. Only the supervisor opens the gate: a daemon could be stopped between
 //! its look at the clock and that call.
 
-use std::os::fd::BorrowedFd;
+use std::{os::fd::BorrowedFd, sync::atomic::Ordering::SeqCst};
 
-use super::kept::{DOOR, GATE, Kept};
+use baton_wire::timing::PATIENCE;
+
+use super::{
+    appenders::Appenders,
+    kept::{DOOR, GATE, Kept},
+    table::Table,
+};
 use crate::kernel::gate::Gate;
 
 #[derive(Default)]
@@ -12,6 +18,7 @@ pub struct Warden {
     gate: Option<Gate>,
     /// `None` if another supervisor may have been the last to move it.
     is_open: Option<bool>,
+    appenders: Appenders,
 }
 
 impl Warden {
@@ -37,6 +44,26 @@ impl Warden {
             Ok(()) => self.is_open = Some(is_open),
             Err(error) => tracing::error!(%error, is_open, "cannot move the gate"),
         }
+    }
+
+    /// Call it once the daemon has gone.
+    pub fn fail_its_waiters(&self, table: &Table) {
+        if table.has_waiters_in_hand.load(SeqCst) != 0 {
+            self.gate.iter().for_each(Gate::fail_taken);
+            table.has_waiters_in_hand.store(0, SeqCst);
+        }
+    }
+
+    pub fn hold_appends(&mut self, table: &Table) {
+        if let Some(door) = self.kept.get(DOOR) {
+            self.appenders.hold(door, table.files_with_appenders());
+        }
+    }
+
+    /// The mount has been passed on.
+    pub fn retire(self) {
+        drop((self.kept, self.gate));
+        self.appenders.outwait(PATIENCE);
     }
 
     fn gate_and_door(&self) -> Option<(&Gate, BorrowedFd<'_>)> {

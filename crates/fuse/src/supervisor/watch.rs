@@ -111,6 +111,10 @@ impl Watch {
         self.shared.table().set_doubts_due(due);
     }
 
+    pub fn has_waiters_in_hand(&self, has_any: bool) {
+        self.shared.table().has_waiters_in_hand.store(has_any.into(), SeqCst);
+    }
+
     /// Gives the slot to pass to [`Self::remove`], unless all are taken.
     pub fn add(&mut self, ino: Ino) -> Option<u32> {
         let table = self.shared.table();
@@ -124,7 +128,12 @@ impl Watch {
         self.shared.table().slots_used() > self.free.len()
     }
 
+    pub fn note_appender(&self, slot: u32) {
+        self.shared.table().has_appender[slot as usize].store(1, SeqCst);
+    }
+
     pub fn remove(&mut self, slot: u32) {
+        self.shared.table().has_appender[slot as usize].store(0, SeqCst);
         self.shared.table().slots[slot as usize].store(0, SeqCst);
         self.free.push(slot);
     }
