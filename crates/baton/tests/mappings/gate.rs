@@ -104,6 +104,34 @@ fn a_lock_from_the_start_during_a_lapse_is_where_it_was_asked_for() {
     assert_eq!(locked_range(&scene.there), (3, 1));
 }
 
+/// The next daemon must ask for the range that is queued, or nobody would ever unlock that.
+#[test]
+fn a_lock_from_the_end_that_waits_through_a_reload_is_granted_once() {
+    let scene = Scene::new();
+    let (file, rival) = (updater(&scene.here), updater(&scene.there));
+    scene.after_growth(b"new", || file.metadata()).unwrap();
+    // A child that had a copy of either descriptor would keep its lock.
+    let unlock = |file: &File| {
+        let (l_type, l_whence) = (libc::F_UNLCK as _, libc::SEEK_SET as _);
+        let all = libc::flock { l_type, l_whence, l_start: 0, l_len: 0, l_pid: 0 };
+        // SAFETY: the structure outlives the call.
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &all) }, 0);
+    };
+    lock(&rival, libc::F_OFD_SETLK, libc::SEEK_SET, 0, 0).unwrap();
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| lock(&file, libc::F_OFD_SETLKW, libc::SEEK_END, -1, 1));
+        thread::sleep(LINGER);
+        rival.write_all_at(b"est", 6).and_then(|()| rival.sync_data()).unwrap();
+        scene.cluster.dev("reload", &[&NODE.to_string()]);
+        unlock(&rival);
+        waiting.join().unwrap().unwrap();
+    });
+    let (start, len) = locked_range(&scene.there);
+    assert!(matches!((start, len), (5 | 8, 1)), "{start} {len}");
+    lock(&rival, libc::F_OFD_SETLK, libc::SEEK_SET, start + 1, 0).unwrap();
+    lock(&rival, libc::F_OFD_SETLK, libc::SEEK_SET, 0, start).unwrap();
+}
+
 #[test]
 fn a_seek_to_the_end_during_a_lapse_gives_the_true_end() {
     let scene = Scene::new();
@@ -177,6 +205,14 @@ fn a_load_beyond_the_old_end_during_a_lapse_gives_no_wrong_byte() {
     assert!(matches!(early, None | Some(b'n')));
     // But once the mapping has shown that the file has grown, all of it is there.
     assert_eq!((in_last_page, later), (Some(b'n'), Some(b'n')));
+}
+
+/// An open bug: the kernel raises `SIGBUS` by its own size, and asks nothing.
+#[test]
+fn a_load_beyond_the_old_end_during_a_lapse_waits() {
+    let scene = Scene::new();
+    let mapping = Mapping::to_read(&File::open(&scene.here).unwrap(), 100_000);
+    assert_eq!(scene.after_growth(&[b'n'; 100_000], || load(&mapping, 99_999)).unwrap(), b'n');
 }
 
 #[test]

@@ -180,6 +180,22 @@ fn a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped() {
     check_mapping(&cluster, Some(supervisor(&cluster)), |_| {});
 }
 
+/// An open bug: nothing runs that could drop the page.
+#[test]
+fn a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start() {
+    let cluster = Cluster::up();
+    let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, "old word").unwrap();
+    let mapping = Mapping::to_read(&File::open(here).unwrap(), 8);
+    let (memory, mut word) = (File::open("/proc/self/mem").unwrap(), [0; 8]);
+    memory.read_exact_at(&mut word, mapping.address as u64).unwrap();
+    cluster.dev("kill", &[&NODE.to_string()]);
+    writer(&there).write_all_at(b"new word", 0).unwrap();
+    assert!(
+        memory.read_exact_at(&mut word, mapping.address as u64).is_err() || word == *b"new word"
+    );
+}
+
 /// A stop discards a `SIGCONT` that is on its way, and can come in the middle of a purge.
 #[test]
 fn nor_if_the_supervisor_is_stopped_again_as_the_window_ends() {
