@@ -19,10 +19,11 @@ pub const GIVEN_UP: &str = "It will do for a trial, but mappings and `sendfile` 
 
 /// The machine's first namespaces have fixed inode numbers.
 const HOST_NAMESPACES: [(&str, u64); 2] = [("pid", 0xefff_fffc), ("user", 0xefff_fffd)];
-const CAPABILITIES: [(&str, CapabilitySet); 4] = [
+const CAPABILITIES: [(&str, CapabilitySet); 5] = [
     ("CAP_SYS_ADMIN", CapabilitySet::SYS_ADMIN),
     ("CAP_SYS_PTRACE", CapabilitySet::SYS_PTRACE),
     ("CAP_DAC_OVERRIDE", CapabilitySet::DAC_OVERRIDE),
+    ("CAP_DAC_READ_SEARCH", CapabilitySet::DAC_READ_SEARCH),
     ("CAP_KILL", CapabilitySet::KILL),
 ];
 
