@@ -19,7 +19,7 @@ use baton_wire::{
 use baton_world::World;
 use tempfile::TempDir;
 
-use crate::script::{MINUTE, ROOT, SECOND, big};
+use crate::script::{MILLI, MINUTE, ROOT, SECOND, big};
 
 const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 const SLOT_BYTES: usize = 4096;
@@ -192,23 +192,37 @@ fn crashed_disks_of_format_5_open_whole_with_equal_replicas() {
 }
 
 #[test]
+fn nothing_else_is_written_to_a_disk_of_format_5_until_its_release_is_shut_out() {
+    let sample = Sample::unpack();
+    let world = sample.world(0);
+    let mut open_to_it = Vec::from(NODES.map(|node| (node, contents(&world, node))));
+    let cluster = sample.start(world);
+    while !open_to_it.is_empty() {
+        assert!(cluster.world.now() < 10 * SECOND, "the old release is never shut out");
+        cluster.world.run_for(MILLI);
+        open_to_it.retain(|(node, before)| {
+            let now = contents(&cluster.world, *node);
+            let is_open = !shuts_the_old_release_out(&now["identity"]);
+            assert!(!is_open || now == *before, "node {node} has written something");
+            is_open
+        });
+    }
+    cluster.world.shutdown();
+}
+
+#[test]
 fn power_cuts_while_disks_of_format_5_are_first_opened_lose_nothing() {
     const ROUNDS: u64 = 8;
     let sample = Sample::unpack();
     for round in 0..ROUNDS {
         let world = sample.world(round);
-        let before = NODES.map(|node| contents(&world, node));
         for node in NODES {
             world.power_cut_after(node, round + ROUNDS * u64::from(node.0));
         }
         let cluster = sample.start(world);
         cluster.world.run_for(5 * SECOND);
-        for (node, mut before) in NODES.into_iter().zip(before) {
+        for node in NODES {
             cluster.world.power_cut(node);
-            let mut after = contents(&cluster.world, node);
-            before.remove("identity");
-            let is_shut_out = shuts_the_old_release_out(&after.remove("identity").unwrap());
-            assert!(is_shut_out || after == before, "round {round}, node {node}");
             cluster.start(node);
         }
         cluster.world.block_on(sample.assert_whole(&cluster));
