@@ -119,6 +119,7 @@ fn a_stop_saves_buffered_writes_and_frees_locks_at_once() {
     let stopped = Instant::now();
     assert_eq!(fs::read(path(1, "unsynced")).unwrap(), b"pixels");
     lock(&open(&path(1, "locked")), libc::F_OFD_SETLKW).unwrap();
+    assert_eq!(farm.times_logged("expiring a session"), 0);
     assert!(stopped.elapsed() < LEASE * 8 / 10, "{:?}", stopped.elapsed());
     assert!(unsynced.write_all(b"more").is_err());
 }
