@@ -51,7 +51,8 @@ impl Cluster {
 
     /// The same for a test that has more to do than a small machine can in the usual time.
     pub fn empty_for(lifetime: Duration) -> Self {
-        let dir = TempDir::with_prefix("baton-test-").unwrap();
+        // The sandbox's own directory takes up some of the 108 bytes that a socket's path may have.
+        let dir = TempDir::with_prefix(if is_sandboxed() { "" } else { "baton-test-" }).unwrap();
         fs::set_permissions(&dir, fs::Permissions::from_mode(0o755)).unwrap();
         let (alive, ended) = mpsc::channel();
         let path = dir.path().to_owned();
@@ -142,11 +143,15 @@ impl Drop for Cluster {
         }
         dev(self.dir(), "down", &[]);
         // The test may yet fail. The sandbox deletes what is kept here unless it does.
-        if std::env::var_os(baton_testkit::SANDBOXED).is_some() {
+        if is_sandboxed() {
             self.dir.disable_cleanup(thread::panicking());
             let _ = fs::rename(self.dir().join("log"), self.dir().with_extension("logs"));
         }
     }
+}
+
+fn is_sandboxed() -> bool {
+    std::env::var_os(baton_testkit::SANDBOXED).is_some()
 }
 
 fn dev(dir: &Path, verb: &str, args: &[&str]) -> Output {

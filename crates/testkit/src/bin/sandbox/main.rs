@@ -7,7 +7,7 @@
 //! ```text
 //! cores/    a file to lock for each core
 //! results   a line for each test: outcome, seconds, CPU seconds, program, name
-//! PID/      a test's temporary directory, which stays if the test fails
+//! NUMBER/   a test's temporary directory, which stays if the test fails
 //! ```
 
 mod cores;
@@ -131,8 +131,7 @@ fn run(mut test: Command) -> Result<ExitCode> {
 
 /// Its name is short because a socket's path must be. Tests act as other users too.
 fn make_scratch(run: &Path) -> Result<PathBuf> {
-    // A failed test may have had the same pid.
-    let mut names = (process::id()..).map(|number| run.join(number.to_string()));
+    let mut names = (process::id() % 10_000..).map(|number| run.join(number.to_string()));
     let scratch = loop {
         let dir = names.next().context("no name is free")?;
         match fs::create_dir(&dir) {

@@ -1,0 +1,54 @@
+# A red run should mean a bug
+
+**Problem.** Three submissions were refused for one test each. The commits before this one show the causes that were no bugs. Tests of a suite shared a process, so one
+test's child inherited another's descriptors. They shared a mount namespace, so a test that made a new one kept the others' mounts alive. Limits in seconds ran
+beside threads that spin: one wait of 0.1 s became 12 s. And 12 simulator seeds, all 28 fault trials, `twin` and five proptest blocks drew from the system, so one commit could pass and then fail.
+A whole run took 25 minutes on 32 cores, since most suites ran one after another.
+
+## What the tests cost
+
+One run of each, in the dev profile, on seven cores of a machine whose other 25 were busy, with compilers on all of them.
+
+| Tests | Number | Seconds, summed | CPU seconds |
+|---|---|---|---|
+| `calls`, `coherence`, `hostile`, `mappings`, seven at a time | 263 | 1,800 | 1,330 |
+| The other real mounts, seven at a time | 213 | 2,080 | 1,180 |
+| fsx | 1 | 348 | 1,933 |
+| A fault trial, for one seed (nine runs) | | 38 to 70 | 190 to 260 |
+| All other crates | 627 | 476 | 657 |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Mark the timed tests, and let the others share | Not built. Nearly every test on a real mount waits for something with a limit, and the product's own leases are limits too. A mark that is forgotten is the old fault again |
+| Pools of cores, each serving one kind of test at a time, with two spinning tests on four cores | Written, and dropped before its first commit. The table shows that all tests fit with cores of their own, which needs only a lock for each core |
+| One core for each test | Not tried. Races need the caller and two daemons to run at the same moment, and one test keeps a core apart from its others |
+| **Cores of its own for every test: 1, 2, 4 or 8** | Chosen. A new test is safe with no mark |
+| Fewer than eight cores for a trial | No. A trial uses over four on average, and eight is what it had |
+| A pid or network namespace, which would clean up by itself | No. A daemon gets no fork events in either. The sandbox adopts orphans instead, and kills its descendants |
+| nextest's own time limit | It signals one process group, and daemons have sessions of their own. It would also count the wait for cores |
+
+A new mount namespace has a copy of every mount. Other tests' mounts are not among them, since each is in its own namespace. A developer's cluster is, so the sandbox detaches those copies first.
+
+## The schedule on 32 cores
+
+This is worked out from the table, and was not timed as a whole. The trials go first, four at a time: 31 runs of about 57 s take 7.5 minutes. The rest is
+1,800 × 4 + 2,080 × 2 + 348 × 8 + 900 core-seconds, or 8 minutes, with fsx and the slow healing tests at its start. That leaves 4.5 of 20 minutes for the build. Each further trial costs
+14 s, and each further 10 s test of a race 1.3 s. On two cores the real-mount tests run one at a time, which takes over two hours.
+
+## Seeds
+
+The root seed is a hash of the Rust files and manifests in `crates/`. A commit's id would change with the docs, and git's hash of the directory would miss edits that are not committed, and needs git.
+The journal named three seeds that had failed trials, and no test ran them. They now run every time. fsx keeps its 50 fixed seeds and gains one.
+
+## Wrong guesses
+
+- We expected fsx to be the tail of the run, and started it first. It takes six minutes, but each of its daemons writes about 30 MB/s, to the disk whose syncs the trials time. It now starts after them.
+- The first directory for each test made paths 17 bytes longer, and pjdfstest's sockets no longer fitted into their 108. The names are now shorter.
+- Keeping a cluster's directory when a test panics is not enough. Many tests take their cluster down in a helper and assert afterwards, so the logs are kept until the test has passed.
+
+## Still open
+
+Disks and memory are shared. Races are still hunted by loops rather than forced, so a test of an open bug may pass, and a seed does not fix the timing on real mounts.
+Three time limits have gained an assertion of their cause, by counting lines of the log. Those were seen to pass, but not to fail without their fixes.
