@@ -70,6 +70,7 @@ use crate::{
 /// Lifetimes end this much before the window does. That covers a caller that acts on its reply
 /// promptly. For any other, see [`landing`].
 const WAKE_MARGIN: Duration = Duration::from_millis(100);
+pub const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How long after its end a lifetime is still revoked, so that nothing rests on exact times.
 const AFTERLIFE: Duration = Duration::from_secs(1);
 /// How long we wait for a caller to finish in the kernel. Its lock may have passed to another call,
@@ -196,7 +197,7 @@ impl Caches {
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());
         self.victims.borrow_mut().sweep(&self.nodes.borrow());
-        self.watch.borrow_mut().tend(self.host.now());
+        self.watch.borrow_mut().tend(self.host.now() + TIDY_EVERY);
         self.door.let_go_if_idle();
     }
 

@@ -106,8 +106,10 @@ pub async fn serve(
 fn new_gate(is_trial: bool) -> io::Result<Option<Gate>> {
     match Gate::new() {
         Ok(gate) => Ok(Some(gate)),
+        // It has said that it is not root, and what it gives up for that.
+        Err(_) if is_trial && !geteuid().is_root() => Ok(None),
         Err(error) if is_trial => {
-            tracing::info!(%error, "this trial node has no gate: out of touch, `sendfile` can end early");
+            tracing::warn!(%error, "this trial node has no gate: out of touch, `sendfile` can end early");
             Ok(None)
         }
         Err(error) => Err(io::Error::new(

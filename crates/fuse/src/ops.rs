@@ -22,7 +22,7 @@ mod rollback;
 mod truncation;
 mod workplaces;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc};
 
 pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
 use baton_client::{Client, Handle};
@@ -37,7 +37,7 @@ use zerocopy::{Immutable, IntoBytes};
 
 use crate::{
     barrier::Barriers,
-    cache::{Caches, DOOR},
+    cache::{Caches, DOOR, TIDY_EVERY},
     kernel::{
         pool::Pool,
         request::{Node, Op, Request, UNKNOWN_THREAD},
@@ -45,7 +45,6 @@ use crate::{
     supervisor::HOLD_APPENDS,
 };
 
-const TIDY_EVERY: Duration = Duration::from_secs(1);
 const COPIERS_MAX: usize = 4;
 
 /// A handler either answers its request and returns `Ok`, or leaves the error to be sent.

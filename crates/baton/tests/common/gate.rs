@@ -5,6 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use baton_wire::timing::{DRIFT_MARGIN, WINDOW};
+
 use super::Cluster;
 
 /// Whether this daemon has a gate, and it is open. Its mark then ignores its own event.
@@ -19,11 +21,9 @@ pub fn is_open(daemon: u32) -> bool {
 /// Waits until a node that has been stopped or cut off is out of touch. It does not panic, which would
 /// leave the node so.
 pub fn await_lapse(cluster: &Cluster, node: usize) {
-    /// The gate is shut a little before the window ends.
-    const LEAD: Duration = Duration::from_millis(150);
-    let give_up = Instant::now() + Duration::from_secs(5);
+    thread::sleep(WINDOW + DRIFT_MARGIN);
+    let give_up = Instant::now() + Duration::from_secs(3);
     while is_open(cluster.pid(node)) && Instant::now() < give_up {
         thread::sleep(Duration::from_millis(5));
     }
-    thread::sleep(LEAD);
 }

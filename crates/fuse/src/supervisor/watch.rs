@@ -151,11 +151,11 @@ impl Watch {
     }
 
     /// Call it regularly. It replaces a supervisor that has ended, but gives whoever killed it one
-    /// round in which to kill this process too, unless the window has ended.
-    pub fn tend(&mut self, now: Time) {
+    /// round in which to kill this process too, unless the window ends before the next round.
+    pub fn tend(&mut self, next_round: Time) {
         let was_missing = self.process.is_none();
         self.check();
-        let is_needed = self.shared.table().window_end.load(SeqCst) <= now.0;
+        let is_needed = self.shared.table().window_end.load(SeqCst) <= next_round.0;
         if (was_missing || is_needed)
             && self.device.is_connected()
             && let Err(error) = self.ensure_supervisor()
