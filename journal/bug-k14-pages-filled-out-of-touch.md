@@ -1,4 +1,4 @@
-# K14: a node with no window still filled pages, which were old at once (partly fixed)
+# K14: a node with no window still filled pages, which were old at once
 
 Found by a tester of the operator's tools.
 
@@ -45,7 +45,9 @@ If the file is open for reading and writing it is answered as before instead, al
 
 The tests are `lapses::nor_after_truncations_that_*`, `nor_after_an_unlink_of_a_second_name_*` and, in `fuse`, `attributes_that_were_fetched_before_an_inflation_*`. Without its fix the second fails in about half of its runs.
 
-**Open.** The supervisor inflates a size only once the file has had no request for 40 ms, since a request may be padding the last page. So on a node that is out of touch, a stream of
+**The rest went with [a gate](a-gate-instead-of-false-sizes.md)**, which needs no quiet file and which no reply can undo. Taps and `catch_up` went too, and the two tests below now pass. This is how it stood before.
+
+The supervisor inflates a size only once the file has had no request for 40 ms, since a request may be padding the last page. So on a node that is out of touch, a stream of
 `close` or `write`, or of requests that keep retrying, leaves `sendfile` with the old end. To hold all of those back would keep a node from saving its data while it still can.
 The test is `lapses::sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_closing_it`, which is expected to fail.
 

@@ -1,4 +1,7 @@
-# K16: a pause or cut kills an appender that has a limit on file size (open)
+# K16: a pause or cut killed an appender that had a limit on file size
+
+**Fixed** by [a gate](a-gate-instead-of-false-sizes.md), with which no size is false. `lapses::an_append_during_a_lapse_does_not_exceed_a_limit_on_file_size`, in `mappings`, failed before.
+The file's lock is now held after all, but only for the sake of the descriptor's position. What follows was written while the bug was open.
 
 **How it shows.** A program with `RLIMIT_FSIZE` (`ulimit -f`) appends to a small file that is also open for reading on its node, over 2 s into a pause or cut. It gets `SIGXFSZ`, or
 `EFBIG` if it ignores that. Nothing is written. By Linux's source, a 32-bit program's descriptor without `O_LARGEFILE` gets `EFBIG` too. Found by a tester of the mount.
@@ -25,7 +28,3 @@ So short faults could be covered, but that has not been built. It does not end t
 - The lock must be had before the size is inflated. If another call has it, the inflation cannot wait, and appends may already be queued ahead of the holder.
 - It takes a waiting thread for each file, and a way into the mount that needs no daemon. The supervisor cannot be the holder: it has the connection's last descriptor, and a thread that waits for its
   own mount [cannot exit](bug-f7-files-land-beneath-the-mount.md).
-
-**To avoid it,** run appenders with no such limit, or keep the file from being open for reading on their node: open it with `"a"`, not `"a+"`, and run `tail -f` elsewhere.
-
-**Test.** `lapses::an_append_at_an_inflated_size_does_not_exceed_a_limit_on_file_size`, in `mappings`, is expected to fail.

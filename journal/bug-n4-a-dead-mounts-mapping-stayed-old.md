@@ -25,6 +25,13 @@ Tried against a dead mount, from another process: `open`, with `O_DIRECT` and by
 was still old after each. Refusing to mount until the dead file system has gone would not change what the mapping shows, and would let any working directory keep the node out.
 `nor_by_a_process_that_is_hidden_from_the_daemon` shows it, and is expected to fail.
 
+**Under systemd the connection no longer goes.** The daemon puts it in the service's store of descriptors, with the gate, the door and the table that it shares with its supervisor
+(`fuse/src/supervisor/kept.rs`). A successor that finds no supervisor starts one on those. That does what the dead one would have done: it purges, and passes the mount on as after a crash, or ends it.
+Nobody need be seen or killed. A table that another binary wrote, or whose mount has been passed on already, is not used, and then the killing above applies.
+The tests are `deposits::*` in `restart`, with a stand-in that speaks `FDSTORE` and `LISTEN_FDS`. It has not been run under systemd itself.
+
+The last purge used to stick at a page whose read the dead daemon had in hand, and then programs were killed though the supervisor lived. It now refuses every request until the purge has ended (`supervisor/ending.rs`).
+
 **The fault trials had to learn of the kill.** Their recorder maps a file for a moment at a time. On a busy machine a restart once caught it so and killed it, and the trial failed waiting for it.
 The nemesis now runs it again, but only after a fault that ends that node's mount, and if it died of `SIGKILL` and the node's log names its pid as killed for a mapping. The new recorder must meet the same deadline.
 

@@ -1,9 +1,17 @@
-# X3: a mapping stays old while daemon and supervisor are both stopped (open)
+# X3: a mapping stays old while nothing of ours can run (partly fixed)
 
-**How it shows.** Stop both processes, and change the file on another node. Its `fsync` returns after the window, and the mapping goes on giving the old bytes. A supervisor that
+**How it showed.** Stop both processes, and change the file on another node. Its `fsync` returns after the window, and the mapping goes on giving the old bytes. A supervisor that
 is late, or has run out of threads, has the same effect for a shorter time. So has a dirty page whose write-back waits for a stopped daemon, for `sendfile` of that page.
 
-**Why no daemon can mend it.** A load from a mapped page runs no kernel code at all. The page leaves the page table only in `unmap_mapping_range`, which FUSE reaches from
+**Fix for a stop.** We had taken a stopped process to be one that cannot run. But a POSIX timer can send `SIGCONT`, so the supervisor sets one for the window's end (`fuse/src/supervisor/alarm.rs`).
+It counts `CLOCK_BOOTTIME`, so after a suspend it is due at once, where the old wait could go on for 2 s. The supervisor is `SCHED_FIFO`, and `sendfile` waits at [a gate](a-gate-instead-of-false-sizes.md).
+
+A timer that repeats would not do, by our reading of Linux: it is set again when its signal is taken, and a stop discards a pending `SIGCONT`. So there are eight that fire once, from 0 to 2 s late.
+The price is that an operator cannot stop the supervisor, short of a debugger. One test relied on that, and now uses `ptrace`.
+
+We thought of a hook that stops the daemon before a suspend, so that the pages go first. A program that then touched one would wait in FUSE, where Linux cannot freeze it, and the suspend would fail. It was not built.
+
+**Why no daemon can mend the rest.** A load from a mapped page runs no kernel code at all. The page leaves the page table only in `unmap_mapping_range`, which FUSE reaches from
 `fuse_reverse_inval_inode` and `fuse_change_attributes`. Both act on a message from a process of ours, and no lifetime is ever checked for a page. So one of our processes must run
 between the end of the window and the load, and nothing can make the program wait for that. What remains is worse:
 
@@ -11,10 +19,11 @@ between the end of the window and the load, and nothing can make the program wai
 |---|---|
 | The writer waits until the node answers | A dead node cannot be told from a stopped one, so its files would never be free again (promise 5). |
 | Refuse to map files | Programs could not even be run from the tree. |
-| A third process | It can be stopped too, as all are when a machine or a control group is frozen. |
+| A third process | It stands still like the others when a machine or a control group is frozen. |
 
 **An aborted connection purges nothing.** Linux 7.3 answers every notification with `EINVAL` once the connection has ended (`fuse_dev_do_write`). So after `umount -f` a mapping stays old until the next start
 [kills its program](bug-n4-a-dead-mounts-mapping-stayed-old.md). A node that got `QUIT` did that to itself, and logged each refusal. It now stops serving and purges first, for 200 ms at most
 (`lapses::a_node_that_quits_leaves_no_page_in_a_mapping`).
 
-**Test.** `mappings`: `lapses::a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped`, which is expected to fail.
+**Tests.** In `mappings`, `lapses::a_mapping_is_not_old_while_daemon_and_supervisor_are_both_stopped` and `nor_if_the_supervisor_is_stopped_again_*` failed before.
+`a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start` is expected to fail. No test suspends a machine.

@@ -135,7 +135,8 @@ impl Gate {
         buffer[..len].as_chunks().0.iter().map(waiter).collect()
     }
 
-    /// Answers an `OPEN` that has come from [`Self::take`]. Nothing follows but a `RELEASE`.
+    /// Answers an `OPEN` that has come from [`Self::take`]. Nothing follows but a `RELEASE`, and before
+    /// Linux 5.16 a `FLUSH`.
     pub fn answer_open(device: &Device, unique: u64) {
         let flags = flag::OPENED_KEEP_CACHE | flag::OPENED_DIRECT_IO | flag::OPENED_NO_FLUSH;
         device.reply(unique, abi::OpenOut { handle: HANDLE, flags, padding: 0 }.as_bytes());

@@ -24,6 +24,7 @@ use super::{Filesystem, Result};
 use crate::{
     cache::Caches,
     kernel::{
+        abi::FlushIn,
         call::Call,
         gate::{self, Gate, Waiter},
         mount,
@@ -180,7 +181,8 @@ impl Filesystem {
             Op::Open(_) if self.gatekeeper.as_ref().is_some_and(|it| it.is_taker(request.pid)) => {
                 Gate::answer_open(&self.caches.device, request.unique);
             }
-            Op::Release { handle: gate::HANDLE } => self.caches.device.reply(request.unique, &[]),
+            Op::Flush(FlushIn { handle: gate::HANDLE, .. })
+            | Op::Release { handle: gate::HANDLE } => self.caches.device.reply(request.unique, &[]),
             _ => return false,
         }
         true
