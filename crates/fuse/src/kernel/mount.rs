@@ -257,7 +257,8 @@ pub fn detached_copy(root: &OwnedFd) -> Option<OwnedFd> {
 pub fn is_attached(major: u32, minor: u32) -> bool {
     let device = format!("{major}:{minor}");
     let is_it = |line: &[u8]| line.split(|&byte| byte == b' ').nth(2) == Some(device.as_bytes());
-    fs::read(TABLE).is_ok_and(|table| table.split(|&byte| byte == b'\n').any(is_it))
+    // A shortage of descriptors must not pass for an unmount.
+    fs::read(TABLE).map_or(true, |table| table.split(|&byte| byte == b'\n').any(is_it))
 }
 
 /// The type of the topmost mount at a resolved path.

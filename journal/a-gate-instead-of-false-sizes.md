@@ -1,0 +1,54 @@
+# A gate instead of false sizes
+
+**The problem.** `sendfile` and `splice` compare their offset with the kernel's size, and ask nothing at the end. On a node that is out of touch that size is old. The supervisor used to raise it
+beyond 2^62, so that every call had to ask. That left the old end in three cases ([K3](bug-k3-old-size-and-pages.md)), needed a quiet file and could be undone by a reply ([K14](bug-k14-pages-filled-out-of-touch.md)),
+killed appenders ([K16](bug-k16-appender-with-a-size-limit.md)), and took `ptrace`, a range of refused offsets and a look at each reader's stack.
+
+**The choice.** One `FAN_ACCESS_PERM` mark on the file system, which ignores its own event while it is open (`fuse/src/kernel/gate.rs`). The supervisor shuts it 100 ms before the window ends. The daemon *doubts* each open
+file after a lapse or a void of its tokens, and the gate stays shut from the end of that window until the last has been refreshed. Meanwhile it takes each waiting call from the queue, refreshes that call's file, and lets it go.
+The old design is last whole just before "Hold reads at a gate while out of touch, instead of inflating sizes".
+
+| Option | Result, on a toy FUSE daemon and Linux 7.3 |
+|---|---|
+| A BPF hook with a deadline | The kernel loads no LSM, fentry or fmod_ret program. |
+| `FOPEN_DIRECT_IO` for every file | `sendfile`, `splice` and AIO still use the old pages or size. |
+| Aborting the connection | Mappings and `sendfile` stay old, and no purge is taken afterwards. |
+| The gate | Every read waits, through bind mounts, overlays, AIO and `io_uring` too. |
+
+## The calls that do not pass it in time
+
+| Call | With the gate alone | What was built |
+|---|---|---|
+| a lock from `SEEK_END` | It starts at the old end. | The daemon reads the caller's `struct flock` and reckons again. It looks only if the file may be behind, or a lapse has ever moved its end, since a caller can be late by any time. It used to give `ESTALE`, and through a descriptor that cannot read it started at the old end. |
+| an append | The bytes are right, but the position was 6 where it should be 9. | The supervisor takes the lock of each file that is both read and appended to there, with a call that the daemon answers after the refresh (`supervisor/appenders.rs`). An error instead would have cost `stdio` its line. |
+| a seek to the end | It asks, and is right. | Nothing. |
+| `copy_file_range` | It has cut its length to 0, and reports the end. | `EPERM`, only if its offset lies among the bytes that the lapse has hidden. It used to wait. |
+| a load beyond the old end | `SIGBUS`. It used to wait. | A page of a doubted file is filled only after the refresh, so a program that learns of the growth from the mapping finds all of it. One that learns elsewhere still gets `SIGBUS`: `filemap_fault` tests the size before it takes any lock or sends anything. Only a false size could help. |
+| any read of a dead mount | The gate goes with its last descriptor, and `sendfile` reports the old end for ever. | After the last purge each open file's size is raised once, so that every call asks and gets `ENOTCONN`. A process that stayed to keep the gate would give `EPERM` to every `read` instead, and fail open if it were killed. |
+
+These gaps are known. A `copy_file_range` whose thread is kept off the processor between its look at the size and the gate, for the whole of a refresh, can still return 0. Appends are held for
+1,024 files, and for 5 s after contact is back; the first `RWF_APPEND` through a plain descriptor is not held at all. Those then have [X12](bug-x12-position-after-racing-appends.md)'s position. Taking a call opens its file, which breaks a write lease.
+
+## What it costs
+
+Calls a second of one thread, for 4 KiB of a cached file. Release builds of 79df4b7 and of this design ran alternately on four cores of a machine with a load average of 80, so trust only the ratios.
+
+| | Before | Open gate | Shut gate |
+|---|---|---|---|
+| `pread` | 21,400 to 23,200 | 55,300 to 62,900 | 2,400 to 3,700 |
+| `sendfile` | 1,210,000 to 1,390,000 | 990,000 to 1,100,000 | 3,000 to 4,800 |
+
+A read no longer costs a look at its caller's stack. A cached `sendfile` pays about 0.2 µs for the mark. One file that cannot be refreshed keeps the gate shut for the whole node, and so does a mount that has been
+detached and had no file open. Reads that go past the page cache used to go on without the council, and now wait like the others. Each node takes one of its user's 128 `fanotify` groups.
+
+## What failed, and wrong guesses
+
+- **A thread with its own table of descriptors took the calls.** A dead daemon's calls can be answered only by their descriptors' numbers, and this kept those below 4,096. But such a thread cannot wake a task, could not be
+  started in a shortage, and took an idle node over its limit of threads. It is in the commit named above. A pool thread does it now, and the supervisor tries a million numbers if the daemon died with any call in hand.
+- **We meant to park every request until the mark was made**, since Linux decides at the open whether a file is ever gated. One that held the root's lock would have kept us from the door. Holding back `GETATTR` is enough.
+- **A lock that waits through a reload** would have been reckoned again, to another range than the one in the shard's queue. The ranges now go with the handover.
+- **Three tests were made stricter, and failed**: a node that owns a file's pages makes the writer wait for its lease, after which `EIO` is right. They allow an error again, as before.
+
+**Tests.** `mappings`: `gate::*` and `lapses::*`. On 79df4b7 these fail: the three with a lock from the end, `no_size_is_false_*`, the limit on file size, the dirty last page, the program that keeps closing, and those with both processes stopped.
+The two that check an append's position fail if the supervisor cannot take the lock. A run of 100 s with 25 stops, cuts, reloads and crashes of one node checked 7,253 reads and seeks there against another's `fsync`. None was
+old or failed, and the only 3 of 940 appends that failed met a crash. Nothing of this has been run on a kernel before 7.3, but for the toy on 6.1 and 6.12.
