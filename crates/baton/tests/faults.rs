@@ -144,6 +144,16 @@ fn a_failed_sync_and_a_corrupt_log_are_reported_and_cost_no_answer() {
 }
 
 #[test]
+fn two_disks_that_have_lost_writes_heal_and_cost_no_answer() {
+    trial("lost-writes", &["--seconds=5"]);
+}
+
+#[test]
+fn nodes_that_restart_after_a_failed_sync_keep_nothing_only_in_memory() {
+    trial("failed-syncs", &[]);
+}
+
+#[test]
 fn nodes_join_and_leave_under_load() {
     trial("resize", &[]);
 }

@@ -52,6 +52,10 @@ pub enum Fault {
     BreakDisk,
     /// Killed, and restarted with a damaged log.
     Corrupt,
+    /// Killed, and restarted with parts of its files as they were some time before.
+    LoseWrites,
+    /// Its disk refuses writes until a sync has failed, and it is restarted.
+    FailSync,
     /// Only its daemon is killed, as when memory runs out, and later restarted.
     Crash,
     /// Its programs are killed wherever they are, and started again.
@@ -81,6 +85,7 @@ impl Fault {
     pub fn ends_mounts(self) -> bool {
         use Fault::*;
         matches!(self, Kill | PowerCut | Wipe | RollBack | Corrupt | Crash | Stop)
+            || matches!(self, LoseWrites | FailSync)
     }
 
     /// Whether the victims are out of action. If not, they are healthy and must keep their leases.
@@ -88,6 +93,7 @@ impl Fault {
         use Fault::*;
         match self {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
+            LoseWrites | FailSync => true,
             Tangle | Crash | Cancel | Stop | Evict | DrainDead => true,
             Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
             SlowDisk | HangDisk | FillDisk | BreakDisk => false,

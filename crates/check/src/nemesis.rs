@@ -7,6 +7,7 @@ mod disk;
 mod faults;
 mod process;
 mod scenario;
+mod syncs;
 mod trial;
 
 use std::fs;

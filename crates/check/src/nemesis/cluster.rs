@@ -47,11 +47,11 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub fn give_each_node_a_disk(&mut self) -> anyhow::Result<()> {
+    pub fn give_each_node_a_disk(&mut self, has_journal: bool) -> anyhow::Result<()> {
         self.act("down", &[])?;
         for node in 0..self.nodes {
             let image = self.path(&format!("disk-{node}.img"));
-            self.disks.push(Disk::adopt(self.data_dir(node), image)?);
+            self.disks.push(Disk::adopt(self.data_dir(node), image, has_journal)?);
         }
         self.act("up", &[])
     }
@@ -134,7 +134,7 @@ impl Cluster {
         fsck.finish(2 * PATIENCE).map(drop)
     }
 
-    fn data_dir(&self, node: u32) -> PathBuf {
+    pub fn data_dir(&self, node: u32) -> PathBuf {
         self.path(&format!("cluster/data/{node}"))
     }
 
@@ -173,7 +173,7 @@ impl Cluster {
         Ok(fs::read_to_string(self.path(&format!("cluster/log/{node}.log")))?.contains(words))
     }
 
-    fn disk_and_copy(&self, node: u32) -> (PathBuf, PathBuf) {
+    pub fn disk_and_copy(&self, node: u32) -> (PathBuf, PathBuf) {
         (self.data_dir(node), self.path(&format!("old-disk-{node}")))
     }
 

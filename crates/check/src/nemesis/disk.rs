@@ -20,6 +20,8 @@ const SPILL: &str = "spill";
 pub struct Disk {
     image: PathBuf,
     dir: PathBuf,
+    /// The first write that fails ends a journal, and leaves the file system read-only.
+    has_journal: bool,
 }
 
 fn run(command: &mut Command) -> anyhow::Result<String> {
@@ -30,8 +32,8 @@ fn run(command: &mut Command) -> anyhow::Result<String> {
 
 impl Disk {
     /// Moves a stopped node's directory onto a new disk.
-    pub fn adopt(dir: PathBuf, image: PathBuf) -> anyhow::Result<Self> {
-        let disk = Self { image, dir };
+    pub fn adopt(dir: PathBuf, image: PathBuf, has_journal: bool) -> anyhow::Result<Self> {
+        let disk = Self { image, dir, has_journal };
         disk.format(Some(&disk.dir))?;
         fs::remove_dir_all(&disk.dir).and_then(|()| fs::create_dir(&disk.dir))?;
         disk.mount().map(|()| disk)
@@ -40,7 +42,8 @@ impl Disk {
     fn format(&self, contents: Option<&Path>) -> anyhow::Result<()> {
         File::create_new(&self.image)?.set_len(SIZE)?;
         let mut mkfs = Command::new("mkfs.ext4");
-        mkfs.args(["-q", "-T", "largefile", "-J", "size=32", "-E", "lazy_journal_init"]);
+        mkfs.args(["-q", "-T", "largefile", "-E", "lazy_journal_init"]);
+        mkfs.args(if self.has_journal { ["-J", "size=32"] } else { ["-O", "^has_journal"] });
         mkfs.args(contents.iter().flat_map(|dir| [Path::new("-d"), dir]));
         run(mkfs.arg(&self.image)).map(drop)
     }
@@ -50,7 +53,8 @@ impl Disk {
     /// The device is new each time, since another mount namespace may still hold the last one.
     fn mount(&self) -> anyhow::Result<()> {
         let device = run(Command::new("losetup").args(["--find", "--show"]).arg(&self.image))?;
-        let options = "commit=600,noinit_itable,errors=continue";
+        let options = "noinit_itable,errors=continue";
+        let options = &format!("{options}{}", if self.has_journal { ",commit=600" } else { "" });
         let mounted = run(Command::new("mount").args(["-o", options, &device]).arg(&self.dir));
         // A device that is in use goes when it is unmounted.
         run(Command::new("losetup").args(["--detach", &device]))?;
@@ -65,6 +69,12 @@ impl Disk {
     pub fn set_frozen(&self, frozen: bool) -> anyhow::Result<()> {
         let verb = if frozen { "--freeze" } else { "--unfreeze" };
         run(Command::new("fsfreeze").arg(verb).arg(&self.dir)).map(drop)
+    }
+
+    /// Meanwhile the device fails every write. The image must be on ext4, which holds open files to that.
+    pub fn set_refusing(&self, refusing: bool) -> anyhow::Result<()> {
+        run(Command::new("chattr").arg(if refusing { "+i" } else { "-i" }).arg(&self.image))
+            .map(drop)
     }
 
     /// Takes all the room that is left. The blocks are only set aside, so the image stays small.

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use super::cluster::Cluster;
 use super::disk::Disk;
 use super::scenario::{Blow, LONG_STALL};
+use super::syncs;
 use crate::episode::Fault;
 
 /// Milliseconds for which a flapping link is down, and up.
@@ -30,6 +31,10 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
     match blow.fault {
         Fault::Kill | Fault::Wipe | Fault::RollBack | Fault::Corrupt => {
             cluster.act("kill", victims)
+        }
+        Fault::LoseWrites => cluster.act("kill", victims),
+        Fault::FailSync => {
+            victims.iter().try_for_each(|&node| syncs::fail_and_restart(cluster, node))
         }
         Fault::PowerCut => {
             // Paused first, so that no daemon sees its disk go and tells the others.
@@ -72,6 +77,10 @@ pub fn sustain(cluster: &Cluster, blow: &Blow, until: Instant, seed: u64) -> any
         Fault::PowerCut => blow.wiped.iter().try_for_each(|&node| cluster.wipe(node))?,
         Fault::RollBack => victims.iter().try_for_each(|&node| cluster.restore_disk(node))?,
         Fault::Corrupt => victims.iter().try_for_each(|&node| cluster.corrupt_log(node))?,
+        Fault::LoseWrites => {
+            let rng = &mut fastrand::Rng::with_seed(seed);
+            victims.iter().try_for_each(|&node| syncs::lose_writes(cluster, node, rng))?;
+        }
         Fault::Kill if blow.copy_disks => {
             victims.iter().try_for_each(|&node| cluster.copy_disk(node))?;
         }
@@ -100,6 +109,7 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Kill | Fault::PowerCut | Fault::Wipe | Fault::RollBack => {
             cluster.act("restart", victims)
         }
+        Fault::LoseWrites | Fault::FailSync => cluster.act("restart", victims),
         Fault::Tangle => cluster.act("heal", victims),
         Fault::Cancel => Ok(()),
         Fault::Crash | Fault::Stop | Fault::Restart => cluster.act("restart", victims),

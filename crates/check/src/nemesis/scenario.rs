@@ -66,6 +66,10 @@ pub enum Scenario {
     CrashLoop,
     /// One disk fails its syncs, and another's log is corrupt. The first is replaced; the second must heal.
     BadDisks,
+    /// Parts of two nodes' files go back by `--seconds`. Both must heal.
+    LostWrites,
+    /// Three nodes in turn are restarted after a failed sync, and then lose their page caches.
+    FailedSyncs,
     /// Each daemon in turn is reloaded or restarted, which may cost no error. Some meet another's death.
     Upgrade,
     /// A node is dead for long enough to be replaced, and returns. Then two others are killed.
@@ -100,6 +104,8 @@ pub struct Blow {
 pub enum Timing {
     AfterCalm,
     AfterRepair,
+    /// This much later than after the usual calm.
+    After(Duration),
     /// This long after the previous blow has begun.
     Into(Duration),
 }
@@ -131,6 +137,7 @@ impl Scenario {
                 | Self::HungDisk
                 | Self::FullDisk
                 | Self::BadDisks
+                | Self::FailedSyncs
                 | Self::Soak
         )
     }
@@ -206,6 +213,17 @@ impl Scenario {
                 Blow::new(Fault::Corrupt, &two[1..], 0),
                 Blow::new(Fault::Wipe, one, BRIEFLY),
             ],
+            Self::LostWrites => vec![
+                Blow { copy_disks: true, ..Blow::new(Fault::Kill, two, 0) },
+                Blow {
+                    timing: Timing::After(Duration::from_secs(seconds)),
+                    ..Blow::new(Fault::LoseWrites, two, 0)
+                },
+            ],
+            Self::FailedSyncs => targets[..=TOLERATED]
+                .iter()
+                .map(|&it| Blow::new(Fault::FailSync, &[it], 0))
+                .collect(),
             Self::Upgrade => upgrade(targets, Duration::from_secs(seconds), rng),
             Self::LongDeath => vec![
                 Blow::new(Fault::Kill, one, PAST_REPLACEMENT),

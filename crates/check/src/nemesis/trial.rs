@@ -33,7 +33,7 @@ const RAN_TO_ITS_END: &str = "the trial ran to its end";
 pub fn run(args: &Args, seed: u64) -> anyhow::Result<Verdict> {
     let mut cluster = Cluster::up(&args.dir, args.nodes, args.scenario.spares())?;
     if args.scenario.needs_disks() {
-        cluster.give_each_node_a_disk()?;
+        cluster.give_each_node_a_disk(args.scenario != Scenario::FailedSyncs)?;
     }
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut targets: Vec<_> = (0..args.nodes).collect();
@@ -227,7 +227,7 @@ impl Trial<'_> {
         match blow.timing {
             Timing::AfterCalm => {}
             Timing::AfterRepair => self.cluster.fsck()?,
-            Timing::Into(delay) => thread::sleep(delay),
+            Timing::Into(delay) | Timing::After(delay) => thread::sleep(delay),
         }
         println!("  {:?} {:?} for {:?}", blow.fault, blow.victims, blow.length);
         let hoarders = if blow.hoard { self.start_hoard(blow.victims[0])? } else { Vec::new() };
