@@ -79,7 +79,7 @@ impl Disk for DataDir {
         let path = self.root.join(path);
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         file.sync_data().map_err(failed_sync)?;
-        cache::discard(&file, &path)
+        if cfg!(sabotage = "page-cache") { Ok(()) } else { cache::discard(&file, &path) }
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

@@ -13,7 +13,7 @@ use std::{
 
 use baton_wire::{
     ChunkId, NodeId, TrioId,
-    council::{Copies, Soundness},
+    council::{Copies, Soundness, WatchMap},
     fs::ChunkRef,
     store::Coverage,
 };
@@ -21,6 +21,7 @@ use baton_wire::{
 use crate::{Store, holders, mend::Mended};
 
 const RETRY_EVERY: Duration = Duration::from_secs(2);
+const AGENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most chunks of one trio that are owed. Whoever has any more will mention them again.
 const OWED_MAX: usize = 4096;
 
@@ -53,6 +54,11 @@ impl Store {
 
     pub async fn attest(self: Rc<Self>) -> bool {
         self.shelf.look_for_files().await;
+        // The agent stops as soon as any role finds the disk damaged, and this one only a moment later.
+        let agent = self.rpc.call(self.host().node(), &WatchMap { have: 0 }, AGENT_TIMEOUT).await;
+        if agent.is_err() {
+            return false;
+        }
         let is_sound = |trio| !self.is_complete(trio) || self.soundness(trio) == Soundness::Vouched;
         !self.shelf.has_failed() && self.held_trios().into_iter().all(is_sound)
     }

@@ -5,6 +5,7 @@ use baton_wire::{NodeId, ReplicaId, encode};
 use baton_world::World;
 
 use super::{
+    nodes::{Regions, Shape},
     recovery::{Directory, Record},
     state::{Manifest, TableId},
 };
@@ -74,5 +75,22 @@ fn fuzz_state_header() {
         if let Ok(recovered) = directory.recover(LOG_ID) {
             drop(recovered.state.extend(TableId(1), &[("key".into(), "value".into())]));
         }
+    });
+}
+
+/// An old page passes its CRC, and may be anything that was ever there.
+#[test]
+fn fuzz_state_nodes() {
+    let directory = directory();
+    drop(directory.recover(LOG_ID).unwrap());
+    let file = directory.disk.open("groups/state", false).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(&mut bytes, 0).unwrap();
+    let pages = bytes.chunks(4096).filter(|page| page[0] != 0).take(8);
+    fuzz(&Vec::from_iter(pages.map(<[u8]>::to_vec)), 300, |input| {
+        let regions = Regions::from_header(input).unwrap_or_default().0;
+        let widths = [None, Some(8), Some(u32::MAX)];
+        let tables = widths.into_iter().flat_map(|key| widths.map(|it| Shape::Table([key, it])));
+        tables.chain([Shape::Catalogue]).for_each(|shape| drop(regions.examine(input, shape)));
     });
 }

@@ -4,6 +4,7 @@ use baton_fsck::Problem;
 use baton_rpc::Rpc;
 use baton_sim::name;
 use baton_wire::{Ino, NodeId, Role, admin::Safety, audit::Digest};
+use baton_world::DiskFaults;
 
 use crate::script::{MINUTE, ROOT, SECOND, Stage, big, play_damaging};
 
@@ -66,6 +67,41 @@ fn flipped_truncated_and_deleted_files_are_rebuilt_whether_the_node_runs_or_rest
         }
         for (ino, number) in files.into_iter().zip(0..) {
             assert!(stage.b.get(ino).await.unwrap() == big(number));
+        }
+    });
+}
+
+#[test]
+fn status_is_not_safe_until_a_disk_that_lost_writes_is_rebuilt() {
+    play_damaging(async |stage| {
+        let node = NodeId(2);
+        let (files, serial) = (fill(stage).await, first_serial(stage, node).await);
+        let faults =
+            DiskFaults { lost_writes: 1.0, bad_syncs_in: "shard/state", ..DiskFaults::default() };
+        stage.world.set_disk_faults(node, faults);
+        // The page cache hides the loss from all but the scrub.
+        let noticed = async {
+            for number in (0..).take_while(|_| !stage.has_stopped(node)) {
+                stage.a.put(ROOT, &name(&format!("later-{number}")), 0, big(0)).await.unwrap();
+                stage.world.sleep(SECOND).await;
+            }
+        };
+        stage.within(5 * MINUTE, noticed).await;
+        stage.world.set_disk_faults(node, DiskFaults::default());
+        let renewed = async {
+            loop {
+                let safety = stage.confirmed_status().await.safety;
+                if first_serial(stage, node).await != serial {
+                    break;
+                }
+                assert_ne!(safety, Safety::Safe);
+                stage.world.sleep(SECOND / 10).await;
+            }
+        };
+        stage.within(MINUTE, renewed).await;
+        expect_rebuilt(stage, node, serial).await;
+        for (ino, number) in files.into_iter().zip(0..) {
+            assert!(stage.mount(node).get(ino).await.unwrap() == big(number));
         }
     });
 }
