@@ -18,6 +18,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [O2](bug-o2-another-clusters-disk.md): one disk from another cluster replaced the tree
 - [O3](bug-o3-an-old-disk-votes.md): an old disk voted while two nodes were late, and saved files vanished
 - [O4](bug-o4-safe-during-a-swap.md): `status` said safe in the middle of a swap of voters
+- [O6](bug-o6-lost-writes.md): one disk that had lost writes gave wrong bytes on healthy nodes
+- [O7](bug-o7-restart-after-a-failed-sync.md): after a failed sync, a restarted node vouched for what was only in memory
 - [O5](bug-o5-one-disk-after-a-carry-on.md): after `carry-on`, one failed disk ended the tree for good
 - [O9](bug-o9-in-doubt-after-a-drain.md): after a drain, healthy nodes stayed in doubt
 
