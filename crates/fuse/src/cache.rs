@@ -26,6 +26,7 @@ mod pages;
 mod parents;
 mod permissions;
 mod pruning;
+mod readers;
 mod recall;
 mod renewal;
 mod renewer;
@@ -99,6 +100,9 @@ pub struct Caches {
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
+    readers: RefCell<readers::Readers>,
+    /// Notified when a cached read may begin or has ended, and when a write's turn has.
+    turns_changed: Signal,
     doubts: RefCell<lapse::Doubts>,
     /// Notified when a file is doubted, and when one no longer is.
     pub doubts_changed: Signal,
@@ -152,6 +156,8 @@ impl Caches {
             workplaces: RefCell::default(),
             renames: RefCell::default(),
             twins: RefCell::default(),
+            readers: RefCell::default(),
+            turns_changed: Signal::default(),
             doubts: RefCell::default(),
             doubts_changed: Signal::default(),
             victims: RefCell::default(),
@@ -192,6 +198,7 @@ impl Caches {
 
     pub fn tidy(&self) {
         self.look_at_quiet_callers();
+        self.forget_ended_readers();
         self.suspends.stretch();
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());

@@ -20,6 +20,7 @@ mod places;
 mod preloads;
 mod retries;
 mod sleepers;
+mod stalls;
 mod stopped;
 
 use std::{

@@ -253,6 +253,7 @@ impl Caches {
         self.with_inode(ino, |inode| inode.tell(attr, since));
         let Some((resizes, is_short)) = look() else { return false };
         self.clone().purge_unowned(ino).await;
+        self.outwait_slow_readers(ino, attr.size).await;
         if self.with_inode(ino, |inode| inode.is_late_short()) == Some(true) {
             self.await_set_back(ino).await;
         }
@@ -267,6 +268,12 @@ impl Caches {
     pub fn may_hold_refresh_up(&self, ino: Ino) -> bool {
         self.owns_pages(ino)
             || self.with_refreshes(ino, |it| it.is_frozen || !it.held.is_empty()) == Some(true)
+    }
+
+    /// Whether a held read has the page of any of these bytes.
+    pub(super) fn has_held_read(&self, ino: Ino, bytes: Range<u64>) -> bool {
+        let meets = |pages: &Range<u64>| pages.start.max(bytes.start) < pages.end.min(bytes.end);
+        self.with_refreshes(ino, |it| it.held.iter().any(|(pages, _)| meets(pages))) == Some(true)
     }
 
     pub fn hold_read(&self, ino: Ino, pages: Range<u64>) -> HeldRead<'_> {

@@ -83,6 +83,11 @@ impl Late {
         self.thread
     }
 
+    /// The bytes whose pages a writer drops before it raises the size.
+    pub fn drops(self) -> Range<u64> {
+        self.drops_from..self.sizes.1
+    }
+
     pub fn is_truncation(self) -> bool {
         self.is_truncation
     }

@@ -96,6 +96,7 @@ impl Caches {
             self.start_purge(ino);
         }
         self.purged(ino).await;
+        self.outwait_slow_readers(ino, attr.size).await;
         if superseded() {
             return Ok(false);
         }
@@ -114,7 +115,14 @@ impl Caches {
     /// eyes of a reader. So that page goes first, unless the caller's read from `below` on has it.
     pub async fn purge_last_page(self: &Rc<Self>, attr: &Attr, below: u64) {
         if attr.size < below {
-            self.purge_written(attr.ino, attr.size, 1).await;
+            // A held read of that page may be waiting for a writer, and that for the caller's pages. It
+            // has no bytes yet, so there is nothing to purge.
+            let is_held = async {
+                while !self.has_held_read(attr.ino, attr.size..attr.size + 1) {
+                    self.host.sleep(KNOCK_PATIENCE).await;
+                }
+            };
+            race(is_held, self.purge_written(attr.ino, attr.size, 1)).await;
         }
     }
 
@@ -178,7 +186,15 @@ impl Caches {
                     // It may drop only some. This is read-ahead, so each page is asked for again.
                     return Err(Errno::AGAIN);
                 }
-                if self.push_size(ino, 0, Writer::HeldUp).await {
+                // It goes through its pages upwards. If it waits for a later one, it has passed this by.
+                let may_have_passed = || {
+                    let drops = self.with_inode(ino, |it| it.late()).flatten().map(Late::drops);
+                    drops.is_some_and(|drops| self.has_held_read(ino, pages.end..drops.end))
+                };
+                if !may_have_passed() && self.push_size(ino, 0, Writer::HeldUp).await {
+                    if may_have_passed() {
+                        continue;
+                    }
                     return Ok(writer() == Some(thread) && is(&|inode| inode.is_to_end_by(end)));
                 }
             }
@@ -283,9 +299,13 @@ impl Caches {
             }
             // The lock may have passed to a call that is waiting for us. But a caller that is waiting
             // for a CPU has done nothing yet, however long ago it was answered. Nor has one that is
-            // waiting for a page: `shrink` lets that go at once, unless we are still fetching it.
+            // waiting for a page that we are still fetching, or holding.
             let Some((is_runnable, ticks)) = caller::progress(late.thread()) else { continue };
-            if is_runnable || is(&|inode| inode.transfers > 0) {
+            let may_wait_for_held_page = || {
+                self.has_held_read(ino, late.drops())
+                    && caller::is_held_up(late.thread()) == Some(true)
+            };
+            if is_runnable || is(&|inode| inode.transfers > 0) || may_wait_for_held_page() {
                 busy_at = self.host.now();
             }
             if self.host.now() - busy_at > STEP_LIMIT

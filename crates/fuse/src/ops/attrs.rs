@@ -52,7 +52,6 @@ impl Filesystem {
     }
 
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
-        let since = self.caches.now();
         // A handle comes with it when the kernel is about to read, or to seek to the end.
         let need = match args.flags & abi::flag::GETATTR_HANDLE {
             0 => Need::Size,
@@ -61,6 +60,10 @@ impl Filesystem {
             }
             _ => Need::Pages,
         };
+        if need == Need::Pages {
+            self.caches.begin_read(request.ino, request.pid).await;
+        }
+        let since = self.caches.now();
         let attr = match self.client.cached_attr(request.ino) {
             Some(attr) => attr,
             None if need != Need::Size => Box::pin(self.client.stat_for_read(request.ino)).await?,

@@ -379,7 +379,9 @@ impl Filesystem {
         }
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
+        let mut _turn = None;
         if file.direct {
+            _turn = self.caches.take_turn_to_write(ino).await;
             let ends = (args.offset + len, appended.unwrap_or(args.offset) + len);
             self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends).await?;
         }
