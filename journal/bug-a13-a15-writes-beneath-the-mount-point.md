@@ -34,7 +34,7 @@ Files that already lie there are left alone, and named in the log. They may be t
 
 **Left.** If fstab names another mount point than `node.toml`, and that cannot hold the flag or has directories in it, it is open from boot until `mount` runs.
 
-**Tests.** `guards/mounting.rs`; all nine failed with 0.1.0. The units were also run once under a user instance of systemd 252: the start timed out with the cluster down, the unit stayed
+**Tests.** `guards/mounting.rs`, which failed with 0.1.0. The units were also run once under a user instance of systemd 252: the start timed out with the cluster down, the unit stayed
 `activating`, became active when the others came, and lived through a reload and a `kill -9`. **Not run:** a real boot, and `x-systemd.automount`, since the kernel that we test on has no autofs.
 The helper leaves the node in the automounter's process group there, because we expect autofs to hold every other process at the mount point.
 

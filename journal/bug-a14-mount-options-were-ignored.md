@@ -11,6 +11,6 @@
 | They change under a live mount | A reload is refused. A restart adds the new restrictions, and lifts none | Making the mount match, which would undo root's own `remount,ro`. |
 | `suid`, `dev` | Refused | Honouring them makes root on any node root on this one. |
 
-If files are open for writing, Linux refuses to make the mount read-only. The restart then ends the mount, whose writes have been saved, and the next start makes it afresh. That path has no test.
+If files are open for writing, Linux refuses to make the mount read-only. The restart then ends the mount, whose writes have been saved, and the next start makes it afresh.
 
-**Tests.** The two about options in `guards/mounting.rs`, which failed with 0.1.0, and the parser's own.
+**Tests.** Those about options in `guards/mounting.rs`, and the parser's own.

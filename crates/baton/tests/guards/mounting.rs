@@ -101,7 +101,23 @@ fn mount_options_that_are_added_to_the_settings_bind_the_mount_that_a_restart_ta
         sed -i 's/^# mount_options/mount_options/' conf/5/node.toml
         fails 'mount options would change' baton dev reload . 5
         kill -USR2 $(<pid/node-5.pid); await has_ended $(<pid/node-5.pid)
-        baton dev restart . 5; is_restricted; grep master <&7"#;
+        # This returns early if a stand-in has come first.
+        baton dev restart . 5; await grep " $PWD/mnt/5 fuse.baton ro," /proc/mounts
+        is_restricted; grep master <&7"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
+fn a_mount_that_an_open_writer_keeps_from_becoming_read_only_ends_with_its_writes_saved() {
+    let script = r#"
+        baton dev restart . 5; mkfifo go
+        (exec >mnt/5/log; echo early; : >written; read <go; echo late) & writer=$!
+        trap 'kill $writer || true' EXIT; await test -e written
+        sed -i 's/^# mount_options/mount_options/' conf/5/node.toml
+        kill -USR2 $(<pid/node-5.pid); await has_ended $(<pid/node-5.pid)
+        baton dev restart . 5 || true; await grep 'cannot apply ro' log/5.log
+        baton dev restart . 5; is_restricted; echo >go; if wait $writer; then exit 1; fi
+        test $(<mnt/0/log) = early"#;
     run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
 }
 
