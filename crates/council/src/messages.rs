@@ -2,7 +2,7 @@
 
 use baton_rpc::Seed;
 use baton_wire::{
-    Address, Level, NodeId, OtherFormat, ReplicaId, TrioId, call,
+    Address, Level, NodeId, OtherFormat, ReplicaId, ShardId, TrioId, call,
     council::{Copies, Led, Relay, Unverified},
     map::MapUpdate,
 };
@@ -37,7 +37,15 @@ impl Stamp {
 pub struct CheckIn {
     pub endpoint: String,
 }
-call!(120, Council, CheckIn => Led<Option<Stamp>>);
+call!(120, Council, CheckIn => Led<CheckedIn>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CheckedIn {
+    pub recorded: Option<Stamp>,
+    /// The number of the next shard to be made. The answer comes from a read-index, so no earlier
+    /// life of the sender can have known of that one.
+    pub next_shard: ShardId,
+}
 
 /// Says that the sender does not have the disk that [`CheckIn`] named. It voids nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::{
 
 use baton_host::{Host, Signal, Time};
 use baton_wire::{
+    ShardId,
     council::WatchMap,
     map::{ClusterMap, MapUpdate, News, Standing},
     timing::{CUT_OFF, HOLD},
@@ -26,14 +27,15 @@ struct Watch {
     council: CouncilLink,
     map: RefCell<ClusterMap>,
     heard: Cell<Option<Time>>,
+    first_new_shard: Cell<Option<ShardId>>,
     changed: Signal,
 }
 
 impl MapWatch {
     /// An empty map, for a role that hears from the council itself and calls [`Self::update`].
     pub fn new(rpc: Rpc, council: CouncilLink) -> Self {
-        let (map, heard, changed) = Default::default();
-        Self(Rc::new(Watch { rpc, council, map, heard, changed }))
+        let (map, heard, first_new_shard, changed) = Default::default();
+        Self(Rc::new(Watch { rpc, council, map, heard, first_new_shard, changed }))
     }
 
     /// Follows this node's agent. It returns with the first map, which is to say once the council
@@ -64,6 +66,11 @@ impl MapWatch {
         self.0.heard.set(self.0.heard.get().max(Some(sent)));
     }
 
+    /// Whether the agent has said that the shard was made after this node had started.
+    pub fn is_new(&self, shard: ShardId) -> bool {
+        self.0.first_new_shard.get().is_some_and(|first| shard >= first)
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.0.heard.get().is_none_or(|heard| self.0.rpc.host().now() - heard > CUT_OFF)
     }
@@ -92,6 +99,7 @@ impl MapWatch {
                 Ok(Some(watched)) => {
                     // Counting from the question errs on the early side if we were paused since.
                     self.heard_at(asked - watched.heard_ago);
+                    self.0.first_new_shard.set(Some(watched.first_new_shard));
                     self.update(watched.update);
                     if let Some(new) =
                         watched.leader.filter(|new| leader.replace(*new) != Some(*new))

@@ -47,7 +47,6 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let started_at = rpc.host().now();
     let map = MapWatch::follow_agent(rpc.clone()).await;
     rpc.cast(agent_of(&rpc), &Pulse);
-    let first_new_shard = ShardId(map.get().shards.len() as u32);
     let groups = match Groups::open(rpc.clone(), DIRECTORY, config.consensus).await {
         Ok(groups) => groups,
         Err(error) => return error.into(),
@@ -64,8 +63,7 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let _watcher = host.spawn_owned(room.watch_disk(groups.clone()));
     let _pulse = host.spawn_owned(show_progress(around.rpc.clone(), groups.clone()));
     let (replicas, started) = Default::default();
-    let role =
-        Rc::new(ShardRole { around, groups: groups.clone(), replicas, started, first_new_shard });
+    let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas, started });
     let _reporter = host.spawn_owned(role.clone().report_probation());
     role.serve_leaders();
     role.serve_members();
@@ -97,9 +95,6 @@ struct ShardRole {
     replicas: RefCell<BTreeMap<ShardId, Replica>>,
     /// Notified when a replica has been started.
     started: Signal,
-    /// This and later shards were not in the role's first map, which is no older than any that it
-    /// had before a restart. So it has never run their replicas.
-    first_new_shard: ShardId,
 }
 
 impl ShardRole {
@@ -120,7 +115,7 @@ impl ShardRole {
                 let group = self.groups.start(shard.0, id, &info.seats.founders, machine);
                 let watch = self.around.map.clone();
                 group.excuse(move |voter| has_nothing(&watch.get(), shard, voter));
-                if shard >= self.first_new_shard && info.seats.founders.contains(&id) {
+                if self.around.map.is_new(shard) && info.seats.founders.contains(&id) {
                     group.waive_probation();
                 }
                 replicas.insert(shard, Replica::start(self.around.clone(), shard, id, group));

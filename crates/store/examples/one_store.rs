@@ -54,6 +54,7 @@ async fn agent(host: Host) {
         is_sick: false,
         is_voting: true,
         leader: None,
+        first_new_shard: baton_wire::ShardId(0),
     };
     Rpc::new(host).serve(move |_, ask: WatchMap| {
         std::future::ready((ask.have == 0).then(|| watched.clone()))

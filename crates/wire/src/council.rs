@@ -178,6 +178,8 @@ pub struct Watched {
     pub is_voting: bool,
     /// Who answered it. A role that seldom calls the council would otherwise try a dead one first.
     pub leader: Option<NodeId>,
+    /// This and later shards were made after the node had started, so it has never run them before.
+    pub first_new_shard: ShardId,
 }
 
 /// A role tells its own node's agent that a sync failed or a log is corrupt. The agent takes the

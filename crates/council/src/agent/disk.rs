@@ -87,8 +87,7 @@ impl Agent {
     /// Finishes once the council has logged a stamp that no earlier copy of the disk carries.
     pub(super) async fn check_in(&self) -> Result<(), Error> {
         loop {
-            let recorded =
-                self.link.call(&CheckIn { endpoint: self.config.endpoint.clone() }).await;
+            let recorded = self.recorded_stamp().await;
             let stamp = self.identity.borrow().stamp;
             let welcome = match recorded {
                 Some(recorded) if !stamp.continues(recorded) => {
@@ -121,6 +120,12 @@ impl Agent {
                 welcome => return Ok(welcome?),
             }
         }
+    }
+
+    async fn recorded_stamp(&self) -> Option<Stamp> {
+        let answer = self.link.call(&CheckIn { endpoint: self.config.endpoint.clone() }).await;
+        self.first_new_shard.get_or_init(|| answer.next_shard);
+        answer.recorded
     }
 
     fn registration(&self, recorded: Option<Stamp>, stamp: Stamp) -> Register {
@@ -194,8 +199,7 @@ impl Agent {
     async fn start_afresh(&self) -> Result<(), Error> {
         self.is_registering.set(true);
         let blank = loop {
-            let recorded =
-                self.link.call(&CheckIn { endpoint: self.config.endpoint.clone() }).await;
+            let recorded = self.recorded_stamp().await;
             match self.replace_disk(recorded.ok_or(Error::Superseded)?).await {
                 Err(Unwelcome::OtherDisk) => {}
                 welcome => break welcome?,

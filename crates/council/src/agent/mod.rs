@@ -11,7 +11,7 @@ mod vitals;
 mod vouch;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::BTreeSet,
     convert::Infallible,
     rc::Rc,
@@ -20,7 +20,7 @@ use std::{
 use baton_host::{Gate, Host, Signal, Space, Time};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
-    NodeId,
+    NodeId, ShardId,
     council::{DiskFailed, OnProbation, StoreLoad},
     map::ClusterMap,
 };
@@ -70,6 +70,8 @@ struct Agent {
     rolled_back_serial: Cell<Option<u32>>,
     /// The disk is being registered anew, so the council may not know it for a moment.
     is_registering: Cell<bool>,
+    /// The next shard to be made, when the council first answered.
+    first_new_shard: OnceCell<ShardId>,
     /// Empty until the council has checked the disk.
     history: RefCell<History>,
     /// Who last answered a report, and when that was sent.
@@ -162,6 +164,7 @@ impl Agent {
             rolled_back_serial: Cell::new(None),
             is_registering: Cell::new(false),
             history: RefCell::new(History::new(ClusterMap::default(), HISTORY_DEPTH)),
+            first_new_shard: OnceCell::new(),
             heard: Cell::new(None),
             overdue: RefCell::default(),
             absences: RefCell::default(),

@@ -78,6 +78,7 @@ impl Agent {
             is_sick: self.vitals.is_sick(),
             is_voting: self.replicas_on_probation().is_some_and(|replicas| replicas.is_empty()),
             leader: self.link.last_leader(),
+            first_new_shard: *self.first_new_shard.get()?,
         })
     }
 

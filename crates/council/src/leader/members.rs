@@ -4,14 +4,14 @@ use std::{rc::Rc, time::Duration};
 
 use baton_consensus::NotLeader;
 use baton_wire::{
-    NodeId,
+    NodeId, ShardId,
     council::{NeedTrio, ReportComplete, ReportSeats},
     map::MapUpdate,
 };
 
 use super::{Answer, Leader};
 use crate::{
-    messages::{Briefing, CheckIn, Disclaim, Register, Report, Stamp, Unwelcome},
+    messages::{Briefing, CheckIn, CheckedIn, Disclaim, Register, Report, Stamp, Unwelcome},
     plan,
     state::{Command, GroupId, Registration, Seated},
 };
@@ -19,9 +19,10 @@ use crate::{
 const VOUCH_POLL: Duration = Duration::from_millis(50);
 
 impl Leader {
-    pub async fn check_in(self: Rc<Self>, node: NodeId, _: CheckIn) -> Answer<Option<Stamp>> {
+    pub async fn check_in(self: Rc<Self>, node: NodeId, _: CheckIn) -> Answer<CheckedIn> {
         self.confirm().await?;
-        Ok(self.latest_stamp(node))
+        let next_shard = ShardId(self.council.state().map().shards.len() as u32);
+        Ok(CheckedIn { recorded: self.latest_stamp(node), next_shard })
     }
 
     pub async fn disclaim(self: Rc<Self>, node: NodeId, disclaim: Disclaim) -> Answer<()> {

@@ -2,14 +2,15 @@
 
 use baton_sim::{Cluster, name};
 use baton_wire::{
-    NodeId,
+    Call, NodeId, ShardId,
     admin::{GetAwaited, Safety},
+    council::WatchMap,
 };
 use baton_world::{Envelope, Verdict};
 
 use crate::{
     disk_changes::{expect_all_well, fill, tell},
-    script::{MINUTE, ROOT, SECOND, big},
+    script::{MILLI, MINUTE, ROOT, SECOND, big},
 };
 
 /// The method of the call with which a node that has started asks the council about its disk.
@@ -207,5 +208,26 @@ fn nodes_that_return_with_what_a_carry_on_gave_up_are_rebuilt() {
         let files = fill(cluster, 20).await;
         start(cluster, [1, 2]);
         expect_all_well(cluster, &files).await;
+    });
+}
+
+#[test]
+fn a_new_shard_serves_though_two_nodes_die_before_the_newcomer_has_its_first_map() {
+    tell(0, 5, async |cluster| {
+        let (world, newcomer) = (&cluster.world, cluster.add(Some("rack-5".into())));
+        world.set_filter(move |it| {
+            match it.method() == WatchMap::METHOD && it.to.node == newcomer {
+                true => Verdict::Drop,
+                false => Verdict::Pass,
+            }
+        });
+        world.sleep(1500 * MILLI).await;
+        let map = cluster.map().await;
+        let latest = &map.shards[&ShardId(5)].seats.founders;
+        let victims = latest.iter().map(|it| it.node).filter(|node| *node != newcomer);
+        victims.take(2).for_each(|node| world.power_cut(node));
+        world.clear_filter();
+        world.sleep(10 * SECOND).await;
+        expect_service(cluster).await;
     });
 }

@@ -131,6 +131,7 @@ impl Farm {
                     is_sick: false,
                     is_voting: true,
                     leader: None,
+                    first_new_shard: ShardId(1),
                 })
             }
         });
