@@ -147,9 +147,7 @@ async fn drain(admin: &Admin, node: NodeId, keep: bool, give_up: bool) -> Result
         if row.info.standing != Standing::Draining {
             bail!("the drain was cancelled");
         }
-        // A store drops each copy only once the trio's new members have verified theirs.
-        let is_empty = !row.info.stores || row.info.silent || (row.has_reported && row.stored == 0);
-        if row.holds_nothing() && is_empty {
+        if row.is_drained() {
             ensure!(
                 give_up || !row.may_have_last_copies,
                 "node {node} is silent, and may have the last copies of data that is lost or written \

@@ -172,3 +172,8 @@ fn links_cut_at_random_cost_no_answer() {
 fn killed_programs_leave_nothing_locked() {
     trial("cancel", &["--seconds=15"]);
 }
+
+#[test]
+fn an_operator_works_beside_failures_and_takes_status_at_its_word() {
+    trial("operate", &[]);
+}

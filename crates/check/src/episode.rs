@@ -72,6 +72,10 @@ pub enum Fault {
     Drain,
     /// The same, after it has been killed.
     DrainDead,
+    /// Put in maintenance and killed, and later restarted and put back into service.
+    Maintain,
+    /// All are killed. An operator goes on without the first two, which return later.
+    CarryOn,
     /// Two nodes join. It has no victims.
     Grow,
     /// Its wall clock is set forwards or back.
@@ -85,7 +89,7 @@ impl Fault {
     pub fn ends_mounts(self) -> bool {
         use Fault::*;
         matches!(self, Kill | PowerCut | Wipe | RollBack | Corrupt | Crash | Stop)
-            || matches!(self, LoseWrites | FailSync)
+            || matches!(self, LoseWrites | FailSync | Maintain | CarryOn)
     }
 
     /// Whether the victims are out of action. If not, they are healthy and must keep their leases.
@@ -93,7 +97,7 @@ impl Fault {
         use Fault::*;
         match self {
             Kill | PowerCut | Isolate | Deafen | Mute | Pause | Wipe | RollBack | Corrupt => true,
-            LoseWrites | FailSync => true,
+            LoseWrites | FailSync | Maintain | CarryOn => true,
             Tangle | Crash | Cancel | Stop | Evict | DrainDead => true,
             Sever | SeverOneWay | Split | Flap | Blink | Drain | Grow => false,
             SlowDisk | HangDisk | FillDisk | BreakDisk => false,

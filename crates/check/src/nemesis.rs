@@ -5,6 +5,7 @@
 mod cluster;
 mod disk;
 mod faults;
+mod operator;
 mod process;
 mod scenario;
 mod syncs;

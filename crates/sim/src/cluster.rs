@@ -3,11 +3,11 @@
 use std::{cell::RefCell, collections::BTreeMap, fmt::Display, ops::Deref, rc::Rc, time::Duration};
 
 use baton_council::Founder;
-use baton_host::{Host, race};
+use baton_host::{Either, Host, race};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
     Call, NodeId, Role,
-    admin::{Abandon, CarryOn, GetMap, GetStatus, Safety, Status},
+    admin::{Abandon, CarryOn, Denied, GetMap, GetStatus, Safety, Status},
     council::{Led, ResignCouncil},
     map::ClusterMap,
     shard::ResignShards,
@@ -54,6 +54,7 @@ struct Node {
     mount: Option<Mount>,
     /// How many stops there had been when the node's current life began.
     stops_before: usize,
+    is_retired: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,7 +128,9 @@ impl Cluster {
     /// Starts a new storage node in this rack, or with `None` a workstation.
     pub fn add(&self, rack: Option<String>) -> NodeId {
         let node = NodeId(self.nodes.borrow().len() as u32);
-        self.nodes.borrow_mut().insert(node, Node { rack, mount: None, stops_before: 0 });
+        self.nodes
+            .borrow_mut()
+            .insert(node, Node { rack, mount: None, stops_before: 0, is_retired: false });
         self.start(node);
         node
     }
@@ -190,7 +193,12 @@ impl Cluster {
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.nodes.borrow().keys().copied().collect()
+        self.nodes.borrow().iter().filter(|it| !it.1.is_retired).map(|it| *it.0).collect()
+    }
+
+    /// Leaves a node that has stopped for good out of [`Self::nodes`].
+    pub fn retire(&self, node: NodeId) {
+        self.nodes.borrow_mut().entry(node).and_modify(|node| node.is_retired = true);
     }
 
     pub fn stores(&self, node: NodeId) -> bool {
@@ -233,6 +241,10 @@ impl Cluster {
 
     /// Does what `baton carry-on` does, until the council has agreed.
     pub async fn carry_on(&self, without: &[NodeId]) {
+        self.try_carry_on(without).await.expect("silent");
+    }
+
+    pub async fn try_carry_on(&self, without: &[NodeId]) -> Result<(), Denied> {
         let order = CarryOn { without: without.into() };
         let tell_seats = async {
             loop {
@@ -241,8 +253,9 @@ impl Cluster {
                 self.world.sleep(10 * POLL).await;
             }
         };
-        let abandon = async { self.ask(Abandon { nodes: without.into() }).await.expect("silent") };
-        race(abandon, tell_seats).await;
+        match race(self.ask(Abandon { nodes: without.into() }), tell_seats).await {
+            Either::Left(answer) | Either::Right(answer) => answer,
+        }
     }
 
     pub async fn map(&self) -> ClusterMap {

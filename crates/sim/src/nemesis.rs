@@ -9,6 +9,7 @@ mod chaos;
 mod churn;
 mod disks;
 mod mishaps;
+mod operators;
 mod syncs;
 mod upgrade;
 mod upheaval;
@@ -179,6 +180,10 @@ impl Nemesis {
             }
             Trouble::BadSyncs => {
                 self.bad_syncs().await?;
+                None
+            }
+            Trouble::Operation => {
+                self.operation().await?;
                 None
             }
             Trouble::Mishap => {

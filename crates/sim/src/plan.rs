@@ -46,6 +46,8 @@ pub enum Trouble {
     Attrition,
     /// Holders stay away until they have been replaced, while other copies rot. Nothing may be lost.
     Absence,
+    /// An operator's commands among failures, with `status` taken at its word. Nothing may be lost.
+    Operation,
     /// Syncs fail and nodes restart, or syncs lose writes in silence. Nothing may be lost.
     BadSyncs,
 }
@@ -62,6 +64,8 @@ pub const MISHAPS: Range<u64> = 7_000_000_000..8_000_000_000;
 pub const ATTRITIONS: Range<u64> = 8_000_000_000..9_000_000_000;
 /// The seeds that stand for [`Trouble::Absence`].
 pub const ABSENCES: Range<u64> = 9_000_000_000..10_000_000_000;
+/// The seeds that stand for [`Trouble::Operation`].
+pub const OPERATIONS: Range<u64> = 10_000_000_000..11_000_000_000;
 /// The seeds that stand for [`Trouble::BadSyncs`].
 pub const BAD_SYNCS: Range<u64> = 15_000_000_000..16_000_000_000;
 
@@ -78,6 +82,7 @@ impl Plan {
             _ if MISHAPS.contains(&seed) => Trouble::Mishap,
             _ if ATTRITIONS.contains(&seed) => Trouble::Attrition,
             _ if ABSENCES.contains(&seed) => Trouble::Absence,
+            _ if OPERATIONS.contains(&seed) => Trouble::Operation,
             _ if BAD_SYNCS.contains(&seed) => Trouble::BadSyncs,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
@@ -92,7 +97,7 @@ impl Plan {
         // Only a cramped cluster makes many checkpoints and snapshots in one run.
         let cramped = if trouble == Trouble::BadSyncs { 0.8 } else { 0.5 };
         let slowness = match trouble {
-            Trouble::Churn | Trouble::Absence => 8,
+            Trouble::Churn | Trouble::Absence | Trouble::Operation => 8,
             Trouble::Attrition | Trouble::BadSyncs => 3,
             _ => 1,
         };
@@ -101,7 +106,7 @@ impl Plan {
             storage_nodes: rng.pick(match trouble {
                 // Seats move only where there are nodes to spare.
                 Trouble::Upheaval | Trouble::Turmoil => &[5, 6, 6, 7, 7, 8],
-                Trouble::Mishap => &[5, 5, 6, 8],
+                Trouble::Mishap | Trouble::Operation => &[5, 5, 6, 8],
                 Trouble::Attrition | Trouble::Absence => &[5, 6, 7, 8],
                 _ => &[5, 5, 5, 5, 6, 7],
             }),

@@ -200,6 +200,12 @@ impl NodeStatus {
         !self.info.silent && self.unverified.is_some_and(|it| it.is_overdue())
     }
 
+    /// A store drops each copy only once the trio's new members have verified theirs.
+    pub fn is_drained(&self) -> bool {
+        self.holds_nothing()
+            && (!self.info.stores || self.info.silent || (self.has_reported && self.stored == 0))
+    }
+
     pub fn holds_nothing(&self) -> bool {
         !self.on_council && self.shard_replicas == 0 && self.trios == 0
     }

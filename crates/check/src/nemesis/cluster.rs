@@ -15,7 +15,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use super::disk::Disk;
 use super::process::Process;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 /// How soon a node must report a bad disk.
 const NOTICE_WITHIN: Duration = Duration::from_secs(10);
 /// One byte in each this many of a corrupt log is wrong.
@@ -91,12 +91,15 @@ impl Cluster {
         self.dev(verb, nodes.iter().map(u32::to_string)).map(drop)
     }
 
-    /// Runs an operator's command, `baton VERB NODE`, on each of these nodes.
-    pub fn operate(&self, verb: &str, nodes: &[u32]) -> anyhow::Result<()> {
+    /// Starts an operator's command.
+    pub fn command(&self, words: &[&str]) -> anyhow::Result<Process> {
+        self.start(words[0], |baton| baton.args(words).arg("-c").arg(self.path("cluster")))
+    }
+
+    /// Runs an operator's command, `baton WORDS NODE`, on each of these nodes.
+    pub fn operate(&self, words: &[&str], nodes: &[u32]) -> anyhow::Result<()> {
         nodes.iter().try_for_each(|node| {
-            let words = [verb, &node.to_string(), "-c"];
-            let command = self.start(verb, |baton| baton.args(words).arg(self.path("cluster")))?;
-            command.finish(2 * PATIENCE).map(drop)
+            self.command(&[words, &[&node.to_string()]].concat())?.finish(2 * PATIENCE).map(drop)
         })
     }
 
@@ -129,9 +132,7 @@ impl Cluster {
     /// Gives repairs time to finish, since a fault may just have cost some copies.
     pub fn fsck(&self) -> anyhow::Result<()> {
         let wait = format!("--wait={}", PATIENCE.as_secs());
-        let fsck = self
-            .start("fsck", |baton| baton.args(["fsck", &wait, "-c"]).arg(self.path("cluster")))?;
-        fsck.finish(2 * PATIENCE).map(drop)
+        self.command(&["fsck", &wait])?.finish(2 * PATIENCE).map(drop)
     }
 
     pub fn data_dir(&self, node: u32) -> PathBuf {

@@ -7,9 +7,10 @@ use rustix::process::Signal;
 
 use super::cluster::Cluster;
 use super::disk::Disk;
+use super::operator;
 use super::scenario::{Blow, LONG_STALL};
 use super::syncs;
-use crate::episode::Fault;
+use crate::episode::{Fault, TOLERATED};
 
 /// Milliseconds for which a flapping link is down, and up.
 const FLAP: Rhythm = Rhythm { bad: 500..3_000, good: 1_000..2_000 };
@@ -57,12 +58,16 @@ pub fn inflict(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         Fault::Stop => victims.iter().try_for_each(|&node| cluster.end(node, Signal::TERM)),
         Fault::Restart => victims.iter().try_for_each(|&node| cluster.end(node, Signal::USR2)),
         Fault::Reload => cluster.act("reload", victims),
-        Fault::Evict => cluster.operate("evict", victims),
-        Fault::Drain => cluster.operate("drain", victims),
+        Fault::Evict => cluster.operate(&["evict"], victims),
+        Fault::Drain => cluster.operate(&["drain"], victims),
         Fault::DrainDead => {
-            cluster.act("kill", victims).and_then(|()| cluster.operate("drain", victims))
+            cluster.act("kill", victims).and_then(|()| cluster.operate(&["drain"], victims))
         }
         Fault::Grow => cluster.grow(),
+        Fault::CarryOn => operator::carry_on(cluster, blow),
+        Fault::Maintain => {
+            cluster.operate(&["maintenance"], victims).and_then(|()| cluster.act("kill", victims))
+        }
         Fault::Flap | Fault::SlowDisk | Fault::Saturate => Ok(()),
         Fault::ClockJump => anyhow::bail!("nodes on one machine share its clock"),
     }
@@ -111,6 +116,11 @@ pub fn lift(cluster: &Cluster, blow: &Blow) -> anyhow::Result<()> {
         }
         Fault::LoseWrites | Fault::FailSync => cluster.act("restart", victims),
         Fault::Tangle => cluster.act("heal", victims),
+        Fault::CarryOn => cluster.act("restart", &[&victims[..TOLERATED], &blow.wiped].concat()),
+        Fault::Maintain => {
+            cluster.act("restart", victims)?;
+            cluster.operate(&["maintenance", "--end"], victims)
+        }
         Fault::Cancel => Ok(()),
         Fault::Crash | Fault::Stop | Fault::Restart => cluster.act("restart", victims),
         Fault::Corrupt => {

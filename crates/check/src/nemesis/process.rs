@@ -37,10 +37,13 @@ impl Process {
         fs::read_to_string(&self.output).unwrap_or_default()
     }
 
+    pub fn errors(&self) -> String {
+        fs::read_to_string(self.output.with_extension("err")).unwrap_or_default()
+    }
+
     fn complaint(&self, what: impl std::fmt::Display) -> String {
         let name = self.output.file_stem().unwrap_or_default().display();
-        let errors = fs::read_to_string(self.output.with_extension("err")).unwrap_or_default();
-        format!("{name} {what}\n{}{errors}", self.output()).trim_end().into()
+        format!("{name} {what}\n{}{}", self.output(), self.errors()).trim_end().into()
     }
 
     /// Waits until the process has created `marker`.

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::operator;
 use crate::episode::{Fault, TOLERATED};
 
 /// A slow disk's last stall outlasts a lease.
@@ -14,8 +15,8 @@ const PAST_PATIENCE: u64 = 20;
 /// Longer than the cluster waits before it replaces a node's copies.
 const PAST_REPLACEMENT: u64 = 90;
 const STALL: u64 = 15;
-const BLINK: u64 = 5;
-const BRIEFLY: u64 = 2;
+pub const BLINK: u64 = 5;
+pub const BRIEFLY: u64 = 2;
 /// The quiet time before, between and after the blows.
 pub const CALM: Duration = Duration::from_secs(5);
 
@@ -76,6 +77,9 @@ pub enum Scenario {
     LongDeath,
     /// A mount is evicted, two nodes join, a live and a dead node are drained, and two are killed.
     Resize,
+    /// An operator carries on, sets aside, drains, adds and reloads, beside failures. Whenever `status`
+    /// says that any two nodes may fail, the next blow comes.
+    Operate,
     /// Other programs keep every core busy.
     Saturate,
     /// Faults of every kind and length, one after another.
@@ -106,12 +110,14 @@ pub enum Timing {
     AfterRepair,
     /// This much later than after the usual calm.
     After(Duration),
+    /// As soon as `status` says that any two nodes may fail.
+    OnceSafe,
     /// This long after the previous blow has begun.
     Into(Duration),
 }
 
 impl Blow {
-    fn new(fault: Fault, victims: &[u32], seconds: u64) -> Self {
+    pub fn new(fault: Fault, victims: &[u32], seconds: u64) -> Self {
         Self {
             fault,
             victims: victims.into(),
@@ -126,7 +132,11 @@ impl Blow {
 
 impl Scenario {
     pub fn spares(self) -> u32 {
-        if matches!(self, Self::Resize | Self::LongDeath) { 2 } else { 0 }
+        match self {
+            Self::Resize | Self::LongDeath => 2,
+            Self::Operate => 1,
+            _ => 0,
+        }
     }
 
     pub fn needs_disks(self) -> bool {
@@ -236,6 +246,7 @@ impl Scenario {
                 Blow::new(Fault::DrainDead, &[first_spare + 1], 0),
                 Blow::new(Fault::Kill, two, BRIEFLY),
             ],
+            Self::Operate => operator::plan(targets, rng),
             Self::Saturate => vec![Blow::new(Fault::Saturate, &[], seconds)],
             Self::Random => random(targets, Duration::from_secs(seconds), rng),
             Self::Soak => soak(targets, Duration::from_secs(seconds), rng),

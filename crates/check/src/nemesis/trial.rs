@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use super::cluster::Cluster;
 use super::process::Process;
 use super::scenario::{Blow, CALM, Timing};
-use super::{Args, Scenario, faults};
+use super::{Args, Scenario, faults, operator};
 use crate::clock::Clock;
 use crate::episode::{Episode, Fault, TOLERATED};
 use crate::history::{History, Line, Writer};
@@ -107,19 +107,22 @@ impl Trial<'_> {
         let render = self.start_render(plan)?.under_way()?;
         *self.recorders() =
             all_under_way(self.on_every_node(|node| self.start_job("mix", node, &[]))?)?;
-        thread::sleep(if self.args.scenario == Scenario::Calm {
-            Duration::from_secs(self.args.seconds.into())
-        } else {
-            CALM
-        });
+        if self.args.scenario == Scenario::Calm {
+            thread::sleep(Duration::from_secs(self.args.seconds.into()).saturating_sub(CALM));
+        }
         // A soak's plan leaves out the time that nodes take to return, so it is longer than need be.
         let end = Instant::now() + Duration::from_secs(self.args.seconds.into());
         let is_over = || self.args.scenario == Scenario::Soak && Instant::now() > end;
         let rounds = plan.chunk_by(|_, next| matches!(next.timing, Timing::Into(_)));
         // Whatever ends the faults early, everything is still read back.
-        let struck = rounds
-            .take_while(|_| !is_over())
-            .try_for_each(|together| self.strike_together(together).map(|()| thread::sleep(CALM)));
+        let struck = rounds.take_while(|_| !is_over()).try_for_each(|together| {
+            match together[0].timing {
+                Timing::OnceSafe => operator::await_safety(&self.cluster)?,
+                _ => thread::sleep(CALM),
+            }
+            self.strike_together(together)
+        });
+        thread::sleep(CALM);
         let render = render.stop()?;
         let ended = struck.and(stop_all(std::mem::take(&mut self.recorders())));
         let outage = plan.iter().any(|blow| blow.victims.len() > TOLERATED);
@@ -225,8 +228,8 @@ impl Trial<'_> {
 
     fn strike(&self, blow: &Blow) -> anyhow::Result<()> {
         match blow.timing {
-            Timing::AfterCalm => {}
             Timing::AfterRepair => self.cluster.fsck()?,
+            Timing::AfterCalm | Timing::OnceSafe => {}
             Timing::Into(delay) | Timing::After(delay) => thread::sleep(delay),
         }
         println!("  {:?} {:?} for {:?}", blow.fault, blow.victims, blow.length);

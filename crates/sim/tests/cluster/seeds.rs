@@ -1,7 +1,7 @@
 //! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
 
 use baton_sim::{
-    ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run,
+    ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS, OPERATIONS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -51,6 +51,11 @@ fn some_fixed_and_some_fresh_bad_syncs_pass() {
 #[test]
 fn some_mishaps_pass() {
     pass(MISHAPS.take(24));
+}
+
+#[test]
+fn some_operations_pass() {
+    pass(OPERATIONS.take(16));
 }
 
 #[test]

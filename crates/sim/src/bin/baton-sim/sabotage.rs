@@ -8,7 +8,7 @@
 use std::{env, process::Command};
 
 use anyhow::{Context, ensure};
-use baton_sim::{ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS};
+use baton_sim::{ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS, OPERATIONS};
 
 /// The simulator has a kernel of its own, so only real mounts can miss the real one's invalidation.
 const NEEDS_MOUNTS: &str = "kernel-invalidation";
@@ -18,13 +18,14 @@ const NEED_MISHAPS: [&str; 3] = ["needed-disk", "probation", "swap-report"];
 const EXPECTED_FAILURES: &str = include_str!("../../../../../expected-failures.txt");
 
 /// Each switch, and what it removes.
-const SWITCHES: [(&str, &str); 13] = [
+const SWITCHES: [(&str, &str); 14] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
     ("promise", "the keeping of promises to withhold things from a mount"),
     ("duplicates", "the table of requests that have been applied"),
     ("third-sync", "the wait for a chunk's third copy"),
     ("hand-over", "the members' proof of their copies before a former holder drops its own"),
+    ("absent-disk", "the keeping of the disks of nodes that an operator goes on without"),
     ("vouch", "the stores' doubts about their copies"),
     ("old-pages", "the check that a page of the state file is the last that was written"),
     ("page-cache", "the dropping of cached pages before a file is recovered"),
@@ -66,6 +67,7 @@ fn failed_seed(switch: &str, args: &Args) -> anyhow::Result<Option<String>> {
     let mut soak = cargo(switch)?;
     let from = match switch {
         "hand-over" => ABSENCES.start,
+        "absent-disk" => OPERATIONS.start,
         "old-pages" | "page-cache" => BAD_SYNCS.start,
         "vouch" => ATTRITIONS.start,
         _ if NEED_MISHAPS.contains(&switch) => MISHAPS.start,
