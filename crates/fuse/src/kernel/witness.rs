@@ -40,7 +40,7 @@ const EXCUSES_MAX: u32 = 16_384;
 const PINS_MAX: u32 = MAX_PAGES_PER_REQUEST as u32;
 const COUNTS: u32 = 2;
 
-/// Those of the first programs. Only a read that is landing needs the last.
+/// Those of the first programs, in an order in which nothing is recorded whose end would not be seen.
 const TRACEPOINTS: [&CStr; 5] = [
     c"mm_page_free",
     c"mm_filemap_delete_from_page_cache",
@@ -48,6 +48,15 @@ const TRACEPOINTS: [&CStr; 5] = [
     c"fuse_request_send",
     c"kfree",
 ];
+
+/// How many of those are attached.
+#[derive(Clone, Copy)]
+pub enum Scope {
+    /// It is needed before a page is filled that programs may store into.
+    Pages = 4,
+    /// Only a read of ours into such a page needs this.
+    Landings = 5,
+}
 
 /// An address in the kernel.
 type Address = u64;
@@ -159,10 +168,8 @@ impl Witness {
             author.list_pins()?,
         ];
         let mut witness = Self { maps, programs, links: Vec::new(), shelf: Shelf::new()? };
-        // A refusal should show now, and not when a file is first mapped.
-        witness.attach_first(TRACEPOINTS.len())?;
         witness.programs[Self::LOOK].run(&[0])?;
-        witness.detach()?;
+        witness.shelve()?;
         Ok(witness)
     }
 
@@ -190,19 +197,35 @@ impl Witness {
         Ok(witness)
     }
 
-    pub fn is_attached(&self) -> bool {
-        !self.links.is_empty()
+    pub fn sees(&self, scope: Scope) -> bool {
+        self.links.len() >= scope as usize
     }
 
-    /// Call it before a page is filled that programs may store into.
-    pub fn attach(&mut self) -> io::Result<()> {
-        self.attach_first(TRACEPOINTS.len() - 1)
+    /// Gives a job that attaches what is missing, for [`Self::add_links`]. It may wait for a grace
+    /// period of the kernel's, which can take half a second on a busy machine.
+    pub fn attacher(
+        &self,
+        scope: Scope,
+    ) -> io::Result<impl FnOnce() -> io::Result<Vec<OwnedFd>> + Send + use<>> {
+        let missing = (self.links.len()..scope as usize)
+            .map(|at| Ok((Program(self.programs[at].0.try_clone()?), TRACEPOINTS[at])));
+        let missing = missing.collect::<io::Result<Vec<_>>>()?;
+        Ok(move || missing.iter().map(|(program, tracepoint)| program.attach(tracepoint)).collect())
     }
 
-    /// Forgets the orphans too, since it will not see them freed.
-    pub fn detach(&mut self) -> io::Result<()> {
-        self.links.clear();
-        self.shelve()?;
+    pub fn add_links(&mut self, links: Vec<OwnedFd>) -> io::Result<()> {
+        self.links.extend(links);
+        self.shelve()
+    }
+
+    /// Closing them detaches the programs, and may wait as attaching does. Then [forget](Self::forget).
+    pub fn take_links(&mut self) -> io::Result<Vec<OwnedFd>> {
+        let links = std::mem::take(&mut self.links);
+        self.shelve().map(|()| links)
+    }
+
+    /// Drops the records whose end will not be seen.
+    pub fn forget(&self) -> io::Result<()> {
         let Maps { orphans, requests, landings, .. } = &self.maps;
         orphans.entries()?.iter().for_each(|(page, _)| orphans.remove(page));
         for map in [requests, landings] {
@@ -229,11 +252,11 @@ impl Witness {
         }
     }
 
-    /// Call it just before a read is answered, with or without bytes.
+    /// Call it just before a read is answered, with or without bytes. It needs [`Scope::Landings`].
     ///
     /// A page that is dirty now cannot be dropped before we have read its write-back, which will
     /// have those bytes. A clean one can, and then they are lost.
-    pub fn excuse(&mut self, pins: &[Pin], has_bytes: bool) -> io::Result<()> {
+    pub fn excuse(&self, pins: &[Pin], has_bytes: bool) -> io::Result<()> {
         let mut pages = baton_host::Map::<Address, Excuse>::default();
         for &Pin { unique, block, page, dirty, .. } in pins {
             if !has_bytes || dirty != 0 {
@@ -241,7 +264,6 @@ impl Witness {
             }
         }
         let Some(&Excuse { block, unique, .. }) = pages.values().next() else { return Ok(()) };
-        self.attach_first(TRACEPOINTS.len())?;
         self.maps.landings.put(&block, unique)?;
         for (page, excuse) in pages {
             self.maps.excuses.put(&page, excuse)?;
@@ -297,21 +319,6 @@ impl Witness {
 
     fn write_off(&self, page: Address, orphan: Orphan) -> bool {
         self.maps.orphans.replace(&page, Orphan { excused: u64::MAX / 2, ..orphan })
-    }
-
-    /// They are in an order in which nothing is recorded whose end would not be seen.
-    fn attach_first(&mut self, count: usize) -> io::Result<()> {
-        let attached = self.links.len();
-        if attached >= count {
-            return Ok(());
-        }
-        for (program, tracepoint) in self.programs.iter().zip(&TRACEPOINTS[..count]).skip(attached)
-        {
-            let explain =
-                |it: io::Error| io::Error::new(it.kind(), format!("{tracepoint:?}: {it}"));
-            self.links.push(program.attach(tracepoint).map_err(explain)?);
-        }
-        self.shelve()
     }
 
     fn shelve(&mut self) -> io::Result<()> {

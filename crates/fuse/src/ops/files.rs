@@ -224,9 +224,8 @@ impl Filesystem {
         let is_paged = args.io_flags & flag::READ_LOCK_OWNER == 0;
         let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
         let (parts, may_fill_mapping) = if is_paged {
-            let parts = self.read_pages(request.ino, args).await?;
-            self.watch_pages(request.ino);
-            (parts, false)
+            let read = async || self.read_pages(request.ino, args).await;
+            (self.watch_pages(request.ino, read).await?, false)
         } else {
             self.guard_buffer(request, args, self.read_direct(request.ino, args)).await?
         };

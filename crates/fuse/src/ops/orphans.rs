@@ -7,14 +7,14 @@
 mod guess;
 
 use std::{
-    cell::{Cell, RefCell, RefMut},
+    cell::{Cell, Ref, RefCell},
     io,
     os::fd::AsFd,
     time::Duration,
 };
 
 use baton_client::Handle;
-use baton_host::{Set, Time};
+use baton_host::{Gate, Set, Time};
 use baton_wire::{Errno, Ino};
 use bytes::Bytes;
 
@@ -22,7 +22,7 @@ use super::{Filesystem, Result};
 use crate::kernel::{
     abi,
     request::Request,
-    witness::{Findings, Witness},
+    witness::{Findings, Scope, Witness},
 };
 
 /// The name under which the supervisor keeps the witness.
@@ -33,11 +33,19 @@ const STAYS_FOR: Duration = Duration::from_secs(5);
 const PIN_PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
-#[derive(Default)]
 pub(super) struct Orphans {
     witness: RefCell<Option<Witness>>,
+    /// Held while it is being attached or detached.
+    linking: Gate,
     needed_at: Cell<Time>,
     guesses: guess::Guesses,
+}
+
+impl Default for Orphans {
+    fn default() -> Self {
+        let (witness, needed_at, guesses) = Default::default();
+        Self { witness, linking: Gate::new(1), needed_at, guesses }
+    }
 }
 
 impl Filesystem {
@@ -53,18 +61,29 @@ impl Filesystem {
         };
         drop(watch);
         match witness {
-            Ok(witness) => drop(self.orphans.witness.replace(Some(witness))),
+            Ok(witness) => {
+                self.orphans.witness.replace(Some(witness));
+                self.orphans.needed_at.set(self.host().now());
+            }
             Err(error) => self.do_without_witness(&error),
         }
     }
 
-    /// Call it before a read into the page cache is answered.
-    pub(super) fn watch_pages(&self, ino: Ino) {
-        if self.caches.needs_twins(ino) {
-            self.orphans.needed_at.set(self.host().now());
-            let attached = self.orphans.witness.borrow_mut().as_mut().map(Witness::attach);
-            if let Some(Err(error)) = attached {
-                self.do_without_witness(&error);
+    /// Makes a read into the page cache, once the witness will see what becomes of those pages.
+    pub(super) async fn watch_pages(
+        &self,
+        ino: Ino,
+        read: impl AsyncFn() -> Result<Vec<Bytes>>,
+    ) -> Result<Vec<Bytes>> {
+        let is_unseen = || self.caches.needs_twins(ino) && self.lacks(Scope::Pages);
+        loop {
+            if is_unseen() {
+                Box::pin(self.attach_witness(Scope::Pages)).await;
+            }
+            let parts = read().await?;
+            // The file may have been opened for writing meanwhile.
+            if !is_unseen() {
+                return Ok(parts);
             }
         }
     }
@@ -81,6 +100,13 @@ impl Filesystem {
         let arrival = self.arrival(request, args);
         let parts = read.await;
         let len = parts.iter().flatten().map(Bytes::len).sum::<usize>();
+        // If the listing fails, the read's orphans count as lost.
+        let list = || self.attached_witness()?.pins_of(request.unique).ok();
+        let mut pins = list().unwrap_or_default();
+        if !pins.is_empty() && self.lacks(Scope::Landings) {
+            Box::pin(self.attach_witness(Scope::Landings)).await;
+            pins = list().unwrap_or_default();
+        }
         if self.orphans.witness.borrow().is_none() {
             let may_fill_mapping = len > 0 && self.caches.has_twins();
             if may_fill_mapping {
@@ -88,9 +114,7 @@ impl Filesystem {
             }
             return Ok((parts?, may_fill_mapping));
         }
-        let Some(mut witness) = self.attached_witness() else { return Ok((parts?, false)) };
-        // If either of these fails, the read's orphans count as lost.
-        let pins = witness.pins_of(request.unique).unwrap_or_default();
+        let Some(witness) = self.attached_witness() else { return Ok((parts?, false)) };
         let is_refused = len > 0 && pins.iter().any(|pin| witness.is_doomed(pin));
         if let Err(error) = witness.excuse(&pins, len > 0 && !is_refused) {
             tracing::warn!(%error, "a read into a mapping may be taken for a lost write");
@@ -127,14 +151,37 @@ impl Filesystem {
             return;
         }
         self.record_orphans().await;
+        let Some(_turn) = self.orphans.linking.try_enter(1) else { return };
         let now = self.host().now();
         if !self.mapped_files().is_empty() {
             self.orphans.needed_at.set(now);
         } else if now - self.orphans.needed_at.get() > STAYS_FOR
-            && let Some(Err(error)) = self.attached_witness().map(|mut it| it.detach())
+            && let Err(error) = self.detach_witness().await
         {
-            tracing::warn!(%error, "the witness of lost pages has not been put away");
+            self.do_without_witness(&error);
         }
+    }
+
+    async fn attach_witness(&self, scope: Scope) {
+        let _turn = self.orphans.linking.enter(1).await;
+        let attached = async {
+            let attach = self.with_witness(|witness| witness.attacher(scope))?;
+            let links =
+                self.lookers.run(|_| attach()).await.ok_or(io::ErrorKind::OutOfMemory)??;
+            self.with_witness(|witness| witness.add_links(links))
+        };
+        if self.lacks(scope)
+            && let Err(error) = attached.await
+        {
+            self.do_without_witness(&error);
+        }
+        self.orphans.needed_at.set(self.host().now());
+    }
+
+    async fn detach_witness(&self) -> io::Result<()> {
+        let links = self.with_witness(Witness::take_links)?;
+        self.lookers.run(|_| drop(links)).await;
+        self.with_witness(|witness| witness.forget())
     }
 
     async fn record_orphans(&self) -> Findings {
@@ -168,9 +215,18 @@ impl Filesystem {
         inos.filter(|ino| self.caches.with_inode(*ino, |it| it.is_paged) == Some(true)).collect()
     }
 
-    fn attached_witness(&self) -> Option<RefMut<'_, Witness>> {
-        let witness = self.orphans.witness.borrow_mut();
-        RefMut::filter_map(witness, |it| it.as_mut().filter(|it| it.is_attached())).ok()
+    /// False if there is no witness at all.
+    fn lacks(&self, scope: Scope) -> bool {
+        self.orphans.witness.borrow().as_ref().is_some_and(|witness| !witness.sees(scope))
+    }
+
+    fn attached_witness(&self) -> Option<Ref<'_, Witness>> {
+        let witness = self.orphans.witness.borrow();
+        Ref::filter_map(witness, |it| it.as_ref().filter(|it| it.sees(Scope::Pages))).ok()
+    }
+
+    fn with_witness<T>(&self, action: impl FnOnce(&mut Witness) -> io::Result<T>) -> io::Result<T> {
+        action(self.orphans.witness.borrow_mut().as_mut().ok_or(io::ErrorKind::NotFound)?)
     }
 
     fn do_without_witness(&self, cause: &io::Error) {
