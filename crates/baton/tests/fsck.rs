@@ -19,6 +19,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 use common::{Cluster, within};
+use redb::{Database, Key, ReadableTable, TableDefinition, TableHandle, WriteTransaction};
 
 const NODES: usize = 5;
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -34,20 +35,59 @@ fn find(bytes: &[u8], wanted: &[u8]) -> Option<usize> {
     bytes.windows(wanted.len()).position(|window| window == wanted)
 }
 
-/// Replaces bytes in a stopped node's state file.
+/// Replaces bytes in a stopped node's state file. redb does it, so that its own checksums fit too.
 fn forge(cluster: &Cluster, node: usize, old: &[u8], new: &[u8]) {
-    let mut file = fs::read(state_file(cluster, node)).unwrap();
-    assert!(find(&file, old).is_some(), "node {node} has no such record");
-    for (run, bytes) in file.chunks_mut((RUN + 1) * PAGE).enumerate() {
-        let (crcs, pages) = bytes.split_at_mut(PAGE);
-        for (index, (page, crc)) in pages.chunks_mut(PAGE).zip(crcs.chunks_mut(4)).enumerate() {
-            let Some(at) = find(page, old) else { continue };
-            page[at..][..old.len()].copy_from_slice(new);
-            let sum = crc32c::crc32c_append((run * RUN + index) as u32, page);
-            crc.copy_from_slice(&sum.to_le_bytes());
+    let (path, bare) = (state_file(cluster, node), cluster.dir().join("bare.redb"));
+    let file = fs::read(&path).unwrap();
+    let runs = Vec::from_iter(file.chunks((RUN + 1) * PAGE).map(|run| &run[PAGE..]));
+    fs::write(&bare, runs.concat()).unwrap();
+
+    let database = Database::open(&bare).unwrap();
+    let mut transaction = database.begin_write().unwrap();
+    transaction.set_quick_repair(true);
+    let names = Vec::from_iter(transaction.list_tables().unwrap().map(|it| it.name().to_owned()));
+    let replace_in = |name: &String| match name.as_str() {
+        "tables" => 0,
+        "manifest" => replace::<u32>(&transaction, name, old, new),
+        _ => replace::<&[u8]>(&transaction, name, old, new),
+    };
+    assert!(names.iter().map(replace_in).sum::<usize>() > 0, "node {node} has no such record");
+    transaction.commit().unwrap();
+    drop(database);
+
+    let mut file = Vec::new();
+    for (run, pages) in fs::read(bare).unwrap().chunks(RUN * PAGE).enumerate() {
+        let crc = |(index, page)| crc32c::crc32c_append((run * RUN + index) as u32, page);
+        file.extend(pages.chunks(PAGE).enumerate().map(crc).flat_map(u32::to_le_bytes));
+        file.resize(file.len().next_multiple_of(PAGE), 0);
+        file.extend(pages);
+    }
+    // In place of the header's CRC.
+    let pages = (file.len() / PAGE) as u32;
+    file[..size_of::<u32>()].copy_from_slice(&pages.to_le_bytes());
+    fs::write(path, file).unwrap();
+}
+
+/// Gives the number of the table's values that had those bytes.
+fn replace<K: Key + 'static>(
+    within: &WriteTransaction,
+    name: &str,
+    old: &[u8],
+    new: &[u8],
+) -> usize {
+    let mut table = within.open_table(TableDefinition::<K, &[u8]>::new(name)).unwrap();
+    let mut forged = Vec::new();
+    for (key, value) in table.iter().unwrap().map(Result::unwrap) {
+        if let Some(at) = find(value.value(), old) {
+            let mut value = value.value().to_vec();
+            value[at..][..old.len()].copy_from_slice(new);
+            forged.push((K::as_bytes(&key.value()).as_ref().to_vec(), value));
         }
     }
-    fs::write(state_file(cluster, node), file).unwrap();
+    for (key, value) in &forged {
+        table.insert(K::from_bytes(key), &value[..]).unwrap();
+    }
+    forged.len()
 }
 
 /// Writes small files, which go in the log, until every node has moved `last` to its state file.
