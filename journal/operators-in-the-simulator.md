@@ -21,7 +21,7 @@ and the one bug below lay in exactly that.
 |---|---|---|
 | With O5 put back (`absent-disk`) | the first 200 | 7. Six never had a council again |
 | With O5 fixed, before old disks were added | 1,650 | 2, which passed once the next paragraph's bug was mended |
-| With old disks too | 1,500 | 0 |
+| With old disks too, on fresh seeds | 3,429 | 0 |
 
 **A new shard could be born without a majority.** A node joined, `status` said safe, and two others died. Before they were marked silent, the planner founded a shard on them and the newcomer.
 A founder skips its probation if the shard was not in its first map, but the newcomer's first map came after the shard. So it waited for the dead, and the shard had no leader. Nothing was lost.
