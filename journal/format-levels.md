@@ -46,3 +46,16 @@ The 143 samples of level 5 were made in a checkout of 79df4b7, by its types and 
 ## Evidence
 
 The sample in `crates/sim/tests/cluster/format_5.tar.xz` (170 KB) is five real disks, killed at once amid renames across shards. Four have a checkpoint, and the fifth replays everything with today's code.
+Each rule was taken out in turn, to see that a test depends on it:
+
+| Without | What failed |
+|---|---|
+| writing at the entry's level | `fsck` found replicas that differ |
+| raising the identity first | a node wrote to a disk that 0.1.0 would still have opened |
+| telling another format from damage | the node set its metadata aside |
+| the check of segments' names | the node carried on, and said nothing |
+| looking at the handover first | `scripts/test-upgrade` lost the mount under an open file |
+
+The second passed at first. We had checked it under power cuts, in which no majority formed and nothing was written anyway. It now has a test of its own.
+
+The birth costs one cached look-up for each record that is written. We did not time it.
