@@ -33,7 +33,7 @@ A new mount namespace has a copy of every mount. Other tests' mounts are not amo
 
 ## The schedule on 32 cores
 
-This is worked out from the table, and was not timed as a whole. The trials go first, four at a time: 31 runs of about 57 s take 7.5 minutes. The rest is
+This is worked out from the table, and was not timed as a whole. The trials go first, four at a time: 28 of them, with three more seeds, at about 57 s each take 7.5 minutes. The rest is
 1,800 × 4 + 2,080 × 2 + 348 × 8 + 900 core-seconds, or 8 minutes, with fsx and the slow healing tests at its start. That leaves 4.5 of 20 minutes for the build. Each further trial costs
 14 s, and each further 10 s test of a race 1.3 s. On two cores the real-mount tests run one at a time, which takes over two hours.
 
