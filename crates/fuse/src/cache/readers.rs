@@ -13,7 +13,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use baton_host::{Map, Set, race};
+use baton_host::{Map, Set, Time, race};
 use baton_wire::Ino;
 
 use super::{Caches, Inode, STEP_LIMIT};
@@ -25,6 +25,11 @@ use crate::kernel::{
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How many looks may find a reader asleep in its call, or on a CPU, where it may be anywhere.
 const LOOKS_MAX: u32 = 100;
+/// Once a write has waited for readers, they stand back for this many times as long. Otherwise a stream
+/// of writes would go at the pace of whoever follows it. A shorter wait was only the look at them.
+const WRITERS_SHARE: u32 = 16;
+const WRITERS_SLICE_MAX: Duration = Duration::from_millis(10);
+const WAIT_MIN: Duration = Duration::from_micros(100);
 /// Beyond this many threads, those that have ended are forgotten.
 const THREADS_KEPT: usize = 4096;
 
@@ -34,6 +39,8 @@ pub(super) struct Readers {
     threads: Map<u32, Reader>,
     /// The files with a write whose turn it is.
     written: Set<Ino>,
+    /// Until when readers stand back.
+    slices: Map<Ino, Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +81,10 @@ impl Caches {
             .flatten();
         let reader = Reader { ino, has_begun: false, finished };
         if self.has_writer(ino) {
+            let slice_ends = self.readers.borrow().slices.get(&ino).copied();
+            if let Some(ends) = slice_ends.filter(|ends| *ends > self.host.now()) {
+                self.host.sleep(ends - self.host.now()).await;
+            }
             self.readers.borrow_mut().threads.insert(thread, reader);
             let is_let_in = || self.readers.borrow().threads.get(&thread) != Some(&reader);
             Box::pin(race(self.turns_changed.until(is_let_in), self.outwait_writer(ino))).await;
@@ -92,9 +103,13 @@ impl Caches {
             waiting.for_each(|reader| reader.has_begun = true);
         }
         self.turns_changed.notify();
-        let turn = WritersTurn(self, ino);
+        let (turn, began) = (WritersTurn(self, ino), self.host.now());
         Box::pin(self.outwait_readers(ino, LOOKS_MAX)).await;
-        self.readers.borrow_mut().threads.retain(|_, it| it.ino != ino || !it.has_begun);
+        let (mut readers, now) = (self.readers.borrow_mut(), self.host.now());
+        readers.threads.retain(|_, it| it.ino != ino || !it.has_begun);
+        if now - began > WAIT_MIN {
+            readers.slices.insert(ino, now + WRITERS_SLICE_MAX.min((now - began) * WRITERS_SHARE));
+        }
         Some(turn)
     }
 
@@ -108,7 +123,8 @@ impl Caches {
 
     /// Call it regularly.
     pub(super) fn forget_ended_readers(&self) {
-        let threads = &mut self.readers.borrow_mut().threads;
+        let Readers { threads, slices, .. } = &mut *self.readers.borrow_mut();
+        slices.retain(|_, ends| *ends > self.host.now());
         if threads.len() > THREADS_KEPT {
             threads.retain(|thread, _| !stack::has_ended(*thread));
         }
