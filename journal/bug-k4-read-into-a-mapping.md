@@ -1,5 +1,7 @@
 # K4: bytes that `read` put into a mapping vanished
 
+From Linux 6.12, [a witness](bug-k4-a-witness-of-lost-pages.md) replaces the looks at `/proc` below, and turns the losses into errors. This page holds for a node that has none.
+
 **How it showed.** A program copied a file into a mapping of another, and synced it. Most copies lacked pages if a thread called `fstat`, or another node read a byte.
 
 **Cause.** A `read` past the page cache pins its buffer. A purge drops even pinned pages, and the bytes then land in orphans. The node's own write-backs set purges off: they
@@ -10,7 +12,7 @@ moved the file's version and time, and made other nodes recall its token.
 `stat` shows the reply and not the inode, so its times stay right.
 
 A purge that is needed can still fall within such a `read`: for another node's write, a lock or a change of size. It unmaps the pages too. So before we answer, `/proc` is asked where the caller's
-buffer is and whether all of it is still mapped (`fuse/src/ops/orphans.rs`). For `readv` and `io_submit` the addresses are read from the caller's memory (`kernel/buffer.rs`). A page that
+buffer is and whether all of it is still mapped (`fuse/src/ops/orphans/guess.rs`). For `readv` and `io_submit` the addresses are read from the caller's memory (`kernel/buffer.rs`). A page that
 has been read anew since the request came is not the one that was pinned. In either case the call gives `EINTR`, or a short count.
 
 The buffer of an `io_uring`, or of a caller hidden from `/proc`, cannot be found. But a pin dirties its page, so the page cannot be purged without a write-back. Such a read gives `EINTR` if, since

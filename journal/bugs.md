@@ -47,14 +47,15 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K1](bug-k1-failed-asynchronous-write-truncates.md): an asynchronous write that failed truncated the file
 - [K2](bug-k2-pages-written-back-whole.md): a mapped page was written back whole, over others' saved bytes
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
-- [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished
+- [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished, and [the witness](bug-k4-a-witness-of-lost-pages.md) that makes the rest an error
 - [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded (partly fixed)
 - [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores (partly fixed)
 - [K18](bug-k18-a-synchronous-append-did-not-settle.md): a synchronous append returned before other nodes showed it (partly fixed)
 - [K19](bug-k19-unsaved-stores-had-no-blocks.md): `stat` and `futimens` took no account of unsaved stores
 - [K20](bug-k20-chmod-zeroed-a-record.md): an `fchmod` that raced a file's first page fault overwrote another node's record with zeros
 - [K21](bug-k21-sendfile-gives-zeros-beside-stores.md): `sendfile` gives zeros for new records while its node stores into the last page (open)
-- [Zeros](bug-zeros-for-a-preempted-reader.md): a cached `read` that is preempted while the file grows
+- [K22](bug-k22-zeros-after-a-truncation.md): a cached `read` gave zeros while its file was cut and appended to
+- [Zeros](bug-zeros-for-a-preempted-reader.md): a reader that is preempted while the file grows (open for `sendfile`)
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn
 - [K7](bug-k7-old-pages-out-of-touch.md): a node that was out of touch served old mapped bytes
