@@ -47,3 +47,5 @@ the store's scrub or a reader reaches it. A table into which an earlier release 
 **A wrong guess.** We expected a simulated disk that loses writes at random to find the bug. Without the fix (`sabotage="old-pages"`), 300 seeds of 300 passed. Probably such a loss
 nearly always includes a page with no earlier version, whose CRC gives the rest away. Once the nemesis also put single old pages back, 5 seeds of 200 failed:
 three with a panic in redb, one with replicas that differed and one with a wrong read.
+
+With the fixes for this and for [O7](bug-o7-restart-after-a-failed-sync.md), 3,157 fresh seeds of bad syncs and 937 ordinary ones passed.
