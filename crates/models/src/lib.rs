@@ -1,10 +1,11 @@
-//! Exhaustive small models of the two protocols that are hardest to get right by thinking.
+//! Exhaustive small models of the protocols that are hardest to get right by thinking.
 //!
 //! The simulator samples runs of the real code; these visit every state of an abstraction of it.
 //! Each model names the rules that it rests on, and its tests drop them one at a time to show that
 //! each is needed and that the model can fail. Before you take a shortcut in the real protocol,
 //! take it here: `cargo test -p baton-models -- --nocapture` prints a way to go wrong.
 
+pub mod pages;
 pub mod rename;
 pub mod tokens;
 

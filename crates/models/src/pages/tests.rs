@@ -1,0 +1,49 @@
+//! With all its rules no circle of waits is possible, and without any one of them something goes wrong.
+
+use super::{Calls, NEVER_CROPPED, NEVER_OLD, NO_CIRCLE, Pages, Rule, Rule::*};
+use crate::{refute, verify};
+
+const CALLS: Calls = Calls { truncations: 2, opens: 1 };
+
+fn broken_without(without: &'static [Rule], calls: Calls) -> Option<&'static str> {
+    print!("without {without:?}, ");
+    refute(Pages { calls, without })
+}
+
+#[test]
+fn no_circle_of_waits_is_possible_and_no_storable_page_is_old() {
+    verify(Pages { calls: CALLS, without: &[] });
+}
+
+#[test]
+fn a_yield_that_opens_the_file_hangs_with_no_truncation() {
+    let calls = Calls { truncations: 0, ..CALLS };
+    assert_eq!(broken_without(&[YieldOpensNothing, ReleaseEndsWait], calls), Some(NO_CIRCLE));
+}
+
+#[test]
+fn one_truncation_that_waits_for_its_last_page_hangs_with_no_release() {
+    let calls = Calls { truncations: 1, opens: 0 };
+    assert_eq!(broken_without(&[TruncationSkipsDirtyPage], calls), Some(NO_CIRCLE));
+}
+
+#[test]
+fn every_other_rule_for_pages_is_needed() {
+    let cases: [(&[Rule], _); 12] = [
+        (&[OwnerYields], NEVER_OLD),
+        (&[YielderGoesThrough], NO_CIRCLE),
+        (&[ClaimLeavesTurn], NO_CIRCLE),
+        (&[YieldGoesRoundReads], NO_CIRCLE),
+        (&[ReleaseEndsWait], NO_CIRCLE),
+        (&[SizeRisesFirst], NEVER_CROPPED),
+        (&[KnockUnderClaim], NEVER_CROPPED),
+        (&[RisePastUnclaimedKnock], NO_CIRCLE),
+        (&[RefreshGoesRoundReads], NO_CIRCLE),
+        (&[WriteBackAwaitsPagesOnly], NO_CIRCLE),
+        (&[TruncationKeepsToken], NO_CIRCLE),
+        (&[SettlingFreesToken], NO_CIRCLE),
+    ];
+    for (without, broken) in cases {
+        assert_eq!(broken_without(without, CALLS), Some(broken), "{without:?}");
+    }
+}
