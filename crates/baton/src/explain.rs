@@ -59,6 +59,13 @@ fn verdict(map: &ClusterMap, found: &Explanation) -> String {
             label(map, writer.node),
             writer.node
         )
+    } else if let Some(owner) = found.owner.filter(|_| found.is_owner_awaited) {
+        format!(
+            "Others are waiting for node {} to save its mapped pages. If it has died they go on \
+             when its lease ends; `baton evict {}` ends it now.",
+            label(map, owner.node),
+            owner.node
+        )
     } else if let Some((.., waited)) = found.waiters.first() {
         format!("Waiting for a lock: {}, the first for {waited:.0?}.", found.waiters.len())
     } else if !found.recalled.is_empty() {
@@ -91,6 +98,7 @@ fn print(map: &ClusterMap, found: &Explanation) {
         println!("data     {} on nodes {}", HumanBytes(*bytes), list(copies));
     }
     println!("writer   {}", list(found.writer.map(|session| label(map, session.node))));
+    println!("mapper   {}", list(found.owner.map(|session| label(map, session.node))));
     println!("cached   {}", list(found.readers.iter().map(|session| label(map, session.node))));
     for (session, lock) in &found.locks {
         println!("lock     {}", describe(map, *session, lock));
@@ -121,6 +129,8 @@ fn to_json(map: &ClusterMap, found: &Explanation) -> Value {
         "data": data.collect::<Vec<_>>(),
         "writer": found.writer.map(|session| session.node),
         "writer_awaited_seconds": found.writer_awaited.map(|waited| waited.as_secs_f64()),
+        "mapper": found.owner.map(|session| session.node),
+        "mapper_awaited": found.is_owner_awaited,
         "readers": nodes(&found.readers),
         "recalled": nodes(&found.recalled),
         "contended": found.contended,

@@ -72,8 +72,6 @@ pub(crate) struct File {
     pub(crate) contended_until: Cell<Time>,
     /// Keeps the token for a system call that may have more pieces to append.
     pub(crate) call: RefCell<Option<Hold>>,
-    /// The token under which a piece last gave up waiting for other nodes' refreshes.
-    pub(crate) stuck_under: Cell<Option<baton_wire::token::WriteToken>>,
     /// See [`Client::strip_with_writes`].
     pub(crate) strip: Cell<Strip>,
     pub(crate) freshness: Cell<Freshness>,
@@ -293,7 +291,6 @@ impl Client {
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             call: RefCell::default(),
-            stuck_under: Cell::default(),
             strip: Cell::default(),
             freshness: Cell::default(),
             claims: Cell::default(),
@@ -429,9 +426,12 @@ impl Client {
     }
 
     /// The same after one piece of a write. If another is sure to follow, the settling is left to that.
+    ///
+    /// Otherwise the call may be keeping the token in case one does. A refresh that needs it, which takes a
+    /// truncation just before, ends once the call has lost it for sending nothing more.
     pub async fn sync_piece(&self, handle: Handle, has_sequel: bool) -> Result<()> {
         let file = self.save(handle).await?;
-        if has_sequel { Ok(()) } else { self.settle_piece(&file).await }
+        if has_sequel { Ok(()) } else { self.settle(&file).await }
     }
 
     async fn save(&self, handle: Handle) -> Result<Rc<File>> {

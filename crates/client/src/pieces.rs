@@ -4,7 +4,7 @@
 //! sends them has ended. Only the kernel knows when that is, and it is asked only if the token is
 //! wanted back. A token can still be lost, so each later piece names the offset that it must get.
 
-use std::{pin::pin, rc::Rc, time::Duration};
+use std::{rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
 use baton_wire::{Errno, Ino, fs::CHUNK_MAX};
@@ -14,8 +14,6 @@ use crate::{Client, Handle, Hold, Result, buffer::Buffer, files::File};
 
 /// A call that sends no piece for this long loses the token. A leader would soon seize it anyway.
 const PAUSE_MAX: Duration = Duration::from_secs(5);
-/// How long a piece waits for refreshes that may be waiting for its call's token. It is well below that.
-const REFRESH_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Piece {
@@ -77,33 +75,6 @@ impl Client {
             open.check()?;
         }
         placed
-    }
-
-    /// Settles a piece that may be its call's last. If the call keeps the token in case it is not, a refresh
-    /// can be stuck behind a read or a write-back that needs the token. Letting go could tear the record for
-    /// good, so that refresh is left to end after the call.
-    pub(crate) async fn settle_piece(&self, file: &File) -> Result<()> {
-        let withheld = || {
-            let buffer = file.buffer.borrow();
-            buffer
-                .as_ref()
-                .filter(|it| it.is_wanted_back && file.is_kept_for_call())
-                .map(|it| it.token)
-        };
-        // That refresh stays stuck for the rest of the call.
-        if withheld().is_some_and(|token| file.stuck_under.get() == Some(token)) {
-            return Ok(());
-        }
-        let mut settling = pin!(self.settle(file));
-        loop {
-            if let Ok(settled) = self.0.host.timeout(REFRESH_PATIENCE, &mut settling).await {
-                return settled;
-            }
-            if let Some(token) = withheld() {
-                file.stuck_under.set(Some(token));
-                return Ok(());
-            }
-        }
     }
 
     /// The call that sent the file's latest piece will send no more.

@@ -48,8 +48,8 @@ pub enum Rule {
     SizeRisesFirst,
     /// A knock on such pages runs under the claim, and a yield waits for it.
     KnockUnderClaim,
-    /// If it began with no claim, the size may rise past it.
-    RisePastUnclaimedKnock,
+    /// The first descriptor that can store is opened only once a knock with no claim has returned.
+    OpenAwaitsKnock,
     /// A refresh does not wait for reads.
     RefreshGoesRoundReads,
     /// A write-back waits only until other mounts have dropped their pages, and not for their sizes.
@@ -129,9 +129,9 @@ enum Yield {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Knock {
     is_claimed: bool,
-    /// It began before the mount could store, or the mount itself has resized the file since. No claim
-    /// helps against either, and the checker overlooks what it crops.
-    is_unguardable: bool,
+    /// The mount itself has resized the file since. A store beyond the knock's size then races that call,
+    /// and the checker overlooks it.
+    is_overtaken: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

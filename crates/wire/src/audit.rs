@@ -68,6 +68,9 @@ pub struct Explanation {
     pub writer: Option<SessionId>,
     /// How long others have been waiting for the writer.
     pub writer_awaited: Option<Duration>,
+    /// Who may have pages that programs can store into, and whether another mount is waiting for them.
+    pub owner: Option<SessionId>,
+    pub is_owner_awaited: bool,
     /// Who may be caching it.
     pub readers: Vec<SessionId>,
     /// Those of the readers that a change is waiting for.

@@ -192,6 +192,25 @@ fn a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read() {
     });
 }
 
+/// That node's size cannot rise while the knock that lowered it waits for such a read.
+#[test]
+fn a_hidden_synchronous_append_shows_at_once_after_a_truncation_where_pages_are_being_read() {
+    let cluster = Cluster::up();
+    let _blind = Blind::restart(&cluster, 1);
+    while_pages_are_read(&cluster, "log", |reader| {
+        let path = cluster.mount(1).join("log");
+        let cutter = File::options().write(true).open(&path).unwrap();
+        let mut log = File::options().append(true).custom_flags(libc::O_SYNC).open(path).unwrap();
+        let end = std::time::Instant::now() + Duration::from_secs(4);
+        for round in (0..200).take_while(|_| std::time::Instant::now() < end) {
+            cutter.set_len(100).unwrap();
+            thread::sleep(Duration::from_micros(round * 10));
+            assert_eq!(log.write_vectored(&in_pieces(&[b'a'; 2000])).unwrap(), 2000);
+            assert_eq!(sendable(reader, 100), 2000, "round {round}");
+        }
+    });
+}
+
 #[test]
 fn a_flag_of_one_call_appends_like_that_of_a_descriptor() {
     let cluster = Cluster::up();

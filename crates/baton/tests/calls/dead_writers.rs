@@ -14,7 +14,7 @@ use std::{
 
 use rustix::fs::{AtFlags, CWD};
 
-use crate::{Cluster, appender, save};
+use crate::{Cluster, appender, common::within, save};
 
 /// A workstation, so that its death disturbs no shard.
 const VICTIM: usize = 5;
@@ -89,21 +89,64 @@ fn so_does_a_write_through_a_descriptor_that_was_open_already() {
     save_beside(&cluster, held, &[vec![&write], vec![&remove]]);
 }
 
-/// The same if the dead node has only loaded from a mapping that could store.
-#[test]
-fn so_does_a_write_to_a_file_whose_pages_it_owned() {
-    let cluster = cluster();
+/// Makes the victim the owner of a file's pages. Gives its descriptor, and the file's path on node 1.
+fn owned(cluster: &Cluster) -> (File, PathBuf) {
     let path = |node| cluster.mount(node).join("mapped");
     save(&path(1), b"x");
-    let file = open_to_write(&path(1));
     let owner = File::options().read(true).write(true).open(path(VICTIM)).unwrap();
     // `sendfile` uses the same pages, and raises no signal when the node dies.
     let sink = rustix::fs::memfd_create("sink", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
     assert_eq!(rustix::fs::sendfile(sink, &owner, None, 1), Ok(1));
+    (owner, path(1))
+}
+
+/// The same if the dead node has only loaded from a mapping that could store.
+#[test]
+fn so_does_a_write_to_a_file_whose_pages_it_owned() {
+    let cluster = cluster();
+    let (_owner, path) = owned(&cluster);
+    let file = open_to_write(&path);
     file.metadata().unwrap();
     let write = || file.write_all_at(b"again", 0).unwrap();
-    let remove = || fs::remove_file(path(1)).unwrap();
+    let remove = || fs::remove_file(&path).unwrap();
     save_beside(&cluster, Vec::new(), &[vec![&write], vec![&remove]]);
+}
+
+#[test]
+fn a_link_to_a_file_whose_pages_a_dead_node_owned_leaves_the_directory_free() {
+    let cluster = cluster();
+    let (_owner, path) = owned(&cluster);
+    let file = open_to_write(&path);
+    let write = || file.write_all_at(b"again", 0).unwrap();
+    let link = || fs::hard_link(&path, path.with_extension("link")).unwrap();
+    save_beside(&cluster, Vec::new(), &[vec![&write], vec![&link]]);
+}
+
+#[test]
+fn an_overwrite_that_meets_a_dead_owners_file_by_surprise_leaves_the_directory_free() {
+    let cluster = Cluster::up_with(&["--mounts", "7"]);
+    let _owner = owned(&cluster);
+    save_beside(
+        &cluster,
+        Vec::new(),
+        &[vec![&|| overwrite_by_surprise(&cluster, "mapped")], vec![]],
+    );
+}
+
+#[test]
+fn a_file_that_was_claimed_before_a_reload_and_closed_after_it_does_not_wait_for_that_node() {
+    let cluster = cluster();
+    let (owner, path) = owned(&cluster);
+    let mapper = || {
+        let explained = cluster.sh("baton explain --json mnt/1/mapped");
+        serde_json::from_str::<serde_json::Value>(&explained).unwrap()["mapper"].as_u64()
+    };
+    cluster.dev("reload", &[&VICTIM.to_string()]);
+    assert_eq!(mapper(), Some(VICTIM as u64));
+    drop(owner);
+    // The release and the word of it are sent in the background.
+    within(Duration::from_secs(10), || mapper().is_none().then_some(()));
+    change_beside(&cluster, Vec::new(), &[], || save(&path, b"again"));
 }
 
 /// So does an `fsync`, even through a descriptor that cannot write.
@@ -156,24 +199,25 @@ fn so_does_a_link_through_a_descriptor() {
 }
 
 /// The name is free when the kernel looks, and a rename takes it before the file can be created.
+fn overwrite_by_surprise(cluster: &Cluster, file: &str) {
+    let name = |node: usize, name| cluster.mount(node).join(name);
+    // Both changes wait for this mount, which has been told that the name is free.
+    assert!(!name(6, "latest").exists());
+    cluster.dev("pause", &["6"]);
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(name(2, file), name(2, "latest")).unwrap());
+        thread::sleep(Duration::from_millis(200));
+        scope.spawn(|| fs::write(name(1, "latest"), "again").unwrap());
+        thread::sleep(Duration::from_millis(200));
+        cluster.dev("resume", &["6"]);
+    });
+}
+
 #[test]
 fn so_does_an_overwrite_that_meets_its_file_by_surprise() {
     let cluster = Cluster::up_with(&["--mounts", "7"]);
     let (_, held) = held(&cluster, 1);
-    let name = |node: usize, name| cluster.mount(node).join(name);
-    // Both changes wait for this mount, which has been told that the name is free.
-    let hold_up = || {
-        assert!(!name(6, "latest").exists());
-        cluster.dev("pause", &["6"]);
-        thread::scope(|scope| {
-            scope.spawn(|| fs::rename(name(2, "held0"), name(2, "latest")).unwrap());
-            thread::sleep(Duration::from_millis(200));
-            scope.spawn(|| fs::write(name(1, "latest"), "again").unwrap());
-            thread::sleep(Duration::from_millis(200));
-            cluster.dev("resume", &["6"]);
-        });
-    };
-    save_beside(&cluster, held, &[vec![&hold_up], vec![]]);
+    save_beside(&cluster, held, &[vec![&|| overwrite_by_surprise(&cluster, "held0")], vec![]]);
 }
 
 #[test]

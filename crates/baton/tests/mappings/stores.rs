@@ -7,9 +7,10 @@ use std::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt},
     },
+    path::Path,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use rustix::{
@@ -96,6 +97,56 @@ fn a_time_that_is_set_after_a_store_outlasts_its_write_back() {
 #[test]
 fn an_unlock_saves_what_was_stored() {
     count([0, 0], false);
+}
+
+/// Has a store written back by this call, while its program has a write lease on the file. Gives whether the
+/// page is still cached afterwards.
+fn save_under_a_lease(call: impl Fn(&File, &Path)) -> bool {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("leased");
+    fs::write(path(1), [0; PAGE]).unwrap();
+    let file = updater(&path(0));
+    // SAFETY: these take only numbers.
+    let control = |command, number: i32| unsafe { libc::fcntl(file.as_raw_fd(), command, number) };
+    // The signal for a broken lease would end the tests. This one is ignored.
+    const SET_SIGNAL: i32 = 10;
+    assert_eq!(control(SET_SIGNAL, libc::SIGURG), 0);
+    assert_eq!(control(libc::F_SETLEASE, libc::F_WRLCK), 0);
+    let mapping = Mapping::to_write(&file, PAGE);
+    mapping.store(0, 7);
+    call(&file, &path(1));
+    assert_eq!(control(libc::F_GETLEASE, 0), libc::F_WRLCK);
+    let mut is_resident = 0;
+    // SAFETY: it fills in one byte, for the mapping's one page.
+    unsafe { libc::mincore(mapping.word(0).cast(), 1, &mut is_resident) };
+    assert_eq!(word_at(&path(2), 0), 7);
+    is_resident & 1 == 1
+}
+
+/// Before Linux 6.16 a write-back cannot be waited for, and so takes a purge.
+fn is_kept_if_possible(is_cached: bool) -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let numbers = release.split(['.', '-']).map_while(|it| it.parse().ok());
+    is_cached || numbers.collect::<Vec<u32>>() < vec![6, 16]
+}
+
+#[test]
+fn an_unlock_saves_a_store_and_leaves_its_page_and_its_programs_lease() {
+    let unlock = |file: &File, _: &Path| {
+        [libc::F_WRLCK, libc::F_UNLCK].into_iter().for_each(|kind| lock_word(file, 0, kind))
+    };
+    assert!(is_kept_if_possible(save_under_a_lease(unlock)));
+}
+
+#[test]
+fn setting_a_time_saves_a_store_and_leaves_its_page_and_its_programs_lease() {
+    let set_time = |file: &File, _: &Path| file.set_modified(UNIX_EPOCH).unwrap();
+    assert!(is_kept_if_possible(save_under_a_lease(set_time)));
+}
+
+#[test]
+fn another_nodes_write_takes_a_stored_page_without_breaking_its_programs_lease() {
+    assert!(!save_under_a_lease(|_, elsewhere| writer(elsewhere).write_all_at(b"x", 8).unwrap()));
 }
 
 #[test]

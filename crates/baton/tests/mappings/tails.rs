@@ -81,6 +81,53 @@ fn so_is_it_if_only_the_mapping_has_shown_that_record() {
 }
 
 /// The race showed in one file of a hundred or so.
+/// Node 0's kernel is given the shorter size while a fault there waits for node 1, which then appends. The
+/// kernel clears the page from that size on once the fault has been answered.
+#[test]
+fn a_store_into_a_record_that_was_appended_just_after_a_truncation_is_saved() {
+    let cluster = Cluster::up();
+    let mut rng = fastrand::Rng::with_seed(baton_testkit::seed("pauses"));
+    let end = Instant::now() + Duration::from_secs(10);
+    let race = |name: String, rng: &mut fastrand::Rng| {
+        let path = |node| cluster.mount(node).join(&name);
+        std::fs::write(path(1), [1; 24]).unwrap();
+        let (here, there) = (updater(&path(0)), updater(&path(1)));
+        let (mapping, rival) = (Mapping::to_write(&here, PAGE), Mapping::to_read(&there, PAGE));
+        // In the first round node 0 has yet to hear that the file is mapped.
+        for round in 2..5 {
+            rival.load(0);
+            let [fault, append] = [300, 1500].map(|most| Duration::from_micros(rng.u64(..most)));
+            let is_by_name = rng.bool();
+            there.set_len(8).unwrap();
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    if is_by_name { path(0).metadata() } else { here.metadata() }.unwrap()
+                });
+                scope.spawn(|| {
+                    thread::sleep(append);
+                    there.write_all_at(&[round, round].map(u64::to_le_bytes).concat(), 8).unwrap();
+                });
+                thread::sleep(fault);
+                while mapping.load(8) != round {
+                    thread::yield_now();
+                }
+                mapping.store(16, DONE);
+            });
+            mapping.sync();
+            assert_eq!(word_at(&path(2), 16), DONE, "{name}, round {round}");
+        }
+    };
+    let rounds = |worker: usize, mut rng| {
+        let numbers = (0..).take_while(|_| Instant::now() < end);
+        numbers.for_each(|number| race(format!("records-{worker}-{number}"), &mut rng));
+    };
+    thread::scope(|scope| {
+        for (number, rng) in (0..4).map(|number| (number, rng.fork())) {
+            scope.spawn(move || rounds(number, rng));
+        }
+    });
+}
+
 #[test]
 fn a_change_of_mode_that_races_the_first_fault_zeroes_no_record() {
     let cluster = Cluster::up();

@@ -12,6 +12,22 @@ use baton_wire::{Errno, Ino, fs::Attr};
 
 use super::{Caches, Inode};
 
+/// Keep it until the knock has returned.
+pub(super) struct KnockClaim(Rc<Caches>, Ino, Option<Cut>);
+
+impl Drop for KnockClaim {
+    fn drop(&mut self) {
+        let is_needless = self.0.with_inode(self.1, |inode| {
+            inode.claimed_knocks = inode.claimed_knocks.saturating_sub(1);
+            inode.claimed_knocks == 0 && !inode.is_paged
+        });
+        // Most such files are never mapped, and other nodes could not buffer their writes.
+        if is_needless == Some(true) {
+            self.0.client.disown(self.1);
+        }
+    }
+}
+
 impl Caches {
     /// Whether every page of the file has been read under a claim.
     pub fn owns_pages(&self, ino: Ino) -> bool {
@@ -45,15 +61,36 @@ impl Caches {
     /// Call it before a knock. One that changes the size clears the page from there on, once that page's read
     /// has been answered. Had another node lengthened the file by then, that would wipe stores out, and show
     /// zeros for its bytes. So the size is fetched under a claim, which lasts until the knock has returned.
-    pub(super) async fn claim_for_knock(&self, ino: Ino) -> Result<Option<Cut>, Errno> {
+    /// It is needed even if no page has been read yet, since the first fault may have locked one already.
+    pub(super) async fn claim_for_knock(
+        self: &Rc<Self>,
+        ino: Ino,
+    ) -> Result<Option<KnockClaim>, Errno> {
         let may_cut =
-            |it: &mut Inode| it.storers > 0 && it.is_paged && !it.has_size(it.told().size);
+            |it: &mut Inode| it.storers > 0 && (it.is_paged || it.has_unconfirmed_resize());
         if self.with_inode(ino, may_cut) != Some(true) {
             return Ok(None);
         }
-        let cut = self.client.claim_for_cut(ino).await?;
+        self.with_inode(ino, |inode| inode.claimed_knocks += 1);
+        let mut claim = KnockClaim(self.clone(), ino, None);
+        claim.2 = self.client.claim_for_cut(ino).await?;
         self.tell_if_owned(ino).await?;
-        Ok(cut)
+        Ok(Some(claim))
+    }
+
+    /// A lookup's reply would be a knock with no claim, so the kernel is made to discard it. Once a page has
+    /// been read, no reply but a knock's brings another size.
+    pub(super) fn withhold_size(&self, ino: Ino) {
+        if self.with_inode(ino, |it| it.storers > 0 && it.has_unconfirmed_resize()) == Some(true) {
+            self.device.drop_attr(ino.into());
+        }
+    }
+
+    /// Call it before a handle that can store is counted, and await nothing in between. Until there is one,
+    /// knocks take no claim, and the reads for which they wait need none.
+    pub async fn outwait_unclaimed_knocks(&self, ino: Ino) {
+        let is_out = || self.with_inode(ino, |it| it.storers == 0 && it.has_knocks()) == Some(true);
+        self.progress.until(|| !is_out()).await;
     }
 
     /// Fetches the attributes, and records them as told if that needs no purge.

@@ -163,6 +163,8 @@ pub struct Inode {
     pub ends: Ends,
     /// Rises when a different size is told.
     resizes: u64,
+    /// What that was when the kernel last showed the size that it should have, or was made to take it.
+    confirmed_resizes: u64,
     /// The thread whose write was answered last, and the size that it gives the file on waking.
     landing: Option<(u32, u64)>,
     late: Option<Late>,
@@ -177,6 +179,9 @@ pub struct Inode {
     knocks: u32,
     #[serde(skip)]
     knocked_down_to: Option<u64>,
+    /// The knocks that have a claim, or are waiting for one.
+    #[serde(skip)]
+    pub claimed_knocks: u32,
     /// Its readers use the page cache.
     pub is_paged: bool,
     /// The lowest offset from which a cached page may have been padded with zeros.
@@ -234,12 +239,14 @@ impl Inode {
             ceiling: attr.size,
             ends: Ends::at(attr.size),
             resizes: 0,
+            confirmed_resizes: 0,
             landing: None,
             late: None,
             allocator: None,
             followed: None,
             knocks: 0,
             knocked_down_to: None,
+            claimed_knocks: 0,
             is_paged: false,
             padded_from: None,
             incoming: 0,
@@ -415,11 +422,9 @@ impl Inode {
     pub fn size_for_knock(&mut self) -> u64 {
         let size = self.knocked_down_to.map_or(self.told.size, |cap| cap.min(self.told.size));
         let size = size.max(self.rising_to);
-        // A reply that changes nothing clears nothing, and is discarded if the size moves first.
-        let may_clear = self.knocks > 0 && self.is_paged && !self.has_size(size);
         self.floor = self.floor.min(size);
         self.ends.told(size);
-        if may_clear {
+        if self.knocks > 0 && (self.is_paged || self.claimed_knocks > 0) {
             self.knocked_down_to = Some(size);
         }
         size
@@ -490,7 +495,7 @@ impl Inode {
     /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
     pub fn answered_with(&mut self, attr: &Attr, thread: u32, now: Tick) {
         let size = attr.size;
-        self.ends = Ends::at(size);
+        (self.ends, self.confirmed_resizes) = (Ends::at(size), self.resizes);
         self.has_new_permissions = Permissions::of(attr) != Permissions::of(&self.told);
         let (sizes, drops_from) = ((size, size), u64::MAX);
         self.late = Some(Late { thread, answered: now, sizes, drops_from, is_truncation: false });
@@ -598,6 +603,11 @@ impl Inode {
         self.ceiling.max(self.incoming) > end
     }
 
+    /// Whether the kernel may lack a size that came from another node.
+    pub fn has_unconfirmed_resize(&self) -> bool {
+        self.confirmed_resizes != self.resizes && !self.has_size(self.told.size)
+    }
+
     /// Whether the kernel's size is surely this.
     pub fn has_size(&self, size: u64) -> bool {
         (self.floor, self.ceiling) == (size, size)
@@ -632,6 +642,9 @@ impl Inode {
             self.floor = seen.min(least).min(check.cap.unwrap_or(seen));
             self.ceiling = self.told.size.max(most);
             self.ends.confirmed([seen, self.floor, self.ceiling]);
+            if self.reaches(self.told.size) {
+                self.confirmed_resizes = self.resizes;
+            }
         }
         stands
     }

@@ -60,6 +60,9 @@ impl Caches {
         let told = self.with_inode(attr.ino, |inode| {
             inode.admits(attr, since, need).then(|| inode.tell(attr, since)).is_some()
         });
+        if told == Some(true) && need == Need::Reply {
+            self.withhold_size(attr.ino);
+        }
         told.unwrap_or(true)
     }
 
@@ -108,6 +111,9 @@ impl Caches {
             return Err(size_refused(ino));
         }
         self.purge_cropped(ino, attr.size).await;
+        if needs_size == Some(false) {
+            self.withhold_size(ino);
+        }
         Ok(!superseded())
     }
 
@@ -219,8 +225,7 @@ impl Caches {
         let give_up = self.host.now() + PATIENCE;
         let (mut looks, mut patience, mut voided) = (FuturesUnordered::new(), KNOCK_PATIENCE, None);
         // A knock brings the new time as well, for which the kernel purges. It may not be needed.
-        let has_stores = || self.with_inode(ino, |it| it.storers > 0 && it.is_paged) == Some(true);
-        let mut peeks = has_stores();
+        let mut peeks = self.needs_twins(ino);
         while self.host.now() < give_up {
             self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
@@ -243,7 +248,9 @@ impl Caches {
             }
             // A knock that raised the size would wait for every page and drop it, and no other size could
             // land meanwhile.
-            let is_short = |it: &mut Inode| it.is_paged && it.is_short() && it.least_size() < size;
+            let is_short = |it: &mut Inode| {
+                (it.is_paged || it.owns_pages()) && it.is_short() && it.least_size() < size
+            };
             if self.with_inode(ino, is_short) == Some(true) && self.raise_size(ino).await {
                 peeks = true;
             }
@@ -257,7 +264,7 @@ impl Caches {
                 Either::Left(Some(Some((true, _)))) if writer == Writer::HeldUp => return true,
                 Either::Left(Some(Some((_, is_too_high)))) => {
                     self.await_thaw(ino, size).await;
-                    !is_too_high && has_stores()
+                    !is_too_high && self.needs_twins(ino)
                 }
                 Either::Left(_) => break,
                 Either::Right(()) => {

@@ -165,6 +165,9 @@ impl Filesystem {
             true => self.client.open(ino, flags.access()).await?,
             false => self.client.open_after_writer(ino, flags.access()).await?,
         };
+        if flags.may_store() {
+            self.caches.outwait_unclaimed_knocks(ino).await;
+        }
         let opened = self.adopt(request, &attr, handle, flags);
         // Nothing stands between a mapping and the pages or the size, so both must be right before
         // the open ends. The reply to `CREATE` has a size that the kernel cannot discard.

@@ -86,6 +86,7 @@ impl Pages {
             }
             Step::Commit { size, is_by_name } => self.commit(state, side, size, is_by_name)?,
             Step::Open => {
+                when(mount.knock.is_none() || !self.obeys(OpenAwaitsKnock))?;
                 when(!mount.can_store).and(spend(&mut state.left.opens))?;
                 mount.can_store = true;
                 mount.pages = mount.pages.map(|page| match page {
@@ -121,7 +122,7 @@ impl Pages {
         when(page != LAST_PAGE || mount.size <= state.size)?;
         if page == LAST_PAGE && mount.can_store && mount.size < state.size {
             match mount.knock {
-                Some(knock) => state.has_cropped |= !knock.is_unguardable,
+                Some(knock) => state.has_cropped |= !knock.is_overtaken,
                 _ if self.obeys(SizeRisesFirst) => mount.size = state.size,
                 _ => state.has_cropped = true,
             }
@@ -156,13 +157,7 @@ impl Pages {
         when(std::mem::take(&mut mount.must_refresh))?;
         when(self.obeys(RefreshGoesRoundReads) || !mount.is_reading())?;
         mount.purge_unowned()?;
-        if mount.size < size && mount.knock.is_some() {
-            when(
-                self.obeys(RisePastUnclaimedKnock)
-                    && mount.can_store
-                    && !mount.keeps_claim_for_knock(),
-            )?;
-        }
+        when(mount.size >= size || mount.knock.is_none())?;
         mount.size = mount.size.max(size);
         Some(())
     }
@@ -173,8 +168,7 @@ impl Pages {
         }
         let is_claimed = mount.can_store && self.obeys(KnockUnderClaim);
         when(mount.size > size && mount.truncation.is_none() && (mount.is_granted || !is_claimed))?;
-        (mount.size, mount.knock) =
-            (size, Some(Knock { is_claimed, is_unguardable: !mount.can_store }));
+        (mount.size, mount.knock) = (size, Some(Knock { is_claimed, is_overtaken: false }));
         Some(())
     }
 
@@ -186,7 +180,7 @@ impl Pages {
         when(state.writer == Some(side) && size != state.size)?;
         (state.size, other.must_refresh) = (size, true);
         other.outdate();
-        mount.knock.iter_mut().for_each(|knock| knock.is_unguardable = true);
+        mount.knock.iter_mut().for_each(|knock| knock.is_overtaken = true);
         if is_by_name && self.obeys(SettlingFreesToken) {
             state.writer = None;
         }

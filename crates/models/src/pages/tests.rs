@@ -37,7 +37,7 @@ fn every_other_rule_for_pages_is_needed() {
         (&[ReleaseEndsWait], NO_CIRCLE),
         (&[SizeRisesFirst], NEVER_CROPPED),
         (&[KnockUnderClaim], NEVER_CROPPED),
-        (&[RisePastUnclaimedKnock], NO_CIRCLE),
+        (&[OpenAwaitsKnock], NEVER_CROPPED),
         (&[RefreshGoesRoundReads], NO_CIRCLE),
         (&[WriteBackAwaitsPagesOnly], NO_CIRCLE),
         (&[TruncationKeepsToken], NO_CIRCLE),

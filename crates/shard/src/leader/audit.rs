@@ -79,11 +79,14 @@ impl Leader {
             let secs = wall_clock.secs.saturating_sub(waiter.since.secs).max(0);
             (waiter.claim.session, waiter.claim.lock, Duration::from_secs(secs as u64))
         };
+        let owner = records.owner(ask.ino).map(|owner| owner.session);
         let tokens = self.tokens.borrow();
         Ok(Some(Explanation {
             attr: inode.attr,
             writer: writer.map(|writer| writer.session),
             writer_awaited: awaited_since.map(|since| now - since),
+            owner,
+            is_owner_awaited: owner.is_some_and(|it| self.pages.is_yielding(ask.ino, it)),
             readers: tokens.holders_of(&token).collect(),
             recalled: tokens.recalled_from(&token).collect(),
             contended: self.heat.borrow().is_contended(&token, now),

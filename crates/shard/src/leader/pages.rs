@@ -63,6 +63,10 @@ impl Drop for Changing<'_> {
 }
 
 impl Pages {
+    pub fn is_yielding(&self, ino: Ino, session: SessionId) -> bool {
+        self.yielding.borrow().contains(&(ino, session))
+    }
+
     async fn turn(&self, ino: Ino) -> Turn<'_> {
         let gate =
             self.turns.borrow_mut().entry(ino).or_insert_with(|| Gate::new(1).into()).clone();
@@ -161,7 +165,7 @@ impl Leader {
             let writer = self.records().inode(ino).and_then(|inode| inode.writer);
             writer.is_some_and(|it| it.session == author)
         };
-        let is_yielding = || pages.yielding.borrow().contains(&(ino, author));
+        let is_yielding = || pages.is_yielding(ino, author);
         let is_contested = pages.turns.borrow().contains_key(&ino)
             || self.records().other_owner(ino, author).is_some();
         if is_contested && !has_token() {

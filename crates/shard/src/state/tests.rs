@@ -3,6 +3,7 @@
 mod fuzz;
 mod golden;
 mod heirs;
+mod owners;
 
 use std::collections::BTreeSet;
 
