@@ -1,4 +1,4 @@
-# F14: a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held (open)
+# F14: a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held
 
 Found by a tester who followed other testers' leads.
 
@@ -7,6 +7,8 @@ and other nodes were still refused the lock. It stayed held until the last descr
 
 **Cause.** The kernel keeps a failed write-back's error for the file's next `close`, [whoever's that is](bug-f6-a-failed-write-back-was-not-reported.md). As far as we can tell it then returns without sending `FLUSH`, which is all that tells the daemon to end such locks.
 
-**What might mend it.** The daemon reports such a loss by itself, so it could answer the write-back with success. But then `sync_file_range` would no longer report it, nor `syncfs` always, and hiding a loss is worse than a wait. That was not tried.
+**What we first thought.** The daemon reports such a loss by itself, so it could answer the write-back with success. But then `sync_file_range` would no longer report it, nor `syncfs` always, and hiding a loss is worse than a wait.
 
-**Test.** `fencing`: `write_back::a_close_that_is_given_such_a_failure_still_ends_its_callers_locks` is expected to fail.
+**Test.** `fencing`: `write_back::a_close_that_is_given_such_a_failure_still_ends_its_callers_locks`.
+
+**Fix.** That, after all. A write-back is never answered with an error (`ops/fence.rs`). The daemon records the loss first, and `msync`, `fsync`, `close` and a barrier report it. Only `sync_file_range`, which promises no durability, no longer does.

@@ -17,7 +17,7 @@ an append, which raised it only by its own length; a `read` past the page cache,
 
 **Tests.** `tails`, in the `mappings` suite.
 
-**Still open.** A store into bytes that only the mapping has shown, before the refresh for their append has reached the node. `tails::so_is_it_if_only_the_mapping_has_shown_that_record` is expected to fail.
+**What that left open.** A store into bytes that only the mapping has shown, before the refresh for their append has reached the node. `tails::so_is_it_if_only_the_mapping_has_shown_that_record` showed it.
 A `read`, `fstat` or lock before the store is enough.
 
 **What failed.** A fault has its page locked, and a knock would wait for that. So we had the fault raise the size by a store that copies nothing, as a truncation does, with knocks and truncations waiting until that had landed.
@@ -28,3 +28,9 @@ That test passed, but the tester of the fix found two things:
 - It did not end the bug. A fault must leave the size alone while a knock is out, and with two appenders a mark was still lost in 14 rounds of 63.
 
 So we took it out.
+
+**The second fix** is [one logged owner](one-owner-of-storable-pages.md). The fault does raise the size, but waits first for any reply that could set it back, and a knock runs under the claim, so none is out when the file grows.
+The test passes, as does `tails::a_store_into_a_record_that_was_appended_just_after_a_truncation_is_saved`.
+
+**Still open,** by reading. A truncation holds the write token only if the node has read the file's pages. If the first fault locks its page just as the reply is sent, and another node appends before that
+fault is served, the truncation's caller clears the new bytes in the page. Saved bytes are safe. Holding the token for every file that is open for reading and writing would mend it, at up to two more commits for each `ftruncate`. It has no test.

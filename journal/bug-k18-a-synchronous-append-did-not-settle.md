@@ -1,4 +1,4 @@
-# K18: a synchronous append returned before other nodes showed it (partly fixed)
+# K18: a synchronous append returned before other nodes showed it
 
 Found by a tester of the mount.
 
@@ -20,6 +20,10 @@ Where it cannot tell, the piece is settled with the token still held (`client/sr
 **What the fix broke,** as its tester found. Each piece waited that second anew, so a hidden append of 100 MiB took 101 s, and other nodes' calls on the file gave `EIO` after 75. A call now waits it out
 once (`appends::a_long_one_waits_for_such_a_refresh_only_once`).
 
-**Still open.** A refresh needs the token if its node is reading the file's pages at that moment, or has dirty ones. A call whose end cannot be told then returns after that second, and the node catches up just afterwards.
+**What that left open.** A refresh needs the token if its node is reading the file's pages at that moment, or has dirty ones. A call whose end cannot be told then returns after that second, and the node catches up just afterwards.
 Such calls are the hidden and the asynchronous ones, and one that directly follows an unsynced append of the same thread. No request says that it is its call's last, so the choice is between this and a torn record. The test is
-`appends::a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read`, which is expected to fail. By the code, a call whose later piece fails also returns its short count unsettled.
+`appends::a_hidden_synchronous_append_shows_at_once_where_pages_are_being_read`. By the code, a call whose later piece fails also returns its short count unsettled.
+
+**The second fix** came with [one logged owner](one-owner-of-storable-pages.md). A refresh goes round reads and leaves owned pages alone, so it needs no token, and the test passes. One form was left: just after a truncation, the knock that lowered a reader's size can be
+behind such a read, and the size cannot rise before it returns. `appends::a_hidden_synchronous_append_shows_at_once_after_a_truncation_*` failed in its tenth round. So the way out after a second is gone.
+In that race the call now waits until it loses the token, 5 s, and if a rival then appends between two pieces it returns a short count.

@@ -63,7 +63,7 @@ The tests are `stores::records_outlast_*`, `zeros_that_are_stored_*` and `sizes:
 **Rejected: letting a write win** over every store that is written back before the write has returned. A program may have read the write by then, and its later store would be lost. Nor can two
 nodes' stores to one word be told from stores to neighbouring bytes.
 
-**Still open.** A claim can end with dirty pages left, and their stores can then be mixed with another node's change to the same bytes.
+**What that left open.** A claim could end with dirty pages left, and their stores can then be mixed with another node's change to the same bytes.
 
 - From `fuse_set_nowrite` until its reply, a truncation lets no page be written back. One by name, or through a synchronous descriptor, waits for other nodes' refreshes, and those can be waiting for a
   read that needs the claim. So after half a second of that the yield is given up. That needs no fault: with three nodes storing all the time, it happened 63 times in 65 truncations by name. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`, which shows it in about one run of three.
@@ -73,3 +73,8 @@ nodes' stores to one word be told from stores to neighbouring bytes.
 **What failed for those.** We had the leader wait for a silent claimant until its lease ended, as for a write token, so that its stores were either saved first or refused. The other node's write then waited 9.7 s and stayed
 whole, and `msync` gave `EIO`. But if the claimant's node also led the shard, the claim went with it, and the word was mixed as before: mending that means logging every claim. And the wait comes with the file's lock in the kernel, which brought
 [W8](bug-w8-waiting-for-a-dead-nodes-file.md) back. With an `unlink` behind it, making another file in that directory took 8.9 s, against 0.9 s, although the claimant had only read the file and had closed it. We took it out.
+
+**The second fix** is [one logged owner](one-owner-of-storable-pages.md): every claim is logged and lasts as long as the lease, and no yield is given up. Both tests pass now, and `stores::a_store_that_outlasts_its_lease_is_refused` is new.
+The wait for a dead owner has W8's defences.
+
+**Still open.** The form before Linux 6.6. Our kernel cannot show it, so it has no test.

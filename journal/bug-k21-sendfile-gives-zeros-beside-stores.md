@@ -1,4 +1,4 @@
-# K21: `sendfile` gives zeros for new records while its node stores into the last page (open)
+# K21: `sendfile` gives zeros for new records while its node stores into the last page
 
 Found by the tester of the last fixes to K14. It is older than those.
 
@@ -8,6 +8,6 @@ with no fault. With loads in place of the stores, none of 48 did. The file never
 **Cause.** It has not been traced. A write-back [clears the last page in place](bug-k2-pages-written-back-whole.md) beyond the kernel's size of that moment. Twins keep those zeros from being saved, but
 if the size then rises before the page has been purged, nothing keeps them from a reader of that page.
 
-**No fix has been tried.**
+**Test.** `mappings`: `tails::sendfile_gives_no_zeros_for_new_records_while_its_node_stores_into_the_last`.
 
-**Test.** `mappings`: `tails::sendfile_gives_no_zeros_for_new_records_while_its_node_stores_into_the_last` is expected to fail.
+**Fix.** With [one logged owner](one-owner-of-storable-pages.md) the size rises before a page is filled, so no page has bytes for a write-back to clear. The test passes, which bears the guess out. What is left of [K15](bug-k15-stores-beyond-the-kernels-size.md) could show zeros too.

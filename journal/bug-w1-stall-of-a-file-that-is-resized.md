@@ -58,3 +58,5 @@ that a truncation holds back, so threads that go on storing still bring it about
 
 We tried answering a truncation by name with `ESTALE` at first, and purging, so that the kernel's second try would find no dirty page. The test failed in both runs all the same, since nothing
 keeps a thread from storing again in between.
+
+**Those truncations by name** were mended by [one logged owner](one-owner-of-storable-pages.md): a node with a dirty page is refreshed without a purge, and that test passes. The zeroed range stays open.

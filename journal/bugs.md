@@ -33,7 +33,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [F6](bug-f6-a-failed-write-back-was-not-reported.md): a mapped page whose write-back failed was dropped, and `close` succeeded
 - [F7](bug-f7-files-land-beneath-the-mount.md): in a restart, files landed on the local disk beneath the mount
 - [F8](bug-f8-a-dead-process-kept-its-lock.md): a dead process kept its `fcntl` lock
-- [F14](bug-f14-a-failed-close-keeps-a-lock.md): a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held (open)
+- [F14](bug-f14-a-failed-close-keeps-a-lock.md): a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held
 - [F9 and K13](bug-f9-k13-path-descriptors.md): an `O_PATH` descriptor did not keep an unlinked file
 - [F10](bug-f10-flock-on-a-directory.md): `flock` on a directory does not exclude other nodes (open)
 - [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
@@ -49,11 +49,11 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished, and [the witness](bug-k4-a-witness-of-lost-pages.md) that makes the rest an error
 - [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded (partly fixed)
-- [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores (partly fixed)
-- [K18](bug-k18-a-synchronous-append-did-not-settle.md): a synchronous append returned before other nodes showed it (partly fixed)
+- [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores
+- [K18](bug-k18-a-synchronous-append-did-not-settle.md): a synchronous append returned before other nodes showed it
 - [K19](bug-k19-unsaved-stores-had-no-blocks.md): `stat` and `futimens` took no account of unsaved stores
 - [K20](bug-k20-chmod-zeroed-a-record.md): an `fchmod` that raced a file's first page fault overwrote another node's record with zeros
-- [K21](bug-k21-sendfile-gives-zeros-beside-stores.md): `sendfile` gives zeros for new records while its node stores into the last page (open)
+- [K21](bug-k21-sendfile-gives-zeros-beside-stores.md): `sendfile` gives zeros for new records while its node stores into the last page
 - [K22](bug-k22-zeros-after-a-truncation.md): a cached `read` gave zeros while its file was cut and appended to
 - [Zeros](bug-zeros-for-a-preempted-reader.md): a reader that is preempted while the file grows (open for `sendfile`)
 - [K5](bug-k5-flags-of-one-write.md): `RWF_APPEND` overwrote other nodes' records
