@@ -47,6 +47,8 @@ detached and had no file open. Reads that go past the page cache used to go on w
   started in a shortage, and took an idle node over its limit of threads. It is in the commit named above. A pool thread does it now, and the supervisor tries a million numbers if the daemon died with any call in hand.
 - **We meant to park every request until the mark was made**, since Linux decides at the open whether a file is ever gated. One that held the root's lock would have kept us from the door. Holding back `GETATTR` is enough.
 - **A lock that waits through a reload** would have been reckoned again, to another range than the one in the shard's queue. The ranges now go with the handover.
+- **The mark switched `ETXTBSY` off**, which only pjdfstest noticed. Linux gives a file under `FAN_ACCESS_PERM` the mode of one that a storage manager may have to fill, and lets such a file be written while it runs.
+  The daemon now refuses that itself (`ops/programs.rs`; `programs::*` in `calls`). Unlike Linux, it also keeps a program's ELF interpreter from being written.
 - **Three tests were made stricter, and failed**: a node that owns a file's pages makes the writer wait for its lease, after which `EIO` is right. They allow an error again, as before.
 
 **Tests.** `mappings`: `gate::*` and `lapses::*`. On 79df4b7 these fail: the three with a lock from the end, `no_size_is_false_*`, the limit on file size, the dirty last page, the program that keeps closing, and those with both processes stopped.

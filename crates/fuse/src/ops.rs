@@ -17,6 +17,7 @@ mod names;
 mod orphans;
 mod owner;
 mod parents;
+mod programs;
 mod rights;
 mod rollback;
 mod truncation;
@@ -66,6 +67,7 @@ pub struct Filesystem {
     /// The first and last byte of each lock that has been asked of the client, likewise.
     lock_ranges: RefCell<Map<u64, (u64, u64)>>,
     page_reads: locks::PageReads,
+    uses: programs::Uses,
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
@@ -110,6 +112,7 @@ impl Filesystem {
             lock_waiters,
             lock_ranges: RefCell::default(),
             page_reads,
+            uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
             announcing: RefCell::default(),
@@ -149,6 +152,7 @@ impl Filesystem {
         for (handle, file) in &from.files {
             if let Some(ino) = self.client.ino_of(Handle(*handle)) {
                 self.caches.enter_handle(*handle, ino, *file, true);
+                self.uses.add(ino, *handle, file.flags());
                 self.caches.note_use(ino, file.flags().has(libc::O_APPEND));
             }
         }

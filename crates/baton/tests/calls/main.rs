@@ -10,6 +10,7 @@ mod fsyncs;
 mod locked_writes;
 mod opens;
 mod pins;
+mod programs;
 mod renames;
 mod rings;
 mod rollbacks;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, programs::Use};
 use crate::{
     cache::{Inode, Need},
     kernel::{
@@ -57,6 +57,10 @@ impl OpenFlags {
 
     pub fn writes(self) -> bool {
         self.flags & libc::O_ACCMODE != libc::O_RDONLY
+    }
+
+    pub fn runs(self) -> bool {
+        self.has(FOR_EXEC)
     }
 
     /// A shared mapping can be written only through a handle that can also read.
@@ -152,6 +156,7 @@ impl Filesystem {
     ) -> Result<(Attr, abi::OpenOut)> {
         // Only `CREATE` carries this flag.
         if flags.has(libc::O_TRUNC) {
+            self.check_not_running(request, ino).await?;
             let drop_privileges = flags.unprivileged;
             let set = SetAttr { size: Some(0), drop_privileges, ..Default::default() };
             let (_, unsettled) = self.truncate(ino, set).await?;
@@ -165,8 +170,13 @@ impl Filesystem {
             true => self.client.open(ino, flags.access()).await?,
             false => self.client.open_after_writer(ino, flags.access()).await?,
         };
+        self.await_releases(request, ino, Use::of(flags)).await;
         if flags.may_store() {
             self.caches.outwait_unclaimed_knocks(ino).await;
+        }
+        if let Err(error) = self.uses.check(ino, Use::of(flags)) {
+            self.client.release(handle).await;
+            return Err(error);
         }
         let opened = self.adopt(request, &attr, handle, flags);
         // Nothing stands between a mapping and the pages or the size, so both must be right before
@@ -202,6 +212,7 @@ impl Filesystem {
         self.files.borrow_mut().insert(handle.0, file);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
+        self.uses.add(attr.ino, handle.0, flags);
         self.note_open(handle.0);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
@@ -212,7 +223,7 @@ impl Filesystem {
         if !flags.reads() || flags.has(libc::O_APPEND) || self.has_fenced_pages(attr.ino) {
             return true;
         }
-        if !self.caches.features.map_direct_files || flags.has(FOR_EXEC) {
+        if !self.caches.features.map_direct_files || flags.runs() {
             return false;
         }
         let recalled_at = self.caches.with_inode(attr.ino, |inode| inode.recalled_at).flatten();
@@ -586,6 +597,7 @@ impl Filesystem {
         if let Some(file) = self.files.borrow_mut().remove(&handle) {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);
+            self.uses.remove(ino, handle, file.flags);
             self.note_close(ino, handle);
             if file.flags.may_store() && !self.caches.needs_twins(ino) {
                 self.client.disown(ino);

@@ -24,6 +24,7 @@ impl Filesystem {
     ) -> Result {
         let ends = self.lock_ends(request.ino);
         let ino = self.own_file(request)?;
+        self.check_not_running(request, ino).await?;
         let freeze = self.caches.freeze(ino);
         let mut hold = self.hold_if_paged(ino).await?;
         let old_size = self.caches.size_below(ino, args.size).await;
