@@ -64,8 +64,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
 - [K11](bug-k11-old-access-control-list.md): `getxattr` gave an access control list that had been replaced
 - [K12](bug-k12-covered-mount-point.md): covering the mount point gave `EIO`
-- [K14](bug-k14-pages-filled-out-of-touch.md): a node with no window still filled pages, which were old at once (partly fixed)
-- [K16](bug-k16-appender-with-a-size-limit.md): a pause or cut kills an appender that has a limit on file size (open)
+- [K14](bug-k14-pages-filled-out-of-touch.md): a node with no window still filled pages, which were old at once
+- [K16](bug-k16-appender-with-a-size-limit.md): a pause or cut killed an appender that had a limit on file size
 
 **Names and dead mounts**
 
@@ -161,7 +161,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 
 **Limits in the kernel**
 
-- [X3](bug-x3-mapping-with-nobody-to-purge-it.md): a mapping stays old while daemon and supervisor are both stopped (open)
+- [X3](bug-x3-mapping-with-nobody-to-purge-it.md): a mapping stays old while nothing of ours can run (partly fixed)
 - [X6, X7 and X9](bug-x6-x7-x9-attributes-inside-the-kernel.md): old attributes that the kernel serves without asking (partly fixed)
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
