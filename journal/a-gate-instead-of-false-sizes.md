@@ -49,6 +49,7 @@ detached and had no file open. Reads that go past the page cache used to go on w
 - **A lock that waits through a reload** would have been reckoned again, to another range than the one in the shard's queue. The ranges now go with the handover.
 - **The mark switched `ETXTBSY` off**, which only pjdfstest noticed. Linux gives a file under `FAN_ACCESS_PERM` the mode of one that a storage manager may have to fill, and lets such a file be written while it runs.
   The daemon now refuses that itself (`ops/programs.rs`; `programs::*` in `calls`). Unlike Linux, it also keeps a program's ELF interpreter from being written.
+  Read-ahead and fault-around are as before: a mapped pass over 128 MiB with no cached page took one major and about 2,050 minor faults on both builds, in 0.09 to 0.30 s before and 0.12 to 0.35 s after, beside a compiler.
 - **Three tests were made stricter, and failed**: a node that owns a file's pages makes the writer wait for its lease, after which `EIO` is right. They allow an error again, as before.
 
 **Tests.** `mappings`: `gate::*` and `lapses::*`. On 79df4b7 these fail: the three with a lock from the end, `no_size_is_false_*`, the limit on file size, the dirty last page, the program that keeps closing, and those with both processes stopped.
