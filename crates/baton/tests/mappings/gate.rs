@@ -329,6 +329,7 @@ fn a_node_that_cannot_have_a_gate_refuses_to_mount_and_says_why() {
             int fanotify_init(unsigned flags, unsigned file_flags) {{ errno = ENOSYS; return -1; }}
 END
         baton dev kill . {NODE}; umount -l mnt/{NODE}
+        unset BATON_TRIAL
         if LD_PRELOAD=$PWD/lack.so timeout 60 baton node --config conf/{NODE}/node.toml 2>&1; then exit 1; fi
         if grep " $PWD/mnt/{NODE} .* fuse.baton " /proc/self/mountinfo; then exit 1; fi"#
     ));
