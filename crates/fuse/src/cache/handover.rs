@@ -96,7 +96,7 @@ impl Caches {
         nodes.take_over(self.host.now());
         for (ino, inode) in &mut inodes {
             inode.aliases = Aliases::unknown();
-            inode.has_unclaimed_pages = inode.storers > 0 && !self.client.has_claimed(*ino);
+            inode.has_unclaimed_pages = inode.spares_pages() && !self.client.has_claimed(*ino);
             if inode.readers > 0 {
                 inode.watch_slot = self.watch.get_mut().add(*ino);
             }

@@ -249,7 +249,7 @@ impl Caches {
             // A knock that raised the size would wait for every page and drop it, and no other size could
             // land meanwhile.
             let is_short = |it: &mut Inode| {
-                (it.is_paged || it.owns_pages()) && it.is_short() && it.least_size() < size
+                (it.is_paged || it.storers > 0) && it.is_short() && it.least_size() < size
             };
             if self.with_inode(ino, is_short) == Some(true) && self.raise_size(ino).await {
                 peeks = true;
