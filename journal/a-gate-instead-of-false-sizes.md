@@ -22,7 +22,7 @@ The old design is last whole just before "Hold reads at a gate while out of touc
 | a lock from `SEEK_END` | It starts at the old end. | The daemon reads the caller's `struct flock` and reckons again. It looks only if the file may be behind, or a lapse has ever moved its end, since a caller can be late by any time. It used to give `ESTALE`, and through a descriptor that cannot read it started at the old end. |
 | an append | The bytes are right, but the position was 6 where it should be 9. | The supervisor takes the lock of each file that is both read and appended to there, with a call that the daemon answers after the refresh (`supervisor/appenders.rs`). An error instead would have cost `stdio` its line. |
 | a seek to the end | It asks, and is right. | Nothing. |
-| `copy_file_range` | It has cut its length to 0, and reports the end. | `EPERM`, only if its offset lies among the bytes that the lapse has hidden. It used to wait. |
+| `copy_file_range` | It has cut its length to 0, and reports the end. | `EPERM`, only if its offset lies among the bytes that the lapse has hidden. It used to wait. A recorder that copies the saved tail of a growing file met it 10 times in 17 blips. |
 | a load beyond the old end | `SIGBUS`. It used to wait. | A page of a doubted file is filled only after the refresh, so a program that learns of the growth from the mapping finds all of it. One that learns elsewhere still gets `SIGBUS`: `filemap_fault` tests the size before it takes any lock or sends anything. Only a false size could help. |
 | any read of a dead mount | The gate goes with its last descriptor, and `sendfile` reports the old end for ever. | After the last purge each open file's size is raised once, so that every call asks and gets `ENOTCONN`. A process that stayed to keep the gate would give `EPERM` to every `read` instead, and fail open if it were killed. |
 

@@ -236,7 +236,7 @@ fn no_size_is_false_and_no_offset_is_refused_after_a_lapse() {
 }
 
 #[test]
-fn a_blip_of_three_seconds_fails_no_task() {
+fn a_blip_of_three_seconds_fails_no_task_that_runs_copies_locks_and_appends() {
     let cluster = Cluster::up();
     cluster.sh(&format!(
         r#"head -c 300000 /dev/urandom >mnt/0/plate; cp /bin/true mnt/0/tool; touch working
