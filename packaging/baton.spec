@@ -22,7 +22,7 @@ cp -a %{staging}/. %{buildroot}
 /usr/sbin/mount.baton
 /usr/sbin/umount.fuse.baton
 /usr/lib/systemd/system/baton*
-/usr/lib/systemd/system/sysinit.target.wants/baton-seal.service
+/usr/lib/systemd/system/*.target.wants/baton-*.service
 /usr/share/doc/baton
 /usr/share/man/man1/*
 /usr/share/bash-completion/completions/baton
