@@ -59,3 +59,12 @@ Each rule was taken out in turn, to see that a test depends on it:
 The second passed at first. We had checked it under power cuts, in which no majority formed and nothing was written anyway. It now has a test of its own.
 
 The birth costs one cached look-up for each record that is written. We did not time it.
+
+## An outside attack
+
+A tester who wrote none of this upgraded five real clusters of 0.1.0, of five to nine nodes, and compared every name, byte and attribute with a copy on a local disk. Their histories had
+crashes under writers, locks, mappings and open unlinked files, an eviction, a wipe, a finished and an unfinished drain, maintenance, a carry-on, a node left behind, untidy racks and 24,000 files. One was upgraded a node at
+a time, with an attempt to go back, and one was killed four times as it first started. All came through whole with a clean `fsck`, and a rack that had had three spellings could then be lost.
+
+- A node that was refused fanotify raised its disk's level and then exited, so a studio with such kernels could run neither release. It now looks first, and `scripts/test-upgrade` checks that.
+- A refused handover advised unmounting the tree, which a service's node keeps busy. It now says to stop the node and its stand-in.

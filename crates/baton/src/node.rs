@@ -292,9 +292,9 @@ async fn serve(
         tracing::error!(pid = std::process::id(), "{}", successor::STANDING_IN);
     }
 
-    // If that release still has the mount, it needs its disk in order to stand in.
+    // If this release cannot mount, the last one needs its disk: to stand in, or to be gone back to.
     if let Some((options, _)) = mount.as_ref().filter(|_| is_upgrade) {
-        baton_fuse::vet_inheritance(&options.supervisor, &options.mountpoint)?;
+        baton_fuse::vet_mount(options)?;
     }
 
     // The first of these to finish ends the process.

@@ -48,7 +48,8 @@ impl Handover {
         if (theirs, wire) != (ours, WIRE_VERSION) {
             return Err(io::Error::other(format!(
                 "the last daemon left handover format {theirs} and wire version {wire}, but this \
-                 release has {ours} and {WIRE_VERSION}; unmount the tree to change over"
+                 release has {ours} and {WIRE_VERSION}; stop the node to change over, and its \
+                 stand-in too (`systemctl kill baton`)"
             )));
         }
         let (_, _, handover): (u32, u32, Self) = decode(bytes).map_err(io::Error::other)?;

@@ -36,6 +36,6 @@ pub use kernel::{
     seal::{seal, unseal},
     sleeve::SLEEVE_EXTENSION,
 };
-pub use life::{Options, Order, serve};
+pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
-pub use supervisor::{Kept, Supervisor, supervise, vet_inheritance};
+pub use supervisor::{Kept, Supervisor, supervise};

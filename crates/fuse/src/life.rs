@@ -24,7 +24,7 @@ use crate::{
     },
     ops::{Filesystem, Gatekeeper, Holders},
     session::Session,
-    supervisor::{self, Inheritance, Kept, Supervisor, Watch},
+    supervisor::{self, Inheritance, Kept, Supervisor, Watch, kept},
 };
 
 /// The version of an inode that has never changed.
@@ -85,9 +85,11 @@ pub async fn serve(
     let estate = Estate::last_of(dead_mounts::owner(options.supervisor.owner, &mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
     let Options { only_inherit, on_mounted, .. } = options;
-    let gate = new_gate(options.is_trial)?;
     let deposited = std::mem::take(&mut options.deposited);
     let inherited = supervisor::inherit(&options.supervisor, &mountpoint, deposited)?;
+    // The machine may have no fanotify group to spare, which must not cost it a mount that has one.
+    let has_gate = inherited.as_ref().is_some_and(|it| it.kept.get(kept::GATE).is_some());
+    let gate = if has_gate { None } else { new_gate(options.is_trial)? };
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
     let makings = Makings { host, client, link, mountpoint, options, gate };
@@ -101,6 +103,12 @@ pub async fn serve(
     };
     on_mounted();
     mount.obey(orders).await
+}
+
+/// Fails if [`serve`] would refuse to mount, or to take over the mount that is there. It changes nothing.
+pub fn vet_mount(options: &Options) -> io::Result<()> {
+    supervisor::vet_inheritance(&options.supervisor, &options.mountpoint)?;
+    if options.is_trial { Ok(()) } else { new_gate(false).map(drop) }
 }
 
 fn new_gate(is_trial: bool) -> io::Result<Option<Gate>> {

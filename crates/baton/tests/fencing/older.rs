@@ -62,3 +62,18 @@ fn a_killed_node_mounts_again_on_a_kernel_that_cannot_mount_beneath_the_dead_mou
         farm.run("grep saved mnt/0/frame; [ $(grep -c \" $PWD/mnt/0 \" /proc/mounts) = 2 ]");
     }
 }
+
+/// Other programs may have taken the last of the machine's fanotify groups since the node mounted.
+#[test]
+fn a_reload_keeps_the_mounts_gate_and_needs_no_other() {
+    let farm = Farm::up();
+    farm.run(&format!(
+        r#"printf %s "{WITHOUT}" >without.py
+        printf '#!/bin/sh\nexec python3 %s/without.py {} %s "$@"\n' $PWD $(which baton) |
+            install /dev/stdin successor
+        echo saved >mnt/1/frame; baton dev reload . 0 --binary successor; grep saved mnt/0/frame
+        # A node that was itself refused a group has said so twice by now.
+        test $(grep -c 'has no gate' log/0.log) != 1"#,
+        libc::SYS_fanotify_init
+    ));
+}
