@@ -39,3 +39,17 @@ Files that already lie there are left alone, and named in the log. They may be t
 The helper leaves the node in the automounter's process group there, because we expect autofs to hold every other process at the mount point.
 
 **The slice.** `MemoryMin=` is limited by that of each slice above, and `system.slice` has none. So the service now has `baton.slice`, with the same protection and CPU weight. That it lands there was seen; its effect was not measured.
+
+## An outside attack
+
+For half an hour, a tester who wrote none of this installed the packages of 0.1.0 and 0.2.0 in throwaway roots, and followed the manual: `init`, `join`, fstab with 16 lists of options, stops,
+crashes, reloads with untidy settings, and lesser nodes. No write landed beneath the mount point. These were found:
+
+| Find | Cure |
+|---|---|
+| systemd takes any mount at a path for the one in fstab. With a cover there, `mnt-farm.mount` was active at once, the helper never ran, and a workstation never mounted. That was seen under a user instance of systemd 252. | `baton-fstab.service` runs `mount --all` if there is a cover. Leaving the cover off would have opened the directory for the whole boot. A job that is ordered only after the mount unit still starts early, and gets `ENOTCONN`. |
+| The runbook's rescue deleted the files although their copy had failed. `cp -a` also gave the tree's directories the bare ones' owners and modes. | It renames them, and a test runs it as written. |
+| A reload made a fanotify group, only to drop it for the inherited one. On a machine that had none to spare, the daemon and each stand-in exited. | A group is made only for a mount that has none. |
+| `init --mount FILE` failed only after the others had joined. | It is refused at once. |
+
+Left: while a helper's node waits for its cluster, a second `mount` fails with `the node stopped`, as in 0.1.0. The log has the true cause.

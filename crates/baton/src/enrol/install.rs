@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::ErrorKind,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     path::{Path, PathBuf, absolute},
     process::{Command, ExitCode},
@@ -65,8 +66,14 @@ impl Place {
         check_places()?;
         if let Some(mount) = self.mount() {
             powers::check()?;
+            let entries = fs::read_dir(mount);
             ensure!(
-                !fs::read_dir(mount).is_ok_and(|mut it| it.next().is_some()),
+                !entries.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotADirectory),
+                "{} is not a directory; choose another with --mount",
+                mount.display()
+            );
+            ensure!(
+                !entries.is_ok_and(|mut it| it.next().is_some()),
                 "{} is not empty, and the tree would hide its files; choose another with --mount",
                 mount.display()
             );

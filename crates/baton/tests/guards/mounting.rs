@@ -73,6 +73,45 @@ fn a_mount_point_that_cannot_be_made_immutable_is_sealed_too() {
     run(&Cluster::up(), script);
 }
 
+/// systemd runs no helper for a path that has anything mounted on it, so this is left to a service.
+#[test]
+fn a_tree_in_fstab_is_mounted_at_boot_although_its_mount_point_is_covered() {
+    let script = r#"
+        unit=${helper%/*}/baton-fstab.service; command_of() { sed -n "s/^$1=//p" $unit; }
+        chattr -i mnt/5; touch mnt/5/stray; baton seal --config conf/5/node.toml
+        echo "$PWD/conf/5/node.toml $PWD/mnt/5 baton ro,noexec,_netdev,nofail 0 0" >fstab
+        mkdir sbin; printf '#!/bin/sh\nPATH=%s exec %s "$@"\n' "$PWD/bin:$PATH" $helper |
+            install /dev/stdin sbin/mount.baton
+        $(command_of ExecCondition)
+        export -f is_restricted fails
+        unshare --mount bash -ec "mount --bind sbin /sbin; $(command_of ExecStart) --fstab fstab; is_restricted""#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
+fn the_runbooks_rescue_of_files_beneath_the_mount_loses_none_and_leaves_the_tree_alone() {
+    let section = include_str!("../../../../docs/runbook.md").split("## Files beneath").nth(1);
+    let lines = section.unwrap().lines().take_while(|line| !line.starts_with("## "));
+    let commands = lines.filter_map(|line| line.strip_prefix("    ")?.split("      ").next());
+    let rescue = commands.collect::<Vec<_>>().join("\n");
+    // A shell that they are pasted into goes on after a failure.
+    let rescue = rescue.replace("/tmp/bare", "$PWD/bare").replace("/mnt", "$PWD/mnt");
+    let script = format!(
+        r#"
+        rescue() ( set +e; {rescue}; rmdir bare )
+        mkdir -m 1777 mnt/0/logs; baton dev down .
+        for node in 0 1; do mkdir mnt/$node/logs; echo stray | tee mnt/$node/{{logs/old,.hidden}}; done
+        baton dev up .; baton dev kill . 1
+        for node in 0 1; do
+            rescue; test $(cat mnt/$node.rescued/{{logs/old,.hidden}} | grep -c stray) = 2
+        done
+        test $(stat -c %a mnt/2/logs) = 1777
+        baton dev down .; rmdir mnt/0 mnt/1"#,
+        rescue = rescue.replace("farm", "$node")
+    );
+    run(&Cluster::up(), &script);
+}
+
 #[test]
 fn the_mount_helper_succeeds_only_once_the_tree_is_there() {
     let script = r#"
@@ -140,6 +179,7 @@ fn only_root_on_the_host_may_mount_unless_baton_dev_starts_the_node() {
 fn init_refuses_a_mount_point_that_has_files_in_it() {
     let script = r#"
         mkdir shows; touch shows/plate
-        fails 'would hide its files' baton init 127.0.0.1 --minutes 0 -c new/node.toml --data-dir data --mount shows"#;
+        fails 'would hide its files' baton init 127.0.0.1 --minutes 0 -c new/node.toml --data-dir data --mount shows
+        fails 'not a directory' baton init 127.0.0.1 --minutes 0 -c new/node.toml --data-dir data --mount shows/plate"#;
     run(&Cluster::empty(), script);
 }
