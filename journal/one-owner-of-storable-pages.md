@@ -58,4 +58,5 @@ It leaves out failures, a third mount, partial yields, `write` and `fallocate`, 
   We also let a knock that changes nothing go without holding the size back. That broke a test of the inode's, and we took it out.
 - **A rise was taken for landed** when a peek showed its size, which a writer may have set. It now counts until its own thread has returned or sleeps, and there are at most 1,024 such threads. No test starves that thread.
 - **A reload forgot its claims,** so they were never ended. They now pass to the next daemon, and a mount that is asked to yield a file that it does not have disowns it.
-- **A `link`, or a `CREATE` with `O_TRUNC`,** waited for a dead owner with its directory locked. Both now wait for it first, as for a writer (`dead_writers`, in the `calls` suite).
+- **A `link`, or a `CREATE` with `O_TRUNC`,** waited for a dead owner with its directory locked. Both now wait for it first, as for a writer. `dead_writers`, in the `calls` suite, shows that for the `link`.
+  Our test of the `CREATE` passed without the fix too, so we took it out, and that half has none.

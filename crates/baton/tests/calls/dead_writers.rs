@@ -123,17 +123,6 @@ fn a_link_to_a_file_whose_pages_a_dead_node_owned_leaves_the_directory_free() {
 }
 
 #[test]
-fn an_overwrite_that_meets_a_dead_owners_file_by_surprise_leaves_the_directory_free() {
-    let cluster = Cluster::up_with(&["--mounts", "7"]);
-    let _owner = owned(&cluster);
-    save_beside(
-        &cluster,
-        Vec::new(),
-        &[vec![&|| overwrite_by_surprise(&cluster, "mapped")], vec![]],
-    );
-}
-
-#[test]
 fn a_file_that_was_claimed_before_a_reload_and_closed_after_it_does_not_wait_for_that_node() {
     let cluster = cluster();
     let (owner, path) = owned(&cluster);
@@ -199,25 +188,24 @@ fn so_does_a_link_through_a_descriptor() {
 }
 
 /// The name is free when the kernel looks, and a rename takes it before the file can be created.
-fn overwrite_by_surprise(cluster: &Cluster, file: &str) {
-    let name = |node: usize, name| cluster.mount(node).join(name);
-    // Both changes wait for this mount, which has been told that the name is free.
-    assert!(!name(6, "latest").exists());
-    cluster.dev("pause", &["6"]);
-    thread::scope(|scope| {
-        scope.spawn(|| fs::rename(name(2, file), name(2, "latest")).unwrap());
-        thread::sleep(Duration::from_millis(200));
-        scope.spawn(|| fs::write(name(1, "latest"), "again").unwrap());
-        thread::sleep(Duration::from_millis(200));
-        cluster.dev("resume", &["6"]);
-    });
-}
-
 #[test]
 fn so_does_an_overwrite_that_meets_its_file_by_surprise() {
     let cluster = Cluster::up_with(&["--mounts", "7"]);
     let (_, held) = held(&cluster, 1);
-    save_beside(&cluster, held, &[vec![&|| overwrite_by_surprise(&cluster, "held0")], vec![]]);
+    let name = |node: usize, name| cluster.mount(node).join(name);
+    // Both changes wait for this mount, which has been told that the name is free.
+    let hold_up = || {
+        assert!(!name(6, "latest").exists());
+        cluster.dev("pause", &["6"]);
+        thread::scope(|scope| {
+            scope.spawn(|| fs::rename(name(2, "held0"), name(2, "latest")).unwrap());
+            thread::sleep(Duration::from_millis(200));
+            scope.spawn(|| fs::write(name(1, "latest"), "again").unwrap());
+            thread::sleep(Duration::from_millis(200));
+            cluster.dev("resume", &["6"]);
+        });
+    };
+    save_beside(&cluster, held, &[vec![&hold_up], vec![]]);
 }
 
 #[test]
