@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags};
 
 use crate::{Mapping, common::Cluster, finishes, truncate, updater};
 
@@ -158,4 +158,69 @@ fn three_nodes_that_lengthen_a_file_and_store_into_its_header_all_get_their_turn
             assert_eq!(saved[HEADER as usize..], [b'x'; 16 * RECORDS as usize]);
         });
     }
+}
+
+/// The kernel drops every page as its size falls, and writes none back during a truncation.
+#[test]
+fn lengthening_a_file_does_not_wait_for_the_dirty_pages_that_another_nodes_cut_is_dropping() {
+    const KEPT: usize = 4 << 20;
+    let cluster = Cluster::up();
+    let paths = [0, 1, 2].map(|node| cluster.mount(node).join("file"));
+    finishes(move || {
+        fs::write(&paths[0], vec![0; 2 * KEPT]).unwrap();
+        let (file, cutter) = (updater(&paths[0]), updater(&paths[1]));
+        let mapping = Mapping::to_write(&file, KEPT);
+        let kernels_size = || {
+            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            rustix::fs::statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+        };
+        for round in 1..=5_u64 {
+            mapping.load(0);
+            cutter.set_len(KEPT as u64).unwrap();
+            (0..KEPT).step_by(4096).for_each(|offset| mapping.store(offset, round));
+            thread::scope(|scope| {
+                scope.spawn(|| file.metadata().unwrap());
+                while kernels_size() > KEPT as u64 {
+                    thread::sleep(Duration::from_millis(1));
+                }
+                file.set_len(2 * KEPT as u64).unwrap();
+            });
+            file.sync_all().unwrap();
+            let saved = fs::read(&paths[2]).unwrap();
+            assert_eq!(saved.len(), 2 * KEPT);
+            assert!(saved[..KEPT].chunks(4096).all(|page| page[..8] == round.to_le_bytes()));
+        }
+    });
+    assert_eq!(cluster.times_logged("still clearing its old end"), 0);
+}
+
+/// The truncation holds the yield up and waits for a refresh, for which no size can land during the `fallocate`.
+#[test]
+fn a_truncation_by_name_during_a_yield_to_another_nodes_fallocate_does_not_hang() {
+    const DIRTY: usize = 4 << 20;
+    let cluster = Cluster::up();
+    let mounts = [0, 1, 2].map(|node| cluster.mount(node));
+    finishes(move || {
+        for cut in [DIRTY, 3 * DIRTY] {
+            let paths = mounts.clone().map(|mount| mount.join(cut.to_string()));
+            fs::write(&paths[0], vec![0; 2 * DIRTY]).unwrap();
+            let file = updater(&paths[0]);
+            let allocator = File::options().write(true).open(&paths[1]).unwrap();
+            let watcher = Mapping::to_read(&File::open(&paths[1]).unwrap(), DIRTY);
+            watcher.load(0);
+            let mapping = Mapping::to_write(&file, DIRTY);
+            (0..DIRTY).step_by(4096).for_each(|offset| mapping.store(offset, 7));
+            thread::scope(|scope| {
+                let (mode, end) = (FallocateFlags::empty(), 4 * DIRTY as u64);
+                scope.spawn(move || rustix::fs::fallocate(&allocator, mode, 0, end).unwrap());
+                thread::sleep(Duration::from_millis(20));
+                truncate(&paths[0], cut as u64).unwrap();
+            });
+            file.sync_all().unwrap();
+            let saved = fs::read(&paths[2]).unwrap();
+            assert!([cut, 4 * DIRTY].contains(&saved.len()));
+            assert!(saved[..DIRTY].chunks(4096).all(|page| page[..8] == 7_u64.to_le_bytes()));
+            assert_eq!(watcher.load(0), 7);
+        }
+    });
 }

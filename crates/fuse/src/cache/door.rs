@@ -17,7 +17,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
-use baton_host::{Host, Set};
+use baton_host::{Host, Map, Set};
 use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
@@ -49,6 +49,8 @@ pub struct Door {
 struct Way {
     /// The threads that are walking to the door, or to a directory.
     visitors: Set<u32>,
+    /// The threads that are knocking, and for which files.
+    knockers: Map<u32, Ino>,
     held: Option<Arc<Held>>,
     wants_copy: bool,
 }
@@ -150,17 +152,28 @@ impl Door {
     /// Has the kernel fetch the file's attributes, and gives what it believes afterwards. It waits
     /// for the file's reads if the size changes.
     pub fn knock(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        self.look_up(&self.threads, ino, "")
+        self.run(&self.threads, move |held, way| {
+            lock(way).knockers.insert(this_thread(), ino);
+            let seen = held.look_up(ino, "");
+            lock(way).knockers.remove(&this_thread());
+            seen
+        })
+    }
+
+    /// The threads of the file's knocks that have begun and not ended.
+    pub fn knockers(&self, ino: Ino) -> Vec<u32> {
+        let way = lock(&self.way);
+        way.knockers.iter().filter(|(_, file)| **file == ino).map(|(thread, _)| *thread).collect()
     }
 
     /// Gives what the kernel believes, and never waits: we make it discard our reply.
     pub fn peek(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        self.look_up(&self.peekers, ino, PEEK)
+        self.run(&self.peekers, move |held, _| held.look_up(ino, PEEK))
     }
 
     /// Ends once a request of our own has been through the kernel's queue. It waits for no file.
     pub fn pass_queue(&self) -> impl Future<Output = Option<Seen>> + 'static {
-        self.look_up(&self.peekers, Ino::default(), "")
+        self.run(&self.peekers, |held, _| held.look_up(Ino::default(), ""))
     }
 
     /// Runs a job that needs the door's descriptor.
@@ -173,19 +186,6 @@ impl Door {
 
     pub fn is_peek(name: &Name) -> bool {
         name.0.ends_with(PEEK.as_bytes())
-    }
-
-    fn look_up(
-        &self,
-        threads: &Pool,
-        ino: Ino,
-        how: &'static str,
-    ) -> impl Future<Output = Option<Seen>> + 'static {
-        self.run(threads, move |held, _| {
-            // Lookups of one name would wait for each other, so each thread has its own.
-            let name = format!("{ino}.{}{how}", this_thread());
-            Seen::of(rustix::fs::openat(&held.door, name, HANDLE, Mode::empty()).ok()?)
-        })
     }
 
     /// The same for a directory, which can have no second name, and so is visited under its own.
@@ -287,6 +287,12 @@ impl Seen {
 }
 
 impl Held {
+    fn look_up(&self, ino: Ino, how: &str) -> Option<Seen> {
+        // Lookups of one name would wait for each other, so each thread has its own.
+        let name = format!("{ino}.{}{how}", this_thread());
+        Seen::of(rustix::fs::openat(&self.door, name, HANDLE, Mode::empty()).ok()?)
+    }
+
     /// Opens a path below the root. The whole of it may be longer than one call takes.
     fn walk(&self, path: &Path) -> Option<OwnedFd> {
         let open = |dir, step| {

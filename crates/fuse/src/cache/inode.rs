@@ -435,6 +435,11 @@ impl Inode {
         self.knocked_down_to.take_if(|_| self.knocks == 0);
     }
 
+    /// Every knock that has been answered has set its size, and cleared what it was going to.
+    pub fn knocks_have_cleared(&mut self) {
+        self.knocked_down_to = None;
+    }
+
     /// Whether no knock is about to clear bytes below `end`.
     pub fn may_grow_to(&self, end: u64) -> bool {
         self.knocked_down_to.is_none_or(|cap| cap >= end)

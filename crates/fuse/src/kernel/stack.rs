@@ -153,6 +153,15 @@ pub fn allocation_waits_for_page(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(is_there)
 }
 
+/// Whether a thread that has brought the kernel a file's size has cleared what lies beyond that, and is
+/// only left dropping the other pages.
+pub fn is_past_clearing(thread: u32) -> bool {
+    let is_there = |stack: String| {
+        stack.contains(" invalidate_inode_pages2") && stack.contains(" folio_wait_bit")
+    };
+    caller::read(thread, "stack").is_some_and(is_there)
+}
+
 /// Whether this process can see threads' stacks.
 pub fn is_visible() -> bool {
     caller::read(std::process::id(), "stack").is_some()

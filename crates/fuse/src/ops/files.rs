@@ -474,10 +474,12 @@ impl Filesystem {
             libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_ZERO_RANGE => true,
             _ => return Err(Errno::NOTSUP),
         };
-        // The kernel leaves this to us, but does not say whether the caller is privileged.
-        let file = self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
         let grows = args.mode as i32 & libc::FALLOC_FL_KEEP_SIZE == 0;
         let ino = request.ino;
+        // Refreshes must not wait for this call, since it may wait for a yield, and that for a refresh.
+        let freeze = grows.then(|| self.caches.freeze(ino));
+        // The kernel leaves this to us, but does not say whether the caller is privileged.
+        let file = self.drop_privileges(request, args.handle, request.caller.uid != 0).await?;
         // Until the caller has finished, the kernel takes no size, and a read that finds the file shorter
         // is held. So if anything is to wait for pages, no other node may cut the file meanwhile.
         let frozen = if grows { self.frozen_size(ino).await } else { None };
@@ -498,11 +500,10 @@ impl Filesystem {
         {
             self.caches.with_inode(ino, |inode| inode.hold_size(size, hold));
         }
-        let settled = match (file.flags.settles_at_close(), grows) {
+        let settled = match (file.flags.settles_at_close(), freeze) {
             (true, _) => Ok(()),
-            (false, false) => self.client.sync_own(handle).await,
-            (false, true) => {
-                let freeze = self.caches.freeze(ino);
+            (false, None) => self.client.sync_own(handle).await,
+            (false, Some(freeze)) => {
                 // Other nodes' refreshes need the write token. So we raise the kernel's size while we
                 // have it, which leaves the caller no page to wait for.
                 if must_rise && hold.is_some() {
