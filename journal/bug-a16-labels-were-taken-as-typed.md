@@ -21,3 +21,5 @@ Tidying them as the log is applied was rejected: the first council's seats follo
 **A wrong guess.** The planner's test first expected quiet after 100 rounds. Once the crowded rack has given copies up, bytes are uneven, and evening them begins only after 120.
 
 **Tests.** `copies_move_apart_if_the_stored_labels_are_spellings_of_one_rack` in `council/src/plan`, which failed before. Those in `typed` and `config.rs`, and `enrol`. The name with only IPv6 addresses has none.
+
+**An outside attack** tried untidy flags, token files and settings on real nodes for ten minutes. `data_dir = ""` stood for the directory of `node.toml`, so a node would have started on no disk. It is now refused.

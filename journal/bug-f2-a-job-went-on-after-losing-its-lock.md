@@ -70,3 +70,5 @@ One more test then failed, as it must: in `an_opener_that_has_passed_the_file_on
 
 On a dead mount nobody can ask which descriptor took a lock, so there every descriptor of the locked file still counts. And the orphans of a job that has unlocked a file but
 not closed it can be refused while another job's lock on that file is lost.
+
+**An outside attack** gave a job 24 workers without the descriptor, by chains of `fork` and `CLONE_PARENT`, made before the lock, under it and after its loss. With and without `bpf`, all got `EIO` after an eviction, a crash and a reload.

@@ -132,6 +132,12 @@ impl Config {
             for (key, path) in
                 paths.into_iter().chain(config.mount.as_mut().map(|it| ("mount", it)))
             {
+                // A template's unset variable would otherwise stand for this file's directory.
+                ensure!(
+                    key == "credentials" || !path.as_os_str().is_empty(),
+                    "at line {}, the path is empty; write \".\" for this file's directory",
+                    line_of(key, text)
+                );
                 let resolved = resolve(dir, path);
                 let checked = typed::check_path(path, &resolved);
                 checked.map_err(|why| anyhow!("at line {}, {why}", line_of(key, text)))?;
@@ -301,6 +307,7 @@ mod tests {
             ("0.0.0.0", "render07", 2, "an IP address"),
             ("/data", "/data ", 3, "stray space"),
             ("/data", "~/data", 3, "shell"),
+            ("/data", "", 3, "empty"),
             ("rack =", "Rack =", 4, "unknown field"),
             ("row-a", &"a".repeat(300), 4, "at most 255"),
             ("rack = 'row-a'", "mount_options = 'suid'", 4, "become root"),
