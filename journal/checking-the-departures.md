@@ -36,3 +36,8 @@ It would take these:
 - A node that is out of touch must put up a stand-in for every open file, through its supervisor, and that breaks its programs' leases at each blip.
 
 That is a new kind of lock and a cost on a common call, for a call that none of the five promises covers. So it stays a known issue, and not a departure.
+Write leases stay in its row, since a program cannot rely on either kind.
+
+## Zeros has been seen
+
+Its argument was that it had only been read in the source. [It has since been traced](bug-zeros-for-a-preempted-reader.md), and was largely mended for `read`, which had been called impossible. So it stays a known issue too.
