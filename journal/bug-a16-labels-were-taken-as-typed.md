@@ -22,4 +22,4 @@ Tidying them as the log is applied was rejected: the first council's seats follo
 
 **Tests.** `copies_move_apart_if_the_stored_labels_are_spellings_of_one_rack` in `council/src/plan`, which failed before. Those in `typed` and `config.rs`, and `enrol`. The name with only IPv6 addresses has none.
 
-**An outside attack** tried untidy flags, token files and settings on real nodes for ten minutes. `data_dir = ""` stood for the directory of `node.toml`, so a node would have started on no disk. It is now refused.
+**An outside attack** tried untidy flags, token files and settings on real nodes for ten minutes. `data_dir = ""` stood for the directory of `node.toml`, so a node would have started on no disk. A node now refuses it. The first fix refused it for every command, and so broke all the admin commands of `baton dev`, whose file has just that.

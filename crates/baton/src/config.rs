@@ -121,8 +121,24 @@ impl Config {
         typed::read_text(path).with_context(|| format!("cannot use {}", path.display()))
     }
 
+    /// The settings that a node starts with. An empty path, as a template's unset variable leaves,
+    /// would stand for the file's directory. Only a file for admin commands has no use for a disk.
+    pub fn for_node(text: &str, path: &Path) -> Result<Self> {
+        let config = Self::from_text(text, path)?;
+        let typed = Self::parse(text)?;
+        for (key, value) in [("data_dir", Some(typed.data_dir)), ("mount", typed.mount)] {
+            ensure!(
+                value.is_none_or(|it| !it.as_os_str().is_empty()),
+                "cannot use {}: at line {}, the path is empty; write \".\" for this file's directory",
+                path.display(),
+                line_of(key, text)
+            );
+        }
+        Ok(config)
+    }
+
     /// `path` is where the text came from.
-    pub fn from_text(text: &str, path: &Path) -> Result<Self> {
+    fn from_text(text: &str, path: &Path) -> Result<Self> {
         let load = || -> Result<Self> {
             let mut config = Self::parse(text)?;
             let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
@@ -132,12 +148,6 @@ impl Config {
             for (key, path) in
                 paths.into_iter().chain(config.mount.as_mut().map(|it| ("mount", it)))
             {
-                // A template's unset variable would otherwise stand for this file's directory.
-                ensure!(
-                    key == "credentials" || !path.as_os_str().is_empty(),
-                    "at line {}, the path is empty; write \".\" for this file's directory",
-                    line_of(key, text)
-                );
                 let resolved = resolve(dir, path);
                 let checked = typed::check_path(path, &resolved);
                 checked.map_err(|why| anyhow!("at line {}, {why}", line_of(key, text)))?;
@@ -275,7 +285,13 @@ mod tests {
     fn load(bytes: &[u8]) -> Result<Config> {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, bytes).unwrap();
-        Config::load(file.path())
+        Config::for_node(&Config::read(file.path())?, file.path())
+    }
+
+    #[test]
+    fn a_file_for_admin_commands_needs_no_data_directory() {
+        let text = SETTINGS.replace("/data", "");
+        Config::from_text(&text, Path::new("node.toml")).unwrap();
     }
 
     #[test]

@@ -90,7 +90,7 @@ pub struct Settings {
 impl Settings {
     /// `text` is the file's.
     fn apply_to(&self, text: &str) -> Result<Config> {
-        let mut config = Config::from_text(text, &self.config)?;
+        let mut config = Config::for_node(text, &self.config)?;
         config.mount = self.mount.clone().or(config.mount);
         config.mount_options = config.mount_options.and(self.mount_options.unwrap_or_default());
         check_places(&config)?;
