@@ -18,6 +18,7 @@ use std::{
 
 use baton_wire::{Errno, Ino};
 use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
     fs::{AtFlags, StatxFlags},
     io::Errno as OsError,
     process::{Resource, getrlimit},
@@ -57,8 +58,10 @@ impl Gate {
             | libc::FAN_REPORT_TID
             | libc::FAN_NONBLOCK
             | libc::FAN_CLOEXEC;
+        // Taking a call opens its file. That must not wait for a lease whose holder is the caller.
+        let opening = libc::O_RDONLY | libc::O_NONBLOCK | libc::O_CLOEXEC;
         // SAFETY: it takes only numbers.
-        let fd = unsafe { libc::fanotify_init(flags, (libc::O_RDONLY | libc::O_CLOEXEC) as u32) };
+        let fd = unsafe { libc::fanotify_init(flags, opening as u32) };
         if fd < 0 {
             return Err(explain(io::Error::last_os_error()));
         }
@@ -107,7 +110,7 @@ impl Gate {
     /// Takes up to this many calls from the queue, and none only if it is empty.
     ///
     /// The kernel opens each call's file for us, so another thread must be ready to [answer](Self::answer_open)
-    /// that. If it fails, the kernel refuses the call by itself.
+    /// that. If it fails, as it does under a write lease, the kernel refuses the call by itself.
     pub fn take(&self, most: usize) -> Vec<Waiter> {
         const EVENT_LEN: usize = size_of::<libc::fanotify_event_metadata>();
         let mut buffer = [0; TAKEN_AT_ONCE * EVENT_LEN];
@@ -115,7 +118,8 @@ impl Gate {
         let len = loop {
             match rustix::io::read(&self.0, &mut buffer[..room]) {
                 Ok(len @ 1..) => break len,
-                Err(OsError::AGAIN) => return Vec::new(),
+                // A lease gives the same error as an empty queue.
+                Err(OsError::AGAIN) if !self.has_waiters() => return Vec::new(),
                 // That call has been refused, and the next may fare better.
                 _ => {}
             }
@@ -133,6 +137,10 @@ impl Gate {
             Waiter { ino, thread: event.pid as u32, file }
         };
         buffer[..len].as_chunks().0.iter().map(waiter).collect()
+    }
+
+    fn has_waiters(&self) -> bool {
+        poll(&mut [PollFd::new(self, PollFlags::IN)], Some(&Timespec::default())) != Ok(0)
     }
 
     /// Answers an `OPEN` that has come from [`Self::take`]. Nothing follows but a `RELEASE`, and before
