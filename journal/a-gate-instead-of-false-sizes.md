@@ -27,7 +27,21 @@ The old design is last whole just before "Hold reads at a gate while out of touc
 | any read of a dead mount | The gate goes with its last descriptor, and `sendfile` reports the old end for ever. | After the last purge each open file's size is raised once, so that every call asks and gets `ENOTCONN`. A process that stayed to keep the gate would give `EPERM` to every `read` instead, and fail open if it were killed. |
 
 These gaps are known. A `copy_file_range` whose thread is kept off the processor between its look at the size and the gate, for the whole of a refresh, can still return 0. Appends are held for
-1,024 files, and for 5 s after contact is back; the first `RWF_APPEND` through a plain descriptor is not held at all. Those then have [X12](bug-x12-position-after-racing-appends.md)'s position. Taking a call opens its file, which breaks a write lease.
+1,024 files, and for 5 s after contact is back; the first `RWF_APPEND` through a plain descriptor is not held at all. Those then have [X12](bug-x12-position-after-racing-appends.md)'s position.
+
+## A write lease
+
+Taking a call opens its file, which breaks a write lease (`F_SETLEASE`, which Samba can take). That `open` waited for the holder, and the holder at the gate. One thread takes all calls, so after a
+stop of 3 s every waiting reader on the node stood until Linux took the lease away, 45 s later. At 79df4b7 both reads returned at once.
+
+| Option | Result |
+|---|---|
+| Open with `O_NONBLOCK` (built) | No other reader waits. Linux refuses the holder's call with `EPERM`. `read` on the gate then gives `EAGAIN` as for an empty queue, so `poll` tells the two apart. |
+| More threads, each taking one call | Not built. The holder would be right, but only after 45 s, and a reload would wait for it. |
+| Take calls without an `open` | A permission event always has a descriptor, as far as we know, and `O_PATH` is not among its flags. |
+
+`gate::a_reader_with_a_write_lease_holds_up_no_other_reader_after_a_lapse` failed before. `a_reader_with_a_write_lease_waits_through_a_lapse` is expected to fail.
+We expected a named pipe with no writer to block that `open` too, but its reads do not meet the gate.
 
 ## What it costs
 

@@ -271,19 +271,34 @@ fn a_reader_on_a_node_that_stays_cut_off_gets_an_error_and_works_again_afterward
     scene.await_open_gate();
 }
 
+fn control(file: &File, command: i32, with: i32) {
+    // SAFETY: these commands take only numbers.
+    assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, with) }, 0);
+}
+
+/// Opens a second file, with a write lease.
+fn lease(scene: &Scene) -> File {
+    const SET_SIGNAL: i32 = 10;
+    fs::write(scene.there.with_file_name("leased"), "leased").unwrap();
+    let leased = File::open(scene.here.with_file_name("leased")).unwrap();
+    // The signal for a broken lease would end the tests. This one is ignored.
+    control(&leased, SET_SIGNAL, libc::SIGURG);
+    control(&leased, libc::F_SETLEASE, libc::F_WRLCK);
+    leased
+}
+
+#[test]
+fn a_reader_with_a_write_lease_waits_through_a_lapse() {
+    let scene = Scene::new();
+    let (_file, leased) = (File::open(&scene.here).unwrap(), lease(&scene));
+    assert_eq!(scene.after_growth(b"new", || sent(&leased, 0, 100)).unwrap(), b"leased");
+}
+
 /// Taking a call from the gate opens its file, and so meets a lease that the caller cannot give up.
 #[test]
 fn a_reader_with_a_write_lease_holds_up_no_other_reader_after_a_lapse() {
-    const SET_SIGNAL: i32 = 10;
     let scene = Scene::new();
-    let file = File::open(&scene.here).unwrap();
-    fs::write(scene.there.with_file_name("leased"), "leased").unwrap();
-    let leased = File::open(scene.here.with_file_name("leased")).unwrap();
-    // SAFETY: these take only numbers.
-    let control = |command, with: i32| unsafe { libc::fcntl(leased.as_raw_fd(), command, with) };
-    // The signal for a broken lease would end the tests. This one is ignored.
-    assert_eq!(control(SET_SIGNAL, libc::SIGURG), 0);
-    assert_eq!(control(libc::F_SETLEASE, libc::F_WRLCK), 0);
+    let (file, leased) = (File::open(&scene.here).unwrap(), lease(&scene));
     let found = scene.after_growth(b"new", || {
         thread::scope(|scope| {
             scope.spawn(|| sent(&leased, 0, 100));
@@ -295,7 +310,7 @@ fn a_reader_with_a_write_lease_holds_up_no_other_reader_after_a_lapse() {
     // Linux makes it a read lease only once an `open` has waited 45 s for it.
     let state = fs::read_to_string(format!("/proc/self/fdinfo/{}", leased.as_raw_fd())).unwrap();
     assert!(state.contains("BREAKING") || state.contains("WRITE"), "{state}");
-    assert_eq!(control(libc::F_SETLEASE, libc::F_UNLCK), 0);
+    control(&leased, libc::F_SETLEASE, libc::F_UNLCK);
     assert_eq!(sent(&leased, 0, 100).unwrap(), b"leased");
 }
 

@@ -223,7 +223,7 @@ impl Filesystem {
 
     /// `copy_file_range` cuts its length to the kernel's size before it comes to the gate. So one that
     /// begins among the bytes that a lapse has hidden would report the end of the file. After `EPERM`,
-    /// `cp` and most libraries go on with `read`.
+    /// `cp` and most libraries go on with `read`, but only if they have copied nothing yet.
     async fn check_copy(&self, ino: Ino, thread: u32) -> Result {
         let Some(hidden) = self.caches.hidden_bytes(ino).filter(|it| !it.is_empty()) else {
             return Ok(());
