@@ -69,3 +69,21 @@ detached and had no file open. Reads that go past the page cache used to go on w
 **Tests.** `mappings`: `gate::*` and `lapses::*`. On 79df4b7 these fail: the three with a lock from the end, `no_size_is_false_*`, the limit on file size, the dirty last page, the program that keeps closing, and those with both processes stopped.
 The two that check an append's position fail if the supervisor cannot take the lock. A run of 100 s with 25 stops, cuts, reloads and crashes of one node checked 7,253 reads and seeks there against another's `fsync`. None was
 old or failed, and the only 3 of 940 appends that failed met a crash. Nothing of this has been run on a kernel before 7.3, but for the toy on 6.1 and 6.12.
+
+## What a tester tried
+
+A model that wrote none of this spent about a quarter of an hour on real five-node clusters. One node grew, cut, rewrote and replaced files, and published each `fsync`. Seventeen programs on another checked `pread`, `sendfile`,
+`splice`, `copy_file_range`, `cp`, shared, private and locked mappings, `execve`, appends, seeks and locks from the end against that. Some ran as another user in a pid namespace, and in one run one more read through a bind mount.
+
+| Attack | Result |
+|---|---|
+| About 65 faults of 2 to 5 s, in 5.5 minutes: stops of one or both processes, whole, partial and one-way cuts, three nodes stopped, maintenance, reloads, a killed supervisor, crashes. One cut of 13 s. | Nothing was old, but between the death of both processes and the next start. Of the short faults that killed no daemon, one failed a `cp` of the growing file with `EPERM`. |
+| 1,500 readers at the gate, on as many files with appenders; an overlay and a loop device on the mount | After a stop of 3 s all were right within 1.3 s. |
+| Open files deleted during a cut of 18 s; a mount detached by `umount -l` | The gate opened again, and the detached mount's reader was right. |
+| Running and rewriting programs in loops, through 12 reloads and 7 crashes | `ETXTBSY` was neither lost nor left behind. Unlike 79df4b7, access mode 3 counts as writing. |
+| A write lease | [It held up every reader](#a-write-lease). |
+| The supervisor killed while the daemon is stopped | `sendfile` gave the old end, as at 79df4b7. |
+| The position after an append, when another node had added 3 bytes | It was 3 too low if the file was open only for writing, as at 79df4b7. So it was after a first `RWF_APPEND`, **which 79df4b7 got right**. |
+
+Holding the lock of every file that is open for reading and writing should mend the last. It was not tried: every overwrite would wait as well, and such files would use up the 1,024 threads.
+With no fault, on a loaded machine and a dev build against a release build, `open` took 0.22 ms on both, `execve` 2.5 against 2.8 ms and a cached `pread` 74 against 59 µs, in one run each. No machine or control group was frozen or suspended.

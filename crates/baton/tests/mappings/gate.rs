@@ -8,7 +8,10 @@ use std::{
     thread,
 };
 
-use rustix::fs::{AtFlags, FallocateFlags, StatxFlags};
+use rustix::{
+    fs::{AtFlags, FallocateFlags, StatxFlags},
+    io::ReadWriteFlags,
+};
 
 use crate::{
     Mapping, PATIENT,
@@ -147,6 +150,15 @@ fn an_append_during_a_lapse_follows_what_another_node_has_appended() {
     assert_eq!(log.stream_position().unwrap(), 9);
     log.sync_all().unwrap();
     assert_eq!(fs::read(&scene.there).unwrap(), b"oldnewest");
+}
+
+#[test]
+fn a_first_append_by_its_own_flag_during_a_lapse_leaves_the_position_at_the_true_end() {
+    let scene = Scene::new();
+    let (mut file, record) = (updater(&scene.here), [io::IoSlice::new(b"est")]);
+    let append = || rustix::io::pwritev2(&file, &record, u64::MAX, ReadWriteFlags::APPEND);
+    assert_eq!(scene.after_growth(b"new", append).unwrap(), 3);
+    assert_eq!(file.stream_position().unwrap(), 9);
 }
 
 #[test]
