@@ -68,3 +68,11 @@ Killing the rack at once after the start showed four causes. The first three hav
 | A fellow that had compared since it gave its list was asked again only after 30 s | The empty page shows that in the next round |
 | A new member was asked the moment the map called it complete, before its own map did, and then not for 5 s | News starts the pauses afresh |
 | The leaving holder was let go up to 0.5 s before the report in which the new member vouched. `status` did not wait that out while anything else was moving | Completion waits for that report, which makes each move up to 0.5 s longer (`the_status_stays_safe_while_a_healthy_node_is_drained`) |
+
+**Metadata was left out.** A tester rotted a small file's bytes in one node's `shard/state`. `fsck`, which the runbook prescribes before taking two disks away, exited with 0:
+its digests were made from redb's cache and the kernel's. The node found the damage at its next start. After comparing digests, by which time every page in use has been read, `fsck` now has each node
+check those pages on its device, 4 MiB to a call. Doing so inside the digest would read the whole file once for each shard, under one timeout. `--quick` skips it, and the council's file is left to its scrub.
+Test: `fsck_finds_rotten_metadata_that_the_caches_hide`.
+
+With such rot 15 s old, `status` also said that every *copy* had been verified in the last 3 s. The age is that of chunks, and now says so. Showing the metadata's age too was not built.
+For chunks it held: with 143 places of one store rotted, two other disks were destroyed as soon as the age had passed the rot, and every file was read.

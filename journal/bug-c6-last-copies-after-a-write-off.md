@@ -42,3 +42,8 @@ That costs a store, at each start, two more lists of each trio that has ever cha
 **Cost.** A new kind of row in the council's table, in disk format 5, and a field of the status, in wire version 6. A write-off by an earlier release has no mark.
 Any later move or rebuild of a marked trio shows as "at risk" until it is over. In a cluster
 that has ever had a write-off, draining a dead node takes `--give-up` though it has nothing of value.
+
+**On real processes,** a second tester wrote off three disks of nine, put one back, and destroyed it and another as soon as `status` said safe. All nine lost files had been saved by then.
+
+The offers have a cost that was not counted. A node that missed deletions offers that garbage, and holders that have restarted since no longer know it for garbage, so they fetch it. After missing 225 MB in maintenance,
+a node took 12 s to be called safe, and 450 MB was copied, which the sweep has to remove again. Release 0.1.0 said safe without that wait.

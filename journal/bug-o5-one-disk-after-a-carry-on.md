@@ -37,3 +37,6 @@ which the leap prevents, so it now waives the old disk's probation instead of ex
 
 **Cost.** One more election in a group that goes on by an excuse, and terms of three bytes. A field in the identity. The old command stays, for logs of format 5,
 and a disk that format 5 has voided stays void.
+
+**On real processes,** a second tester ran about 25 minutes of blackouts and `carry-on` under load, on 5 to 7 nodes: with a further disk lost, with further blackouts, with the absent only paused, and with an old disk among
+those that stayed, so that both returning nodes had forked. Each time that `status` said safe, two more disks were destroyed and every confirmed write was read. Nothing was lost but what the old disk had forfeited.

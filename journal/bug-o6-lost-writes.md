@@ -49,3 +49,7 @@ nearly always includes a page with no earlier version, whose CRC gives the rest 
 three with a panic in redb, one with replicas that differed and one with a wrong read.
 
 With the fixes for this and for [O7](bug-o7-restart-after-a-failed-sync.md), 3,157 fresh seeds of bad syncs and 937 ordinary ones passed.
+
+**On real processes,** a second tester put old stretches back in state files of up to 544 MB, logs and identities, and found no wrong answer. Four stretches of 4 MiB were each found within 2.4 s, before `status` said safe.
+No healthy disk was called damaged: through kills on ext4, XFS, Btrfs and tmpfs, full disks, and four minutes of kills, wipes and trims on a file of 545 MB that release 0.1.0 had written.
+But `fsck` read through the caches: see [C2](bug-c2-status-vouches-for-missing-copies.md).

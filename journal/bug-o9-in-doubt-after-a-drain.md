@@ -12,3 +12,5 @@ and the drain left no debt behind. It now loses the deletion, and the new member
 
 **The wait that hid it.** `drain` once waited up to 15 s for doubts to end. That was taken out with [C2](bug-c2-status-vouches-for-missing-copies.md)'s other causes of doubt, and none is left in `drain` or its tests.
 The 3 s that `status` gives stores which have just started cannot hide a doubt that lasts.
+
+A second tester drained six nodes under load, living and dead, while another was killed and restarted. `status` said safe within 2 s of each.

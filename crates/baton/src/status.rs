@@ -140,9 +140,9 @@ fn print(status: &Status, of_mounts: &[String], all: bool) {
 fn scrub(status: &Status) -> String {
     match status.unverified() {
         Some(Unverified { age, may_be_older: false }) => {
-            format!("every copy in reach was verified in the last {}", HumanDuration(age))
+            format!("every chunk in reach was verified in the last {}", HumanDuration(age))
         }
-        _ => "it is not known yet when every copy was last verified".into(),
+        _ => "it is not known yet when every chunk was last verified".into(),
     }
 }
 

@@ -99,6 +99,14 @@ impl<M: Machine> Groups<M> {
         self.0.store.stalled_for()
     }
 
+    /// One step of checking, on the device, all of the state file that has been read or written. It
+    /// begins at 0, and gives where to go on. `None` if the groups have [failed](Self::failed).
+    pub async fn verify(&self, from: u64) -> Option<Option<u64>> {
+        // Checkpoints wait for a step.
+        const STEP_BYTES: u64 = 4 << 20;
+        self.0.store.check_stretch(from, STEP_BYTES).await
+    }
+
     /// Waits for a failed sync, corruption or a poisoned table. All groups have then stopped.
     pub async fn failed(&self) -> Error {
         self.0.store.failed().await

@@ -1,8 +1,14 @@
-//! Replicas of a shard that have applied the same entries must hold the same state.
+//! Replicas of a shard that have applied the same entries must hold the same state, on their disks too.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use baton_wire::{NodeId, ShardId, audit::Digest};
+use baton_wire::{
+    NodeId, ShardId,
+    audit::{Digest, VerifyMetadata},
+};
 use futures::future::join_all;
 
 use crate::{Checker, Error, NODES_PER_JOB, Problem, Report, is_silent};
@@ -26,15 +32,33 @@ impl Checker<'_> {
             (shard, self.digests(shard, &nodes).await)
         });
         let at_once = map.nodes.len() / NODES_PER_JOB;
+        let mut answering = BTreeSet::new();
         for (shard, sightings) in self.stage("comparing replicas", at_once, comparisons).await {
             report.shards_compared += u64::from(sightings.values().any(|seen| seen.len() > 1));
+            answering.extend(sightings.values().flat_map(BTreeMap::keys).copied());
             let differ = |seen: &BTreeMap<_, u64>| seen.values().min() != seen.values().max();
             if let Some((index, seen)) = sightings.into_iter().find(|(_, seen)| differ(seen)) {
                 let nodes = seen.into_keys().collect();
                 report.problems.push(Problem::ReplicasDiffer { shard, index, nodes });
             }
         }
+        if !self.options.quick {
+            // Their digests have had them read every page that is in use.
+            let checks = answering.into_iter().map(|node| self.verify_metadata(node));
+            let problems = self.stage("verifying metadata", map.nodes.len(), checks).await;
+            report.problems.extend(problems.into_iter().flatten());
+        }
         Ok(())
+    }
+
+    async fn verify_metadata(&self, node: NodeId) -> Option<Problem> {
+        let mut from = 0;
+        loop {
+            match self.rpc.call(node, &VerifyMetadata { from }, DIGEST_TIMEOUT).await {
+                Ok(Ok(next)) => from = next?,
+                _ => return Some(Problem::MetadataUnverified { node }),
+            }
+        }
     }
 
     async fn digests(&self, shard: ShardId, nodes: &[NodeId]) -> Sightings {

@@ -83,6 +83,10 @@ pub enum Problem {
     StoreUnreachable {
         node: NodeId,
     },
+    /// The node found damage in its state file, or stopped answering while it looked.
+    MetadataUnverified {
+        node: NodeId,
+    },
     ReplicasDiffer {
         shard: ShardId,
         index: u64,
@@ -116,6 +120,9 @@ impl fmt::Display for Problem {
                 write!(f, "node {node}: keeps {bytes} bytes that nothing has named for a long time")
             }
             Self::StoreUnreachable { node } => write!(f, "node {node}: its store does not answer"),
+            Self::MetadataUnverified { node } => {
+                write!(f, "node {node}: its metadata is damaged, or it has stopped; see its log")
+            }
             Self::ReplicasDiffer { shard, index, nodes } => {
                 let nodes: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
                 write!(f, "shard {shard}: nodes {} differ at entry {index}", nodes.join(", "))

@@ -7,7 +7,7 @@ use baton_host::{Either, Host, Signal, race};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Address, Call, NodeId, ReplicaId, Role, ShardId,
-    audit::{Digest, Explain, GetBusy, Locate, Scan},
+    audit::{Digest, Explain, GetBusy, Locate, Scan, VerifyMetadata},
     council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
@@ -195,6 +195,13 @@ impl ShardRole {
                 Some(group.digest().await)
             }
         });
+
+        let groups = self.groups.clone();
+        self.around.rpc.serve(move |_, VerifyMetadata { from }| {
+            let groups = groups.clone();
+            async move { groups.verify(from).await.ok_or(Refusal::Unavailable) }
+        });
+        self.around.rpc.restrict(VerifyMetadata::METHOD, &[Role::Admin]);
 
         let role = self.clone();
         self.around.rpc.serve(move |from, ResignShards| role.clone().resign(from));

@@ -54,6 +54,15 @@ pub struct Digest {
 }
 call!(421, Shard, Digest => Option<(u64, u64)>);
 
+/// Has a node check a stretch of its shards' state file on the device, from this page on. A digest may
+/// be made from caches, which hide rot. The reply is where to go on, or `None` at the end. A node that
+/// finds damage stops, and may not reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyMetadata {
+    pub from: u64,
+}
+call!(424, Shard, VerifyMetadata => Result<Option<u64>, Refusal>);
+
 /// Asks a shard's leader who is using an inode. The reply is `None` if there is no such inode.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explain {

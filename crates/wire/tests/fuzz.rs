@@ -18,6 +18,7 @@ fn fuzz_messages() {
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
         values!(bytes => council::OnProbation);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
+        calls!(bytes => audit::VerifyMetadata);
         calls!(bytes => shard::ListNamed, council::RenewWithWindow);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,

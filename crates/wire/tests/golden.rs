@@ -20,6 +20,7 @@ fn golden_public_messages() {
         admin::Abandon,
         audit::Scan,
         audit::Digest,
+        audit::VerifyMetadata,
         audit::Explain,
         audit::Locate,
         audit::GetBusy,

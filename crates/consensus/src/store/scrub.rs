@@ -48,21 +48,26 @@ impl Store {
     async fn check_pages(&self) -> Option<()> {
         let mut next = Some(0);
         while let Some(from) = next {
-            // A page and its checksum are not written atomically.
-            let turn = self.state_writer.enter(1).await;
-            if self.health.has_failed() {
-                return None;
-            }
-            let (state, directory) = (self.state.borrow().clone(), self.directory.clone());
-            let checking = self.host.blocking(move || {
-                directory.check_names()?;
-                let device = |buffer: &mut [u8], at| directory.read_state_from_device(buffer, at);
-                Ok::<_, Error>(state.pages.check_known(from, STEP_BYTES, device)?)
-            });
-            next = self.health.check(checking.await)?;
-            drop(turn);
+            next = self.check_stretch(from, STEP_BYTES).await?;
             self.host.sleep(STEP_REST).await;
         }
         Some(())
+    }
+
+    /// Checks about `bytes` of the pages that have been read or written, and gives where to go on.
+    /// `None` if the store has failed, by this or otherwise.
+    pub async fn check_stretch(&self, from: u64, bytes: u64) -> Option<Option<u64>> {
+        // A page and its checksum are not written atomically.
+        let _turn = self.state_writer.enter(1).await;
+        if self.health.has_failed() {
+            return None;
+        }
+        let (state, directory) = (self.state.borrow().clone(), self.directory.clone());
+        let checking = self.host.blocking(move || {
+            directory.check_names()?;
+            let device = |buffer: &mut [u8], at| directory.read_state_from_device(buffer, at);
+            Ok::<_, Error>(state.pages.check_known(from, bytes, device)?)
+        });
+        self.health.check(checking.await)
     }
 }

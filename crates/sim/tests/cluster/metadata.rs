@@ -3,7 +3,11 @@
 use baton_fsck::Problem;
 use baton_rpc::Rpc;
 use baton_sim::name;
-use baton_wire::{Ino, NodeId, Role, admin::Safety, audit::Digest};
+use baton_wire::{
+    Ino, NodeId, Role,
+    admin::Safety,
+    audit::{Digest, VerifyMetadata},
+};
 use baton_world::DiskFaults;
 
 use crate::script::{MINUTE, ROOT, SECOND, Stage, big, play_damaging};
@@ -145,12 +149,31 @@ fn nodes_keep_their_damaged_files_while_the_cluster_cannot_do_without_them() {
 }
 
 #[test]
+fn fsck_finds_rotten_metadata_that_the_caches_hide() {
+    play_damaging(async |stage| {
+        let (node, path) = (NodeId(4), "shard/state");
+        fill(stage).await;
+        let serial = first_serial(stage, node).await;
+        let size = stage.world.disk(node).open(path, false).unwrap().size().unwrap();
+        // The header is spared.
+        for at in (8200..size).step_by(4096) {
+            stage.world.flip_byte_under_cache(node, path, at);
+        }
+        let problems = stage.fsck(&Default::default()).await.unwrap().problems;
+        assert_eq!(problems, [Problem::MetadataUnverified { node }]);
+        expect_rebuilt(stage, node, serial).await;
+    });
+}
+
+#[test]
 fn fsck_reports_a_replica_that_differs() {
     play_damaging(async |stage| {
         let (liar, operator) = (NodeId(4), stage.operator().clone());
         stage.world.kill_role(liar, Role::Shard);
         stage.world.sleep(5 * SECOND).await;
-        Rpc::new(stage.world.host(liar, Role::Shard)).serve(move |_, request: Digest| {
+        let rpc = Rpc::new(stage.world.host(liar, Role::Shard));
+        rpc.serve(|_, _: VerifyMetadata| std::future::ready(Ok(None)));
+        rpc.serve(move |_, request: Digest| {
             let operator = operator.clone();
             async move {
                 let (index, digest) = operator.call(NodeId(0), &request, SECOND).await.ok()??;

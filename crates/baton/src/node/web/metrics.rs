@@ -105,7 +105,7 @@ pub fn of_cluster(status: &Status) -> String {
     let known = status.unverified().filter(|unverified| !unverified.may_be_older);
     page.gauge(
         "baton_unverified_seconds",
-        "Every copy in reach was verified within this time. NaN while that is not known.",
+        "Every chunk in reach was verified within this time. NaN while that is not known.",
         known.map_or(f64::NAN, |unverified| unverified.age.as_secs_f64()),
     );
     page.begin("baton_trios", "gauge", "Trios, by their complete copies in touch.");
