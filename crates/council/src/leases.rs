@@ -146,8 +146,9 @@ impl Leases {
         self.sessions.entry(session).or_default().expiring = true;
     }
 
-    /// Counts time spent listening, and condemns the sessions whose leases ran out in it.
-    pub fn tick(&mut self, map: &ClusterMap, now: Time, listened: Duration) {
+    /// Counts time spent listening. Condemns the sessions whose leases ran out in it, and gives them.
+    pub fn tick(&mut self, map: &ClusterMap, now: Time, listened: Duration) -> Vec<SessionId> {
+        let mut lapsed = Vec::new();
         for session in live_sessions(map) {
             self.sessions.entry(session).or_default();
         }
@@ -157,9 +158,13 @@ impl Leases {
                 return !lease.windows.is_empty();
             }
             lease.silence += listened;
-            lease.expiring |= lease.silence >= LEASE.max(lease.reprieve);
+            if !lease.expiring && lease.silence >= LEASE.max(lease.reprieve) {
+                lease.expiring = true;
+                lapsed.push(session);
+            }
             true
         });
+        lapsed
     }
 
     /// The sessions whose expiry is yet to be logged.

@@ -96,7 +96,9 @@ impl Leader {
             let listened = if now - before > TICK_MAX { TICK } else { now - before };
             let state = self.council.state();
             let (mut leases, mut roster) = (self.leases.borrow_mut(), self.roster.borrow_mut());
-            leases.tick(state.map(), now, listened);
+            for session in leases.tick(state.map(), now, listened) {
+                tracing::warn!(%session, "expiring a session");
+            }
             if leases.is_any_window_running_out(now) {
                 self.window_awaited_at.set(Some(now));
             }
@@ -119,7 +121,6 @@ impl Leader {
             self.host().sleep(TICK).await;
             let condemned = self.leases.borrow().condemned(self.council.state().map());
             if !condemned.is_empty() {
-                condemned.iter().for_each(|session| tracing::warn!(%session, "expiring a session"));
                 let _ = self.commit(Command::Expire(condemned)).await;
             }
         }

@@ -105,6 +105,16 @@ fn only_time_spent_listening_counts_towards_a_lease() {
 }
 
 #[test]
+fn a_lease_is_said_to_run_out_once_and_never_that_of_a_session_that_is_leaving() {
+    let (map, mut leases) = scene();
+    leases.condemn(A);
+    assert_eq!(leases.tick(&map, at(100), Duration::from_millis(100)), []);
+    assert_eq!(leases.tick(&map, at(10_100), LEASE), [B]);
+    assert_eq!(leases.tick(&map, at(20_100), LEASE), []);
+    assert_eq!(leases.condemned(&map), [A, B]);
+}
+
+#[test]
 fn no_renewal_is_granted_once_an_expiry_is_proposed() {
     let (mut map, mut leases) = scene();
     leases.tick(&map, at(10_000), LEASE);
