@@ -34,3 +34,6 @@ The test passes, as does `tails::a_store_into_a_record_that_was_appended_just_af
 
 **Still open,** by reading. A truncation holds the write token only if the node has read the file's pages. If the first fault locks its page just as the reply is sent, and another node appends before that
 fault is served, the truncation's caller clears the new bytes in the page. Saved bytes are safe. Holding the token for every file that is open for reading and writing would mend it, at up to two more commits for each `ftruncate`. It has no test.
+
+A second form is open by reading too. After another node's cut, a knock can wait for the write-back of the last page, which a lengthening truncation here holds back. That gives up on the knock after 2 s. If the knock's thread then gets no CPU
+until a program has stored into the new pages, it drops them. The wait has been seen once, and the loss never.

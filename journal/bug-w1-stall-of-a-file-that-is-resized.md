@@ -60,3 +60,9 @@ We tried answering a truncation by name with `ESTALE` at first, and purging, so 
 keeps a thread from storing again in between.
 
 **Those truncations by name** were mended by [one logged owner](one-owner-of-storable-pages.md): a node with a dirty page is refreshed without a purge, and that test passes. The zeroed range stays open.
+
+**A test was cut.** With two threads resizing each file, a test in `circles` failed for the first fault that falls within a truncation, and "Resize from one node at a time in the test of circles" took one of them out. That workload is back as
+`circles::a_file_that_two_nodes_resize_at_once_*`, an expected failure. It seldom fails: it passed 3 runs of 3.
+
+We tried holding the token for any file that is open for reading, not only once its pages have been read. An `open`, `ftruncate` and `close` then took 1.5 to 2.2 ms against 1.0 to 1.6, and no longer than before with a create or a write among them
+(medians of 200, three alternating runs, tmpfs, a loaded machine). That leaves a file which is first opened while the truncation's caller is waking, so we did not keep it.

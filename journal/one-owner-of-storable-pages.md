@@ -60,3 +60,17 @@ It leaves out failures, a third mount, partial yields, `write` and `fallocate`, 
 - **A reload forgot its claims,** so they were never ended. They now pass to the next daemon, and a mount that is asked to yield a file that it does not have disowns it.
 - **A `link`, or a `CREATE` with `O_TRUNC`,** waited for a dead owner with its directory locked. Both now wait for it first, as for a writer. `dead_writers`, in the `calls` suite, shows that for the `link`.
   Our test of the `CREATE` passed without the fix too, so we took it out, and that half has none.
+
+## Found by an outside checker
+
+A checker that its authors had not seen ran 2 to 12 processes on 1 to 5 nodes, and knew the one right value of every 8 bytes. They stored, wrote, punched, appended, truncated and evicted, and read through mappings, `read` and `sendfile`.
+It ran for about 11 minutes with no fault, and as long with pauses, cuts, kills, crashes and reloads. Nothing was lost, old or zero. SQLite in three journal modes (30 s), `gold` and `fsx` were right too. It found these waits:
+
+| Circle | Outcome |
+|---|---|
+| A lengthening `fallocate` waits for a yield, that for a dirty page which the owner's truncation by name holds back, and that for the first node's refresh, whose size cannot land during the `fallocate` | It hung for good. The call counted as frozen only while it waited for refreshes itself. It now does from its start, so the refresh goes round it. The model has no `fallocate` |
+| A lengthening truncation waits for a knock, and that for dirty pages which the truncation holds back | It took 2 s, and the old design did not. The truncation now goes on once the knock's stack shows that it has done its clearing |
+| The same, but the knock has yet to clear the last page, which is being written back | **Open.** It takes 2 s, and is logged. That was seen once, and the page is our guess. See [K15](bug-k15-stores-beyond-the-kernels-size.md) |
+| A read beyond a new end waits for the caller of a `link`, and that for the read's page | **Open.** It takes 1 to 3 s, as in the old design. With the same look at the caller's stack it did not recur in 45 s, but we had no test that forces it, and left that out |
+
+The tests of the first two are `circles::a_truncation_by_name_during_*` and `circles::lengthening_a_file_*`. Both failed before, the second with only the look at the stack left out. A few MiB of dirty pages make the yield or the knock last long enough.

@@ -58,7 +58,11 @@ fn resize(path: &Path, rng: &mut fastrand::Rng) {
     updater(path).set_len(SIZE as u64 + rng.u64(..SIZE as u64)).unwrap();
 }
 
-/// One by name waits for the other nodes, while its own kernel writes no page back.
+/// It waits for the other nodes, while its own kernel writes no page back.
+fn resize_by_name(path: &Path, rng: &mut fastrand::Rng) {
+    truncate(path, SIZE as u64 + rng.u64(..3000)).unwrap();
+}
+
 fn resize_either_way(path: &Path, rng: &mut fastrand::Rng) {
     let size = SIZE as u64 + rng.u64(..3000);
     if rng.bool() { truncate(path, size) } else { updater(path).set_len(size) }.unwrap();
@@ -111,6 +115,12 @@ fn a_file_that_three_nodes_store_into_while_it_is_resized_does_not_hang() {
 #[test]
 fn a_file_that_is_resized_by_name_while_its_storers_come_and_go_does_not_hang() {
     mix(1, &[store, store_after_closing, load, load, write, resize_either_way]);
+}
+
+/// A node's first fault can fall within its own truncation, after the other has cut the file shorter.
+#[test]
+fn a_file_that_two_nodes_resize_at_once_while_its_storers_come_and_go_fails_no_fault() {
+    mix(1, &[store, store_after_closing, load, load, write, resize, resize_by_name]);
 }
 
 /// Each node's claims compete with the others' write tokens.
