@@ -117,9 +117,24 @@ fn a_file_that_is_resized_by_name_while_its_storers_come_and_go_does_not_hang() 
     mix(1, &[store, store_after_closing, load, load, write, resize_either_way]);
 }
 
+/// Has a fault that fails end the tests as a failed assertion would. Only that is excused for an open bug.
+fn fail_on_sigbus() {
+    extern "C" fn fail(_: i32) {
+        const WORDS: &[u8] = b"a fault raised SIGBUS\n";
+        // SAFETY: a handler may make both calls.
+        unsafe {
+            libc::write(libc::STDERR_FILENO, WORDS.as_ptr().cast(), WORDS.len());
+            libc::_exit(101);
+        }
+    }
+    // SAFETY: as above.
+    unsafe { libc::signal(libc::SIGBUS, fail as *const () as libc::sighandler_t) };
+}
+
 /// A node's first fault can fall within its own truncation, after the other has cut the file shorter.
 #[test]
 fn a_file_that_two_nodes_resize_at_once_while_its_storers_come_and_go_fails_no_fault() {
+    fail_on_sigbus();
     mix(1, &[store, store_after_closing, load, load, write, resize, resize_by_name]);
 }
 
