@@ -1,6 +1,7 @@
 //! Programs that stay where they are while a directory is moved, or the mount point is covered.
 
 use std::{
+    env,
     fs::{self, File},
     iter, mem,
     os::{
@@ -185,6 +186,38 @@ impl Drop for Program {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }
+}
+
+/// A `chdir` first finds the directory and then enters it, and `/proc` shows nothing in between.
+/// A descriptor holds it at that point for as long as the move takes.
+#[test]
+fn a_directory_that_is_found_before_a_move_and_entered_after_it_has_its_new_path() {
+    let cluster = Cluster::up();
+    for (round, to) in ["wip/take", "final/shot"].into_iter().enumerate() {
+        let [here, there] = directory(&cluster, round as u64);
+        ["wip/shot/sub", "final"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+        let found = File::open(here.join("wip/shot/sub")).unwrap();
+        fs::rename(there.join("wip/shot"), there.join(to)).unwrap();
+        let idler = Program::within(format!("/proc/self/fd/{}", found.as_raw_fd()).as_ref());
+        assert_eq!(idler.path(&here), Path::new(to).join("sub"));
+    }
+}
+
+#[test]
+fn a_threads_own_working_directory_follows_a_move_by_another_mount() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    ["wip/shot", "final"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
+    let work = move || {
+        // SAFETY: the thread gets its own copy of the working directory, and nothing else changes.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
+        env::set_current_dir(here.join("wip/shot")).unwrap();
+        fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
+        let path = env::current_dir();
+        env::set_current_dir("/").unwrap();
+        assert_eq!(path.unwrap(), here.join("final/shot"));
+    };
+    thread::spawn(work).join().unwrap();
 }
 
 #[test]

@@ -2,9 +2,10 @@
 //!
 //! `getcwd` reads the kernel's own tree, and sends no request. A directory that another node has moved
 //! normally gets a fresh id, which leaves its old one behind under the old name. So a *workplace* keeps
-//! its id instead, and the kernel is made to move that. Nothing tells us of a `chdir`, so we look in `/proc`.
+//! its id instead, and the kernel is made to move that. Nothing tells us of a `chdir`, so any directory
+//! that the kernel has is a workplace while its move is pushed to us. Between pushes, we look in `/proc`.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use baton_host::{Set, Time};
 use baton_wire::{Ino, fs::Name};
@@ -17,8 +18,20 @@ pub struct Workplaces {
     inos: Set<Ino>,
     /// When the survey that found them began.
     as_of: Time,
+    /// Those whose moves are being followed, once for each push.
+    claimed: Vec<Ino>,
     /// This mount has been out of touch, and so may have missed a move.
     is_in_doubt: bool,
+}
+
+/// While it lives, the directory is a workplace whatever a survey finds.
+pub struct Claim(Rc<Caches>, Ino);
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let claimed = &mut self.0.workplaces.borrow_mut().claimed;
+        claimed.iter().position(|ino| *ino == self.1).map(|at| claimed.swap_remove(at));
+    }
 }
 
 impl Caches {
@@ -29,9 +42,17 @@ impl Caches {
         if is_recent || !self.nodes.borrow().has_directories() || !stack::is_visible() {
             return;
         }
-        let found = self.survey_threads.run(move |_| processes::working_directories(connection));
-        let (found, mut inos) = (found.await.unwrap_or_default(), Set::default());
-        let (nodes, mut known) = (self.nodes.borrow(), self.workplaces.borrow_mut());
+        let inos = self.at_or_above(processes::working_directories, connection).await;
+        let mut known = self.workplaces.borrow_mut();
+        if known.as_of <= began {
+            (known.inos, known.as_of) = (inos, began);
+        }
+    }
+
+    /// The directories that `find` gives, with all that the kernel has between them and the root.
+    async fn at_or_above(&self, find: fn(u32) -> Vec<Ino>, connection: u32) -> Set<Ino> {
+        let found = self.survey_threads.run(move |_| find(connection)).await.unwrap_or_default();
+        let (nodes, mut inos) = (self.nodes.borrow(), Set::default());
         for ino in found {
             let mut dir = Some(nodes.own(ino));
             while let Some(at) = dir.filter(|at| inos.insert(nodes.ino(*at))) {
@@ -39,9 +60,27 @@ impl Caches {
             }
         }
         inos.remove(&Ino::ROOT);
-        if known.as_of <= began {
-            (known.inos, known.as_of) = (inos, began);
+        inos
+    }
+
+    /// Makes a moved directory a workplace if the kernel has it, since a `chdir` may be about to end there.
+    ///
+    /// A chrooted program's is left to the survey. Its new path may lead to another id for the program's
+    /// root, at which `..` would not stop.
+    pub async fn claim_workplace(self: &Rc<Self>, ino: Ino) -> Option<Claim> {
+        if self.with_inode(ino, |_| ()).is_none() || !stack::is_visible() {
+            return None;
         }
+        let connection = self.watch.borrow().connection();
+        let confined = self.at_or_above(processes::chrooted_working_directories, connection).await;
+        if confined.contains(&ino) {
+            self.survey(Duration::ZERO).await;
+            if !self.workplaces.borrow().inos.contains(&ino) {
+                return None;
+            }
+        }
+        self.workplaces.borrow_mut().claimed.push(ino);
+        Some(Claim(self.clone(), ino))
     }
 
     pub(super) fn doubt_workplaces(&self) {
@@ -60,7 +99,8 @@ impl Caches {
     }
 
     pub fn is_workplace(&self, ino: Ino) -> bool {
-        self.workplaces.borrow().inos.contains(&ino)
+        let known = self.workplaces.borrow();
+        known.inos.contains(&ino) || known.claimed.contains(&ino)
     }
 
     /// Until the next survey it may get a fresh id, which works but for `getcwd`.

@@ -176,15 +176,25 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
     Ok(found)
 }
 
-/// Those on this connection's mount, of the processes that we can see and that are not chrooted.
+/// Those on this connection's mount, of the threads that we can see and that are not chrooted.
 pub fn working_directories(connection: u32) -> Vec<Ino> {
-    let of = |process| {
-        let (path, flags) = (format!("/proc/{process}/cwd"), AtFlags::STATX_DONT_SYNC);
-        let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
-        let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
-        (is_ours && !is_chrooted(process)).then_some(Ino(status.stx_ino))
-    };
+    let threads_of = |process| numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
+    let threads = all().unwrap_or_default().into_iter().flat_map(threads_of);
+    let of = |thread| working_directory(thread, connection).filter(|_| !is_chrooted(thread));
+    threads.filter_map(of).collect()
+}
+
+/// Those on this connection's mount, of the processes that we can see and that are chrooted.
+pub fn chrooted_working_directories(connection: u32) -> Vec<Ino> {
+    let of = |process| working_directory(process, connection).filter(|_| is_chrooted(process));
     all().unwrap_or_default().into_iter().filter_map(of).collect()
+}
+
+fn working_directory(thread: u32, connection: u32) -> Option<Ino> {
+    let (path, flags) = (format!("/proc/{thread}/cwd"), AtFlags::STATX_DONT_SYNC);
+    let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
+    let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
+    is_ours.then_some(Ino(status.stx_ino))
 }
 
 /// The files that the process has mapped. It seems to have none if it is hidden.

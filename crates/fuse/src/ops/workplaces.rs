@@ -65,19 +65,16 @@ impl Filesystem {
 
     /// Another mount has moved this directory.
     pub async fn push_place(self: &Rc<Self>, ino: Ino) {
-        if self.caches.with_inode(ino, |_| ()).is_some() {
-            self.caches.survey(Duration::ZERO).await;
-            if self.caches.is_workplace(ino) {
-                let (filesystem, (done, is_done)) = (self.clone(), oneshot::channel());
-                self.host().spawn(async move {
-                    filesystem.follow(ino).await;
-                    let _ = done.send(());
-                    filesystem.host().sleep(REVISIT_AFTER).await;
-                    filesystem.follow(ino).await;
-                });
-                race(is_done, self.stalemate(ino)).await;
-            }
-        }
+        let Some(claim) = self.caches.claim_workplace(ino).await else { return };
+        let (filesystem, (done, is_done)) = (self.clone(), oneshot::channel());
+        self.host().spawn(async move {
+            filesystem.follow(ino).await;
+            let _ = done.send(());
+            filesystem.host().sleep(REVISIT_AFTER).await;
+            filesystem.follow(ino).await;
+            drop(claim);
+        });
+        race(is_done, self.stalemate(ino)).await;
     }
 
     /// A lookup has found a directory that the kernel has elsewhere. Gives what to answer it with.
