@@ -48,7 +48,10 @@ impl Caches {
         let is_doomed = |thread| self.retries.borrow_mut().looked_up(thread, place, is_dir);
         let node = match (attr.kind, seeker) {
             (_, Some((thread, _))) if is_doomed(thread) => self.nodes.borrow_mut().issue(attr.ino),
-            (Kind::Dir, _) if self.is_workplace(attr.ino) && self.is_displaced(attr.ino, place) => {
+            (Kind::Dir, _)
+                if self.keeps_id(attr.ino, seeker.map(|it| it.0))
+                    && self.is_displaced(attr.ino, place) =>
+            {
                 self.nodes.borrow_mut().issue(attr.ino)
             }
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),

@@ -2,10 +2,10 @@
 //!
 //! `getcwd` reads the kernel's own tree, and sends no request. A directory that another node has moved
 //! normally gets a fresh id, which leaves its old one behind under the old name. So a *workplace* keeps
-//! its id instead, and the kernel is made to move that. Nothing tells us of a `chdir`, so any directory
-//! that the kernel has is a workplace while its move is pushed to us. Between pushes, we look in `/proc`.
+//! its id instead, and the kernel is made to move that. Nothing tells us of a `chdir`, so we look in `/proc`.
+//! That misses one which has yet to end, so a pushed move is followed for any directory that the kernel has.
 
-use std::{rc::Rc, time::Duration};
+use std::{io, rc::Rc, time::Duration};
 
 use baton_host::{Set, Time};
 use baton_wire::{Ino, fs::Name};
@@ -16,15 +16,19 @@ use crate::kernel::{processes, request::Node, stack};
 #[derive(Default)]
 pub struct Workplaces {
     inos: Set<Ino>,
+    /// Those of chrooted processes.
+    confined: Set<Ino>,
     /// When the survey that found them began.
     as_of: Time,
+    /// Those that only a survey of each thread has found.
+    of_threads: Set<Ino>,
     /// Those whose moves are being followed, once for each push.
     claimed: Vec<Ino>,
     /// This mount has been out of touch, and so may have missed a move.
     is_in_doubt: bool,
 }
 
-/// While it lives, the directory is a workplace whatever a survey finds.
+/// While it lives, our own lookups leave the directory its id, whatever a survey finds.
 pub struct Claim(Rc<Caches>, Ino);
 
 impl Drop for Claim {
@@ -35,52 +39,64 @@ impl Drop for Claim {
 }
 
 impl Caches {
-    /// Finds the workplaces anew, unless that was begun less than `max_age` ago.
+    /// Finds the processes' workplaces anew, unless that was begun less than `max_age` ago.
     pub async fn survey(&self, max_age: Duration) {
-        let (began, connection) = (self.host.now(), self.watch.borrow().connection());
-        let is_recent = began - self.workplaces.borrow().as_of < max_age;
-        if is_recent || !self.nodes.borrow().has_directories() || !stack::is_visible() {
+        let began = self.host.now();
+        if began - self.workplaces.borrow().as_of < max_age {
             return;
         }
-        let inos = self.at_or_above(processes::working_directories, connection).await;
+        let [inos, confined] = self.worked_in(processes::all).await;
         let mut known = self.workplaces.borrow_mut();
         if known.as_of <= began {
-            (known.inos, known.as_of) = (inos, began);
+            (known.inos, known.confined, known.as_of) = (inos, confined, began);
         }
     }
 
-    /// The directories that `find` gives, with all that the kernel has between them and the root.
-    async fn at_or_above(&self, find: fn(u32) -> Vec<Ino>, connection: u32) -> Set<Ino> {
-        let found = self.survey_threads.run(move |_| find(connection)).await.unwrap_or_default();
-        let (nodes, mut inos) = (self.nodes.borrow(), Set::default());
-        for ino in found {
-            let mut dir = Some(nodes.own(ino));
+    /// Finds those of threads with working directories of their own. It takes too long for a call to wait for.
+    pub async fn survey_each_thread(&self) {
+        let [inos, _] = self.worked_in(processes::all_threads).await;
+        let mut known = self.workplaces.borrow_mut();
+        known.of_threads = inos.difference(&known.inos).copied().collect();
+    }
+
+    /// The directories that these threads work in or below: first those that are not chrooted, then the others.
+    async fn worked_in(&self, threads: fn() -> io::Result<Vec<u32>>) -> [Set<Ino>; 2] {
+        if !self.nodes.borrow().has_directories() || !stack::is_visible() {
+            return Default::default();
+        }
+        let connection = self.watch.borrow().connection();
+        let find =
+            move |_: &_| processes::working_directories(threads().unwrap_or_default(), connection);
+        let found = self.survey_threads.run(find).await.unwrap_or_default();
+        let (nodes, mut sets) = (self.nodes.borrow(), [Set::default(), Set::default()]);
+        for it in found {
+            let (mut dir, inos) = (Some(nodes.own(it.ino)), &mut sets[usize::from(it.is_chrooted)]);
             while let Some(at) = dir.filter(|at| inos.insert(nodes.ino(*at))) {
                 dir = nodes.parent_of(at);
             }
+            inos.remove(&Ino::ROOT);
         }
-        inos.remove(&Ino::ROOT);
-        inos
+        sets
     }
 
-    /// Makes a moved directory a workplace if the kernel has it, since a `chdir` may be about to end there.
+    /// Lets our own threads move a directory though no survey has found a program there.
     ///
-    /// A chrooted program's is left to the survey. Its new path may lead to another id for the program's
-    /// root, at which `..` would not stop.
-    pub async fn claim_workplace(self: &Rc<Self>, ino: Ino) -> Option<Claim> {
-        if self.with_inode(ino, |_| ()).is_none() || !stack::is_visible() {
-            return None;
-        }
-        let connection = self.watch.borrow().connection();
-        let confined = self.at_or_above(processes::chrooted_working_directories, connection).await;
-        if confined.contains(&ino) {
-            self.survey(Duration::ZERO).await;
-            if !self.workplaces.borrow().inos.contains(&ino) {
-                return None;
-            }
-        }
-        self.workplaces.borrow_mut().claimed.push(ino);
-        Some(Claim(self.clone(), ino))
+    /// Not if one has found only chrooted programs. Its new path may lead to another id for such a
+    /// program's root, at which `..` would not stop.
+    pub fn claim(self: &Rc<Self>, ino: Ino) -> Option<Claim> {
+        let is_confined = self.workplaces.borrow().confined.contains(&ino);
+        (self.is_workplace(ino) || (!is_confined && stack::is_visible())).then(|| {
+            self.workplaces.borrow_mut().claimed.push(ino);
+            Claim(self.clone(), ino)
+        })
+    }
+
+    /// Whether the directory must keep its id through this thread's lookup. A claim binds only ours, since
+    /// a program's lookup would wait for the move, with a lock that the move may need.
+    pub fn keeps_id(&self, ino: Ino, thread: Option<u32>) -> bool {
+        self.is_workplace(ino)
+            || self.workplaces.borrow().claimed.contains(&ino)
+                && thread.is_some_and(|it| self.door.is_thread(it))
     }
 
     pub(super) fn doubt_workplaces(&self) {
@@ -95,17 +111,20 @@ impl Caches {
     }
 
     pub fn workplaces(&self) -> Vec<Ino> {
-        self.workplaces.borrow().inos.iter().copied().collect()
+        let known = self.workplaces.borrow();
+        known.inos.union(&known.of_threads).copied().collect()
     }
 
     pub fn is_workplace(&self, ino: Ino) -> bool {
         let known = self.workplaces.borrow();
-        known.inos.contains(&ino) || known.claimed.contains(&ino)
+        known.inos.contains(&ino) || known.of_threads.contains(&ino)
     }
 
     /// Until the next survey it may get a fresh id, which works but for `getcwd`.
     pub fn give_up_workplace(&self, ino: Ino) {
-        self.workplaces.borrow_mut().inos.remove(&ino);
+        let mut known = self.workplaces.borrow_mut();
+        known.inos.remove(&ino);
+        known.of_threads.remove(&ino);
     }
 
     /// Whether the kernel has the directory's own id somewhere other than this place, which could be its home.

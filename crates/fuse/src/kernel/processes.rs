@@ -176,25 +176,29 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
     Ok(found)
 }
 
-/// Those on this connection's mount, of the threads that we can see and that are not chrooted.
-pub fn working_directories(connection: u32) -> Vec<Ino> {
+/// Of every process that we can see.
+pub fn all_threads() -> io::Result<Vec<u32>> {
     let threads_of = |process| numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
-    let threads = all().unwrap_or_default().into_iter().flat_map(threads_of);
-    let of = |thread| working_directory(thread, connection).filter(|_| !is_chrooted(thread));
-    threads.filter_map(of).collect()
+    Ok(all()?.into_iter().flat_map(threads_of).collect())
 }
 
-/// Those on this connection's mount, of the processes that we can see and that are chrooted.
-pub fn chrooted_working_directories(connection: u32) -> Vec<Ino> {
-    let of = |process| working_directory(process, connection).filter(|_| is_chrooted(process));
-    all().unwrap_or_default().into_iter().filter_map(of).collect()
+pub struct WorkingDirectory {
+    pub ino: Ino,
+    pub is_chrooted: bool,
 }
 
-fn working_directory(thread: u32, connection: u32) -> Option<Ino> {
-    let (path, flags) = (format!("/proc/{thread}/cwd"), AtFlags::STATX_DONT_SYNC);
-    let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
-    let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
-    is_ours.then_some(Ino(status.stx_ino))
+/// Those of these threads that are on this connection's mount.
+pub fn working_directories(threads: Vec<u32>, connection: u32) -> Vec<WorkingDirectory> {
+    let of = |thread| {
+        let (path, flags) = (format!("/proc/{thread}/cwd"), AtFlags::STATX_DONT_SYNC);
+        let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
+        let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
+        is_ours.then(|| WorkingDirectory {
+            ino: Ino(status.stx_ino),
+            is_chrooted: is_chrooted(thread),
+        })
+    };
+    threads.into_iter().filter_map(of).collect()
 }
 
 /// The files that the process has mapped. It seems to have none if it is hidden.

@@ -37,6 +37,7 @@ impl Filesystem {
                 let doubted = filesystem.caches.workplaces_doubted();
                 race(doubted, filesystem.host().sleep(SURVEY_EVERY)).await;
                 filesystem.caches.survey(Duration::ZERO).await;
+                filesystem.caches.survey_each_thread().await;
                 let inos = filesystem.caches.workplaces();
                 join_all(inos.into_iter().map(|ino| filesystem.follow(ino))).await;
             }
@@ -63,9 +64,22 @@ impl Filesystem {
         }
     }
 
+    /// Ends once a move of ours is waiting for other mounts. Most directories that the kernel has are merely
+    /// cached, and a stalemate over each would slow every mount that moves directories at the same time.
+    async fn own_move_announced(&self) {
+        while self.announcing.borrow().is_empty() {
+            self.host().sleep(RETRY_AFTER).await;
+        }
+    }
+
     /// Another mount has moved this directory.
     pub async fn push_place(self: &Rc<Self>, ino: Ino) {
-        let Some(claim) = self.caches.claim_workplace(ino).await else { return };
+        if self.caches.with_inode(ino, |_| ()).is_none() {
+            return;
+        }
+        self.caches.survey(Duration::ZERO).await;
+        // Even if nobody works there yet: a `chdir` may have found it under its old name.
+        let Some(claim) = self.caches.claim(ino) else { return };
         let (filesystem, (done, is_done)) = (self.clone(), oneshot::channel());
         self.host().spawn(async move {
             filesystem.follow(ino).await;
@@ -74,7 +88,11 @@ impl Filesystem {
             filesystem.follow(ino).await;
             drop(claim);
         });
-        race(is_done, self.stalemate(ino)).await;
+        if self.caches.is_workplace(ino) {
+            race(is_done, self.stalemate(ino)).await;
+        } else {
+            race(is_done, self.own_move_announced()).await;
+        }
     }
 
     /// A lookup has found a directory that the kernel has elsewhere. Gives what to answer it with.
@@ -84,9 +102,12 @@ impl Filesystem {
         name: &Name,
         dir: Attr,
     ) -> Result<Option<Attr>> {
-        let _ = self.host().timeout(LOOKUP_LIMIT, self.caches.survey(SURVEY_LASTS)).await;
+        let keeps_id = || self.caches.keeps_id(dir.ino, Some(request.pid));
+        if !(keeps_id() && self.caches.door.is_thread(request.pid)) {
+            let _ = self.host().timeout(LOOKUP_LIMIT, self.caches.survey(SURVEY_LASTS)).await;
+        }
         // Any other lookup gets a spare id. If it was to confirm a name, a fresh one follows.
-        if !self.caches.is_workplace(dir.ino)
+        if !keeps_id()
             || !Stack::of_caller(self.host(), request.pid)
                 .await
                 .is_some_and(|it| it.looks_up_afresh())
