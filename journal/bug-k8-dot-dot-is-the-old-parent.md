@@ -34,7 +34,7 @@ An earlier trial moved *every* directory under its real name, and waited without
 - If two nodes each move a directory that the other works in. A kernel holds its locks until we reply, and `__d_unalias` in `fs/dcache.c` needs them, so one of them gives way, and follows once its own move is over.
 - If a lookup of the old name ends just after the move. The kernel then drops the directory's new name. We look that up again 100 ms later.
 
-It does not follow at all for a daemon that is not root, a process that is hidden from `/proc` or chrooted, or a thread with a working directory of its own. Nor for a program that entered
+It does not follow at all for a daemon that is not root, or a process that is chrooted. One that is hidden from `/proc` is followed only if a push arrives. Nor for a program that entered
 the directory by its new name during a move that was held up for over a second. After a daemon's crash we do not know where the kernel has a directory until its name is next looked up,
 and until then `..` is not checked there.
 
@@ -57,3 +57,35 @@ With the longer wait, the same run failed none. The cost is that a move which ca
 
 A second cause showed once walks waited: after one failed attempt the old parent was forgotten, so later attempts did not bar it, and never got its lock if it was busy. It is now remembered until the move is made.
 The `stuck_move` suite holds the lock for renames for 16 s, and fails without either fix. `stuck_walk` holds it until the walk gives up, which must not be with `ESTALE`.
+
+## A `chdir` that overlapped the move
+
+**How it showed.** On a node that was in touch, `getcwd` gave the old path, and then `ENOENT`, for 4.4 s after the rename had returned. The program's `chdir` had overlapped the rename.
+
+**Cause.** The push was followed only if `/proc` showed a process in the directory. A `chdir` that has found the directory and not yet entered it does not show there, and neither did a thread with a
+working directory of its own. The first was put right by the next regular check, and the second never. The test holds the directory by a descriptor, which is that state of a `chdir` made to last;
+the race itself was not repeated.
+
+**Fix.** A pushed move is followed for every directory that the kernel has, unless only chrooted programs work there. The regular check also looks at each thread. That is too slow for a push or a lookup to wait for.
+
+**Options.** Each mover renames a directory of its own, which all five mounts have just looked up and nobody works in. Times are the median and the longest, in ms, over 4 s. They are from
+the dev profile, with five nodes on four shared cores at a load average of 100 to 220, so each is next to a run of the old code from the same minute or two. Only large differences mean anything.
+
+| Design | One mover, to another parent | Old code | Three movers | Old code |
+|---|---|---|---|---|
+| Every such directory is a workplace ("Follow every pushed move of a directory that the kernel has") | 29, 66 | 36, 325 | 499, 1,653 | 60, 123 |
+| And its push gives way at once to a move of the mount's own | 39, 77 | 22, 63 | 49, 1,133 | 32, 76 |
+| And only the daemon's own lookups keep its id (chosen) | 55, 83 | 42, 69 | 119, 268 | 91, 151 |
+
+In the first, movers met in a stalemate over directories that were merely cached. The second's longest times fit a program's lookup waiting out its second, with a lock that the move needs.
+Not built: asking the kernel with `PRUNE` whether anybody is in the directory, since any cached name below it holds it too; and looking for `chdir` in every thread's stack, since a running thread shows none.
+
+**Cost.** About a third more for the rename of a directory that other mounts have, and each of those lists the new parent to find the name. One that no other mount has costs the same as before.
+
+**Left**, where `/proc` shows nobody in the directory at the push:
+
+- If the mount is itself moving a directory, it follows just after the other's rename has returned.
+- If a program looks the new name up before the mount has followed, the directory gets a fresh id, and `getcwd` never follows for whoever then enters the old one.
+- A mount that has not asked about the directory for 30 s gets no push, so an `fchdir` to an old descriptor has the old path until the next check.
+
+**Tests.** `places::a_directory_that_is_found_before_a_move_and_entered_after_it_has_its_new_path` and the two `places::a_threads_own_working_directory_*`.

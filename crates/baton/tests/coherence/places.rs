@@ -13,6 +13,7 @@ use std::{
     sync::{
         Barrier, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        mpsc,
     },
     thread,
     time::{Duration, Instant},
@@ -203,15 +204,20 @@ fn a_directory_that_is_found_before_a_move_and_entered_after_it_has_its_new_path
     }
 }
 
+/// Changes the working directory of the calling thread, and of no other.
+fn enter_alone(dir: &Path) {
+    // SAFETY: the thread gets its own copy of the working directory, and nothing else changes.
+    assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
+    env::set_current_dir(dir).unwrap();
+}
+
 #[test]
 fn a_threads_own_working_directory_follows_a_move_by_another_mount() {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0);
     ["wip/shot", "final"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
     let work = move || {
-        // SAFETY: the thread gets its own copy of the working directory, and nothing else changes.
-        assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
-        env::set_current_dir(here.join("wip/shot")).unwrap();
+        enter_alone(&here.join("wip/shot"));
         fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
         let path = env::current_dir();
         env::set_current_dir("/").unwrap();
@@ -325,6 +331,28 @@ fn and_with_one_that_it_was_cut_off_from_as_soon_as_it_is_back_in_touch() {
         Instant::now() < next_check
     };
     assert!((0..8).any(is_prompt));
+}
+
+#[test]
+fn a_threads_own_working_directory_catches_up_with_a_move_that_its_node_was_cut_off_from() {
+    let cluster = Cluster::up();
+    let [here, there] = [4, 1].map(|node| cluster.mount(node));
+    fs::create_dir(there.join("wip")).unwrap();
+    let ((entered, has_entered), (_stay, leave)) = (mpsc::channel(), mpsc::channel::<()>());
+    let wip = here.join("wip");
+    thread::spawn(move || {
+        enter_alone(&wip);
+        entered.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+        let _ = leave.recv();
+    });
+    let link = format!("/proc/self/task/{}/cwd", has_entered.recv().unwrap());
+    cluster.dev("isolate", &["4"]);
+    let is_silent = || !load::status(&cluster)["nodes"][4]["silent_seconds"].is_null();
+    within(Duration::from_secs(60), || is_silent().then_some(()));
+    fs::rename(there.join("wip"), there.join("final")).unwrap();
+    cluster.dev("heal", &[]);
+    let has_followed = || fs::read_link(&link).unwrap() == here.join("final");
+    within(Duration::from_secs(60), || has_followed().then_some(()));
 }
 
 /// An open bug: `getcwd` asks nobody.
