@@ -89,3 +89,4 @@ Not built: asking the kernel with `PRUNE` whether anybody is in the directory, s
 - A mount that has not asked about the directory for 30 s gets no push, so an `fchdir` to an old descriptor has the old path until the next check.
 
 **Tests.** `places::a_directory_that_is_found_before_a_move_and_entered_after_it_has_its_new_path` and the two `places::a_threads_own_working_directory_*`.
+The `restart` suite relied on such a move to give a directory a fresh id. It now keeps a chrooted program there meanwhile, and checks that the move was not followed.

@@ -12,7 +12,7 @@ use crate::{
     SOON,
     common::within,
     farm::Farm,
-    frame::{Mapping, Shell, first_byte, lock, open},
+    frame::{Mapping, Shell, first_byte, lock, move_to_fresh_id, open},
 };
 
 pub const START: &str = "BATON_SURVIVE_CRASHES=true baton dev restart . 0";
@@ -29,9 +29,10 @@ fn a_crash_fails_only_the_handles_that_lost_something() {
     farm.run(START);
     farm.run(
         "cd mnt/1; mkdir -p first/cwd; for f in scene texture closed; do echo old > $f; done
-        ls ../0/first/cwd; mv first shot; cat ../0/closed",
+        cat ../0/closed",
     );
     let [here, there] = [0, 1].map(|node| farm.mount(node));
+    move_to_fresh_id(&here, &there);
     let mut shell = Shell::start(&here.join("shot/cwd"));
     let scene = File::open(here.join("scene")).unwrap();
     let texture = Mapping::new(&File::open(here.join("texture")).unwrap(), libc::PROT_READ);

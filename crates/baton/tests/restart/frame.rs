@@ -60,6 +60,20 @@ impl Drop for Mapping {
     }
 }
 
+/// Has another node move `first` to `shot`, which here gets an id of the daemon's own making. That takes
+/// a move which this mount does not follow, as it does not for a program that is chrooted there.
+pub fn move_to_fresh_id(here: &Path, there: &Path) {
+    const STAY: &str = "import os, sys; os.chroot(sys.argv[1]); os.chdir('/cwd'); os.write(1, b'\\n'); os.read(0, 1)";
+    let mut python = Command::new("python3");
+    python.args(["-c", STAY]).arg(here.join("first"));
+    let mut jailed = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(jailed.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    fs::rename(there.join("first"), there.join("shot")).unwrap();
+    let path = fs::read_link(format!("/proc/{}/cwd", jailed.id())).unwrap();
+    jailed.wait().unwrap();
+    assert!(!path.ends_with("shot/cwd"), "the directory has kept its id");
+}
+
 /// A shell that stays in a directory.
 pub struct Shell(Child);
 
@@ -111,9 +125,7 @@ impl Frame {
         {
             fs::write(there.join(name), [0]).unwrap();
         }
-        // A directory that another node has moved has an id of the daemon's own making.
-        fs::metadata(here.join("first/cwd")).unwrap();
-        fs::rename(there.join("first"), there.join("shot")).unwrap();
+        move_to_fresh_id(&here, &there);
 
         let locked = ["process", "description", "flock"].map(|name| open(&here.join(name)));
         lock(&locked[0], libc::F_SETLK).unwrap();
