@@ -34,6 +34,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [F7](bug-f7-files-land-beneath-the-mount.md): in a restart, files landed on the local disk beneath the mount
 - [F8](bug-f8-a-dead-process-kept-its-lock.md): a dead process kept its `fcntl` lock
 - [F14](bug-f14-a-failed-close-keeps-a-lock.md): a `close` that is told of somebody's failed write-back leaves its caller's `fcntl` locks held
+- [F16](bug-f16-populating-a-fenced-mapping-spins.md): `MAP_POPULATE` through a descriptor that has failed spins (open)
 - [F9 and K13](bug-f9-k13-path-descriptors.md): an `O_PATH` descriptor did not keep an unlinked file
 - [F10](bug-f10-flock-on-a-directory.md): `flock` on a directory does not exclude other nodes (open)
 - [F11](bug-f11-execve-could-hang-the-mount.md): on some kernels, `execve` could hang the mount
