@@ -90,3 +90,15 @@ Not built: asking the kernel with `PRUNE` whether anybody is in the directory, s
 
 **Tests.** `places::a_directory_that_is_found_before_a_move_and_entered_after_it_has_its_new_path` and the two `places::a_threads_own_working_directory_*`.
 The `restart` suite relied on such a move to give a directory a fresh id. It now keeps a chrooted program there meanwhile, and checks that the move was not followed.
+
+## A move that undid a later one
+
+**How it showed.** `names::a_directory_that_every_mount_moves_about_stays_alive` failed once: with every mover finished, a `stat` through the directory gave `ESTALE`. No wait had run out, and the daemon had refused nothing.
+
+**Cause.** Since moves are followed for directories that nobody holds, the kernel can forget one while our thread is on its way to the new parent. A lookup after a second move then gave it the same id,
+and a home there. Our thread arrived, and took it to the first move's parent. From then on programs' lookups gave an id that the kernel had elsewhere, and `__d_unalias` fails those with `ESTALE` while that parent's lock is busy.
+
+**Fix.** An id is shown to our thread only while no lookup would give it.
+
+**Test.** `jams::a_move_that_was_held_up_does_not_undo_a_later_one` forces that order with a listing whose buffer faults. It gave `ESTALE` in three runs of three. Its first draft passed:
+the next attempt to follow repairs the damage, unless the lock is taken again at once. That is why it was so rare.

@@ -11,6 +11,7 @@ mod creates;
 mod evictions;
 mod ids;
 mod instants;
+mod jams;
 mod latecomers;
 mod lifetimes;
 mod names;

@@ -111,9 +111,14 @@ impl Nodes {
 
     /// The kernel has been told of this directory in `parent`.
     pub fn lodge(&mut self, dir: Node, parent: Node) {
-        if self.is_known(dir) && self.place_of(dir).is_none() {
+        if self.is_homeless(dir) {
             self.lodgings.insert(dir, parent);
         }
+    }
+
+    /// Whether the kernel has this id, and no lookup would give it.
+    pub fn is_homeless(&self, dir: Node) -> bool {
+        self.is_known(dir) && self.place_of(dir).is_none()
     }
 
     /// The directory is about to be moved, so no lookup may give this id again. Gives its last known parent.

@@ -157,6 +157,10 @@ impl Caches {
         if it.to != request.ino || it.shown_in.is_some() || self.ino_of(dir) != it.ino {
             return Err(Errno::NOENT);
         }
+        // The kernel may have forgotten the directory since the move began, and found it again elsewhere.
+        if !self.nodes.borrow().is_homeless(dir) {
+            return Err(Errno::NOENT);
+        }
         let attr = self.with_inode(it.ino, |inode| *inode.told()).ok_or(Errno::NOENT)?;
         it.shown_in = Some(request.node);
         self.looked_up(dir, &attr);
