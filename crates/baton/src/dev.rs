@@ -4,6 +4,7 @@
 //! Nothing watches over them: all that the verbs know is in the cluster's directory.
 
 mod cluster;
+mod delay;
 mod faults;
 mod firewall;
 mod lifecycle;
@@ -12,7 +13,7 @@ mod process;
 mod ready;
 mod status;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 
@@ -23,7 +24,7 @@ Nodes count from 0. Node i has DIR/mnt/i, DIR/data/i, DIR/log/i.log, DIR/pid/nod
 DIR/conf/i/node.toml. Each verb returns once it has taken effect.
 
 Examples:
-  baton dev up /tmp/farm --nodes 8
+  baton dev up /tmp/farm --nodes 8 --round-trip-ms 2
   baton dev kill /tmp/farm 2 5
   baton dev wipe /tmp/farm 2 && baton dev restart /tmp/farm 2 5
   baton dev cut /tmp/farm --from 0 --to 1,2 --one-way
@@ -44,6 +45,9 @@ pub enum Verb {
         /// Spread new nodes over this many racks [default: one each]
         #[arg(long, value_name = "R")]
         racks: Option<std::num::NonZeroUsize>,
+        /// Add this to each round trip between nodes, until `down` (needs root and iptables, unless 0)
+        #[arg(long = "round-trip-ms", value_name = "MS", value_parser = delay::parse_round_trip)]
+        round_trip: Option<Duration>,
     },
     /// Stop everything and unmount, keeping the data. DIR can then be deleted
     Down { dir: PathBuf },
@@ -89,6 +93,19 @@ pub enum Verb {
     },
     /// Mend the links of the nodes named, or all links
     Heal { dir: PathBuf, nodes: Vec<usize> },
+    /// Set the delay of a running cluster, which an older release may have started
+    Delay {
+        dir: PathBuf,
+        /// Add this to each round trip between nodes; 0 ends the delay
+        #[arg(long = "round-trip-ms", value_name = "MS", value_parser = delay::parse_round_trip)]
+        round_trip: Duration,
+    },
+    #[command(hide = true)]
+    HoldPackets {
+        dir: PathBuf,
+        #[arg(value_parser = delay::parse_round_trip)]
+        round_trip: Duration,
+    },
     /// Show each node's process, mount and duties
     Status {
         dir: PathBuf,
@@ -113,7 +130,9 @@ impl Nodes {
 
 pub fn run(verb: Verb) -> Result<ExitCode> {
     match verb {
-        Verb::Up { dir, nodes, mounts, racks } => lifecycle::up(&dir, nodes, mounts, racks),
+        Verb::Up { dir, nodes, mounts, racks, round_trip } => {
+            lifecycle::up(&dir, nodes, mounts, racks, round_trip)
+        }
         Verb::Down { dir } => lifecycle::down(&Cluster::open(&dir)?),
         Verb::Add { dir, nodes, workstations } => lifecycle::add(&dir, nodes, !workstations),
         Verb::Kill(nodes) => nodes.apply(faults::kill),
@@ -129,6 +148,10 @@ pub fn run(verb: Verb) -> Result<ExitCode> {
             firewall::cut(&Cluster::open(&dir)?, &from, &to, one_way)
         }
         Verb::Heal { dir, nodes } => Nodes { dir, nodes }.apply(firewall::heal),
+        Verb::Delay { dir, round_trip } => delay::change(&dir, round_trip),
+        Verb::HoldPackets { dir, round_trip } => {
+            delay::hold_packets(&Cluster::open(&dir)?, round_trip)
+        }
         Verb::Status { dir, json } => status::print(&Cluster::open(&dir)?, json),
     }?;
     Ok(ExitCode::SUCCESS)

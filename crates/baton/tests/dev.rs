@@ -2,7 +2,11 @@
 
 mod common;
 
-use std::{fs, process::Command, time::Duration};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use common::{BATON, Cluster, http_get, process_figure, within};
 
@@ -40,6 +44,28 @@ fn up_lays_out_five_nodes_and_down_keeps_their_data() {
     assert_eq!((mounts(&cluster), cluster.sh("ls pid").as_str()), (0, ""));
     cluster.dev("up", &[]);
     assert!(read(&cluster, 2, "frame") == frame);
+}
+
+#[test]
+fn a_round_trip_slows_each_commit_and_leaves_nothing_behind() {
+    let cluster = Cluster::up_with(&["--round-trip-ms", " 20 "]);
+    let began = Instant::now();
+    (0..10).for_each(|name| fs::create_dir(cluster.mount(0).join(name.to_string())).unwrap());
+    assert!(began.elapsed() >= Duration::from_millis(200), "{:?}", began.elapsed());
+
+    let rules_and_queues = || {
+        cluster.sh(r#"port=$(sed -n 's/.*"port": \([0-9]*\).*/\1/p' cluster.json)
+            iptables -t mangle -S | grep -c "num $port " || true
+            grep -c "^ *$port " /proc/net/netfilter/nfnetlink_queue || true"#)
+    };
+    cluster.dev("delay", &["--round-trip-ms=0.5"]);
+    assert_eq!(rules_and_queues(), "1\n1\n");
+    cluster.dev("down", &[]);
+    assert_eq!(rules_and_queues(), "0\n0\n");
+    for bad in ["-1", "2ms", "nan", "1e9"] {
+        let said = cluster.sh(&format!("! baton dev up . --round-trip-ms={bad} 2>&1"));
+        assert!(said.contains("invalid value"), "{said}");
+    }
 }
 
 #[test]

@@ -56,6 +56,9 @@ pub struct Args {
     /// For `cold`: the files in each directory. It makes a million in all, times --scale.
     #[arg(long, default_value = "1000", value_name = "FILES")]
     pub per_dir: NonZeroUsize,
+    /// Run the tasks as the user and group of this number, on files that root has set up for all to write.
+    #[arg(long, value_name = "UID", value_parser = clap::value_parser!(u32).range(1..u32::MAX.into()))]
+    pub user: Option<u32>,
     /// All content and all choices follow from this.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

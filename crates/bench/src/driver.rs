@@ -16,6 +16,7 @@ use crate::farm::{Farm, lock};
 use crate::flaw::Flaw;
 use crate::probe::{Probe, Readings};
 use crate::trigger::Trigger;
+use crate::user::become_user;
 use crate::waits::{Outcome, Waits};
 use crate::workload::{Worker, Workload};
 use crate::{Args, progress};
@@ -116,7 +117,11 @@ impl Run {
         for id in self.farm.local_workers() {
             let (run, mount) = (self.clone(), id % self.farm.mounts());
             let rng = fastrand::Rng::with_seed(mix(args.seed, id as u64));
-            let thread = thread::spawn(move || run.work(Worker { id, mount, task: 0, rng }));
+            let user = args.user;
+            let thread = thread::spawn(move || {
+                user.map(become_user).transpose().expect("it was tried before the set-up");
+                run.work(Worker { id, mount, task: 0, rng });
+            });
             threads.extend(self.farm.survives(mount).then_some(thread));
         }
         threads

@@ -15,6 +15,7 @@ mod probe;
 mod progress;
 mod report;
 mod trigger;
+mod user;
 mod waits;
 mod workload;
 mod zipf;
@@ -54,9 +55,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 pub fn measure(args: &Args) -> anyhow::Result<Report> {
     let trigger = args.fault.as_deref().map(Trigger::arm_aloud).transpose()?;
     let probe = args.probe.as_deref().map(Probe::arm).transpose()?;
+    let umask = args.user.map(user::prepare).transpose()?;
     let farm = Arc::new(Farm::create(args)?);
     let workload = workload::prepare(args, &farm)?;
     let timings = driver::drive(args, &farm, &workload, trigger, probe)?;
+    umask.map(rustix::process::umask);
     workload.audit(&farm);
     let results = farm.crew.gather(Results::new(args, &farm, timings, workload.notes()))?;
     if args.machine == 0 && !args.keep && args.dir.is_none() {

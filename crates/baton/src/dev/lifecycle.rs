@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use super::{
     Cluster,
     cluster::{Member, create_public_dir},
-    faults, firewall, mounts,
+    delay, faults, firewall, mounts,
     process::Process,
     ready,
 };
@@ -27,6 +27,7 @@ pub fn up(
     nodes: Option<usize>,
     mounts: Option<usize>,
     racks: Option<NonZeroUsize>,
+    round_trip: Option<Duration>,
 ) -> Result<()> {
     ensure!(nodes.is_none_or(|nodes| nodes >= VOTERS), crate::TOO_FEW_NODES);
     baton_os::raise_file_limit();
@@ -42,6 +43,7 @@ pub fn up(
     } else {
         Cluster::found(dir, plan(&[], nodes.or(Some(VOTERS)), mounts)?, racks)?
     };
+    round_trip.map(|round_trip| delay::set(&cluster, round_trip)).transpose()?;
     let (running, stopped): (Vec<_>, Vec<_>) =
         cluster.nodes().partition(|node| Process::find(&cluster, *node).is_some());
     faults::resume(&cluster, &running)?;
@@ -55,6 +57,9 @@ pub fn up(
     });
     if ready.is_err() {
         stop(&cluster, &stopped)?;
+        if running.is_empty() {
+            delay::change(dir, Duration::ZERO)?;
+        }
     }
     ready.inspect(|()| report(&cluster))
 }
@@ -119,6 +124,7 @@ pub fn reload(cluster: &Cluster, nodes: &[usize], binary: Option<&Path>) -> Resu
 pub fn down(cluster: &Cluster) -> Result<()> {
     baton_os::raise_file_limit();
     stop(cluster, &cluster.nodes().collect::<Vec<_>>())?;
+    delay::change(&cluster.dir, Duration::ZERO)?;
     firewall::heal(cluster, &[])
 }
 

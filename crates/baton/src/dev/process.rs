@@ -38,23 +38,14 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts the node in a session of its own, holding nothing of the caller's.
     pub fn start(cluster: &Cluster, node: usize) -> Result<Self> {
         let log = OpenOptions::new().create(true).append(true).open(cluster.log_file(node))?;
         writeln!(&log, "{NEW_LIFE}")?;
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = detached()?;
         command.arg("node").arg("--config").arg(cluster.config_file(node));
         command.arg("--supervisor-pid-file").arg(cluster.supervisor_pid_file(node));
         command.env(powers::TRIAL_VARIABLE, "1");
-        command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        // SAFETY: the closure only makes system calls, which is allowed between fork and exec.
-        unsafe {
-            command.pre_exec(|| {
-                setsid()?;
-                libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
-                Ok(())
-            });
-        }
+        command.stdout(log.try_clone()?).stderr(log);
         let pid = command.spawn().with_context(|| format!("cannot start node {node}"))?.id() as i32;
         // It is our child and has not been reaped, so the pid cannot mean anything else yet.
         let handle = open(pid)?;
@@ -108,6 +99,21 @@ impl Process {
         let stopped = |state: &String| state.eq_ignore_ascii_case("T");
         states.iter().any(stopped) && states.iter().all(|state| stopped(state) || state == "D")
     }
+}
+
+/// This program, to be run in a session of its own, holding nothing of the caller's.
+pub fn detached() -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.current_dir("/").stdin(Stdio::null());
+    // SAFETY: the closure only makes system calls, which is allowed between fork and exec.
+    unsafe {
+        command.pre_exec(|| {
+            setsid()?;
+            libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
+            Ok(())
+        });
+    }
+    Ok(command)
 }
 
 /// What the node has logged since it was last started.

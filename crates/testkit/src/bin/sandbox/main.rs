@@ -155,8 +155,10 @@ fn is_open_bug(program: &str, name: &str) -> bool {
 fn tidy(dir: &Path) {
     if dir.join("cluster.json").exists() {
         if let Ok(sandbox) = env::current_exe() {
-            let mut baton = Command::new(sandbox.with_file_name("baton"));
-            let _ = baton.args(["dev", "heal"]).arg(dir).output();
+            for verb in [&["heal"][..], &["delay", "--round-trip-ms=0"]] {
+                let mut baton = Command::new(sandbox.with_file_name("baton"));
+                let _ = baton.arg("dev").args(verb).arg(dir).output();
+            }
         }
         let _ = fs::remove_dir_all(dir.join("data"));
     }
