@@ -130,6 +130,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A13 and A15](bug-a13-a15-writes-beneath-the-mount-point.md): programs wrote beneath the mount point, and were told that they had succeeded
 - [A14](bug-a14-mount-options-were-ignored.md): `ro` and `noexec` in fstab were ignored
 - [A16](bug-a16-labels-were-taken-as-typed.md): a rack label with a stray space was another rack
+- [`status`](bug-status-did-not-wait-for-votes.md): it called a new cluster degraded, and gave no reason
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**

@@ -20,7 +20,7 @@ use crate::admin::{Admin, Target};
 const NODES_LISTED: usize = 24;
 /// How many nodes one sentence names.
 const NODES_NAMED: usize = 8;
-/// Stores that have just started, or have a new council leader to tell, get this long to vouch.
+/// Nodes that have just started, or have a new council leader to tell, get this long to vouch.
 const VOUCH_PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(100);
 
@@ -79,14 +79,22 @@ async fn survey(admin: &Admin) -> Result<Status> {
         let deadline = *deadline.get_or_insert(host.now() + VOUCH_PATIENCE);
         status.nodes.iter().for_each(|row| host.introduce(row.node, &row.info.endpoint));
         baton_council::confirm_safety(&admin.rpc, &mut status).await;
-        let may_pass = matches!(status.safety, Safety::Degraded | Safety::AtRisk)
-            && status.nodes.iter().any(is_in_doubt)
-            && status.nodes.iter().all(|row| !row.info.silent || row.holds_nothing());
-        if !may_pass || host.now() >= deadline {
+        if !may_pass(status.safety, &status.groups_by_voters, &status.nodes)
+            || host.now() >= deadline
+        {
             return Ok(status);
         }
         host.sleep(POLL).await;
     }
+}
+
+/// Whether all that may be wrong is that nodes which are in touch have yet to vouch for copies or votes.
+fn may_pass(safety: Safety, groups_by_voters: &[usize], nodes: &[NodeStatus]) -> bool {
+    let in_touch = nodes.iter().filter(|row| row.info.stores && !row.info.silent).count();
+    let lacks_votes = in_touch >= VOTERS && groups_by_voters[..VOTERS] != [0; VOTERS];
+    !matches!(safety, Safety::Safe | Safety::Lost)
+        && (lacks_votes || nodes.iter().any(is_in_doubt))
+        && nodes.iter().all(|row| !row.info.silent || row.holds_nothing())
 }
 
 /// A word for programs, and a sentence for people.
@@ -373,4 +381,23 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         },
         "nodes": status.nodes.iter().map(node).collect::<Vec<_>>(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_wire::map::NodeInfo;
+
+    use super::*;
+
+    #[test]
+    fn votes_are_waited_for_like_copies_unless_a_node_is_silent() {
+        let info = NodeInfo { stores: true, ..Default::default() };
+        let mut nodes = vec![NodeStatus { info, trios: 1, ..Default::default() }; 8];
+        let one_short = [0, 0, 0, 0, 1, 8];
+        assert!(may_pass(Safety::Degraded, &one_short, &nodes));
+        assert!(may_pass(Safety::Unavailable, &[0, 0, 1, 0, 0, 8], &nodes));
+        assert!(!may_pass(Safety::Degraded, &one_short, &nodes[..VOTERS - 1]));
+        nodes[0].info.silent = true;
+        assert!(!may_pass(Safety::Degraded, &one_short, &nodes));
+    }
 }

@@ -14,6 +14,7 @@ use serde_json::Value;
 #[test]
 fn a_node_is_replaced_by_a_new_one_without_an_error() {
     let cluster = Cluster::up();
+    within(Duration::from_secs(30), || (status(&cluster)["safety"] == "safe").then_some(()));
     under_load(&cluster, 0, 5, || {
         assert!(
             cluster.sh("baton status").starts_with("The data is safe: any two nodes may fail.")

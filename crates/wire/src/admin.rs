@@ -61,7 +61,7 @@ pub enum Safety {
     Lost,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node: NodeId,
     pub info: NodeInfo,

@@ -19,13 +19,13 @@ use rustix::{
     fs::{Advice, AtFlags, FallocateFlags, StatxFlags},
     io::ReadWriteFlags,
 };
-use serde_json::Value;
 
 use crate::{
     Mapping, PATIENT,
     common::{
         Cluster,
         gate::{await_lapse, is_open},
+        load::status,
         within,
     },
     sent, signal, updater, writer,
@@ -609,7 +609,7 @@ struct Ends {
 /// Gives the nodes that have a seat on the council, and the rest.
 fn seats_and_others(cluster: &Cluster, nodes: usize) -> (Vec<usize>, Vec<usize>) {
     within(PATIENT, || {
-        let status: Value = serde_json::from_str(&cluster.sh("baton status --json")).unwrap();
+        let status = status(cluster);
         let split = (0..nodes).partition(|node| status["nodes"][node]["on_council"] == true);
         Some(split).filter(|(seats, _): &(Vec<usize>, _)| seats.len() == 5)
     })
