@@ -77,4 +77,4 @@ whole, and `msync` gave `EIO`. But if the claimant's node also led the shard, th
 **The second fix** is [one logged owner](one-owner-of-storable-pages.md): every claim is logged and lasts as long as the lease, and no yield is given up. Both tests pass now, and `stores::a_store_that_outlasts_its_lease_is_refused` is new.
 The wait for a dead owner has W8's defences.
 
-**Still open.** The form before Linux 6.6. Our kernel cannot show it, so it has no test.
+**The form before Linux 6.6** has [a fix of its own](bug-k2-k4-on-older-kernels.md).

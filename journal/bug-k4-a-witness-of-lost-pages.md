@@ -56,7 +56,7 @@ A direct read from a real disk was raced against a second `mmap` 200 times. Befo
   finds nothing to save. In three such cases the next `msync` saved the bytes twice, and gave `EIO` once.
 - If a read of ours goes into a page that has been written back since it was pinned, and a purge comes before its caller wakes, the bytes are lost. That now gives `EIO`.
 - The `EIO` is needless if the bytes had been written back before the page was dropped, or if a direct write from it lasts 5 s.
-- Before Linux 6.12, without BTF, or if `bpf` is denied, there is no witness. The guess remains for that, and `baton status` names the node.
+- Before Linux 6.12, without BTF, or if `bpf` was denied, there was no witness. [That has been mended](bug-k2-k4-on-older-kernels.md), and FUSE's two tracepoints are no longer used.
 
 **An outside checker** raced direct reads from a disk into a mapping against stores, mappings and truncations for 20 s, on one node and on two. No byte was lost in silence. In 24 s of writes out of mappings no call failed.
 A plain `read` of this mount into a mapping that other threads were mapping again and writing to gave `EINTR`, and within a second the `EIO` of the second case above.

@@ -1,6 +1,6 @@
 # K4: bytes that `read` put into a mapping vanished
 
-From Linux 6.12, [a witness](bug-k4-a-witness-of-lost-pages.md) replaces the looks at `/proc` below, and turns the losses into errors. This page holds for a node that has none.
+[A witness](bug-k4-a-witness-of-lost-pages.md) has replaced the looks at `/proc` below, [on every kernel](bug-k2-k4-on-older-kernels.md), and turns the losses into errors.
 
 **How it showed.** A program copied a file into a mapping of another, and synced it. Most copies lacked pages if a thread called `fstat`, or another node read a byte.
 

@@ -48,6 +48,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K1](bug-k1-failed-asynchronous-write-truncates.md): an asynchronous write that failed truncated the file
 - [K2](bug-k2-pages-written-back-whole.md): a mapped page was written back whole, over others' saved bytes
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
+- [K2 and K4](bug-k2-k4-on-older-kernels.md): the forms that were left on older kernels
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished, and [the witness](bug-k4-a-witness-of-lost-pages.md) that makes the rest an error
 - [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded (partly fixed)
 - [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores

@@ -48,8 +48,6 @@ pub(crate) struct Claims {
     granted: Option<SessionId>,
     /// The same until the file is disowned.
     last_grant: Option<Grant>,
-    /// The kernel has filled some pages by itself, with no claim.
-    has_strays: bool,
     cuts: usize,
     is_yielding: bool,
     /// The first and last of the bytes that the yield has yet to begin on.
@@ -75,8 +73,7 @@ impl File {
 
     /// What a write-back names, so that it is refused if another node has had the file since.
     pub(crate) fn last_grant(&self) -> Option<Grant> {
-        let claims = self.claims.get();
-        claims.last_grant.filter(|_| !claims.has_strays)
+        self.claims.get().last_grant
     }
 
     /// The node's last process had this claim. A read must make another, since a yield may have begun.
@@ -226,17 +223,12 @@ impl Client {
         self.file_if_open(ino).is_some_and(|file| file.claims.get().last_grant.is_some())
     }
 
-    /// A `write` has filled pages of the file, as it does before Linux 6.6.
-    pub fn note_unclaimed_pages(&self, ino: Ino) {
-        self.file_if_open(ino).inspect(|file| file.with_claims(|it| it.has_strays = true));
-    }
-
     /// No handle is left that can store. Until the leader knows, our death would hold up the file's writers.
     pub fn disown(&self, ino: Ino) {
         let Some(file) = self.file_if_open(ino) else { return };
         let Claims { number, may_own, .. } = file.claims.get();
         file.with_claims(|it| {
-            (it.granted, it.last_grant, it.may_own, it.has_strays) = (None, None, false, false);
+            (it.granted, it.last_grant, it.may_own) = (None, None, false);
             it.number += u64::from(may_own);
         });
         if may_own {

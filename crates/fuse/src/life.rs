@@ -22,7 +22,7 @@ use crate::{
     kernel::{
         connection::Connection, gate::Gate, init::Features, mount, restrictions::Restrictions,
     },
-    ops::{Filesystem, Gatekeeper, Holders},
+    ops::{Filesystem, Gatekeeper, Holders, vet_witness},
     session::Session,
     supervisor::{self, Inheritance, Kept, Supervisor, Watch, kept},
 };
@@ -90,6 +90,9 @@ pub async fn serve(
     // The machine may have no fanotify group to spare, which must not cost it a mount that has one.
     let has_gate = inherited.as_ref().is_some_and(|it| it.kept.get(kept::GATE).is_some());
     let gate = if has_gate { None } else { new_gate(options.is_trial)? };
+    if !options.is_trial && inherited.is_none() {
+        vet_witness()?;
+    }
     let link = Rc::new(Link::default());
     let client = Client::start(host.clone(), config, link.clone());
     let makings = Makings { host, client, link, mountpoint, options, gate };
@@ -108,7 +111,7 @@ pub async fn serve(
 /// Fails if [`serve`] would refuse to mount, or to take over the mount that is there. It changes nothing.
 pub fn vet_mount(options: &Options) -> io::Result<()> {
     supervisor::vet_inheritance(&options.supervisor, &options.mountpoint)?;
-    if options.is_trial { Ok(()) } else { new_gate(false).map(drop) }
+    if options.is_trial { Ok(()) } else { new_gate(false).and_then(|_| vet_witness()) }
 }
 
 fn new_gate(is_trial: bool) -> io::Result<Option<Gate>> {
@@ -245,7 +248,7 @@ impl Makings {
         let holders = Holders::new(&stack, owner, connection.device());
         let gatekeeper = Gatekeeper::start(&caches, gate)?;
         let filesystem = Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper);
-        filesystem.start_witness();
+        filesystem.start_witness(options.is_trial)?;
         link.attach_filesystem(&filesystem);
         let session = Session::new(connection, filesystem.clone());
         Ok(Mount { session, filesystem, caches, client, mountpoint })

@@ -3,6 +3,7 @@
 mod appends;
 mod attrs;
 mod births;
+mod cached_writes;
 mod create;
 mod fence;
 mod files;
@@ -33,6 +34,7 @@ pub use files::{OpenFile, OpenFlags};
 pub use gate::Gatekeeper;
 pub use holders::Holders;
 pub use listing::Listings;
+pub use orphans::vet_witness;
 use serde::{Deserialize, Serialize};
 use zerocopy::{Immutable, IntoBytes};
 
@@ -75,6 +77,7 @@ pub struct Filesystem {
     announcing: RefCell<Map<Ino, Time>>,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
+    cached_writes: cached_writes::CachedWrites,
     pub barriers: Rc<Barriers>,
     pub births: births::Births,
     pub holders: Holders,
@@ -118,6 +121,7 @@ impl Filesystem {
             announcing: RefCell::default(),
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
+            cached_writes: cached_writes::CachedWrites::default(),
             births,
             holders,
         })

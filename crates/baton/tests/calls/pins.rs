@@ -68,6 +68,7 @@ fn read_across_a_purge(
     let open = |node, name| updater(&path(node, name));
     ["source", "target"].iter().for_each(|name| fs::write(path(1, name), [0; PAGE]).unwrap());
     let (source, target) = (open(1, "source"), open(1, "target"));
+    let purger = File::options().write(true).open(path(1, "target")).unwrap();
     let mapping = Mapping::new(&target, PAGE);
     let (buffer, save) = (&mut mapping.bytes()[..WORD], || mapping.sync().unwrap());
     buffer.fill(2);
@@ -85,7 +86,7 @@ fn read_across_a_purge(
         });
         thread::sleep(Duration::from_millis(200));
         // This purges the page.
-        target.write_all_at(&[1], 2 * WORD as u64).unwrap();
+        purger.write_all_at(&[1], 2 * WORD as u64).unwrap();
         kill_process(daemon, Signal::CONT).unwrap();
     });
     save();
@@ -108,6 +109,15 @@ fn so_does_that_of_a_caller_whom_the_daemon_cannot_see() {
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     read_across_a_purge(&cluster, |file, buffer| file.read_at(buffer, 0));
+}
+
+/// Before Linux 6.6 the others go through the page cache, and so pin nothing.
+#[test]
+fn a_read_with_o_direct_into_a_mapping_outlasts_a_purge() {
+    read_across_a_purge(&Cluster::up(), |file, buffer| {
+        rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)?;
+        file.read_at(buffer, 0)
+    });
 }
 
 /// The kernel would turn a refusal of a later piece into a short count.
@@ -187,12 +197,17 @@ fn forbid_bpf() {
 }
 
 #[test]
-fn a_mount_that_may_use_no_bpf_shows_in_the_status_and_still_guards_its_own_reads() {
+fn only_a_trial_node_mounts_without_bpf_and_the_status_shows_it() {
     forbid_bpf();
     let cluster = Cluster::up();
     let warning = "Nodes 0, 1, 2, 3, 4: no eBPF tracepoints (Operation not permitted";
     for command in ["baton status || true", "baton status --json || true"] {
         within(Duration::from_secs(60), || cluster.sh(command).contains(warning).then_some(()));
     }
-    read_across_a_purge(&cluster, |file, buffer| file.read_at(buffer, 0));
+    let complaint = cluster.sh(r#"baton dev kill . 1; umount -l mnt/1
+        unset BATON_TRIAL
+        if timeout 60 baton node --config conf/1/node.toml 2>&1; then exit 1; fi
+        if grep " $PWD/mnt/1 .* fuse.baton " /proc/self/mountinfo; then exit 1; fi"#);
+    assert!(complaint.contains("cannot mount the tree"), "{complaint}");
+    assert!(complaint.contains("the right to use `bpf`"), "{complaint}");
 }

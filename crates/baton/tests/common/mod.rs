@@ -205,3 +205,9 @@ pub fn rise_of(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> u64 {
     work();
     read().unwrap() - before
 }
+
+/// Whether the tests run on a release of Linux that is older than this.
+pub fn is_linux_before(version: [u32; 2]) -> bool {
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).lt(version)
+}

@@ -17,8 +17,7 @@ pub fn restart_without(farm: &Farm, call: libc::c_long) {
 
 /// Whether this kernel can say who has made a process with `CLONE_PARENT`.
 pub fn names_creators() -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).ge([6, 10])
+    !crate::common::is_linux_before([6, 10])
 }
 
 /// A control group below the test's own. Its members go back when it is dropped.

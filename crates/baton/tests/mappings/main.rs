@@ -10,6 +10,7 @@ mod refreshes;
 mod sizes;
 mod stores;
 mod tails;
+mod written;
 
 use std::{
     fs::File, io, os::unix::fs::FileExt, path::Path, ptr, sync::mpsc, thread, time::Duration,

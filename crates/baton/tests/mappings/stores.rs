@@ -125,9 +125,7 @@ fn save_under_a_lease(call: impl Fn(&File, &Path)) -> bool {
 
 /// Before Linux 6.16 a write-back cannot be waited for, and so takes a purge.
 fn is_kept_if_possible(is_cached: bool) -> bool {
-    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
-    let numbers = release.split(['.', '-']).map_while(|it| it.parse().ok());
-    is_cached || numbers.collect::<Vec<u32>>() < vec![6, 16]
+    is_cached || crate::common::is_linux_before([6, 16])
 }
 
 #[test]

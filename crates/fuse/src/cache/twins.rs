@@ -24,10 +24,7 @@ use super::{
     inode::Late,
     pages::{KNOCK_PATIENCE, size_refused},
 };
-use crate::kernel::{
-    abi::{IoIn, flag},
-    caller,
-};
+use crate::kernel::caller;
 
 /// Beyond this many bytes, the pages that were read longest ago are purged.
 const BUDGET: usize = 256 << 20;
@@ -245,10 +242,6 @@ impl Drop for Disturbance {
 }
 
 impl Caches {
-    pub fn has_twins(&self) -> bool {
-        !self.twins.borrow().files.is_empty()
-    }
-
     /// Whether programs could dirty more than this many bytes of pages without our hearing of it.
     pub fn may_dirty_over(&self, bytes: usize) -> bool {
         self.twins.borrow().files.values().map(BTreeMap::len).sum::<usize>() * page_len() > bytes
@@ -258,13 +251,6 @@ impl Caches {
     pub fn calm_since(&self) -> Option<u64> {
         let (begun, ended) = self.twins.borrow().purges;
         (begun == ended).then_some(ended)
-    }
-
-    /// Whether a page with some of these bytes has been read anew, or written back, after that time.
-    pub fn has_filled_since(&self, ino: Ino, bytes: &Range<u64>, since: Tick) -> bool {
-        let pages = bytes.start - bytes.start % page_len() as u64..bytes.end;
-        let twins = self.twins.borrow();
-        twins.files.get(&ino).is_some_and(|it| it.range(pages).any(|(_, twin)| twin.filled > since))
     }
 
     /// Keep it for as long as a thread of ours may be dropping pages of the file.
@@ -361,15 +347,18 @@ impl Caches {
     }
 
     /// The kernel is writing these bytes from its pages. Gives what the pages held before.
-    pub fn writing_pages(self: &Rc<Self>, ino: Ino, args: &IoIn, bytes: &[u8]) -> Option<Vec<u8>> {
+    pub fn writing_pages(
+        self: &Rc<Self>,
+        ino: Ino,
+        (offset, bytes): (u64, &[u8]),
+        is_write_back: bool,
+    ) -> Option<Vec<u8>> {
         if !self.needs_twins(ino) {
             return None;
         }
-        let (is_write_back, now) = (args.io_flags & flag::WRITE_CACHE != 0, self.tick());
-        let end = args.offset + bytes.len() as u64;
-        self.end_crops(ino, end);
-        let former =
-            self.twins.borrow_mut().exchange(ino, (args.offset, bytes), is_write_back, now);
+        self.end_crops(ino, offset + bytes.len() as u64);
+        let now = self.tick();
+        let former = self.twins.borrow_mut().exchange(ino, (offset, bytes), is_write_back, now);
         self.shed_twins_if_due();
         former
     }

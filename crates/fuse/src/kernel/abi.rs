@@ -101,6 +101,7 @@ pub mod flag {
     pub const OPENED_NO_FLUSH: u32 = 1 << 5;
     pub const READ_LOCK_OWNER: u32 = 1 << 1;
     pub const WRITE_CACHE: u32 = 1 << 0;
+    pub const WRITE_LOCK_OWNER: u32 = 1 << 1;
     pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
     pub const ACL_KILL_SGID: u32 = 1 << 0;
     pub const LOCK_FLOCK: u32 = 1 << 0;

@@ -1,17 +1,12 @@
-//! Looking at a calling thread's memory: where it is reading to, and what it has submitted.
+//! Looking at a calling thread's memory: what it is writing out, and what it has submitted.
 //!
 //! These files take the lock on the thread's address space, whose holder may be waiting for one of
 //! our replies. So never read them on the mount's thread.
 
-use std::{fs::File, ops::Range, os::unix::fs::FileExt, time::Duration};
+use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
 use baton_wire::Ino;
-use rustix::time::{ClockId, clock_gettime};
 
-use super::caller;
-
-/// In an entry of `pagemap`.
-const IS_PRESENT: u64 = 1 << 63;
 const WORD: u64 = size_of::<u64>() as u64;
 /// The most calls in one `io_submit` that are looked at.
 const SUBMITTED_MAX: u64 = 1 << 16;
@@ -32,7 +27,6 @@ pub enum Target {
         address: u64,
         count: u64,
     },
-    Submitted(Batch),
 }
 
 impl Target {
@@ -98,97 +92,6 @@ impl Submitted {
     }
 }
 
-/// The part of a call that one request asks for.
-#[derive(Clone, Copy)]
-pub struct Piece {
-    pub ino: Ino,
-    pub offset: u64,
-    pub len: u64,
-    /// How much earlier requests have filled.
-    pub filled: u64,
-}
-
-pub struct Buffer {
-    thread: u32,
-    parts: Vec<Range<u64>>,
-    /// The call has room for more after it.
-    pub has_sequel: bool,
-}
-
-impl Buffer {
-    pub fn of(thread: u32, target: Target, piece: Piece) -> Option<Self> {
-        let Target::Submitted(batch) = target else {
-            let (whole, end) = (parts_of(thread, target)?, piece.filled + piece.len);
-            let has_sequel = !within(&whole, end..end + 1).is_empty();
-            return Some(Self { thread, parts: within(&whole, piece.filled..end), has_sequel });
-        };
-        // Nothing says which of the reads this is, so it is all those that it could be.
-        let mut parts = Vec::new();
-        for read in batch.calls(thread)?.iter().filter(|call| !call.is_write) {
-            let own = read.parts_for(piece.offset, piece.len);
-            if !own.is_empty() && read.may_be_for(piece.ino) {
-                parts.extend(own);
-            }
-        }
-        Some(Self { thread, parts, has_sequel: false })
-    }
-
-    /// Whether every page of it is in the thread's page table.
-    pub fn is_mapped(&self) -> Option<bool> {
-        let page = rustix::param::page_size() as u64;
-        let table = Memory(File::open(format!("/proc/{}/pagemap", self.thread)).ok()?);
-        for part in &self.parts {
-            let (first, end) = (part.start / page, part.end.div_ceil(page));
-            if table.words(first * WORD, end - first)?.iter().any(|it| it & IS_PRESENT == 0) {
-                return Some(false);
-            }
-        }
-        Some(true)
-    }
-
-    /// The files whose shared mappings it lies in, and where in each.
-    pub fn places(&self) -> Option<Vec<(Ino, Range<u64>)>> {
-        let mut places = Vec::new();
-        for (mapping, offset, ino) in shared_mappings(self.thread)? {
-            let at =
-                |address: u64| offset + (address.clamp(mapping.start, mapping.end) - mapping.start);
-            let parts = self.parts.iter().map(|part| at(part.start)..at(part.end));
-            places.extend(parts.filter(|part| !part.is_empty()).map(|part| (ino, part)));
-        }
-        Some(places)
-    }
-}
-
-/// What a thread whose buffer we cannot find could have pinned.
-pub struct Reach {
-    /// Those of which it has shared mappings.
-    pub files: Vec<Ino>,
-    /// It did not exist before this [`uptime`].
-    pub since: Duration,
-}
-
-impl Reach {
-    pub fn of(thread: u32) -> Option<Self> {
-        // Counting from the field after the command's name, and in hundredths of a second.
-        const START_TIME_FIELD: usize = 19;
-        let status = caller::read(thread, "stat")?;
-        let start: u64 =
-            status.rsplit_once(") ")?.1.split(' ').nth(START_TIME_FIELD)?.parse().ok()?;
-        let files = shared_mappings(thread)?.into_iter().map(|(_, _, ino)| ino).collect();
-        Some(Self { files, since: Duration::from_millis(10 * start) })
-    }
-}
-
-pub fn uptime() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-fn shared_mappings(thread: u32) -> Option<Vec<(Range<u64>, u64, Ino)>> {
-    let maps = std::fs::read(format!("/proc/{thread}/maps")).ok()?;
-    Some(String::from_utf8_lossy(&maps).lines().filter_map(shared_mapping).collect())
-}
-
 struct Memory(File);
 
 impl Memory {
@@ -233,15 +136,6 @@ fn file_of(thread: u32, descriptor: u32) -> Option<Ino> {
     info.lines().find_map(|line| line.strip_prefix("ino:"))?.trim().parse().ok().map(Ino)
 }
 
-/// A line of `maps` has addresses, permissions, an offset, a device and an inode number.
-fn shared_mapping(line: &str) -> Option<(Range<u64>, u64, Ino)> {
-    let mut words = line.split_whitespace();
-    let (start, end) = words.next()?.split_once('-')?;
-    words.next().filter(|permissions| permissions.ends_with('s'))?;
-    let hex = |word| u64::from_str_radix(word, 16).ok();
-    Some((hex(start)?..hex(end)?, hex(words.next()?)?, Ino(words.nth(1)?.parse().ok()?)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -251,12 +145,5 @@ mod tests {
         let parts = [100..110, 50..50, 200..220, 0..5];
         assert_eq!(within(&parts, 4..15), [104..110, 200..205]);
         assert!(within(&parts, 35..36).is_empty());
-    }
-
-    #[test]
-    fn only_shared_mappings_count() {
-        let line = |mode| format!("7f00-8f00 rw-{mode} 00003000 00:2f 77    /farm/a b");
-        assert_eq!(shared_mapping(&line('s')), Some((0x7f00..0x8f00, 0x3000, Ino(77))));
-        assert_eq!(shared_mapping(&line('p')), None);
     }
 }

@@ -110,18 +110,6 @@ impl Call {
         }
     }
 
-    /// Where the call puts what it reads.
-    pub fn as_read(self) -> Option<Target> {
-        let Self(number, [_, second, third, ..]) = self;
-        match number {
-            libc::SYS_read | libc::SYS_pread64 => Some(Target::One { address: second, len: third }),
-            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => {
-                Some(Target::Vector { address: second, count: third })
-            }
-            _ => self.as_batch().map(Target::Submitted),
-        }
-    }
-
     pub fn as_batch(self) -> Option<Batch> {
         let Self(number, [_, count, address, ..]) = self;
         (number == libc::SYS_io_submit).then_some(Batch { address, count })

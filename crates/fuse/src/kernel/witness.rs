@@ -9,6 +9,9 @@
 //! dirties its pages even if it is refused, or if its bytes have been written back already. So it
 //! is *excused* for as long as it is *landing*: from the answer until it has unpinned them.
 //!
+//! Older kernels hold a buffer by plain references. There each of those counts as a pin, which can
+//! cause a needless wait or error, and hides no loss.
+//!
 //! The programs see every page of the machine, so they are attached only while they are needed.
 //! All that they know is in their maps, which a successor takes over from a [`Shelf`].
 
@@ -17,7 +20,7 @@ mod programs;
 use std::{
     ffi::CStr,
     io,
-    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
 };
 
 use baton_host::Set;
@@ -27,6 +30,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use self::programs::{Author, Layout};
 use super::{
     bpf::{Btf, Map, MapKind, Program},
+    device::Device,
     init::MAX_PAGES_PER_REQUEST,
     shelf::Shelf,
 };
@@ -34,28 +38,27 @@ use super::{
 /// An orphan or a loss that finds no room counts as a loss in every file.
 const ORPHANS_MAX: u32 = 16_384;
 const LOSSES_MAX: u32 = 256;
-/// A read that finds no room is neither refused nor excused, so its orphans count as lost.
-const REQUESTS_MAX: u32 = 1024;
+/// A read that finds no room is not excused, so its orphans count as lost.
+const LANDINGS_MAX: u32 = 1024;
 const EXCUSES_MAX: u32 = 16_384;
 const PINS_MAX: u32 = MAX_PAGES_PER_REQUEST as u32;
 const COUNTS: u32 = 2;
+/// The kernel's table of unanswered requests, as in `fuse_req_hash`.
+const BUCKET_BITS: u32 = 8;
+const GOLDEN_RATIO: u64 = 0x61c8_8646_80b5_83eb;
+/// A walk of a bucket takes no lock, so it goes astray if another thread answers the request that it is at.
+const WALKS_MAX: usize = 8;
 
 /// Those of the first programs, in an order in which nothing is recorded whose end would not be seen.
-const TRACEPOINTS: [&CStr; 5] = [
-    c"mm_page_free",
-    c"mm_filemap_delete_from_page_cache",
-    c"fuse_request_end",
-    c"fuse_request_send",
-    c"kfree",
-];
+const TRACEPOINTS: [&CStr; 3] = [c"mm_page_free", c"mm_filemap_delete_from_page_cache", c"kfree"];
 
 /// How many of those are attached.
 #[derive(Clone, Copy)]
 pub enum Scope {
     /// It is needed before a page is filled that programs may store into.
-    Pages = 4,
+    Pages = 2,
     /// Only a read of ours into such a page needs this.
-    Landings = 5,
+    Landings = 3,
 }
 
 /// An address in the kernel.
@@ -68,8 +71,6 @@ struct Maps {
     /// The inode numbers of orphans that were dirty when they were freed.
     losses: Map<u64, u64>,
     counts: Map<u32, u64>,
-    /// Those that have pinned pages, and have no answer yet.
-    requests: Map<Address, Address>,
     pins: Map<(), Pin>,
     /// The unique number of each read that is landing, by its [`Pin::block`].
     landings: Map<Address, u64>,
@@ -109,6 +110,8 @@ pub struct Pin {
     unique: u64,
     /// What the kernel frees once the request's pages are unpinned.
     block: Address,
+    /// How many of the request's pages come before it.
+    place: u64,
     page: Address,
     mapping: Address,
     dirty: u64,
@@ -120,6 +123,21 @@ enum Sight {
     Harmless,
     Pinned,
     Lost,
+}
+
+/// What a program has found at a place in the table of requests.
+enum Listing {
+    NoRequest,
+    Another,
+    Done,
+}
+
+/// The pages of a write through the page cache in which programs do not see its bytes, by their places in it.
+#[derive(Default)]
+pub struct Unseen {
+    pub dropped: Vec<u64>,
+    /// It was not cached, and is written only in part. The writer keeps it locked until the answer.
+    pub locked: Option<u64>,
 }
 
 /// What the orphans show.
@@ -135,8 +153,8 @@ pub struct Findings {
 
 pub struct Witness {
     maps: Maps,
-    /// Those for the [`TRACEPOINTS`], and then two that are run on demand.
-    programs: [Program; 7],
+    /// Those for the [`TRACEPOINTS`], and then three that are run on demand.
+    programs: [Program; 6],
     links: Vec<OwnedFd>,
     shelf: Shelf,
 }
@@ -144,6 +162,7 @@ pub struct Witness {
 impl Witness {
     const LOOK: usize = TRACEPOINTS.len();
     const LIST_PINS: usize = Self::LOOK + 1;
+    const LIST_UNSEEN: usize = Self::LOOK + 2;
 
     /// `device` is the mount's minor number. The error says why this kernel will not have it.
     pub fn load(device: u32) -> io::Result<Self> {
@@ -151,9 +170,8 @@ impl Witness {
             orphans: Map::create(MapKind::Hash, ORPHANS_MAX)?,
             losses: Map::create(MapKind::Hash, LOSSES_MAX)?,
             counts: Map::create(MapKind::Array, COUNTS)?,
-            requests: Map::create(MapKind::Hash, REQUESTS_MAX)?,
             pins: Map::create(MapKind::Queue, PINS_MAX)?,
-            landings: Map::create(MapKind::Hash, REQUESTS_MAX)?,
+            landings: Map::create(MapKind::Hash, LANDINGS_MAX)?,
             excuses: Map::create(MapKind::Lru, EXCUSES_MAX)?,
         };
         let layout = Layout::of(&Btf::of_kernel_with("fuse")?)?;
@@ -161,11 +179,10 @@ impl Witness {
         let programs = [
             author.on_free()?,
             author.on_drop()?,
-            author.on_request(false)?,
-            author.on_request(true)?,
             author.on_kfree()?,
             author.look()?,
             author.list_pins()?,
+            author.list_unseen()?,
         ];
         let mut witness = Self { maps, programs, links: Vec::new(), shelf: Shelf::new()? };
         witness.programs[Self::LOOK].run(&[0])?;
@@ -184,13 +201,12 @@ impl Witness {
                 orphans: Map::adopt(next()?, ORPHANS_MAX),
                 losses: Map::adopt(next()?, LOSSES_MAX),
                 counts: Map::adopt(next()?, COUNTS),
-                requests: Map::adopt(next()?, REQUESTS_MAX),
                 pins: Map::adopt(next()?, PINS_MAX),
-                landings: Map::adopt(next()?, REQUESTS_MAX),
+                landings: Map::adopt(next()?, LANDINGS_MAX),
                 excuses: Map::adopt(next()?, EXCUSES_MAX),
             }
         };
-        let programs = [next()?, next()?, next()?, next()?, next()?, next()?, next()?].map(Program);
+        let programs = [next()?, next()?, next()?, next()?, next()?, next()?].map(Program);
         let mut witness = Self { maps, programs, links: kept.collect(), shelf };
         witness.shelve()?;
         while witness.maps.pins.take(&()).is_some() {}
@@ -226,22 +242,72 @@ impl Witness {
 
     /// Drops the records whose end will not be seen.
     pub fn forget(&self) -> io::Result<()> {
-        let Maps { orphans, requests, landings, .. } = &self.maps;
+        let Maps { orphans, landings, .. } = &self.maps;
         orphans.entries()?.iter().for_each(|(page, _)| orphans.remove(page));
-        for map in [requests, landings] {
-            map.entries()?.iter().for_each(|(key, _)| map.remove(key));
-        }
+        landings.entries()?.iter().for_each(|(block, _)| landings.remove(block));
         Ok(())
     }
 
-    /// The pages of a request's buffer that are this mount's, or may have been.
-    pub fn pins_of(&self, unique: u64) -> io::Result<Vec<Pin>> {
-        let mut pins = Vec::new();
-        for (request, _) in self.maps.requests.entries()? {
-            self.programs[Self::LIST_PINS].run(&[request, unique])?;
-            pins.extend(std::iter::from_fn(|| self.maps.pins.take(&())));
+    /// The pages of an unanswered request's buffer that are this mount's, or may have been.
+    pub fn pins_of(&self, device: &Device, unique: u64) -> io::Result<Vec<Pin>> {
+        self.list_request(Self::LIST_PINS, device, unique)
+    }
+
+    /// For an unanswered write through the page cache.
+    pub fn unseen_pages_of(&self, device: &Device, unique: u64) -> io::Result<Unseen> {
+        let mut unseen = Unseen::default();
+        for page in self.list_request(Self::LIST_UNSEEN, device, unique)? {
+            match page.mapping {
+                0 => unseen.dropped.push(page.place),
+                _ => unseen.locked = Some(page.place),
+            }
+        }
+        Ok(unseen)
+    }
+
+    fn list_request(&self, program: usize, device: &Device, unique: u64) -> io::Result<Vec<Pin>> {
+        let bucket = unique.wrapping_mul(GOLDEN_RATIO) >> (u64::BITS - BUCKET_BITS);
+        for _ in 0..WALKS_MAX {
+            if let Some(pins) = self.list_bucket(program, device, bucket, unique)? {
+                return Ok(pins);
+            }
+        }
+        Err(io::Error::other("a request is not in the kernel's table"))
+    }
+
+    /// A `unique` of 0 stands for every request. `None` if there is no such request.
+    fn list_bucket(
+        &self,
+        program: usize,
+        device: &Device,
+        bucket: u64,
+        unique: u64,
+    ) -> io::Result<Option<Vec<Pin>>> {
+        let (device, mut pins) = (device.as_raw_fd() as u64, None::<Vec<Pin>>);
+        for place in 0.. {
+            let found = self.programs[program].run(&[device, bucket, place, unique])?;
+            if found == Listing::Done as u32 {
+                let queued = std::iter::from_fn(|| self.maps.pins.take(&()));
+                pins.get_or_insert_default().extend(queued);
+            }
+            if found == Listing::NoRequest as u32 || unique != 0 && pins.is_some() {
+                break;
+            }
         }
         Ok(pins)
+    }
+
+    /// How many pins our own unanswered requests have on each page.
+    fn own_pins(&self, device: &Device) -> io::Result<baton_host::Map<Address, u64>> {
+        let (mut counts, mut seen) = (baton_host::Map::default(), Set::default());
+        for bucket in 0..1 << BUCKET_BITS {
+            for pin in self.list_bucket(Self::LIST_PINS, device, bucket, 0)?.unwrap_or_default() {
+                // A walk that goes astray can meet a request twice.
+                let is_new = seen.insert((pin.unique, pin.place));
+                *counts.entry(pin.page).or_default() += u64::from(is_new);
+            }
+        }
+        Ok(counts)
     }
 
     /// Whether a purge has dropped the page, or is about to: it unmaps all its pages first.
@@ -281,13 +347,15 @@ impl Witness {
 
     /// A loss is given once. No orphan is overlooked by being freed during the call, since those
     /// that have been freed are looked at last.
-    pub fn findings(&self) -> io::Result<Findings> {
+    pub fn findings(&self, device: &Device) -> io::Result<Findings> {
         let Maps { orphans, losses, counts, .. } = &self.maps;
         let mut findings = Findings::default();
         if counts.get(&(Count::Orphans as u32)) != Some(0) {
-            let mut unanswered = baton_host::Map::<Address, u64>::default();
-            self.pins_of(0)?.iter().for_each(|pin| *unanswered.entry(pin.page).or_default() += 1);
-            for (page, orphan) in orphans.entries()? {
+            let orphans = orphans.entries()?;
+            let is_any_pinned = orphans.iter().any(|(_, it)| it.excused < it.pins);
+            let unanswered =
+                if is_any_pinned { self.own_pins(device)? } else { Default::default() };
+            for (page, orphan) in orphans {
                 let (ino, sight) = (Ino(orphan.ino), self.programs[Self::LOOK].run(&[page])?);
                 let own = orphan.excused + unanswered.get(&page).unwrap_or(&0);
                 // If the record has gone, what was seen may have been the page's next use.
@@ -322,12 +390,20 @@ impl Witness {
     }
 
     fn shelve(&mut self) -> io::Result<()> {
-        let Maps { orphans, losses, counts, requests, pins, landings, excuses } = &self.maps;
-        let maps: [&dyn AsFd; _] = [orphans, losses, counts, requests, pins, landings, excuses];
+        let Maps { orphans, losses, counts, pins, landings, excuses } = &self.maps;
+        let maps: [&dyn AsFd; _] = [orphans, losses, counts, pins, landings, excuses];
         let programs = self.programs.iter().map(AsFd::as_fd);
         let all = maps.map(AsFd::as_fd).into_iter().chain(programs);
         self.shelf.keep(&Vec::from_iter(all.chain(self.links.iter().map(AsFd::as_fd))))
     }
+}
+
+/// Has each CPU let go of the pages in its LRU batches, where one can stay for good, and pass for pinned.
+/// It waits for all of them.
+pub fn drain_batches() {
+    let nodes = [0_i32];
+    // SAFETY: it moves no pages, so no array is used. The kernel drains the batches before it looks.
+    unsafe { libc::syscall(libc::SYS_move_pages, 0, 0_usize, 0_usize, nodes.as_ptr(), 0_usize, 0) };
 }
 
 /// Whoever has a copy of this keeps the programs running.

@@ -213,7 +213,6 @@ impl Filesystem {
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
         self.uses.add(attr.ino, handle.0, flags);
-        self.note_open(handle.0);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
         abi::OpenOut { handle: handle.0, flags, padding: 0 }
@@ -241,7 +240,7 @@ impl Filesystem {
             let read = async || self.read_pages(request.ino, args).await;
             (self.watch_pages(request.ino, read).await?, false)
         } else {
-            self.guard_buffer(request, args, self.read_direct(request.ino, args)).await?
+            self.guard_buffer(request, self.read_direct(request.ino, args)).await?
         };
         let len = parts.iter().map(Bytes::len).sum::<usize>();
         self.activity.borrow_mut().bytes_read += len as u64;
@@ -367,15 +366,12 @@ impl Filesystem {
         let ends = self.lock_ends(ino);
         let unprivileged = args.io_flags & flag::WRITE_KILL_SUIDGID != 0;
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
-        if !file.direct {
-            self.caches.with_inode(ino, Inode::read_pages);
-            self.caches.writing_pages(ino, args, &data);
-            self.client.note_unclaimed_pages(ino);
-            // The kernel has filled the pages already, so the supervisor finds them as this contact ends.
-            self.caches.transfer(ino, Box::pin(self.client.await_contact())).await?;
-        }
         // The kernel's offset for an append is only its own idea of the size.
-        let appended = self.place((request, args), data, ends, file.direct).await?;
+        let place = async |data| self.place((request, args), data, ends, file.direct).await;
+        let appended = match file.direct {
+            true => place(data).await?,
+            false => Box::pin(self.write_cached(request, args, data, place)).await?,
+        };
         let (wrong_from, wrong_len) =
             appended.map_or((args.offset, len), |offset| (offset.min(args.offset), 0));
         self.caches.raise_stake(ino, Stake::Writes);
@@ -599,7 +595,6 @@ impl Filesystem {
             self.caches.enter_handle(handle, ino, file, false);
             self.caches.remove_handle(ino, file.flags);
             self.uses.remove(ino, handle, file.flags);
-            self.note_close(ino, handle);
             if file.flags.may_store() && !self.caches.needs_twins(ino) {
                 self.client.disown(ino);
             }

@@ -34,11 +34,12 @@ impl Filesystem {
         data: Bytes,
     ) -> Result {
         let ino = request.ino;
-        self.note_write_back(ino);
-        let Some(twins) = self.caches.writing_pages(ino, args, &data) else {
+        self.await_cached_write(ino, args).await;
+        let Some(mut twins) = self.caches.writing_pages(ino, (args.offset, &data), true) else {
             tracing::warn!(%ino, "EIO: a crash has lost track of what was stored into a mapped page");
             return Err(Errno::IO);
         };
+        self.amend_cached_write(ino, args.offset, &mut twins, &data);
         let patch = self.client.patch(Handle(args.handle), args.offset, &twins, data);
         self.caches.with_inode(ino, |inode| inode.write_backs += 1);
         let saved = self.caches.transfer(ino, patch).await;

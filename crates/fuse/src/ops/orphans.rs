@@ -1,10 +1,8 @@
 //! Bytes that direct I/O puts into a shared mapping whose pages have been purged meanwhile.
 //!
 //! A read from this mount is refused before that happens. Any other is beyond our reach, so the
-//! [`Witness`] sees the loss, and the calls that would confirm those bytes report it. Where the kernel
-//! will have no witness, such a loss is silent, and our own reads are refused on a [`guess`].
-
-mod guess;
+//! [`Witness`] sees the loss, and the calls that would confirm those bytes report it. Only a trial
+//! node mounts without a witness.
 
 use std::{
     cell::{Cell, Ref, RefCell},
@@ -20,9 +18,8 @@ use bytes::Bytes;
 
 use super::{Filesystem, Result};
 use crate::kernel::{
-    abi,
     request::Request,
-    witness::{Findings, Scope, Witness},
+    witness::{Findings, Scope, Unseen, Witness, drain_batches},
 };
 
 /// The name under which the supervisor keeps the witness.
@@ -38,35 +35,54 @@ pub(super) struct Orphans {
     /// Held while it is being attached or detached.
     linking: Gate,
     needed_at: Cell<Time>,
-    guesses: guess::Guesses,
 }
 
 impl Default for Orphans {
     fn default() -> Self {
-        let (witness, needed_at, guesses) = Default::default();
-        Self { witness, linking: Gate::new(1), needed_at, guesses }
+        let (witness, needed_at) = Default::default();
+        Self { witness, linking: Gate::new(1), needed_at }
     }
+}
+
+/// Fails if a mount could have no witness.
+pub fn vet_witness() -> io::Result<()> {
+    Witness::load(0).map(drop).map_err(refusal)
+}
+
+fn refusal(cause: io::Error) -> io::Error {
+    let text = format!(
+        "this node cannot mount the tree, since it could not see direct I/O into a mapping being lost: \
+         {cause}. That takes a kernel with BTF, and the right to use `bpf`"
+    );
+    io::Error::new(cause.kind(), text)
 }
 
 impl Filesystem {
     /// Call it before any request is served.
-    pub fn start_witness(&self) {
+    pub fn start_witness(&self, is_trial: bool) -> io::Result<()> {
         let mut watch = self.caches.watch.borrow_mut();
-        let witness = match watch.kept(KEPT_AS) {
-            Some(shelf) => shelf.try_clone_to_owned().and_then(Witness::inherit),
-            None => Witness::load(watch.connection()).and_then(|witness| {
-                watch.keep(KEPT_AS, Some(witness.as_fd().try_clone_to_owned()?));
-                Ok(witness)
-            }),
-        };
-        drop(watch);
+        let shelf = watch.kept(KEPT_AS).map(|it| it.try_clone_to_owned()).transpose()?;
+        // The shelf is bare only after a crash, which has failed the files' writers anyway.
+        let witness = shelf.and_then(|it| Witness::inherit(it).ok()).map(Ok).unwrap_or_else(|| {
+            let witness = Witness::load(watch.connection())?;
+            watch.keep(KEPT_AS, Some(witness.as_fd().try_clone_to_owned()?));
+            Ok(witness)
+        });
         match witness {
             Ok(witness) => {
                 self.orphans.witness.replace(Some(witness));
                 self.orphans.needed_at.set(self.host().now());
             }
-            Err(error) => self.do_without_witness(&error),
+            Err(cause) if !is_trial => return Err(refusal(cause)),
+            Err(cause) => {
+                tracing::warn!(
+                    %cause,
+                    "no eBPF tracepoints: bytes that direct I/O puts into a shared mapping can vanish with no error"
+                );
+                self.activity.borrow_mut().why_no_witness = Some(cause.to_string());
+            }
         }
+        Ok(())
     }
 
     /// Makes a read into the page cache, once the witness will see what becomes of those pages.
@@ -75,17 +91,31 @@ impl Filesystem {
         ino: Ino,
         read: impl AsyncFn() -> Result<Vec<Bytes>>,
     ) -> Result<Vec<Bytes>> {
-        let is_unseen = || self.caches.needs_twins(ino) && self.lacks(Scope::Pages);
         loop {
-            if is_unseen() {
-                Box::pin(self.attach_witness(Scope::Pages)).await;
-            }
+            self.watch_file(ino).await?;
             let parts = read().await?;
             // The file may have been opened for writing meanwhile.
-            if !is_unseen() {
+            if !self.is_unwatched(ino) {
                 return Ok(parts);
             }
         }
+    }
+
+    /// Whether the witness would miss an orphan of this file.
+    pub(super) fn is_unwatched(&self, ino: Ino) -> bool {
+        self.caches.needs_twins(ino) && self.lacks(Scope::Pages)
+    }
+
+    pub(super) async fn watch_file(&self, ino: Ino) -> Result {
+        if self.is_unwatched(ino) {
+            Box::pin(self.attach_witness(Scope::Pages)).await?;
+        }
+        Ok(())
+    }
+
+    /// For a write through the page cache. `None` if there is no witness to say.
+    pub(super) fn unseen_pages_of(&self, request: &Request) -> Option<Unseen> {
+        self.with_witness(|it| it.unseen_pages_of(&self.caches.device, request.unique)).ok()
     }
 
     /// Makes a read past the page cache, unless its bytes would vanish. A refusal is `EINTR`: nothing
@@ -94,25 +124,16 @@ impl Filesystem {
     pub(super) async fn guard_buffer(
         &self,
         request: &Request,
-        args: &abi::IoIn,
         read: impl Future<Output = Result<Vec<Bytes>>>,
     ) -> Result<(Vec<Bytes>, bool)> {
-        let arrival = self.arrival(request, args);
         let parts = read.await;
         let len = parts.iter().flatten().map(Bytes::len).sum::<usize>();
         // If the listing fails, the read's orphans count as lost.
-        let list = || self.attached_witness()?.pins_of(request.unique).ok();
+        let list = || self.attached_witness()?.pins_of(&self.caches.device, request.unique).ok();
         let mut pins = list().unwrap_or_default();
         if !pins.is_empty() && self.lacks(Scope::Landings) {
-            Box::pin(self.attach_witness(Scope::Landings)).await;
+            Box::pin(self.attach_witness(Scope::Landings)).await?;
             pins = list().unwrap_or_default();
-        }
-        if self.orphans.witness.borrow().is_none() {
-            let may_fill_mapping = len > 0 && self.caches.has_twins();
-            if may_fill_mapping {
-                Box::pin(self.guess_at_buffer(request, args, arrival, len as u64)).await?;
-            }
-            return Ok((parts?, may_fill_mapping));
         }
         let Some(witness) = self.attached_witness() else { return Ok((parts?, false)) };
         let is_refused = len > 0 && pins.iter().any(|pin| witness.is_doomed(pin));
@@ -135,11 +156,16 @@ impl Filesystem {
             return;
         }
         let give_up = self.host().now() + PIN_PATIENCE;
+        let mut looks = 0_u32;
         while Box::pin(self.record_orphans()).await.doubtful.contains(&ino) {
             if self.host().now() > give_up {
                 self.attached_witness().inspect(|witness| witness.write_off_orphans_of(ino));
                 tracing::warn!(%ino, "a purged page of a mapping is still pinned, perhaps for a read");
                 return Box::pin(self.lose_stores(ino, Errno::IO)).await;
+            }
+            looks += 1;
+            if looks.is_power_of_two() {
+                self.lookers.run(|_| drain_batches()).await;
             }
             self.host().sleep(LOOK_EVERY).await;
         }
@@ -158,11 +184,11 @@ impl Filesystem {
         } else if now - self.orphans.needed_at.get() > STAYS_FOR
             && let Err(error) = self.detach_witness().await
         {
-            self.do_without_witness(&error);
+            tracing::warn!(%error, "cannot detach the witness of lost pages");
         }
     }
 
-    async fn attach_witness(&self, scope: Scope) {
+    async fn attach_witness(&self, scope: Scope) -> Result {
         let _turn = self.orphans.linking.enter(1).await;
         let attached = async {
             let attach = self.with_witness(|witness| witness.attacher(scope))?;
@@ -173,9 +199,11 @@ impl Filesystem {
         if self.lacks(scope)
             && let Err(error) = attached.await
         {
-            self.do_without_witness(&error);
+            tracing::error!(%error, "EIO: cannot attach the witness of lost pages");
+            return Err(Errno::IO);
         }
         self.orphans.needed_at.set(self.host().now());
+        Ok(())
     }
 
     async fn detach_witness(&self) -> io::Result<()> {
@@ -185,7 +213,8 @@ impl Filesystem {
     }
 
     async fn record_orphans(&self) -> Findings {
-        let Some(findings) = self.attached_witness().map(|witness| witness.findings()) else {
+        let Some(findings) = self.attached_witness().map(|it| it.findings(&self.caches.device))
+        else {
             return Findings::default();
         };
         let mut findings = findings.unwrap_or_else(|error| {
@@ -227,15 +256,5 @@ impl Filesystem {
 
     fn with_witness<T>(&self, action: impl FnOnce(&mut Witness) -> io::Result<T>) -> io::Result<T> {
         action(self.orphans.witness.borrow_mut().as_mut().ok_or(io::ErrorKind::NotFound)?)
-    }
-
-    fn do_without_witness(&self, cause: &io::Error) {
-        tracing::warn!(
-            %cause,
-            "no eBPF tracepoints: bytes that direct I/O puts into a shared mapping can vanish with no error"
-        );
-        self.orphans.witness.take();
-        self.caches.watch.borrow_mut().keep(KEPT_AS, None);
-        self.activity.borrow_mut().why_no_witness = Some(cause.to_string());
     }
 }

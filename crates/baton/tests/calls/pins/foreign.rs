@@ -8,18 +8,22 @@ use std::{
         unix::fs::{FileExt, OpenOptionsExt},
     },
     path::PathBuf,
+    ptr::null_mut,
     thread,
     time::{Duration, UNIX_EPOCH},
 };
 
-use rustix::fs::{FallocateFlags, FlockOperation, fallocate, fcntl_lock};
+use rustix::{
+    fs::{FallocateFlags, FlockOperation, fallocate, fcntl_lock, sendfile},
+    mm::{MapFlags, ProtFlags, mmap, munmap},
+};
 
 use super::{
     Mapping, PAGE,
     toy::{MARK, REQUEST_MAX, Toy},
     updater,
 };
-use crate::Cluster;
+use crate::{Cluster, common::is_linux_before};
 
 const SIZE: u64 = 64 * PAGE as u64;
 /// In the pinned page, and in another.
@@ -29,6 +33,7 @@ const APART: u64 = 9 * PAGE as u64;
 /// A file that node 1 has mapped.
 struct Target {
     file: File,
+    direct: File,
     mapping: Mapping,
     here: PathBuf,
     there: PathBuf,
@@ -40,12 +45,18 @@ impl Target {
         let mut new = File::create(&here).unwrap();
         new.write_all(&[b'.'; SIZE as usize]).and_then(|()| new.set_len(size)).unwrap();
         let file = updater(&here);
-        Self { mapping: Mapping::new(&file, size as usize), file, here, there }
+        let direct = File::options().read(true).custom_flags(libc::O_APPEND).open(&here).unwrap();
+        Self { mapping: Mapping::new(&file, size as usize), file, direct, here, there }
     }
 
-    /// The kernel drops all of a file's pages at each `mmap`.
+    /// The kernel drops all of a file's pages at each `mmap` of a descriptor that goes past them. Before
+    /// Linux 6.6 only one that appends does so, and its mappings must be private.
     fn purge(&self) {
-        Mapping::new(&self.file, PAGE);
+        // SAFETY: the kernel picks the address, and nothing uses it.
+        unsafe {
+            let at = mmap(null_mut(), PAGE, ProtFlags::READ, MapFlags::PRIVATE, &self.direct, 0);
+            munmap(at.unwrap(), PAGE).unwrap();
+        }
     }
 
     fn change_there(&self, append: bool, change: impl FnOnce(&mut File) -> io::Result<()>) {
@@ -89,11 +100,6 @@ fn a_foreign_read_into_a_mapping_outlasts_what_needs_no_purge_of_its_page() {
     let events: [Event; _] = [
         ("nothing", |_| {}),
         ("fstat and fsync", |it| it.file.metadata().and_then(|_| it.file.sync_all()).unwrap()),
-        ("lock and unlock", |it| {
-            fcntl_lock(&it.file, FlockOperation::LockExclusive).unwrap();
-            fcntl_lock(&it.file, FlockOperation::Unlock).unwrap();
-        }),
-        ("futimens", |it| it.file.set_modified(UNIX_EPOCH).unwrap()),
         ("write to another page", |it| it.file.write_all_at(b"x", APART).unwrap()),
         ("write that lengthens", |it| {
             it.file.write_all_at(b"x", 2 * SIZE).unwrap();
@@ -115,11 +121,29 @@ fn a_foreign_read_into_a_mapping_outlasts_what_needs_no_purge_of_its_page() {
     });
 }
 
+/// Before Linux 6.16 only a purge can save the stores.
+#[test]
+fn a_foreign_read_into_a_mapping_outlasts_a_call_that_saves_stores_or_is_reported() {
+    let events: [Event; _] = [
+        ("lock and unlock", |it| {
+            fcntl_lock(&it.file, FlockOperation::LockExclusive).unwrap();
+            let unlocked = fcntl_lock(&it.file, FlockOperation::Unlock);
+            assert_eq!(unlocked.is_err(), is_linux_before([6, 16]));
+        }),
+        ("futimens", |it| it.file.set_modified(UNIX_EPOCH).unwrap()),
+    ];
+    during_a_read(&events, |name, target, synced| match is_linux_before([6, 16]) {
+        true => assert_eio(synced),
+        false => assert!(synced.is_ok() && target.has_mark(), "{name}: {synced:?}"),
+    });
+}
+
 #[test]
 fn a_foreign_read_into_a_purged_page_is_never_lost_in_silence() {
     let events: [Event; _] = [
         ("ftruncate that shortens", |it| it.file.set_len(SIZE / 2).unwrap()),
-        ("second mmap", Target::purge),
+        ("second mmap", |it| drop(Mapping::new(&it.file, PAGE))),
+        ("private mmap", Target::purge),
         ("write to that page", |it| it.file.write_all_at(b"x", BESIDE).unwrap()),
         ("direct write to that page", |it| {
             let mut options = File::options();
@@ -182,6 +206,18 @@ fn a_foreign_write_from_a_purged_page_is_no_loss() {
     write.finish();
     target.mapping.sync().unwrap();
     assert!(target.has_mark());
+}
+
+/// Before Linux 6.10 a pipe holds a page just as direct I/O does.
+#[test]
+fn a_purged_page_of_an_unmapped_file_that_a_pipe_holds_is_no_loss() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("plate");
+    fs::write(path(1), [b'.'; PAGE]).unwrap();
+    let (file, (_unread, pipe)) = (updater(&path(1)), io::pipe().unwrap());
+    assert_eq!(sendfile(&pipe, &file, None, PAGE), Ok(PAGE));
+    updater(&path(2)).write_all_at(b"x", BESIDE).unwrap();
+    file.sync_all().unwrap();
 }
 
 #[test]

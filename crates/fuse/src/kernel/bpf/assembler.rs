@@ -55,6 +55,7 @@ pub enum Helper {
     MapDelete = 3,
     CurrentPidTgid = 14,
     LoadPacketBytes = 26,
+    CurrentTask = 35,
     MapPush = 87,
     ProbeReadKernel = 113,
 }

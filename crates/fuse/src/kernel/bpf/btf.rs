@@ -86,10 +86,7 @@ impl Btf {
         Ok((Field { offset: (bits / 8) as i32, size: 1 }, mask))
     }
 
-    pub fn has_tracepoint(&self, name: &str) -> bool {
-        self.named(TYPEDEF, &format!("btf_trace_{name}")).next().is_some()
-    }
-
+    /// `of` is empty for an enumeration with no name.
     pub fn constant(&self, of: &str, name: &str) -> io::Result<u32> {
         let mut values = self.named(ENUM, of).flat_map(|it| it.0[HEAD..].as_chunks().0);
         let found = values.find(|[at, _]| self.is_named(*at, name));

@@ -2,7 +2,7 @@
 
 use std::{io, mem::offset_of};
 
-use super::{Count, Excuse, Maps, Orphan, Pin, Sight};
+use super::{Count, Excuse, Listing, Maps, Orphan, Pin, Sight};
 use crate::kernel::{
     bpf::{
         Assembler, Btf, Field, Helper, Label, Program, ProgramKind, Register, Register::*, Test::*,
@@ -16,22 +16,32 @@ const LICENCE: &std::ffi::CStr = c"Dual MIT/GPL";
 const REFERENCES_OF_A_PURGE: i32 = 2;
 /// A pin adds `GUP_PIN_COUNTING_BIAS` to a small folio's references.
 const PIN_SHIFT: u32 = 10;
+/// How far a bucket of unanswered requests is followed.
+const BUCKET_MAX: i32 = 64;
 /// The low bits of a `mapping` that is no file's.
 const NO_FILES: i32 = 3;
 
 const WORD: usize = 8;
+/// An entry of an array of addresses, or a list's link to its next member.
+const POINTER: Field = Field { offset: 0, size: WORD };
 /// Places on the stack.
 const SCRATCH: i16 = -8;
 const KEY: i16 = -16;
-const VALUE: i16 = -64;
+const EARLIER_FLAGS: i16 = -24;
+const VALUE: i16 = -96;
 
 /// Where the running kernel has what the programs read.
 pub struct Layout {
     flags: Field,
     is_large: i32,
     is_dirty: i32,
+    is_listed: i32,
+    is_filled: i32,
     references: Field,
-    large_pins: Field,
+    /// A kernel without this gives FUSE no large folios.
+    large_pins: Option<Field>,
+    /// Disks pin their buffers from Linux 6.5 on, and FUSE from 6.10. Before, they took plain references.
+    counts_references: bool,
     mapped: Field,
     mapping: Field,
     index: Field,
@@ -41,12 +51,17 @@ pub struct Layout {
     ino: Field,
     size: Field,
     writers: Field,
-    /// From a request to the number of its connection.
-    connection: [Field; 3],
-    users: Field,
+    /// From an inode to the list of its open files that have been mapped for storing.
+    storers: i32,
+    /// From a thread to its array of open files.
+    files: [Field; 3],
+    /// From the device's file to the hash table of the requests that have been read and not answered.
+    unanswered: [Field; 2],
+    link_in_request: i32,
     unique: Field,
     args: Field,
-    is_pinned: (Field, i32),
+    has_buffer: (Field, i32),
+    sends_pages: (Field, i32),
     pages: Field,
     page_count: Field,
     /// Where a request's arguments are in the block that is freed once its pages are unpinned.
@@ -56,34 +71,41 @@ pub struct Layout {
 impl Layout {
     pub fn of(btf: &Btf) -> io::Result<Self> {
         let either = |new, old| btf.field(new).or_else(|_| btf.field(old));
-        let page_flag = |name| btf.constant("pageflags", name).map(|bit| 1 << bit);
-        if !btf.has_tracepoint("fuse_request_send") {
-            return Err(io::Error::other("FUSE has no tracepoints, which came with Linux 6.12"));
-        }
-        let [by, conn] = match btf.field("fuse_req.chan") {
-            Ok(channel) => [channel, btf.field("fuse_chan.conn")?],
-            Err(_) => [btf.field("fuse_req.fm")?, btf.field("fuse_mount.fc")?],
+        let of_page = |name| {
+            btf.field(&format!("folio.{name}")).or_else(|_| btf.field(&format!("page.{name}")))
         };
+        let page_flag = |name| btf.constant("pageflags", name).map(|bit| 1 << bit);
+        let is_pinned = btf.flag("fuse_args.is_pinned");
         Ok(Self {
-            flags: btf.field("folio.flags")?,
+            flags: of_page("flags")?,
             is_large: page_flag("PG_head")?,
             is_dirty: page_flag("PG_dirty")?,
-            references: btf.field("folio._refcount")?,
-            large_pins: btf.field("folio._pincount")?,
-            mapped: btf.field("folio._mapcount")?,
-            mapping: btf.field("folio.mapping")?,
-            index: btf.field("folio.index")?,
+            is_listed: page_flag("PG_lru")?,
+            is_filled: page_flag("PG_uptodate")?,
+            references: of_page("_refcount")?,
+            large_pins: btf.field("folio._pincount").ok(),
+            counts_references: is_pinned.is_err() || btf.constant("", "BIO_PAGE_PINNED").is_err(),
+            mapped: of_page("_mapcount")?,
+            mapping: of_page("mapping")?,
+            index: of_page("index")?,
             host: btf.field("address_space.host")?,
             superblock: btf.field("inode.i_sb")?,
             device: btf.field("super_block.s_dev")?,
             ino: btf.field("inode.i_ino")?,
             size: btf.field("inode.i_size")?,
             writers: btf.field("inode.i_writecount")?,
-            connection: [by, conn, btf.field("fuse_conn.dev")?],
-            users: btf.field("fuse_req.count")?,
+            storers: btf.offset("fuse_inode.write_files")? - btf.offset("fuse_inode.inode")?,
+            files: [
+                btf.field("task_struct.files")?,
+                btf.field("files_struct.fdt")?,
+                btf.field("fdtable.fd")?,
+            ],
+            unanswered: [btf.field("file.private_data")?, btf.field("fuse_dev.pq.processing")?],
+            link_in_request: btf.offset("fuse_req.list")?,
             unique: btf.field("fuse_req.in.h.unique")?,
             args: btf.field("fuse_req.args")?,
-            is_pinned: btf.flag("fuse_args.is_pinned")?,
+            has_buffer: is_pinned.or_else(|_| btf.flag("fuse_args.user_pages"))?,
+            sends_pages: btf.flag("fuse_args.in_pages")?,
             pages: either("fuse_args_pages.folios", "fuse_args_pages.pages")?,
             page_count: either("fuse_args_pages.num_folios", "fuse_args_pages.num_pages")?,
             args_in_block: btf.offset("fuse_io_args.ap.args")?,
@@ -94,7 +116,7 @@ impl Layout {
 pub struct Author<'a> {
     pub layout: &'a Layout,
     pub maps: &'a Maps,
-    /// The mount's device number, which is also that of its connection.
+    /// The mount's device number.
     pub device: i32,
 }
 
@@ -131,6 +153,14 @@ impl Author<'_> {
         code.fetch(R0, inode, &[layout.size]).jump_if(R9, IsAtLeast, R0, end);
         code.fetch(R0, inode, &[layout.ino]).store(new!(Orphan, ino), R0, WORD);
         self.count_pins(&mut code, pins, page);
+        if layout.counts_references {
+            // Otherwise they are not direct reads, but such as a socket's after `sendfile`.
+            let [counted] = code.labels();
+            code.add(inode, layout.storers).fetch(R0, inode, &[POINTER]);
+            code.jump_if(R0, Is, inode, counted);
+            self.add_references(&mut code, pins, page, REFERENCES_OF_A_PURGE);
+            code.here(counted);
+        }
         code.store(new!(Orphan, pins), pins, WORD).set(R0, 0);
         code.store(new!(Orphan, excused), R0, WORD).store(new!(Orphan, excused_by), R0, WORD);
 
@@ -178,6 +208,9 @@ impl Author<'_> {
         code.load(page, (R1, 0), WORD);
         // A page is dirtied before it is unpinned, so the pins are read first.
         self.count_pins(&mut code, R9, page);
+        if self.layout.counts_references {
+            self.add_references(&mut code, R9, page, 0);
+        }
         self.judge(&mut code, (page, orphan), [harmless, harmless, lost]);
         code.jump_if(R9, Is, 0, harmless).exit(Sight::Pinned as i32);
         code.here(harmless).exit(Sight::Harmless as i32);
@@ -185,49 +218,71 @@ impl Author<'_> {
         load(code)
     }
 
-    /// A FUSE request is sent, or has its answer.
-    pub fn on_request(&self, is_sent: bool) -> io::Result<Program> {
-        let mut code = Assembler::default();
-        let [end] = code.labels();
-        code.load(R6, (R1, 0), WORD).store((Stack, KEY), R6, WORD);
-        self.require_own_pinning_request(&mut code, R6, end);
-        match is_sent {
-            true => code.put(&self.maps.requests, KEY, KEY),
-            false => code.remove(&self.maps.requests, KEY),
-        };
-        code.here(end).exit(0);
-        load(code)
+    /// Run as [`Self::for_each_page`] says, it queues each page of a buffer that is ours, or in no file.
+    pub fn list_pins(&self) -> io::Result<Program> {
+        let layout = self.layout;
+        self.for_each_page(layout.has_buffer, |code, skip| {
+            let [wanted] = code.labels();
+            code.load(R0, new!(Pin, mapping), WORD).jump_if(R0, Is, 0, wanted);
+            code.jump_if(R0, HasAnyOf, NO_FILES, skip);
+            code.fetch(R0, R0, &[layout.host, layout.superblock, layout.device]);
+            code.jump_if(R0, IsNot, self.device, skip).here(wanted);
+        })
     }
 
-    /// Run with a request, it queues a [`Pin`] for each of its pages that is ours, or in no file. A
-    /// second argument other than 0 is the unique number that the request must have.
-    pub fn list_pins(&self) -> io::Result<Program> {
+    /// The same for each page of a write through the page cache that programs cannot see.
+    pub fn list_unseen(&self) -> io::Result<Program> {
+        self.for_each_page(self.layout.sends_pages, |code, skip| {
+            let [wanted] = code.labels();
+            code.load(R0, new!(Pin, mapping), WORD).jump_if(R0, Is, 0, wanted);
+            code.fetch(R0, R9, &[self.layout.flags]);
+            code.jump_if(R0, HasAnyOf, self.layout.is_filled, skip).here(wanted);
+        })
+    }
+
+    /// The program is run with the device's descriptor, a bucket of its table, a place in that, and the
+    /// unique number that the request there must have, or 0. It gives a [`Listing`]. If the request has
+    /// this flag, it queues a [`Pin`] for each page, in `R9`, that `select` does not skip.
+    fn for_each_page(
+        &self,
+        (byte, flag): (Field, i32),
+        select: impl FnOnce(&mut Assembler, Label),
+    ) -> io::Result<Program> {
         let (layout, mut code) = (self.layout, Assembler::default());
-        let [wanted, next, found, end] = code.labels();
-        code.load(R6, (R1, 0), WORD).load(R7, (R1, WORD as i16), WORD);
-        code.fetch(R0, R6, &[layout.unique]).store(new!(Pin, unique), R0, WORD);
-        code.jump_if(R7, Is, 0, wanted).jump_if(R7, IsNot, R0, end).here(wanted);
-        // A request whose caller is killed in the queue is freed with no word to us.
-        code.fetch(R0, R6, &[layout.users]).jump_if(R0, Is, 0, end);
-        self.require_own_pinning_request(&mut code, R6, end);
+        let [walk, wanted, next, listed, other, none] = code.labels();
+        let (arguments, link, head, steps) = (R6, R7, R8, R9);
+        let argument = |number: i16| (arguments, number * WORD as i16);
+        code.set(arguments, R1).call(Helper::CurrentTask).fetch(head, R0, &layout.files);
+        code.load(R0, argument(0), WORD).shift_left(R0, WORD.ilog2()).add(head, R0);
+        code.fetch(head, head, &[POINTER]).fetch(head, head, &layout.unanswered);
+        code.load(R0, argument(1), WORD).shift_left(R0, (2 * WORD).ilog2()).add(head, R0);
+        code.set(link, head).set(steps, 0);
+        code.here(walk).jump_if(steps, IsAtLeast, BUCKET_MAX, none).add(steps, 1);
+        code.fetch(link, link, &[POINTER]).jump_if(link, Is, head, none);
+        code.load(R0, argument(2), WORD).jump_if(R0, IsAtLeast, steps, walk);
+
+        code.add(link, -layout.link_in_request).load(R8, argument(3), WORD);
+        code.fetch(R0, link, &[layout.unique]).store(new!(Pin, unique), R0, WORD);
+        code.jump_if(R8, Is, 0, wanted).jump_if(R8, IsNot, R0, other).here(wanted);
+        code.fetch(R6, link, &[layout.args]);
+        code.fetch(R0, R6, &[byte]).and(R0, flag).jump_if(R0, Is, 0, listed);
         let (cursor, count, done, page) = (R6, R7, R8, R9);
-        code.fetch(R6, R6, &[layout.args]);
         code.set(R0, R6).add(R0, -layout.args_in_block).store(new!(Pin, block), R0, WORD);
         code.fetch(count, R6, &[layout.page_count]).fetch(cursor, R6, &[layout.pages]).set(done, 0);
 
-        code.here(next).jump_if(done, IsAtLeast, count, end);
-        code.jump_if(done, IsAtLeast, i32::from(MAX_PAGES_PER_REQUEST), end).add(done, 1);
-        code.fetch(page, cursor, &[Field { offset: 0, size: WORD }]).add(cursor, WORD as i32);
+        code.here(next).jump_if(done, IsAtLeast, count, listed).store(new!(Pin, place), done, WORD);
+        code.jump_if(done, IsAtLeast, i32::from(MAX_PAGES_PER_REQUEST), listed).add(done, 1);
+        code.fetch(page, cursor, &[POINTER]).add(cursor, WORD as i32);
         code.fetch(R0, page, &[layout.mapping]).store(new!(Pin, mapping), R0, WORD);
-        code.jump_if(R0, Is, 0, found).jump_if(R0, HasAnyOf, NO_FILES, next);
-        code.fetch(R0, R0, &[layout.host, layout.superblock, layout.device]);
-        code.jump_if(R0, IsNot, self.device, next);
-        code.here(found).store(new!(Pin, page), page, WORD);
+        select(&mut code, next);
+        code.store(new!(Pin, page), page, WORD);
         code.fetch(R0, page, &[layout.flags]).and(R0, layout.is_dirty);
         code.store(new!(Pin, dirty), R0, WORD);
         code.fetch(R0, page, &[layout.mapped]).store(new!(Pin, map_count), R0, WORD);
         code.set_to_map(R1, &self.maps.pins).point(R2, VALUE).set(R3, 0).call(Helper::MapPush);
-        code.jump(next).here(end).exit(0);
+        code.jump(next).here(listed).exit(Listing::Done as i32);
+        code.here(other).exit(Listing::Another as i32);
+        code.here(none).exit(Listing::NoRequest as i32);
         load(code)
     }
 
@@ -263,19 +318,25 @@ impl Author<'_> {
     }
 
     fn count_pins(&self, code: &mut Assembler, to: Register, page: Register) {
-        let [large, counted] = code.labels();
-        code.fetch(R0, page, &[self.layout.flags]);
-        code.jump_if(R0, HasAnyOf, self.layout.is_large, large);
-        code.fetch(to, page, &[self.layout.references]).shift_right(to, PIN_SHIFT).jump(counted);
-        code.here(large).fetch(to, page, &[self.layout.large_pins]).here(counted);
+        code.fetch(to, page, &[self.layout.references]).shift_right(to, PIN_SHIFT);
+        if let Some(large_pins) = self.layout.large_pins {
+            let [counted] = code.labels();
+            code.fetch(R0, page, &[self.layout.flags]).and(R0, self.layout.is_large);
+            code.jump_if(R0, Is, 0, counted).fetch(to, page, &[large_pins]).here(counted);
+        }
     }
 
-    fn require_own_pinning_request(&self, code: &mut Assembler, request: Register, or: Label) {
-        let (byte, is_pinned) = self.layout.is_pinned;
-        code.fetch(R0, request, &[self.layout.args, byte])
-            .and(R0, is_pinned)
-            .jump_if(R0, Is, 0, or);
-        code.fetch(R0, request, &self.layout.connection).jump_if(R0, IsNot, self.device, or);
+    /// Takes each plain reference for a pin, but for `known` ones. A page that is on no LRU list has one
+    /// more of those, from whoever is about to put it there. It may get there at any moment, or leave.
+    /// This spoils `R7`.
+    fn add_references(&self, code: &mut Assembler, to: Register, page: Register, known: i32) {
+        let (layout, [listed, counted]) = (self.layout, code.labels());
+        code.fetch(R0, page, &[layout.flags]).store((Stack, EARLIER_FLAGS), R0, WORD);
+        code.fetch(R7, page, &[layout.references]).and(R7, (1 << PIN_SHIFT) - 1);
+        code.jump_if(R7, IsAtMost, known, counted).add(R7, -known);
+        code.fetch(R0, page, &[layout.flags]).jump_if(R0, HasAnyOf, layout.is_listed, listed);
+        code.load(R0, (Stack, EARLIER_FLAGS), WORD).jump_if(R0, HasAnyOf, layout.is_listed, listed);
+        code.add(R7, -1).here(listed).add(to, R7).here(counted);
     }
 
     fn count(&self, code: &mut Assembler, which: Count, change: i32) {
