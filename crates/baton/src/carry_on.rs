@@ -30,8 +30,8 @@ const RISK: &str = "If a disk that is here has lost its last writes, or is an ol
 
 #[derive(clap::Args)]
 #[command(after_help = format!("\
-After a blackout, a group waits until all its five nodes have answered. `baton status` names those
-that it is waiting for. Start them if you can, even on empty disks.
+After a blackout, a group that lacks one of its five disks goes on by itself after a minute. One that
+lacks two waits, and `baton status` names the nodes. Start them if you can, even on empty disks.
 
 {RISK}
 
@@ -80,8 +80,9 @@ pub fn advice(awaited: &[NodeId]) -> String {
     let names = names(awaited);
     format!(
         "Restarted replicas are waiting for nodes {names}, which may hold changes that they lack. \
-         Start those nodes, even on empty disks. If you cannot, see `baton carry-on --without \
-         {names}`."
+         Start those nodes, even on empty disks. Groups that lack only one disk go on by themselves \
+         within three minutes. If the wait lasts longer and you cannot start the nodes, run \
+         `baton carry-on --without {names}` to read what it risks, and then again with `--yes`."
     )
 }
 

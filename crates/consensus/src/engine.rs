@@ -171,7 +171,9 @@ impl<M: Machine> Engine<M> {
             Body::Receipt { .. } => {}
             Body::Hail => replica.node.borrow_mut().reassure(from.node),
             Body::Plea { last } => replica.node.borrow_mut().hear_plea(from, envelope.term, last),
-            Body::Inquiry { nonce } => replica.node.borrow_mut().answer_inquiry(from, nonce),
+            Body::Inquiry { nonce } => {
+                replica.node.borrow_mut().answer_inquiry(from, envelope.term, nonce)
+            }
             Body::Position(position) => {
                 replica.node.borrow_mut().note_position(from, envelope.term, *position);
             }

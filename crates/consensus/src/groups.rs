@@ -181,8 +181,9 @@ impl<M: Machine> Group<M> {
     }
 
     /// A replica that starts takes no part until a majority that is past this stage, or every
-    /// voter, has said how far its log goes. This names the voters that need not be waited for,
-    /// since their logs are lost. It is asked at each tick, and must not use the group.
+    /// voter, has said how far its log goes; after a minute, all but one will do. This names the
+    /// voters that need not be waited for, since their logs are lost. It is asked at each tick, and
+    /// must not use the group.
     pub fn excuse(&self, has_nothing: impl Fn(ReplicaId) -> bool + 'static) {
         self.replica.node.borrow_mut().excuses = Box::new(has_nothing);
     }

@@ -186,6 +186,10 @@ impl Nemesis {
                 self.operation().await?;
                 None
             }
+            Trouble::Blackout => {
+                self.blackouts_with_an_absentee().await?;
+                None
+            }
             Trouble::Mishap => {
                 self.mishap().await?;
                 None

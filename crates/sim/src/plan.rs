@@ -50,6 +50,8 @@ pub enum Trouble {
     Operation,
     /// Syncs fail and nodes restart, or syncs lose writes in silence. Nothing may be lost.
     BadSyncs,
+    /// A node stays away after a blackout, and another's disk may be old. Nothing may be lost.
+    Blackout,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -68,6 +70,8 @@ pub const ABSENCES: Range<u64> = 9_000_000_000..10_000_000_000;
 pub const OPERATIONS: Range<u64> = 10_000_000_000..11_000_000_000;
 /// The seeds that stand for [`Trouble::BadSyncs`].
 pub const BAD_SYNCS: Range<u64> = 15_000_000_000..16_000_000_000;
+/// The seeds that stand for [`Trouble::Blackout`].
+pub const BLACKOUTS: Range<u64> = 17_000_000_000..18_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -84,6 +88,7 @@ impl Plan {
             _ if ABSENCES.contains(&seed) => Trouble::Absence,
             _ if OPERATIONS.contains(&seed) => Trouble::Operation,
             _ if BAD_SYNCS.contains(&seed) => Trouble::BadSyncs,
+            _ if BLACKOUTS.contains(&seed) => Trouble::Blackout,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,
@@ -98,7 +103,7 @@ impl Plan {
         let cramped = if trouble == Trouble::BadSyncs { 0.8 } else { 0.5 };
         let slowness = match trouble {
             Trouble::Churn | Trouble::Absence | Trouble::Operation => 8,
-            Trouble::Attrition | Trouble::BadSyncs => 3,
+            Trouble::Attrition | Trouble::BadSyncs | Trouble::Blackout => 3,
             _ => 1,
         };
         Self {
@@ -106,7 +111,7 @@ impl Plan {
             storage_nodes: rng.pick(match trouble {
                 // Seats move only where there are nodes to spare.
                 Trouble::Upheaval | Trouble::Turmoil => &[5, 6, 6, 7, 7, 8],
-                Trouble::Mishap | Trouble::Operation => &[5, 5, 6, 8],
+                Trouble::Mishap | Trouble::Operation | Trouble::Blackout => &[5, 5, 6, 8],
                 Trouble::Attrition | Trouble::Absence => &[5, 6, 7, 8],
                 _ => &[5, 5, 5, 5, 6, 7],
             }),

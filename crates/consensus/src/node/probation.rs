@@ -6,19 +6,26 @@
 //! know, without a vote in it, and takes the longest of their logs as its *floor*: until its own
 //! log is as long, it neither stands for election nor backs a shorter one.
 //!
-//! No timer ends the wait for answers. Those who are present cannot tell an old disk whose fellows
-//! are late from a sound one whose fellows have died, so only two things do: a majority that is past
-//! its own probation has answered, or every voter has. A voter that is known to have nothing counts
-//! as having answered. Only the role can know that, so it is asked: see `Group::excuse`.
+//! Those who are present cannot tell an old disk whose fellows are late from a sound one whose
+//! fellows have died. So they count answers, and one of three things ends the wait:
 //!
-//! An excused voter may return with its log after all: its disk was only unmounted, or an operator
-//! went on without it. If a disk that stayed was old, that log can end in a term which nobody else
-//! remembers. So a replica that has excused a voter leaps far ahead in its terms. What the group
-//! commits afterwards then outranks that log in every election, and no term is led twice.
+//! - A majority that is past its own probation has answered.
+//! - Every voter has, or is known to have nothing. Only the role can know that: see `Group::excuse`.
+//! - All but one of five have, from their logs. Two of them had each committed entry, so it is missed
+//!   only if both disks are old. With the silent voter, that is three failures.
+//!
+//! A voter that was not heard may return with its log. If a disk that stayed was old, that voter can
+//! be in a term which nobody else remembers. So a replica that goes on without one leaps far ahead in
+//! its terms. What the group commits afterwards then outranks that log in every election, and no term
+//! is led twice.
+//!
+//! One that is merely silent may even be leading still, and count an acknowledgement that the old disk
+//! has forgotten. One more would let it commit. So the answers of the other three count only once
+//! they have leapt too, which *fences* it. `baton_models::probation` checks these rules.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use baton_wire::ReplicaId;
+use baton_wire::{ReplicaId, map::VOTERS};
 
 use super::Node;
 use crate::{
@@ -32,6 +39,9 @@ pub(crate) type Excuses = Box<dyn Fn(ReplicaId) -> bool>;
 
 /// More terms than any disk can have forgotten: it is days of elections, one after another.
 const TERM_LEAP: u64 = 1 << 20;
+/// How long the last voter is waited for. No promise rests on this, but a machine that only boots
+/// slowly then saves the group from a third failure as well.
+const LAST_VOTER_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Probation {
@@ -53,6 +63,10 @@ struct Round {
     asked: Replicas,
     /// Each with the term that it came in.
     answers: BTreeMap<ReplicaId, (u64, Position)>,
+    /// For how long just one voter's answer has been missing, counted in ticks.
+    waited_for_last: Duration,
+    /// Once that voter has been given up on: the term in which all the others must answer.
+    fence: Option<u64>,
 }
 
 impl Round {
@@ -69,6 +83,7 @@ impl Round {
         membership.is_quorum(|voter| *voter == me || answers.contains_key(voter))
             && (self.has_proven_majority()
                 || self.awaited(me, excuses).next().is_none()
+                || self.lacks_just_one(me) && self.is_fenced()
                 || cfg!(sabotage = "probation"))
     }
 
@@ -77,15 +92,36 @@ impl Round {
         self.membership.is_quorum(|voter| self.answers.get(voter).is_some_and(|it| it.1.is_proven))
     }
 
-    /// Whether a round that is over needed an excuse for that.
-    fn rests_on_excuses(&self, me: ReplicaId) -> bool {
-        let has_answered = |voter: &ReplicaId| *voter == me || self.answers.contains_key(voter);
-        !self.has_proven_majority() && !self.membership.all_voters().all(has_answered)
+    /// Excuses do not count here: a voter that has nothing is one failure, and a silent one another.
+    fn lacks_just_one(&self, me: ReplicaId) -> bool {
+        self.membership.voters.len() >= VOTERS && self.silent(me).count() == 1
+    }
+
+    fn is_fenced(&self) -> bool {
+        self.fence.is_some_and(|fence| self.voters_answers().all(|(term, _)| *term >= fence))
+    }
+
+    fn latest_term(&self) -> u64 {
+        self.voters_answers().map(|(term, _)| *term).max().unwrap_or(0)
+    }
+
+    /// It counts from the logs, so that the leaps of several replicas do not add up.
+    fn leap(&self, own_last: Point) -> u64 {
+        self.voters_answers().map(|(_, it)| it.last).fold(own_last, Ord::max).term + TERM_LEAP
+    }
+
+    /// Whether a voter that was not heard may know of a later term than all who were.
+    fn may_miss_a_term(&self, me: ReplicaId) -> bool {
+        !self.has_proven_majority() && self.silent(me).next().is_some()
+    }
+
+    fn silent(&self, me: ReplicaId) -> impl Iterator<Item = ReplicaId> {
+        let voters = self.membership.all_voters().copied();
+        voters.filter(move |voter| *voter != me && !self.answers.contains_key(voter))
     }
 
     fn awaited(&self, me: ReplicaId, excuses: &Excuses) -> impl Iterator<Item = ReplicaId> {
-        let silent = self.membership.all_voters().filter(|it| !self.answers.contains_key(it));
-        silent.copied().filter(move |voter| *voter != me && !excuses(*voter))
+        self.silent(me).filter(|voter| !excuses(*voter))
     }
 
     fn voters_answers(&self) -> impl Iterator<Item = &(u64, Position)> {
@@ -118,9 +154,13 @@ impl Node {
         self.probation = None;
     }
 
-    pub fn answer_inquiry(&mut self, from: ReplicaId, nonce: u64) {
+    pub fn answer_inquiry(&mut self, from: ReplicaId, term: u64, nonce: u64) {
         if (self.is_kept_waiting)(from) {
             return;
+        }
+        // The asker has leapt, and may be waiting for this replica to follow.
+        if term > self.term().max(TERM_LEAP) {
+            self.raw.raft.become_follower(term, raft::INVALID_ID);
         }
         let (index, term) = self.raw.raft.raft_log.commit_info();
         let committed = Point { index, term };
@@ -165,13 +205,20 @@ impl Node {
         let Some(probation) = &mut self.probation else { return };
         match &mut probation.round {
             _ if has_leader => probation.round = None,
-            Some(round) => round.asked.clear(),
+            Some(round) => {
+                round.asked.clear();
+                if round.lacks_just_one(self.me) {
+                    round.waited_for_last += self.store.config.tick;
+                }
+            }
             None => {
                 probation.round = Some(Round {
                     nonce: self.host.random(),
                     membership: Membership::default(),
                     asked: Replicas::new(),
                     answers: BTreeMap::new(),
+                    waited_for_last: Duration::ZERO,
+                    fence: None,
                 });
             }
         }
@@ -179,6 +226,7 @@ impl Node {
     }
 
     fn carry_on_round(&mut self) {
+        let (is_mute, own_last) = (self.is_mute(), self.last_point());
         let Some(round) = self.probation.as_mut().and_then(|it| it.round.as_mut()) else { return };
         // It may have moved on since the round began, as the log was replayed.
         round.learn(&self.stored.log.borrow().applied.membership);
@@ -186,6 +234,15 @@ impl Node {
             return self.end_round();
         }
         let voters: Vec<_> = round.membership.all_voters().copied().collect();
+        if round.fence.is_none() && round.waited_for_last >= LAST_VOTER_PATIENCE {
+            let (group, silent) =
+                (self.stored.group, round.silent(self.me).next().map(|it| it.node.0));
+            tracing::info!(group, silent, "going on without a voter that has not answered");
+            // Later rounds only lower the floor, and have no earlier life to make up for.
+            let fence = if is_mute { round.leap(own_last).max(round.latest_term() + 1) } else { 0 };
+            round.fence = Some(fence);
+            self.abstain_through(fence);
+        }
         voters.into_iter().for_each(|voter| self.inquire_of(voter));
     }
 
@@ -199,11 +256,9 @@ impl Node {
         let floor = positions().map(|it| it.last).fold(probation.committed, Ord::max);
         probation.floor = Some(floor);
         if was_mute {
-            // It counts from the logs, so that replicas which leap in turn land on the same term.
-            let leap =
-                round.rests_on_excuses(self.me).then_some(floor.max(own_last).term + TERM_LEAP);
-            let terms = round.voters_answers().map(|(term, _)| *term);
-            self.abstain_through(terms.chain(leap).max().unwrap_or(0));
+            let must_leap = round.may_miss_a_term(self.me) && round.fence.is_none();
+            let leap = if must_leap { round.leap(own_last) } else { 0 };
+            self.abstain_through(round.latest_term().max(leap));
             self.stand_if_eager();
         }
     }

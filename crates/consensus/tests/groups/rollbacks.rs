@@ -55,6 +55,70 @@ fn an_old_disk_waits_for_the_other_holders_of_a_write_however_late_they_are() {
 }
 
 #[test]
+fn four_voters_go_on_a_minute_after_the_last_of_them_started_and_lose_nothing_to_an_old_disk() {
+    for seed in 0..10 {
+        let (cluster, absent, [old, good, c, d]) = settled(seed);
+        let copy = cluster.world.snapshot(NodeId(old));
+        cluster.world.isolate(&ids(&[c, d]));
+        cluster.write(0, 3);
+        cut_all_power(&cluster);
+        cluster.world.roll_back(NodeId(old), &copy);
+        [old, c, d].into_iter().for_each(|node| cluster.start(node));
+        cluster.world.run_for(90 * SECOND);
+        cluster.start(good);
+        cluster.world.run_for(59 * SECOND);
+        assert_eq!(cluster.claimants(0), []);
+        assert!(cluster.write(0, 1) < 10 * SECOND);
+        cluster.start(absent);
+        cluster.settle(&FOUNDERS);
+    }
+}
+
+/// The leader sleeps with the old disk's acknowledgement, and wakes within reach of one follower.
+#[test]
+fn a_leader_that_four_voters_went_on_without_cannot_commit_with_a_forgotten_acknowledgement() {
+    let cluster = Cluster::new(0, 1, Config { has_spares: false, ..Config::default() });
+    cluster.settle(&FOUNDERS);
+    let (world, (term, leader)) = (&cluster.world, cluster.await_leader(0));
+    let [old, b, c, loyal] = others(leader).try_into().unwrap();
+    let copy = world.snapshot(NodeId(old));
+    world.isolate(&ids(&[leader, old]));
+    let mut writing = Box::pin(cluster.try_write(leader, 0, 8));
+    assert_eq!(world.block_on(world.timeout(50 * MS, &mut writing)), None);
+    world.pause(NodeId(leader));
+    world.roll_back(NodeId(old), &copy);
+    ids(&[b, c]).into_iter().for_each(|node| world.power_cut(node));
+    world.heal_between(&ids(&[old]), &ids(&[b, c, loyal]));
+    [old, b, c].into_iter().for_each(|node| cluster.start(node));
+    world.run_for(30 * SECOND);
+    let votes = |node| cluster.group(node, 0).unwrap().on_probation().is_none();
+    cluster.await_that("the end of the wait", || [old, b, c].into_iter().all(votes));
+
+    world.isolate(&ids(&[loyal]));
+    cluster.await_that("a successor", || cluster.claimants(0).iter().any(|it| it.0 > term));
+    world.isolate(&ids(&[leader]));
+    world.heal_between(&ids(&[leader]), &ids(&[loyal]));
+    world.resume(NodeId(leader));
+    assert!(!world.block_on(writing));
+}
+
+#[test]
+fn an_empty_disk_is_not_one_of_the_four_voters_that_may_go_on() {
+    let (cluster, late, [old, wiped, c, d]) = settled(0);
+    let copy = cluster.world.snapshot(NodeId(old));
+    cluster.world.isolate(&ids(&[c, d]));
+    cluster.write(0, 3);
+    cut_all_power(&cluster);
+    cluster.world.roll_back(NodeId(old), &copy);
+    cluster.replace_disk(wiped);
+    others(late).into_iter().for_each(|node| cluster.start(node));
+    cluster.world.run_for(600 * SECOND);
+    assert_eq!(cluster.group(c, 0).unwrap().on_probation(), Some(ids(&[late])));
+    cluster.start(late);
+    cluster.settle(&FOUNDERS);
+}
+
+#[test]
 fn a_replica_that_has_forgotten_a_term_does_not_follow_the_leader_before_it() {
     let (cluster, deposed, [a, b, c, loyal]) = settled(1);
     let copies = [a, b, c].map(|node| (node, cluster.world.snapshot(NodeId(node))));

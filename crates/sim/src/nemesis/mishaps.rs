@@ -13,10 +13,7 @@ use crate::{Violation, check::PROMISED};
 impl Nemesis {
     pub(super) async fn mishap(&self) -> Result<(), Violation> {
         let (first, _) = self.aim().await;
-        let mut nodes = self.cluster.nodes();
-        nodes.retain(|node| self.cluster.stores(*node));
-        self.rng.borrow_mut().shuffle(&mut nodes);
-        nodes.sort_by_key(|node| *node != first);
+        let nodes = self.storage_nodes_from(first);
         match self.below(7) {
             0 => self.boot_unmounted(&nodes[..self.pick(&[1, 2, 3, 3, 3])]).await,
             1 => self.boot_on_foreign_disks(&nodes).await?,
@@ -28,6 +25,60 @@ impl Nemesis {
         self.mend_everything();
         self.wait(0..2000).await;
         Ok(())
+    }
+
+    /// Two nodes may lag beforehand, so that only one sound disk that is present has the last entries.
+    pub(super) async fn blackouts_with_an_absentee(&self) -> Result<(), Violation> {
+        let (first, _) = self.aim().await;
+        let mut nodes = self.storage_nodes_from(first);
+        for _ in 0..self.pick(&[1, 1, 2]) {
+            self.rng.borrow_mut().shuffle(&mut nodes[1..]);
+            let (old, laggards) = (nodes[0], &nodes[1..self.pick(&[1, 3, 3])]);
+            let (present, absent) = nodes.split_at(nodes.len() - 1);
+            self.note("isolate", laggards).isolate(laggards);
+            self.wait(0..self.pick(&[1, 5000])).await;
+            let copy = self.note("copy the disk of", old).snapshot(old);
+            self.pace.rush();
+            self.wait(0..self.pick(&[50, 300, 600, 2000])).await;
+            // One that keeps its power comes back as the leader or candidate that it was.
+            let struck = if self.chance(0.3) { present } else { &nodes };
+            struck.iter().for_each(|node| self.note("power cut", node).power_cut(*node));
+            self.world.heal();
+            self.note("isolate", absent).isolate(absent);
+            let is_old = self.chance(0.75) && self.may_injure(old);
+            if is_old {
+                self.note("roll back", old).roll_back(old, &copy);
+            }
+            self.boot_in_turn(present, self.pick(&[100, 5000])).await;
+            // The council waits a minute, and then the shards do.
+            self.world.sleep(Duration::from_secs(120)).await;
+            match self.expect("recovery without one node", self.until_serving()).await {
+                Ok(()) => _ = self.note("serving without", absent),
+                // A disk that a stamp has found out is a second absent voter.
+                Err(_) if is_old => {}
+                Err(violation) => return Err(violation),
+            }
+            self.pace.rush();
+            self.wait(0..3000).await;
+            self.world.heal();
+            if !self.world.is_running(absent[0]) {
+                self.boot_in_turn(absent, 1).await;
+            }
+            self.wait(5000..10_000).await;
+            let is_whole = self.cluster.until(|it| it.safety == Safety::Safe && it.steady);
+            self.expect("rebuilding", is_whole).await?;
+        }
+        self.mend_everything();
+        Ok(())
+    }
+
+    /// In any order, but with this one first if it stores.
+    fn storage_nodes_from(&self, first: NodeId) -> Vec<NodeId> {
+        let mut nodes = self.cluster.nodes();
+        nodes.retain(|node| self.cluster.stores(*node));
+        self.rng.borrow_mut().shuffle(&mut nodes);
+        nodes.sort_by_key(|node| *node != first);
+        nodes
     }
 
     async fn boot_unmounted(&self, nodes: &[NodeId]) {

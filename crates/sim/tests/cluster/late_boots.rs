@@ -50,6 +50,43 @@ fn an_old_disk_does_not_outvote_two_nodes_however_late_they_are() {
     }
 }
 
+/// Node 1 has a seat, so the council waits for it first, and the shards after that.
+#[test]
+fn forty_nodes_heal_unaided_within_three_minutes_of_a_blackout_that_one_does_not_return_from() {
+    tell(0, 40, async |cluster| {
+        let files = fill(cluster, 80).await;
+        cut_all_power(cluster);
+        start(cluster, (0..40).filter(|node| *node != 1));
+        let is_healed = cluster.until(|it| it.ready && it.safety == Safety::Safe);
+        cluster.world.timeout(3 * MINUTE, is_healed).await.expect("the cluster has not healed");
+        expect_all_well(cluster, &files).await;
+    });
+}
+
+/// Of the three nodes that have the files, only node 2 is left to say so.
+#[test]
+fn going_on_without_one_node_loses_nothing_though_another_has_an_old_disk() {
+    for seed in 0..3 {
+        tell(seed, 5, async |cluster| {
+            let world = &cluster.world;
+            [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
+            world.sleep(4 * SECOND).await;
+            let mount = cluster.mount(NodeId(2));
+            mount.put(ROOT, &name("first"), 0, big(0)).await.unwrap();
+            let copy = world.snapshot(NodeId(0));
+            let file = mount.put(ROOT, &name("last"), 0, big(1)).await.unwrap();
+            cut_all_power(cluster);
+            world.roll_back(NodeId(0), &copy);
+            start(cluster, [0, 2, 3, 4]);
+            world.sleep(2 * MINUTE).await;
+            expect_service(cluster).await;
+            assert!(cluster.mount(cluster.add(None)).get(file).await.unwrap() == big(1));
+            start(cluster, [1]);
+            cluster.heal_and_check(2 * MINUTE).await.unwrap();
+        });
+    }
+}
+
 /// Nodes 6 and 7 have no seat, so there is a council, and it knows which shards wait.
 #[test]
 fn status_names_whom_the_shards_wait_for_and_an_operator_can_go_on_without_them() {

@@ -1,7 +1,8 @@
 //! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
 
 use baton_sim::{
-    ABSENCES, ATTRITIONS, BAD_SYNCS, MISHAPS, OPERATIONS, Plan, TURMOILS, UPGRADES, UPHEAVALS, run,
+    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, OPERATIONS, Plan, TURMOILS, UPGRADES,
+    UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -51,6 +52,11 @@ fn some_fixed_and_some_fresh_bad_syncs_pass() {
 #[test]
 fn some_mishaps_pass() {
     pass(MISHAPS.take(24));
+}
+
+#[test]
+fn some_blackouts_pass() {
+    pass(BLACKOUTS.take(8));
 }
 
 #[test]
