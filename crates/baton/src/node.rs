@@ -117,6 +117,8 @@ pub fn seal(settings: &Settings) -> Result<ExitCode> {
 pub fn run(args: &Args) -> Result<ExitCode> {
     // SAFETY: no thread has been started, and no file opened or closed.
     let deposited = unsafe { baton_fuse::Kept::from_service_manager() }?;
+    // SAFETY: there is still only this thread.
+    let succession = unsafe { successor::inherit_proofs() };
     let placeholder = port::inherit();
     let (text, is_stand_in) = successor::settings(&args.settings.config)?;
     let config = args.settings.apply_to(&text)?;
@@ -154,6 +156,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             account: successor::account(&config, &credentials),
             binary: std::env::current_exe()?,
             is_stand_in,
+            succession,
             port: Arc::new(listener.socket()?),
         };
         let mount = config.mount.clone().map(|mountpoint| {
@@ -284,7 +287,7 @@ async fn serve(
     Tenancy { cluster, refusal, is_upgrade }: Tenancy,
     mount: Option<(baton_fuse::Options, mpsc::Receiver<baton_fuse::Order>)>,
 ) -> Result<()> {
-    let stores = node.stores;
+    let (stores, succession) = (node.stores, node.succession.clone());
     anyhow::ensure!(stores || mount.is_some(), "a workstation needs `mount` in its file");
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(node = %machine.identity().node, version, stores, "starting");
@@ -301,7 +304,7 @@ async fn serve(
     let mut duties = vec![node.await_ending()?.boxed_local()];
     if stores {
         duties.push(match refusal {
-            None => roles::start_storage(config, machine, cluster)?.boxed_local(),
+            None => roles::start_storage(config, machine, cluster, succession)?.boxed_local(),
             Some(refusal) => roles::stand_aside(config, machine, cluster, &refusal)?.boxed_local(),
         });
     }

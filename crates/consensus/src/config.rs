@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Succession;
+
 const MIB: u64 = 1024 * 1024;
 
 #[derive(Clone, Debug)]
@@ -24,6 +26,7 @@ pub struct Config {
     pub piece_bytes: u64,
     /// Entries go at once only to as many followers as a commit needs, and to the rest a tick later.
     pub has_spares: bool,
+    pub succession: Succession,
 }
 
 impl Default for Config {
@@ -36,6 +39,7 @@ impl Default for Config {
             catch_up_bytes: 32 * MIB,
             piece_bytes: MIB,
             has_spares: true,
+            succession: Succession::default(),
         }
     }
 }

@@ -14,10 +14,13 @@ use std::{
 use baton_host::{Either, Host, Task, Time, race};
 use baton_rpc::Rpc;
 use baton_wire::{Address, NodeId, ReplicaId, Role, council::DiskRolledBack};
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    channel::oneshot::{Receiver, Sender},
+};
 
 use crate::{
-    Machine,
+    Machine, Proof,
     membership::raft_id,
     message::{Batch, Body, Envelope, Outbox},
     node::LostEntry,
@@ -41,6 +44,8 @@ pub(crate) struct Engine<M: Machine> {
     alarm: RefCell<Option<(Time, Task)>>,
     /// The replicas that were on the disk when it turned out to have been rolled back.
     distrusted: RefCell<Vec<(u32, ReplicaId)>>,
+    /// The replicas that the last process vouched for, and that have not run since.
+    vouched: RefCell<Vec<(u32, ReplicaId)>>,
 }
 
 impl<M: Machine> Engine<M> {
@@ -48,9 +53,13 @@ impl<M: Machine> Engine<M> {
     pub fn start(rpc: Rpc, store: Rc<Store>) -> Rc<Self> {
         let (running, is_flush_due, alarm, distrusted) = Default::default();
         let _scrub = rpc.host().spawn_owned(store.clone().scrub().map(drop));
-        let engine = Rc::new(Self { rpc, store, _scrub, running, is_flush_due, alarm, distrusted });
+        let (vouched, asked) = store.config.succession.claim(store.end());
+        let vouched = RefCell::new(vouched);
+        let engine =
+            Rc::new(Self { rpc, store, _scrub, running, is_flush_due, alarm, distrusted, vouched });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
+        engine.host().spawn(Self::bequeath(weak.clone(), asked).map(drop));
         let watcher = weak.clone();
         engine.rpc.on_unreachable(move |peer| {
             watcher.upgrade().inspect(|engine| engine.lose_contact(peer));
@@ -77,6 +86,10 @@ impl<M: Machine> Engine<M> {
     }
 
     pub fn add(&self, replica: Rc<Replica<M>>) {
+        let id = (replica.stored.group, replica.me);
+        if self.vouched.borrow_mut().extract_if(.., |it| *it == id).count() > 0 {
+            replica.node.borrow_mut().waive_probation();
+        }
         Rc::make_mut(&mut self.running.borrow_mut()).insert(replica.stored.group, replica);
     }
 
@@ -216,6 +229,7 @@ impl<M: Machine> Engine<M> {
              ignores syncs: stopping its replicas until they are replaced"
         );
         self.distrusted.replace(self.store.replicas());
+        self.vouched.take();
         self.stop_all();
         self.report_rollback();
     }
@@ -231,6 +245,21 @@ impl<M: Machine> Engine<M> {
 
     fn stop_all(&self) {
         self.running.take().values().for_each(|replica| replica.stop());
+    }
+
+    async fn bequeath(weak: Weak<Self>, asked: Receiver<Sender<Proof>>) -> Option<()> {
+        let reply = asked.await.ok()?;
+        let engine = weak.upgrade()?;
+        // A replica may owe the end of its probation to entries that it has only in memory.
+        engine.flush();
+        let (mut proven, running) = (engine.vouched.take(), engine.running.borrow().clone());
+        let voting = running.values().filter(|it| it.node.borrow().awaited().is_none());
+        proven.extend(voting.map(|it| (it.stored.group, it.me)));
+        engine.stop_all();
+        match race(engine.store.health.failed(), engine.store.until_synced()).await {
+            Either::Left(_) => None,
+            Either::Right(()) => reply.send(Proof { end: engine.store.end(), proven }).ok(),
+        }
     }
 
     async fn keep_time(weak: Weak<Self>) {

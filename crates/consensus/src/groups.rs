@@ -51,8 +51,11 @@ impl<M: Machine> Groups<M> {
         let (engine, store) = (self.0.clone(), &self.0.store);
         let run =
             |stored| Rc::new(Replica::new(engine.host().clone(), store.clone(), stored, machine));
-        if !engine.may_run(group, me) {
+        let has_past = engine.may_run(group, me);
+        if !has_past {
             tracing::warn!(group, ?me, "not starting a replica that has lost its past");
+        }
+        if !has_past || store.config.succession.is_sealed() {
             let replica = run(store.placeholder(group, me));
             replica.stop();
             return Group { engine, replica };
@@ -75,8 +78,11 @@ impl<M: Machine> Groups<M> {
     /// Stops the group's replica, if it is running, and deletes it from the disk.
     pub fn erase(&self, group: u32) {
         self.0.stop(group);
-        self.0.store.erase(group);
-        self.0.flush_soon();
+        // One more record would void the proof. The successor will erase it.
+        if !self.0.store.config.succession.is_sealed() {
+            self.0.store.erase(group);
+            self.0.flush_soon();
+        }
     }
 
     /// Until this is called, the replicas may use the whole disk.

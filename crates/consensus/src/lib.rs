@@ -26,6 +26,7 @@ mod node;
 mod replica;
 mod snapshot;
 mod store;
+mod succession;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub use groups::{Group, Groups};
 pub use health::Error;
 pub use membership::Members;
 pub use store::Room;
+pub use succession::{Proof, Succession};
 pub use table::Table;
 pub use view::Key;
 

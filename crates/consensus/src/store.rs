@@ -46,6 +46,7 @@ use crate::{
     Config, Error, Table,
     health::Health,
     log::{Applied, Entry, HardState, Log},
+    succession::LogEnd,
     view::Base,
 };
 
@@ -232,6 +233,15 @@ impl Store {
     /// The number of the latest record.
     pub fn recorded(&self) -> u64 {
         self.recorded.get()
+    }
+
+    pub fn end(&self) -> LogEnd {
+        LogEnd { log_id: self.log_id, records: self.recorded() }
+    }
+
+    /// Waits until every record is durable, which is for ever if the disk fails.
+    pub async fn until_synced(&self) {
+        self.sync_finished.until(|| self.synced() == self.recorded()).await;
     }
 
     /// The records up to this number are durable.

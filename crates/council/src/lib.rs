@@ -30,6 +30,7 @@ pub use agent::{
     identity::{check_format, check_owner},
     run, salvage, stand_aside,
 };
+pub use baton_consensus::{Proof, Succession};
 use baton_rpc::Seed;
 use baton_wire::{NodeId, OtherFormat};
 pub use confirm::confirm_safety;
@@ -45,6 +46,8 @@ pub struct Config {
     pub endpoint: String,
     /// Nodes with the same label may fail together. An empty one is shared with no other node.
     pub rack: String,
+    /// The same as the shards'.
+    pub succession: Succession,
 }
 
 /// Why a node must stop serving.

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, fmt::Display, ops::Deref, rc::Rc, time::Duration};
 
-use baton_council::Founder;
+use baton_council::{Founder, Succession};
 use baton_host::{Either, Host, race};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
@@ -55,6 +55,7 @@ struct Node {
     /// How many stops there had been when the node's current life began.
     stops_before: usize,
     is_retired: bool,
+    succession: Succession,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,16 +129,23 @@ impl Cluster {
     /// Starts a new storage node in this rack, or with `None` a workstation.
     pub fn add(&self, rack: Option<String>) -> NodeId {
         let node = NodeId(self.nodes.borrow().len() as u32);
-        self.nodes
-            .borrow_mut()
-            .insert(node, Node { rack, mount: None, stops_before: 0, is_retired: false });
+        self.nodes.borrow_mut().insert(
+            node,
+            Node {
+                rack,
+                mount: None,
+                stops_before: 0,
+                is_retired: false,
+                succession: Succession::default(),
+            },
+        );
         self.start(node);
         node
     }
 
     /// Starts the next life of a node that is not running.
     pub fn start(&self, node: NodeId) {
-        let config = self.start_storage(node);
+        let config = self.start_storage(node, Succession::default());
         let mut nodes = self.nodes.borrow_mut();
         let mount = &mut nodes.get_mut(&node).expect("a node of this cluster").mount;
         let life = mount.as_ref().map_or(0, |mount| mount.actor().life + 1);
@@ -149,10 +157,11 @@ impl Cluster {
     pub async fn reload(&self, node: NodeId, gap: Duration) {
         self.resign(node).await;
         let mount = self.mount(node);
-        let Some((handover, _parking)) = mount.hand_over().await else { return };
+        let succession = self.nodes.borrow()[&node].succession.clone();
+        let Some((handover, proofs, _parking)) = mount.hand_over(succession).await else { return };
         self.world.sleep(gap).await;
         if !self.world.is_running(node) {
-            mount.take_over(self.start_storage(node), handover);
+            mount.take_over(self.start_storage(node, Succession::inherit(proofs)), handover);
         }
     }
 
@@ -169,18 +178,20 @@ impl Cluster {
     }
 
     /// Gives the settings for the mount.
-    fn start_storage(&self, node: NodeId) -> baton_client::Config {
+    fn start_storage(&self, node: NodeId, succession: Succession) -> baton_client::Config {
         assert!(!self.world.is_running(node), "node {node} is still running");
         let mut nodes = self.nodes.borrow_mut();
         let entry = nodes.get_mut(&node).expect("a node of this cluster");
         let (seeds, endpoint) = (self.seeds.clone(), endpoint(node));
         entry.stops_before = self.stops.borrow().len();
+        entry.succession = succession.clone();
         if let Some(rack) = entry.rack.clone() {
             let config = baton_council::Config {
                 cluster: self.name,
                 seeds: seeds.clone(),
                 endpoint: endpoint.clone(),
                 rack,
+                succession,
             };
             self.world.host(node, Role::Admin).spawn(self.clone().store_data(node, config));
         }
@@ -319,7 +330,7 @@ impl Cluster {
         loop {
             let (stops, mut stopped) = mpsc::unbounded();
             let council = |host| baton_council::run(host, config.clone());
-            let shard = |host| baton_shard::run(host, self.tuning.shard());
+            let shard = |host| baton_shard::run(host, self.tuning.shard(&config.succession));
             let (world, custody) = (self.world.clone(), self.custody.clone());
             let judge = move |removal| custody.judge(&world, node, removal);
             let store = |host| baton_store::run_observed(host, self.tuning.store(), judge);
@@ -369,8 +380,9 @@ impl Cluster {
 }
 
 impl Tuning {
-    fn shard(self) -> baton_shard::Config {
+    fn shard(self, succession: &Succession) -> baton_shard::Config {
         let mut config = baton_shard::Config::default();
+        config.consensus.succession = succession.clone();
         if self == Self::Cramped {
             (config.tokens, config.cut_max) = (40, 1);
             let log = &mut config.consensus;

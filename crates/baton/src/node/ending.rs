@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use baton_council::Succession;
 use baton_fuse::Order;
 use baton_rpc::Rpc;
 use baton_wire::{
@@ -36,6 +37,9 @@ use crate::admin::Admin;
 const RESIGN_LIMIT: Duration = Duration::from_secs(1);
 /// Programs do not wait meanwhile, so a disk that is only busy can be given plenty of time.
 const PROBE_LIMIT: Duration = Duration::from_secs(20);
+/// Programs wait meanwhile, and a stand-in starts if the mount is not taken over soon. A successor
+/// that gets no proof of its disk only has to ask its peers.
+const LAST_SYNC_LIMIT: Duration = Duration::from_secs(1);
 /// A mount that is stuck must not keep the node from quitting.
 const QUIT_LIMIT: Duration = Duration::from_secs(1);
 /// Long enough for an election and the new leader's roll call.
@@ -61,6 +65,7 @@ pub struct Node {
     /// The file that this process was started from. By now it may be a later release.
     pub binary: PathBuf,
     pub is_stand_in: bool,
+    pub succession: Succession,
     pub port: Arc<TcpListener>,
 }
 
@@ -143,7 +148,8 @@ impl Node {
             return error;
         }
         tracing::info!(binary = %binary.display(), "reloading");
-        successor::become_it(&binary, &self.port)
+        let proofs = self.rpc.host().timeout(LAST_SYNC_LIMIT, self.succession.bequeath()).await;
+        successor::become_it(&binary, &self.port, &proofs.unwrap_or_default())
     }
 
     async fn make_way_for(&self, binary: &Path) -> Result<()> {
@@ -159,8 +165,9 @@ impl Node {
         self.hand_over().await
     }
 
-    /// A restarted replica needs three others that vote, or else all of them. If the council does not
-    /// answer, nothing is known against the reload: all its seats may be reloading too.
+    /// A group with no vote to spare would pause for the reload, and would stop if the successor
+    /// failed, since a stand-in has no proof of its disk. If the council does not answer, nothing is
+    /// known against the reload: all its seats may be reloading too.
     async fn await_other_voters(&self) -> Result<()> {
         let host = self.rpc.host();
         let deadline = host.now() + VOTERS_PATIENCE;
@@ -179,7 +186,7 @@ impl Node {
             }
             ensure!(
                 host.now() < deadline,
-                "too many other nodes are away. If this one restarted, part of the tree would stop \
+                "too many other nodes are away. If this one restarted, part of the tree could stop \
                  until they return. Reload it once they are back or replaced; see `baton status`"
             );
             host.sleep(VOTERS_POLL).await;
@@ -222,7 +229,7 @@ impl Node {
 
     /// Waits until the node is in service. An agent has a map once the council has checked its disk.
     /// Its replicas must vote too: if the next machine restarts before they do, and one more is dead,
-    /// their groups wait for the dead one.
+    /// their groups wait.
     async fn report(&self) -> Result<String> {
         self.order(Order::Ping).await?;
         ensure!(!self.is_stand_in, successor::STANDING_IN);

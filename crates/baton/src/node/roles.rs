@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use baton_council::Succession;
 use baton_host::Host;
 use baton_os::{Machine, Rights, RoleThread};
 use baton_wire::Role;
@@ -26,9 +27,11 @@ pub fn start_storage(
     config: &Config,
     machine: &Machine,
     cluster: u64,
+    succession: Succession,
 ) -> Result<impl Future<Output = Result<()>> + use<>> {
-    let council = council_config(config, cluster);
+    let council = council_config(config, cluster, succession.clone());
     let mut shard = baton_shard::Config::default();
+    shard.consensus.succession = succession;
     if let Some(size) = config.memory.metadata_cache {
         shard.consensus.cache_bytes = size.0;
     }
@@ -100,12 +103,13 @@ async fn salvage(machine: &Machine, storage: &Storage) -> Result<anyhow::Error> 
     await_stop(start_storage_roles(machine, storage.clone())?).await
 }
 
-fn council_config(config: &Config, cluster: u64) -> baton_council::Config {
+fn council_config(config: &Config, cluster: u64, succession: Succession) -> baton_council::Config {
     baton_council::Config {
         cluster,
         seeds: config.seeds(),
         endpoint: config.endpoint.as_str().into(),
         rack: config.rack().into(),
+        succession,
     }
 }
 
@@ -122,7 +126,7 @@ pub fn stand_aside(
          or a new one there, and restart the node",
         config.data_dir.display()
     );
-    let config = council_config(config, cluster);
+    let config = council_config(config, cluster, Succession::default());
     let role = start(machine, Role::Council, async |host| {
         match baton_council::stand_aside(host, config).await {}
     })?;

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_council::{Proof, Succession};
 use baton_os::{Credentials, Machine};
 
 use super::{Args, control, port};
@@ -35,6 +36,8 @@ const VET_POLL: Duration = Duration::from_millis(2);
 const PLAN_VARIABLE: &str = "BATON_STAND_IN_PLAN";
 /// Gives a stand-in the text of its settings, since the file may be what is wrong.
 const SETTINGS_VARIABLE: &str = "BATON_STAND_IN_SETTINGS";
+/// Tells a successor where the logs ended.
+const PROOFS_VARIABLE: &str = "BATON_LOG_PROOFS";
 
 type Plan = (Vec<String>, String);
 
@@ -96,14 +99,31 @@ pub fn vet(binary: &Path, account: &str, mountpoint: Option<&Path>) -> Result<()
 }
 
 /// Keeps the pid, and so whatever watches over it, and the port.
-pub fn become_it(binary: &Path, port: &TcpListener) -> ! {
+pub fn become_it(binary: &Path, port: &TcpListener, proofs: &[Proof]) -> ! {
     let mut successor = Command::new(binary);
+    successor.env(PROOFS_VARIABLE, serde_json::json!([std::process::id(), proofs]).to_string());
     if let Err(error) = port::bequeath(port, &mut successor) {
         tracing::warn!(%error, "the new daemon will have to take the port anew");
     }
     let error = successor.args(env::args_os().skip(1)).exec();
     tracing::error!(%error, "cannot run {}", binary.display());
     std::process::exit(1)
+}
+
+/// Takes what [`become_it`] left. Only the same pid may, or a wrapper that starts one daemon after
+/// another would give each the same proofs. Without any, the replicas serve their probation.
+///
+/// # Safety
+///
+/// It changes the environment, so no other thread may be running.
+pub unsafe fn inherit_proofs() -> Succession {
+    let text = env::var(PROOFS_VARIABLE).unwrap_or_default();
+    // SAFETY: as the caller has promised.
+    unsafe { env::remove_var(PROOFS_VARIABLE) };
+    match serde_json::from_str::<(u32, _)>(&text) {
+        Ok((pid, proofs)) if pid == std::process::id() => Succession::inherit(proofs),
+        _ => Succession::default(),
+    }
 }
 
 /// The text of the node's settings, and whether it is a stand-in.

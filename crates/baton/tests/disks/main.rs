@@ -71,10 +71,11 @@ fn an_operator_can_go_on_without_two_nodes_after_a_blackout() {
 fn a_reload_is_not_done_while_the_nodes_replicas_do_not_vote() {
     let cluster = Cluster::up_with(&["--nodes", "8"]);
     // Two nodes fail once the reload has been agreed to, since it is refused if they are known to have.
+    // The successor gets no proof of its disk, as when the last sync is slow.
     cluster.sh(r#"cat >ill-timed <<END
 #!/bin/bash
 [[ "\$*" = *--could-succeed* ]] || kill -STOP $(cat pid/node-6.pid) $(cat pid/node-7.pid)
-exec $(which baton) "\$@"
+exec env -u BATON_LOG_PROOFS $(which baton) "\$@"
 END
         chmod +x ill-timed
         baton reload -c conf/5/node.toml --binary ill-timed >said 2>&1 &
@@ -83,6 +84,29 @@ END
         baton dev kill . 6 7
         baton dev restart . 6 7
         wait"#);
+}
+
+/// Each successor starts only when both daemons have gone, so neither can be answered by three voters.
+#[test]
+fn two_reloads_at_once_beside_a_dead_node_stop_no_group() {
+    let cluster = Cluster::up_with(&["--mounts", "1"]);
+    cluster.sh(r#"cat >together <<END
+#!/bin/bash
+if [[ "\$*" != *--could-succeed* ]]; then
+    echo >>$PWD/gone
+    timeout 60 sh -c 'until [ \$(wc -l <$PWD/gone) = 2 ]; do sleep 0.01; done'
+fi
+exec $(which baton) "\$@"
+END
+        chmod +x together
+        timeout 120 sh -c 'until baton status; do sleep 0.2; done'
+        baton dev kill . 4
+        timeout 120 sh -c 'until baton status | grep -q "only one more"; do sleep 0.2; done'
+        baton reload -c conf/2/node.toml --binary together & first=$!
+        baton reload -c conf/3/node.toml --binary together
+        wait $first
+        echo saved > mnt/0/frame
+        if grep -r 'going on without' log; then exit 1; fi"#);
 }
 
 #[test]

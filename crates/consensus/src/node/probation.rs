@@ -4,7 +4,8 @@
 //! to commit is on two other disks as well. So a replica first asks the other voters where they
 //! stand, and takes no part until it has their answers. It then moves to the latest term that they
 //! know, without a vote in it, and takes the longest of their logs as its *floor*: until its own
-//! log is as long, it neither stands for election nor backs a shorter one.
+//! log is as long, it neither stands for election nor backs a shorter one. After a reload
+//! there is no need to ask: see `succession`.
 //!
 //! Those who are present cannot tell an old disk whose fellows are late from a sound one whose
 //! fellows have died. So they count answers, and one of three things ends the wait:

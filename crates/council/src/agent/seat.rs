@@ -64,7 +64,11 @@ impl Agent {
         // So spares stay off here, though they save the shards about a fifth of their CPU
         // (journal/three-syncs-a-commit.md). What they would save the council was not measured.
         // They suit only a group that keeps no stamps (journal/a-disk-that-is-a-moment-old.md).
-        let config = baton_consensus::Config { has_spares: false, ..Default::default() };
+        let config = baton_consensus::Config {
+            has_spares: false,
+            succession: self.config.succession.clone(),
+            ..Default::default()
+        };
         Ok(Groups::open(self.rpc.clone(), DIR, config).await?)
     }
 

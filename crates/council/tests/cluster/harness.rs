@@ -88,6 +88,7 @@ impl Cluster {
             seeds: seeds(),
             endpoint: format!("node{node}:1"),
             rack: String::new(),
+            succession: Default::default(),
         };
         host.clone().spawn(async move {
             let error = baton_council::run(host, config).await.unwrap_err();

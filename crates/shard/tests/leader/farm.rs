@@ -73,7 +73,13 @@ impl Farm {
         let (seeds, endpoint, rack) = (self.seeds.clone(), format!("n{node}:1"), node.to_string());
         let council = baton_council::run(
             agent.clone(),
-            baton_council::Config { cluster: 1, seeds, endpoint, rack },
+            baton_council::Config {
+                cluster: 1,
+                seeds,
+                endpoint,
+                rack,
+                succession: Default::default(),
+            },
         );
         agent.spawn(async { council.await.unwrap() });
         let shards = baton_shard::run(shard.clone(), self.config.clone());

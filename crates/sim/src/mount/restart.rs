@@ -3,6 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_client::{Client, Handover};
+use baton_council::{Proof, Succession};
 use baton_host::Permit;
 use baton_wire::{Role, decode, encode};
 
@@ -11,16 +12,26 @@ use super::{Daemon, Mount};
 /// A call that waits for a lock is not carried over here, so it may outlast this.
 const WIND_DOWN_LIMIT: Duration = Duration::from_secs(3);
 const LEAVE_LIMIT: Duration = Duration::from_secs(1);
+const LAST_SYNC_LIMIT: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 impl Mount {
     /// Ends the node's process with nothing half done. Calls wait until the permit is dropped.
     /// `None` if that moment did not come, and the mount goes on as before.
-    pub(crate) async fn hand_over(&self) -> Option<(Handover, Permit)> {
+    pub(crate) async fn hand_over(
+        &self,
+        succession: Succession,
+    ) -> Option<(Handover, Vec<Proof>, Permit)> {
         let parking = self.wind_down().await?;
         let handover = encode(&self.daemon().client.hand_over());
+        self.world.kill_role(self.actor.node, Role::Mount);
+        let host = self.world.host(self.actor.node, Role::Admin);
+        let bequest = self.world.run_on(&host.clone(), async move {
+            host.timeout(LAST_SYNC_LIMIT, succession.bequeath()).await
+        });
+        let proofs = bequest.await?.unwrap_or_default();
         self.world.kill(self.actor.node);
-        Some((decode(&handover).expect("a handover decodes"), parking))
+        Some((decode(&handover).expect("a handover decodes"), proofs, parking))
     }
 
     pub(crate) fn take_over(&self, config: baton_client::Config, handover: Handover) {

@@ -7,6 +7,7 @@ use baton_wire::{
     council::WatchMap,
 };
 use baton_world::{Envelope, Verdict};
+use futures::future::{join, join_all};
 
 use crate::{
     disk_changes::{expect_all_well, fill, tell},
@@ -152,6 +153,57 @@ fn with_two_nodes_in_trouble_nothing_waits() {
             mount.put(ROOT, &name(&node.to_string()), 0, big(1)).await.unwrap();
         }
     });
+}
+
+#[test]
+fn reloads_at_once_stop_no_group_though_other_nodes_are_away() {
+    for (away, reloaded) in [(4..5, 2..4), (4..5, 0..4), (3..5, 2..3), (3..5, 0..3)] {
+        tell(0, 5, async |cluster| {
+            let (mount, files) = (cluster.mount(cluster.add(None)), fill(cluster, 5).await);
+            away.clone().for_each(|node| cluster.world.power_cut(NodeId(node)));
+            cluster.world.sleep(15 * SECOND).await;
+            for round in 0..3 {
+                let reload = |node| cluster.reload(NodeId(node), 300 * MILLI);
+                join_all(reloaded.clone().map(reload)).await;
+                mount.put(ROOT, &name(&format!("after {round}")), 0, big(1)).await.unwrap();
+                expect_service(cluster).await;
+            }
+            start(cluster, away);
+            expect_all_well(cluster, &files).await;
+        });
+    }
+}
+
+#[test]
+fn a_reload_does_not_vouch_for_a_disk_that_is_old_before_it_or_goes_back_during_it() {
+    for is_during in [false, true] {
+        tell(0, 5, async |cluster| {
+            let (world, old) = (&cluster.world, NodeId(0));
+            [3, 4].into_iter().for_each(|node| world.kill(NodeId(node)));
+            world.sleep(4 * SECOND).await;
+            let copy = world.snapshot(old);
+            let files = fill(cluster, 10).await;
+            let swap = async {
+                world.sleep(5 * SECOND).await;
+                cut_all_power(cluster);
+                world.roll_back(old, &copy);
+                start(cluster, [3, 4]);
+            };
+            if is_during {
+                join(cluster.reload(old, 6 * SECOND), swap).await;
+            } else {
+                swap.await;
+                cluster.start(old);
+                world.sleep(5 * SECOND).await;
+                cluster.reload(old, MILLI).await;
+            }
+            world.sleep(2 * MINUTE).await;
+            let awaited = cluster.operator().call(old, &GetAwaited, SECOND).await.unwrap();
+            assert_eq!(awaited.nodes, [1, 2].map(NodeId));
+            start(cluster, [1, 2]);
+            expect_all_well(cluster, &files).await;
+        });
+    }
 }
 
 #[test]
