@@ -21,7 +21,9 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [O6](bug-o6-lost-writes.md): one disk that had lost writes gave wrong bytes on healthy nodes
 - [O7](bug-o7-restart-after-a-failed-sync.md): after a failed sync, a restarted node vouched for what was only in memory
 - [O5](bug-o5-one-disk-after-a-carry-on.md): after `carry-on`, one failed disk ended the tree for good
+- [O8](bug-o8-two-reloads-stop-a-group.md): two reloads at once, beside an absent node, stopped the tree
 - [O9](bug-o9-in-doubt-after-a-drain.md): after a drain, healthy nodes stayed in doubt
+- [O10](bug-o10-a-blackout-with-one-machine-away.md): after a blackout, one machine that did not boot stopped its groups
 
 **Fencing and locks**
 

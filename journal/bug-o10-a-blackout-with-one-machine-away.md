@@ -1,0 +1,35 @@
+# O10: after a blackout, one machine that did not boot stopped its groups
+
+**Seen.** On 40 nodes, 77 of 200 files could not be read, and repair stood still, until an operator ran `carry-on`.
+
+**Cause.** Since [O3](bug-o3-an-old-disk-votes.md), a restarted replica waited for three proven voters or for all five. O3's argument holds for two silent voters, and had been applied to one as well.
+
+**Fix.** Four answers are enough, a minute after the fourth came (`consensus/src/node/probation.rs`). An entry is on three disks, so it is missed only if two of them are old and the third is away.
+The minute proves nothing. It only lets a slow machine save the group from that third failure too.
+
+## Options
+
+Each was tried in `baton_models::probation`, which has no clock.
+
+| Rule | Old disks | Outcome |
+|---|---|---|
+| Wait for all five | 2 | Holds, in 28,000 states |
+| Go on with three | 1 | Loses an entry. So two absent voters still take an operator |
+| Go on with four, in the latest term that they know | 1 | Loses an entry |
+| Go on with four, and leap in terms, as after `carry-on` | 1 | Loses an entry. This was built first, and passed 400 seeds |
+| The same, but an answer counts only once its sender has leapt too | 1 | Holds, in 4.2 million states. Chosen |
+| The same | 2 | Loses an entry. That is three failures, and the price |
+
+**Our wrong guess** was that only what had been committed mattered. The silent voter may be a leader that is paused, with an acknowledgement that the old disk has forgotten.
+A follower that did not need to leap gives it a third, after the other three have elected a successor. No seed found that, but the model's run, written as a script, failed on the real code:
+`a_leader_that_four_voters_went_on_without_cannot_commit…`. A leap now travels with the question, and needs no new message.
+
+A voter whose disk is empty, or that a stamp has shown to be old, is not one of the four. Counting it would be the rule of three again.
+
+**Tests.** `four_voters_go_on_a_minute_after…` in `consensus`, and `forty_nodes_heal_unaided…` and `going_on_without_one_node_loses_nothing…` in the simulator, all failed before.
+The *blackout* seeds roll one disk back while another node stays away. With the floor left out of the new rule, 21 of the first 50 fail.
+
+**Cost.** If the absent node has a council seat the wait is two minutes, since the shards start only once there is a council. Two old disks and a machine that is over a minute late used to lose nothing, and now can.
+
+**Not mended.** The fence is raised only by this rule. A lone restart, which three proven voters answer, raises none. A looser draft of the model suggests that the same forgotten acknowledgement can then count:
+the leader is paused just after it, that follower's disk loses it, and a third node hears nothing of the next election but does hear the old leader. That is three nodes in trouble at once. It was not run on the real code.
