@@ -8,6 +8,7 @@
 
 mod aliases;
 mod claims;
+mod clearing;
 mod door;
 mod ends;
 mod eviction;

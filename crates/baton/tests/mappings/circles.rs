@@ -185,6 +185,11 @@ fn three_nodes_that_lengthen_a_file_and_store_into_its_header_all_get_their_turn
     }
 }
 
+pub fn kernels_size(file: &File) -> u64 {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+}
+
 /// The kernel drops every page as its size falls, and writes none back during a truncation.
 #[test]
 fn lengthening_a_file_does_not_wait_for_the_dirty_pages_that_another_nodes_cut_is_dropping() {
@@ -195,17 +200,13 @@ fn lengthening_a_file_does_not_wait_for_the_dirty_pages_that_another_nodes_cut_i
         fs::write(&paths[0], vec![0; 2 * KEPT]).unwrap();
         let (file, cutter) = (updater(&paths[0]), updater(&paths[1]));
         let mapping = Mapping::to_write(&file, KEPT);
-        let kernels_size = || {
-            let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-            rustix::fs::statx(&file, "", flags, StatxFlags::SIZE).unwrap().stx_size
-        };
         for round in 1..=5_u64 {
             mapping.load(0);
             cutter.set_len(KEPT as u64).unwrap();
             (0..KEPT).step_by(4096).for_each(|offset| mapping.store(offset, round));
             thread::scope(|scope| {
                 scope.spawn(|| file.metadata().unwrap());
-                while kernels_size() > KEPT as u64 {
+                while kernels_size(&file) > KEPT as u64 {
                     thread::sleep(Duration::from_millis(1));
                 }
                 file.set_len(2 * KEPT as u64).unwrap();

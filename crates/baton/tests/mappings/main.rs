@@ -4,6 +4,7 @@
 mod circles;
 #[path = "../common/mod.rs"]
 mod common;
+mod cuts;
 mod gate;
 mod lapses;
 mod refreshes;

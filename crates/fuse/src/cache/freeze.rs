@@ -22,7 +22,7 @@ const THAW_PATIENCE: Duration = Duration::from_millis(10);
 /// How long dirty pages may keep a call from standing in. It outlasts the wait for a silent watcher.
 const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
 /// The same for the last page, which is no reason to fail.
-const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
+pub(super) const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
 
 /// What an inode records for all this.
 #[derive(Clone, Debug, Default)]
@@ -309,7 +309,7 @@ impl Caches {
 
     /// As [`Self::may_grow`]. No knock has set a size below the frozen one, so up to that there is
     /// nothing to wait for. Nor could the wait end: that knock's read is held until the thaw.
-    pub async fn may_grow_frozen(&self, ino: Ino, end: u64) {
+    pub async fn may_grow_frozen(self: &Rc<Self>, ino: Ino, end: u64) {
         if self.with_inode(ino, |inode| inode.may_grow_to(end)) == Some(false)
             && self.door.peek(ino).await.is_none_or(|seen| seen.size < end)
         {

@@ -76,6 +76,9 @@ pub struct Late {
     drops_from: u64,
     /// Until the caller has dropped every page, the kernel takes no other size.
     is_truncation: bool,
+    /// Other nodes cannot change the file until then.
+    #[serde(skip)]
+    is_held: bool,
 }
 
 impl Late {
@@ -90,6 +93,10 @@ impl Late {
 
     pub fn is_truncation(self) -> bool {
         self.is_truncation
+    }
+
+    pub fn is_unheld(self) -> bool {
+        self.is_truncation && !self.is_held
     }
 }
 
@@ -179,6 +186,9 @@ pub struct Inode {
     knocks: u32,
     #[serde(skip)]
     knocked_down_to: Option<u64>,
+    /// That size, if the file has grown although one of them may yet clear what lies beyond.
+    #[serde(skip)]
+    barred_from: Option<u64>,
     /// The knocks that have a claim, or are waiting for one.
     #[serde(skip)]
     pub claimed_knocks: u32,
@@ -246,6 +256,7 @@ impl Inode {
             followed: None,
             knocks: 0,
             knocked_down_to: None,
+            barred_from: None,
             claimed_knocks: 0,
             is_paged: false,
             padded_from: None,
@@ -330,6 +341,9 @@ impl Inode {
     /// Keeps later knocks from setting the size back. Gives that from which an earlier one may clear bytes.
     pub fn overtake_knocks(&mut self) -> Option<u64> {
         let lowest = self.knocked_down_to.filter(|size| *size < self.told.size);
+        if lowest.is_some() {
+            self.bar_pages_from_knocks();
+        }
         self.outgrow_knocks(self.told.size);
         lowest
     }
@@ -432,12 +446,25 @@ impl Inode {
 
     pub fn end_knock(&mut self) {
         self.knocks = self.knocks.saturating_sub(1);
-        self.knocked_down_to.take_if(|_| self.knocks == 0);
+        if self.knocks == 0 {
+            self.knocks_have_cleared();
+        }
     }
 
     /// Every knock that has been answered has set its size, and cleared what it was going to.
     pub fn knocks_have_cleared(&mut self) {
-        self.knocked_down_to = None;
+        (self.knocked_down_to, self.barred_from) = (None, None);
+    }
+
+    /// The file is to grow all the same. Gives what [`Self::barred_from`] now does.
+    pub fn bar_pages_from_knocks(&mut self) -> Option<u64> {
+        self.barred_from = self.barred_from.into_iter().chain(self.knocked_down_to).min();
+        self.barred_from()
+    }
+
+    /// No page that reaches beyond this may be filled, since a knock could wipe out a store into it.
+    pub fn barred_from(&self) -> Option<u64> {
+        self.barred_from.filter(|_| self.storers > 0)
     }
 
     /// Whether no knock is about to clear bytes below `end`.
@@ -494,7 +521,14 @@ impl Inode {
         self.ends.raised(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
         let (sizes, drops_from) = ((u64::MAX, end), start);
-        self.late = Some(Late { thread, answered: now, sizes, drops_from, is_truncation: false });
+        self.late = Some(Late {
+            thread,
+            answered: now,
+            sizes,
+            drops_from,
+            is_truncation: false,
+            is_held: false,
+        });
     }
 
     /// A change is being answered with attributes, which the kernel takes even if they are overtaken.
@@ -503,13 +537,20 @@ impl Inode {
         (self.ends, self.confirmed_resizes) = (Ends::at(size), self.resizes);
         self.has_new_permissions = Permissions::of(attr) != Permissions::of(&self.told);
         let (sizes, drops_from) = ((size, size), u64::MAX);
-        self.late = Some(Late { thread, answered: now, sizes, drops_from, is_truncation: false });
+        self.late = Some(Late {
+            thread,
+            answered: now,
+            sizes,
+            drops_from,
+            is_truncation: false,
+            is_held: false,
+        });
         self.outgrow_knocks(size);
     }
 
     /// That change is a truncation.
-    pub fn answered_truncation(&mut self) {
-        self.late.iter_mut().for_each(|late| late.is_truncation = true);
+    pub fn answered_truncation(&mut self, is_held: bool) {
+        self.late.iter_mut().for_each(|late| (late.is_truncation, late.is_held) = (true, is_held));
     }
 
     /// The kernel's size has been raised to one that was told.

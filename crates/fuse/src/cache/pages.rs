@@ -358,25 +358,6 @@ impl Caches {
         seen.await.ok()?
     }
 
-    /// A knock that has set a size then clears the page from there on, once that page's read has
-    /// been answered. If the size had risen by then, the zeros would pass for data.
-    pub async fn may_grow(&self, ino: Ino, end: u64) {
-        let may_grow = || self.with_inode(ino, |inode| inode.may_grow_to(end)) != Some(false);
-        let give_up = self.host.now() + STEP_LIMIT;
-        while !may_grow()
-            && self.host.timeout(KNOCK_PATIENCE, self.progress.until(may_grow)).await.is_err()
-        {
-            // It goes on to wait for dirty pages, which the caller's truncation may be holding back.
-            if self.door.knockers(ino).into_iter().all(stack::is_past_clearing) {
-                self.with_inode(ino, Inode::knocks_have_cleared);
-                self.progress.notify();
-            } else if self.host.now() > give_up {
-                tracing::warn!(%ino, "a file grows while the kernel is still clearing its old end");
-                return;
-            }
-        }
-    }
-
     /// Starts dropping all of a file's pages, if it has any.
     pub fn start_purge(self: &Rc<Self>, ino: Ino) {
         let begun = self.with_inode(ino, |inode| {

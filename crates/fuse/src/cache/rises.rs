@@ -40,7 +40,7 @@ impl Caches {
 
     /// The same, even behind a knock or a truncation that has set the size with no claim, and is waiting for
     /// a held read. That will then clear the page from there on, so the page counts as cropped until it has.
-    /// It takes a lease that has ended, or a file's first fault during its own node's truncation.
+    /// It takes a lease that has ended, or a write token that has been lost.
     pub(super) async fn raise_size_past_cuts(self: &Rc<Self>, ino: Ino) -> bool {
         let late = self.with_inode(ino, |it| it.late().filter(|_| it.is_late_short())).flatten();
         if self.client.is_cutting(ino)

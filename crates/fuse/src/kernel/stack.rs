@@ -162,6 +162,14 @@ pub fn is_past_clearing(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(is_there)
 }
 
+/// Whether such a thread is asleep until it can have a page that it is to clear.
+pub fn waits_to_clear(thread: u32) -> bool {
+    let is_there = |stack: String| {
+        stack.contains(" truncate_inode_pages") && stack.contains(" folio_wait_bit")
+    };
+    caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
+}
+
 /// Whether this process can see threads' stacks.
 pub fn is_visible() -> bool {
     caller::read(std::process::id(), "stack").is_some()

@@ -179,6 +179,9 @@ impl Filesystem {
             return Err(error);
         }
         let opened = self.adopt(request, &attr, handle, flags);
+        if flags.reads() {
+            self.caches.outwait_unheld_truncation(ino).await;
+        }
         // Nothing stands between a mapping and the pages or the size, so both must be right before
         // the open ends. The reply to `CREATE` has a size that the kernel cannot discard.
         let need = if flags.has(libc::O_CREAT) { Need::Reply } else { Need::End };
@@ -268,6 +271,9 @@ impl Filesystem {
         self.caches.with_inode(ino, Inode::read_pages);
         let pages = args.offset..args.offset + u64::from(args.size);
         for restarts in 0..READ_TRIES {
+            if self.caches.is_in_way_of_knock(ino, &pages) {
+                Box::pin(self.caches.let_knocks_pass(ino, &pages)).await?;
+            }
             let contact = self.contact_for(ino, &pages).await?;
             self.catch_up_for_pages(ino, &pages).await;
             let mut claim = None;
@@ -297,6 +303,7 @@ impl Filesystem {
                     .is_none_or(|it| Some(it) == held_up)
                 && claim.as_ref().map_or(!self.caches.needs_twins(ino), Claim::lasts)
                 && !held.was_spared()
+                && !self.caches.is_in_way_of_knock(ino, &pages)
                 && self.client.has_lasted(contact)
             {
                 if len < u64::from(args.size) {

@@ -11,7 +11,7 @@ use futures::FutureExt;
 
 use super::{Filesystem, OpenFlags, Result};
 use crate::{
-    cache::{Freeze, Inode},
+    cache::Freeze,
     kernel::{abi, call::Call, convert, request::Request},
 };
 
@@ -26,7 +26,10 @@ impl Filesystem {
         let ino = self.own_file(request)?;
         self.check_not_running(request, ino).await?;
         let freeze = self.caches.freeze(ino);
-        let mut hold = self.hold_if_paged(ino).await?;
+        let mut hold = None;
+        if self.needs_hold(ino) {
+            hold = Some(self.client.hold(ino).await?);
+        }
         let old_size = self.caches.size_below(ino, args.size).await;
         let set = self.unless_rollback(request, args, ends).await?;
         let (own, unsettled) = self.truncate(ino, set).await?;
@@ -38,7 +41,7 @@ impl Filesystem {
         let attr = self.outcome((ino, &freeze), own, &mut hold).await?;
         self.answering_with(request, &attr);
         let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
-        self.caches.with_inode(ino, Inode::answered_truncation);
+        self.caches.with_inode(ino, |inode| inode.answered_truncation(hold.is_some()));
         if hold.is_some() || crop.is_some() {
             self.host().spawn(self.caches.await_caller(ino).map(|()| drop((hold, crop))));
         }
@@ -53,25 +56,23 @@ impl Filesystem {
         own: Attr,
         hold: &mut Option<Hold>,
     ) -> Result<Attr> {
-        let mut held = None;
-        if hold.is_none() {
-            *hold = self.hold_if_paged(ino).await?;
-            if hold.is_some() {
-                let attr = self.client.stat(ino).await?;
-                // A held read must not hold out for a smaller size that the file has had meanwhile.
-                self.tell_cut(&attr);
-                held = Some(attr);
-            }
-        }
-        // A later size that is larger waits for its refresh. In this reply it would let dirty pages
-        // outlive the truncation.
-        let outcome = || {
+        // What the file was like when the write token came, if that was after the truncation.
+        let mut held: Option<Attr> = None;
+        let outcome = |held: Option<Attr>| {
             let newest = freeze.newest(own);
-            held.filter(|held| held.size < newest.size).unwrap_or(newest)
+            // The caller clears whatever lies beyond the reply's size, stores included. Pages that are owned
+            // were yielded to any later change. Others may be old, so there a larger size waits for its refresh.
+            let is_due = |held: &Attr| held.version > newest.version && self.caches.owns_pages(ino);
+            held.filter(|held| held.size < newest.size || is_due(held)).unwrap_or(newest)
         };
-        // Each wait may have let another size be told, or a knock begin.
+        // Each wait may have let another size be told, a knock begin, or a reader open the file.
         loop {
-            let attr = outcome();
+            if hold.is_none() && self.needs_hold(ino) {
+                *hold = Some(self.client.hold(ino).await?);
+                // A held read must not hold out for a smaller size that the file has had meanwhile.
+                self.tell_cut(held.insert(self.client.stat(ino).await?));
+            }
+            let attr = outcome(held);
             self.tell_cut(&attr);
             freeze.purge_last_page(attr.size).await;
             self.cut(&attr).await;
@@ -79,7 +80,7 @@ impl Filesystem {
                 freeze.lengthen(from).await;
             }
             self.caches.outwait_rises(ino).await;
-            if attr == outcome() {
+            if attr == outcome(held) && (hold.is_some() || !self.needs_hold(ino)) {
                 return Ok(attr);
             }
         }
@@ -87,11 +88,10 @@ impl Filesystem {
 
     /// Until a truncation's caller has finished, the kernel takes no other size and waits for every
     /// page. A read that found the file shorter still could then be neither answered nor kept waiting.
-    pub(super) async fn hold_if_paged(&self, ino: Ino) -> Result<Option<Hold>> {
-        match self.caches.with_inode(ino, |inode| inode.is_paged) {
-            Some(true) => self.client.hold(ino).await.map(Some),
-            _ => Ok(None),
-        }
+    /// One that found it longer would bring bytes that the caller then clears. We hear of a first fault only
+    /// once it has locked its page, so any handle that can read counts.
+    fn needs_hold(&self, ino: Ino) -> bool {
+        self.caches.with_inode(ino, |inode| inode.readers > 0 || inode.is_paged) == Some(true)
     }
 
     /// Whether the truncation is surely made through a descriptor that leaves that to its `close`.

@@ -1,0 +1,129 @@
+//! Keeping stores out of the way of a thread that has lowered the kernel's size.
+//!
+//! A knock, or the caller of a truncation, sets the size and only then *clears* what lies beyond it. It
+//! zeroes the rest of the last page and discards the later ones, dirty or not, however late it gets to them.
+//! So no byte beyond that size may come within reach of a store before it has finished.
+//!
+//! Other nodes cannot lengthen the file meanwhile: a knock has the claim, and a truncation the write token.
+//! This node's calls wait for a truncation at the file's lock, and for a knock here. But a knock may be waiting
+//! for the call, as for a write-back that a truncation holds back. The call then *overtakes* it, and the
+//! pages in its way stay unfilled until it has passed. The times below only choose between these two.
+
+use std::{ops::Range, rc::Rc};
+
+use baton_wire::{Errno, Ino, timing::PATIENCE};
+
+use super::{Caches, Inode, STEP_LIMIT, freeze::LAST_PAGE_PATIENCE, pages::KNOCK_PATIENCE};
+use crate::kernel::{
+    caller::{self, State},
+    stack,
+};
+
+impl Caches {
+    /// Call it before the kernel's size rises to `end`.
+    pub async fn may_grow(self: &Rc<Self>, ino: Ino, end: u64) {
+        let may_grow = || self.with_inode(ino, |inode| inode.may_grow_to(end)) != Some(false);
+        let began = self.host.now();
+        let mut busy_at = began;
+        while !may_grow()
+            && self.host.timeout(KNOCK_PATIENCE, self.progress.until(may_grow)).await.is_err()
+        {
+            let (knockers, now) = (self.clearing_knockers(ino), self.host.now());
+            // Overtaking may fail a fault, so a knock is waited for if it lacks only a CPU, or the cluster.
+            let is_runnable = |thread: &u32| caller::state(*thread) == Some(State::Runnable);
+            let is_served =
+                |it: &mut Inode| it.storers > 0 && it.transfers > 0 && it.barred_from().is_none();
+            if knockers.is_empty()
+                || knockers.iter().any(is_runnable)
+                || self.with_inode(ino, is_served) == Some(true)
+            {
+                busy_at = now;
+            }
+            let is_held_back = self.is_frozen(ino)
+                && self.needs_twins(ino)
+                && knockers.into_iter().any(stack::waits_to_clear);
+            let patience = if is_held_back { LAST_PAGE_PATIENCE } else { STEP_LIMIT };
+            if now - busy_at > patience || now - began > PATIENCE {
+                tracing::warn!(%ino, "a file grows while the kernel is still clearing its old end");
+                return Box::pin(self.overtake_knocks(ino)).await;
+            }
+        }
+    }
+
+    /// Drops the pages that were read ahead. The last page is left to the call, which may be holding it back.
+    async fn overtake_knocks(self: &Rc<Self>, ino: Ino) {
+        if let Some(size) = self.with_inode(ino, Inode::bar_pages_from_knocks).flatten() {
+            let beyond = size.next_multiple_of(rustix::param::page_size() as u64);
+            self.purge_around_reads(ino, beyond..u64::MAX, STEP_LIMIT).await;
+        }
+    }
+
+    /// The threads of the file's knocks that have yet to finish clearing.
+    fn clearing_knockers(&self, ino: Ino) -> Vec<u32> {
+        let mut knockers = self.door.knockers(ino);
+        // They go on to wait for dirty pages, which a truncation may be holding back.
+        knockers.retain(|thread| !stack::is_past_clearing(*thread));
+        if knockers.is_empty() {
+            self.with_inode(ino, Inode::knocks_have_cleared);
+            self.progress.notify();
+        }
+        knockers
+    }
+
+    /// Whether a knock that has been overtaken could wipe out a store into these pages.
+    pub fn is_in_way_of_knock(&self, ino: Ino, pages: &Range<u64>) -> bool {
+        self.barred_from(ino, pages).is_some()
+    }
+
+    fn barred_from(&self, ino: Ino, pages: &Range<u64>) -> Option<u64> {
+        self.with_inode(ino, |it| it.barred_from())?.filter(|from| *from < pages.end)
+    }
+
+    /// Holds a read until that is no longer so. If the knock comes to wait for its pages, the read fails: a
+    /// fault that got them could store before the knock has woken.
+    pub async fn let_knocks_pass(&self, ino: Ino, pages: &Range<u64>) -> Result<(), Errno> {
+        let (_held, give_up) = (self.hold_read(ino, pages.clone()), self.host.now() + PATIENCE);
+        while let Some(from) = self.barred_from(ino, pages) {
+            // It goes through the pages upwards.
+            let is_next = self.with_inode(ino, |it| it.write_backs) == Some(0)
+                && !self.has_held_read(ino, from..pages.start);
+            if self.clearing_knockers(ino).into_iter().any(stack::waits_to_clear) && is_next
+                || self.host.now() > give_up
+            {
+                return Err(in_the_way(ino));
+            }
+            self.transfer(ino, self.host.sleep(KNOCK_PATIENCE)).await;
+        }
+        Ok(())
+    }
+
+    /// Fails a read with bytes that a truncation's caller is waiting to clear. The file can have those only if
+    /// the write token has been taken from that truncation, or a reload has given it up.
+    pub fn check_truncator(&self, ino: Ino) -> Result<(), Errno> {
+        let late = self.with_inode(ino, |it| it.late().filter(|_| it.is_late_short())).flatten();
+        match late {
+            Some(late) if stack::waits_to_clear(late.thread()) => Err(in_the_way(ino)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Call it before the end of an `open` that can read, once its handle is counted. A truncation that was
+    /// answered while there was no such handle has no write token.
+    pub async fn outwait_unheld_truncation(self: &Rc<Self>, ino: Ino) {
+        let is_unheld = |it: &mut Inode| it.late().filter(|late| late.is_unheld());
+        // Its caller has been woken, and cannot be idle again before it has finished.
+        if let Some(late) = self.with_inode(ino, is_unheld).flatten() {
+            if caller::state(late.thread()) == Some(State::Idle) || stack::has_ended(late.thread())
+            {
+                self.with_inode(ino, |inode| inode.landed(late));
+            } else {
+                Box::pin(self.outwait(ino, late)).await;
+            }
+        }
+    }
+}
+
+fn in_the_way(ino: Ino) -> Errno {
+    tracing::warn!(%ino, "a read fails: the kernel is waiting to clear its pages");
+    Errno::IO
+}
