@@ -5,9 +5,9 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::Write,
     os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::mpsc::{self, TryRecvError},
     thread,
     time::{Duration, Instant},
@@ -195,20 +195,10 @@ fn a_store_into_a_record_that_was_appended_during_a_truncation_by_name_is_saved(
     }
 }
 
-/// Has the kernel make the store, so that a fault which fails raises no signal.
-fn try_store(mapping: &Mapping, offset: usize) -> Option<()> {
-    let (source, mut sink) = io::pipe().unwrap();
-    sink.write_all(&DONE.to_le_bytes()).unwrap();
-    // SAFETY: the word is within the mapping.
-    (unsafe { libc::read(source.as_raw_fd(), mapping.word(offset).cast(), 8) } == 8).then_some(())
-}
-
-/// The knock waits for the last page, that for its write-back, and that for the truncation, which so cannot
-/// wait for the knock. A fault may then fail, but a store that was made must not be lost.
-#[test]
-fn a_store_into_a_file_that_was_lengthened_ahead_of_a_starved_knock_is_saved() {
+/// The knock waits for the last page, that for its write-back, and that for the truncation's reply.
+fn lengthen_ahead_of_a_starved_knock(lengthen: fn(&File, &Path, u64)) {
     let stage = Stage::new();
-    for (round, offset) in [PAGE, 16, PAGE, 16].into_iter().enumerate() {
+    for (round, offset) in [PAGE, 16].into_iter().enumerate() {
         let [here, there, elsewhere] = stage.paths(round);
         fs::write(&here, [1; 2 * PAGE]).unwrap();
         let (file, cutter) = (updater(&here), writer(&there));
@@ -232,9 +222,9 @@ fn a_store_into_a_file_that_was_lengthened_ahead_of_a_starved_knock_is_saved() {
             });
             let mut hog = stage.hog_after(await_knock);
             fault.join().unwrap();
-            scope.spawn(|| {
-                file.set_len(2 * PAGE as u64).unwrap();
-                within(PATIENT, || try_store(&mapping, offset));
+            let store = scope.spawn(|| {
+                lengthen(&file, &here, 2 * PAGE as u64);
+                mapping.store(offset, DONE);
             });
             thread::sleep(STEP / 3);
             // A store has its page locked while it waits for a write-back.
@@ -246,17 +236,27 @@ fn a_store_into_a_file_that_was_lengthened_ahead_of_a_starved_knock_is_saved() {
                 mapping.store(0, RECORD);
             });
             thread::sleep(STEP / 3);
-            while kernels_size(&file) == 8 {
+            // The daemon's patience runs out at whole seconds.
+            while !store.is_finished() {
                 drop(hog);
-                thread::sleep(STEP / 6);
+                thread::sleep(Duration::from_millis(700));
                 hog = stage.hog();
-                thread::sleep(3 * STEP);
+                thread::sleep(Duration::from_millis(400));
             }
-            // Only the first waiter for the page has been woken, which is the knock. This wakes the others.
-            drop(Mapping::to_read(&file, PAGE));
-            thread::sleep(STEP);
         });
+        thread::sleep(STEP);
         mapping.sync();
         assert_eq!([0, offset].map(|at| word_at(&elsewhere, at)), [RECORD, DONE], "at {offset}");
     }
+}
+
+/// `set_len` makes the call again after `EINTR`.
+#[test]
+fn a_store_into_a_file_that_was_lengthened_ahead_of_a_starved_knock_is_saved() {
+    lengthen_ahead_of_a_starved_knock(|file, _, size| file.set_len(size).unwrap());
+}
+
+#[test]
+fn a_truncation_by_name_that_holds_a_knock_back_succeeds_and_loses_no_store() {
+    lengthen_ahead_of_a_starved_knock(|_, path, size| truncate(path, size).unwrap());
 }

@@ -5,57 +5,63 @@
 //! So no byte beyond that size may come within reach of a store before it has finished.
 //!
 //! Other nodes cannot lengthen the file meanwhile: a knock has the claim, and a truncation the write token.
-//! This node's calls wait for a truncation at the file's lock, and for a knock here. But a knock may be waiting
-//! for the call, as for a write-back that a truncation holds back. The call then *overtakes* it, and the
-//! pages in its way stay unfilled until it has passed. The times below only choose between these two.
+//! This node's calls wait for a truncation at the file's lock, and for a knock here. The times below only
+//! choose between waiting longer and giving an error.
 
-use std::{ops::Range, rc::Rc};
+use std::{ops::Range, rc::Rc, time::Duration};
 
 use baton_wire::{Errno, Ino, timing::PATIENCE};
 
-use super::{Caches, Inode, STEP_LIMIT, freeze::LAST_PAGE_PATIENCE, pages::KNOCK_PATIENCE};
+use super::{Caches, Inode, STEP_LIMIT, pages::KNOCK_PATIENCE};
 use crate::kernel::{
     caller::{self, State},
     stack,
 };
 
 impl Caches {
-    /// Call it before the kernel's size rises to `end`.
+    /// Call it before the kernel's size rises to `end`. If a knock cannot be waited for, the pages in its way
+    /// stay out of reach of stores until it has passed. The call itself drops the last page.
     pub async fn may_grow(self: &Rc<Self>, ino: Ino, end: u64) {
+        // Only with the claim does a knock wait for no other node.
+        let patience = if self.needs_twins(ino) { PATIENCE } else { STEP_LIMIT };
+        if self.outwait_clearing(ino, end, patience).await {
+            return;
+        }
+        tracing::warn!(%ino, "a file grows while the kernel is still clearing its old end");
+        if let Some(size) = self.with_inode(ino, Inode::bar_pages_from_knocks).flatten() {
+            let beyond = size.next_multiple_of(rustix::param::page_size() as u64);
+            Box::pin(self.purge_around_reads(ino, beyond..u64::MAX, STEP_LIMIT)).await;
+        }
+    }
+
+    /// Call it before a truncation to `size` is made. False if a knock seems to be waiting for the last page's
+    /// write-back, which the kernel holds back until that call is answered.
+    pub async fn may_truncate(&self, ino: Ino, size: u64) -> bool {
+        !self.needs_twins(ino) || self.outwait_clearing(ino, size, STEP_LIMIT).await
+    }
+
+    /// Waits until no knock is to clear bytes below `end`. False if one has slept this long with no cause
+    /// that we know of.
+    async fn outwait_clearing(&self, ino: Ino, end: u64, patience: Duration) -> bool {
         let may_grow = || self.with_inode(ino, |inode| inode.may_grow_to(end)) != Some(false);
-        let began = self.host.now();
-        let mut busy_at = began;
+        let (mut busy_at, give_up) = (self.host.now(), self.host.now() + PATIENCE);
         while !may_grow()
             && self.host.timeout(KNOCK_PATIENCE, self.progress.until(may_grow)).await.is_err()
         {
             let (knockers, now) = (self.clearing_knockers(ino), self.host.now());
-            // Overtaking may fail a fault, so a knock is waited for if it lacks only a CPU, or the cluster.
-            let is_runnable = |thread: &u32| caller::state(*thread) == Some(State::Runnable);
-            let is_served =
-                |it: &mut Inode| it.storers > 0 && it.transfers > 0 && it.barred_from().is_none();
-            if knockers.is_empty()
-                || knockers.iter().any(is_runnable)
-                || self.with_inode(ino, is_served) == Some(true)
+            if knockers.is_empty() {
+                break;
+            }
+            if knockers.into_iter().any(|thread| caller::is_held_up(thread) == Some(false))
+                || self.with_inode(ino, |it| it.storers > 0 && it.transfers > 0) == Some(true)
             {
                 busy_at = now;
             }
-            let is_held_back = self.is_frozen(ino)
-                && self.needs_twins(ino)
-                && knockers.into_iter().any(stack::waits_to_clear);
-            let patience = if is_held_back { LAST_PAGE_PATIENCE } else { STEP_LIMIT };
-            if now - busy_at > patience || now - began > PATIENCE {
-                tracing::warn!(%ino, "a file grows while the kernel is still clearing its old end");
-                return Box::pin(self.overtake_knocks(ino)).await;
+            if now - busy_at > patience || now > give_up {
+                return false;
             }
         }
-    }
-
-    /// Drops the pages that were read ahead. The last page is left to the call, which may be holding it back.
-    async fn overtake_knocks(self: &Rc<Self>, ino: Ino) {
-        if let Some(size) = self.with_inode(ino, Inode::bar_pages_from_knocks).flatten() {
-            let beyond = size.next_multiple_of(rustix::param::page_size() as u64);
-            self.purge_around_reads(ino, beyond..u64::MAX, STEP_LIMIT).await;
-        }
+        true
     }
 
     /// The threads of the file's knocks that have yet to finish clearing.
@@ -72,22 +78,15 @@ impl Caches {
 
     /// Whether a knock that has been overtaken could wipe out a store into these pages.
     pub fn is_in_way_of_knock(&self, ino: Ino, pages: &Range<u64>) -> bool {
-        self.barred_from(ino, pages).is_some()
-    }
-
-    fn barred_from(&self, ino: Ino, pages: &Range<u64>) -> Option<u64> {
-        self.with_inode(ino, |it| it.barred_from())?.filter(|from| *from < pages.end)
+        self.with_inode(ino, |it| it.barred_from()).flatten().is_some_and(|from| from < pages.end)
     }
 
     /// Holds a read until that is no longer so. If the knock comes to wait for its pages, the read fails: a
     /// fault that got them could store before the knock has woken.
     pub async fn let_knocks_pass(&self, ino: Ino, pages: &Range<u64>) -> Result<(), Errno> {
         let (_held, give_up) = (self.hold_read(ino, pages.clone()), self.host.now() + PATIENCE);
-        while let Some(from) = self.barred_from(ino, pages) {
-            // It goes through the pages upwards.
-            let is_next = self.with_inode(ino, |it| it.write_backs) == Some(0)
-                && !self.has_held_read(ino, from..pages.start);
-            if self.clearing_knockers(ino).into_iter().any(stack::waits_to_clear) && is_next
+        while self.is_in_way_of_knock(ino, pages) {
+            if self.clearing_knockers(ino).into_iter().any(stack::waits_to_clear)
                 || self.host.now() > give_up
             {
                 return Err(in_the_way(ino));
@@ -97,12 +96,14 @@ impl Caches {
         Ok(())
     }
 
-    /// Fails a read with bytes that a truncation's caller is waiting to clear. The file can have those only if
+    /// Fails a read with bytes beyond the size that a truncation's caller is setting. The file can have those only if
     /// the write token has been taken from that truncation, or a reload has given it up.
     pub fn check_truncator(&self, ino: Ino) -> Result<(), Errno> {
         let late = self.with_inode(ino, |it| it.late().filter(|_| it.is_late_short())).flatten();
         match late {
-            Some(late) if stack::waits_to_clear(late.thread()) => Err(in_the_way(ino)),
+            Some(late) if late.is_truncation() && stack::is_setting_attributes(late.thread()) => {
+                Err(in_the_way(ino))
+            }
             _ => Ok(()),
         }
     }

@@ -22,7 +22,7 @@ const THAW_PATIENCE: Duration = Duration::from_millis(10);
 /// How long dirty pages may keep a call from standing in. It outlasts the wait for a silent watcher.
 const DIRTY_PATIENCE: Duration = WINDOW.saturating_mul(2);
 /// The same for the last page, which is no reason to fail.
-pub(super) const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
+const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(20);
 
 /// What an inode records for all this.
 #[derive(Clone, Debug, Default)]

@@ -311,6 +311,7 @@ impl Caches {
             let may_wait_for_held_page = || {
                 self.has_held_read(ino, late.drops())
                     && caller::is_held_up(late.thread()) == Some(true)
+                    || late.is_truncation() && stack::waits_to_clear(late.thread())
             };
             if is_runnable || is(&|inode| inode.transfers > 0) || may_wait_for_held_page() {
                 busy_at = self.host.now();

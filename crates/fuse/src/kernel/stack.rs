@@ -170,6 +170,10 @@ pub fn waits_to_clear(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
 }
 
+pub fn is_setting_attributes(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| stack.contains(" fuse_do_setattr+"))
+}
+
 /// Whether this process can see threads' stacks.
 pub fn is_visible() -> bool {
     caller::read(std::process::id(), "stack").is_some()

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_client::{Hold, Unsettled};
 use baton_wire::{
-    Ino,
+    Errno, Ino,
     fs::{Attr, SetAttr},
 };
 use futures::FutureExt;
@@ -26,6 +26,13 @@ impl Filesystem {
         let ino = self.own_file(request)?;
         self.check_not_running(request, ino).await?;
         let freeze = self.caches.freeze(ino);
+        if !self.caches.may_truncate(ino, args.size).await {
+            // Only a reply lets that knock go on, and after a success it could wipe out the caller's stores.
+            // The kernel repeats a call by name.
+            tracing::warn!(%ino, "a truncation must be repeated: the kernel is clearing the file's end");
+            let is_by_name = args.valid & abi::set::HANDLE == 0;
+            return Err(if is_by_name { Errno::STALE } else { Errno::INTR });
+        }
         let mut hold = None;
         if self.needs_hold(ino) {
             hold = Some(self.client.hold(ino).await?);
