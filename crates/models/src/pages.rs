@@ -1,6 +1,6 @@
 //! Who waits for whom around the pages that programs can store into (I10).
 //!
-//! Two mounts have a file of two pages open, and its end moves within the second. Programs fault, store,
+//! Two mounts have a file of two pages, and its end moves within the second. Programs fault, store,
 //! truncate, and open or release the last descriptor that can store. The rest is what they set off: reads,
 //! claims, yields, write-backs, refreshes, and the knocks that lower a kernel's size.
 //!
@@ -8,6 +8,7 @@
 //!
 //! - A read has its page locked until it is answered, and one that ends early needs the size to fall first.
 //! - A purge, a knock and the caller of a truncation each wait for every page's read and write-back.
+//! - A knock and that caller set the size first, and clear the last page from there on at any later time.
 //! - Until a truncation is answered no page is written back, and until its caller is done no knock lands.
 //!
 //! There is no clock here, so no wait is given up. Nothing fails either: that is left to [`crate::tokens`].
@@ -60,6 +61,12 @@ pub enum Rule {
     TruncationKeepsToken,
     /// But not while it waits for other mounts' refreshes.
     SettlingFreesToken,
+    /// It has none if the file is not open, so the first `open` waits for its caller.
+    OpenAwaitsTruncator,
+    /// One that lengthens the file first waits until a knock has cleared the last page.
+    LengtheningAwaitsKnock,
+    /// But it is refused if it holds that page back.
+    LengtheningGivesWay,
 }
 
 pub struct Pages {
@@ -94,6 +101,8 @@ struct Mount {
     pages: [Page; 2],
     /// What its kernel believes.
     size: u8,
+    /// No descriptor can read the file.
+    is_closed: bool,
     can_store: bool,
     is_granted: bool,
     yielding: Option<Yield>,
@@ -129,13 +138,13 @@ enum Yield {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Knock {
     is_claimed: bool,
-    /// The mount itself has resized the file since. A store beyond the knock's size then races that call,
-    /// and the checker overlooks it.
-    is_overtaken: bool,
+    /// It is only left dropping the pages.
+    has_cleared: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Truncation {
+    AwaitingKnock,
     Committing,
     Settling,
     RetakingToken,
@@ -155,6 +164,8 @@ pub enum Step {
     Fault(usize),
     Store(usize),
     Truncate,
+    /// A truncation to beyond the size from which a knock is to clear.
+    Lengthen,
     /// With no descriptor, no `close` will follow that could wait for the other mount.
     Commit {
         size: u8,
@@ -228,13 +239,15 @@ impl Model for Pages {
             size,
             ..State::default()
         };
-        vec![start([true, false]), start([true, true])]
+        let mut half_open = start([true, false]);
+        half_open.mounts[1].is_closed = true;
+        vec![half_open, start([true, false]), start([true, true])]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<(Side, Step)>) {
         let commits =
             SIZES.map(|size| [false, true].map(|is_by_name| Step::Commit { size, is_by_name }));
-        let calls = [Step::Truncate, Step::Open, Step::Release];
+        let calls = [Step::Truncate, Step::Lengthen, Step::Open, Step::Release];
         let touches = [0, LAST_PAGE].map(|page| [Step::Fault(page), Step::Store(page)]);
         let others = WORK.iter().filter(|step| !matches!(step, Step::Commit { .. }));
         let steps =

@@ -1,7 +1,8 @@
 //! What each step waits for, and what it does.
 
 use super::{
-    Knock, LAST_PAGE, Mount, Page, Pages, Request, Rule::*, Side, State, Step, Truncation, Yield,
+    Knock, LAST_PAGE, Mount, Page, Pages, Request, Rule::*, SIZES, Side, State, Step, Truncation,
+    Yield,
 };
 use crate::when;
 
@@ -35,6 +36,10 @@ impl Mount {
 
     fn keeps_claim_for_knock(&self) -> bool {
         self.is_granted && self.knock.is_some_and(|it| it.is_claimed)
+    }
+
+    fn may_clear_stores(&self) -> bool {
+        self.can_store && self.knock.is_some_and(|it| !it.has_cleared)
     }
 
     fn purge_around_reads(&mut self) -> Option<()> {
@@ -72,23 +77,30 @@ impl Pages {
         let mount = &mut state.mounts[side];
         match step {
             Step::Fault(page) => {
-                when(mount.pages[page] == Page::Absent)?;
+                when(!mount.is_closed && mount.pages[page] == Page::Absent)?;
                 mount.pages[page] = Page::Reading { needs_claim: mount.can_store };
             }
             Step::Store(page) => {
                 when(mount.can_store && matches!(mount.pages[page], Page::Clean { .. }))?;
                 mount.pages[page] = Page::Dirty;
             }
-            Step::Truncate => {
+            Step::Truncate | Step::Lengthen => {
                 when(mount.truncation.is_none() && !mount.is_writing_back())?;
                 spend(&mut state.left.truncations)?;
-                mount.truncation = Some(Truncation::Committing);
+                mount.truncation = Some(match (step, self.bars_growth(mount)) {
+                    (Step::Lengthen, true) => Truncation::AwaitingKnock,
+                    (Step::Truncate, false) => Truncation::Committing,
+                    (Step::Truncate, true) if state.size > SIZES[0] => Truncation::Committing,
+                    _ => return None,
+                });
             }
             Step::Commit { size, is_by_name } => self.commit(state, side, size, is_by_name)?,
             Step::Open => {
                 when(mount.knock.is_none() || !self.obeys(OpenAwaitsKnock))?;
                 when(!mount.can_store).and(spend(&mut state.left.opens))?;
-                mount.can_store = true;
+                let is_unheld = mount.is_closed && mount.truncation == Some(Truncation::Waking);
+                when(!is_unheld || !self.obeys(OpenAwaitsTruncator))?;
+                (mount.is_closed, mount.can_store) = (false, true);
                 mount.pages = mount.pages.map(|page| match page {
                     Page::Reading { .. } => Page::Reading { needs_claim: true },
                     _ => Page::Absent,
@@ -115,16 +127,22 @@ impl Pages {
         Some(())
     }
 
+    fn bars_growth(&self, mount: &Mount) -> bool {
+        mount.may_clear_stores() && self.obeys(LengtheningAwaitsKnock)
+    }
+
     fn fill(&self, state: &mut State, side: Side, page: usize) -> Option<()> {
         let mount = &mut state.mounts[side];
         let Page::Reading { needs_claim } = mount.pages[page] else { return None };
         when((mount.is_granted || !needs_claim) && state.writer != Some(1 - side))?;
         when(page != LAST_PAGE || mount.size <= state.size)?;
         if page == LAST_PAGE && mount.can_store && mount.size < state.size {
-            match mount.knock {
-                Some(knock) => state.has_cropped |= !knock.is_overtaken,
-                _ if self.obeys(SizeRisesFirst) => mount.size = state.size,
-                _ => state.has_cropped = true,
+            let is_clearing =
+                mount.may_clear_stores() || mount.truncation == Some(Truncation::Waking);
+            if is_clearing || !self.obeys(SizeRisesFirst) {
+                state.has_cropped = true;
+            } else {
+                mount.size = state.size;
             }
         }
         mount.pages[page] = Page::Clean { is_old: false };
@@ -163,12 +181,22 @@ impl Pages {
     }
 
     fn knock(&self, mount: &mut Mount, size: u8) -> Option<()> {
+        let is_frozen = mount.is_frozen();
+        if let Some(knock @ Knock { has_cleared: false, .. }) = &mut mount.knock {
+            knock.has_cleared = true;
+            return when(match mount.pages[LAST_PAGE] {
+                Page::Absent | Page::Clean { .. } => true,
+                // Its write-back may have begun, and be held back.
+                Page::Dirty => !is_frozen,
+                Page::Reading { .. } | Page::Committing | Page::Publishing => false,
+            });
+        }
         if mount.knock.take().is_some() {
             return mount.purge();
         }
         let is_claimed = mount.can_store && self.obeys(KnockUnderClaim);
         when(mount.size > size && mount.truncation.is_none() && (mount.is_granted || !is_claimed))?;
-        (mount.size, mount.knock) = (size, Some(Knock { is_claimed, is_overtaken: false }));
+        (mount.size, mount.knock) = (size, Some(Knock { is_claimed, has_cleared: false }));
         Some(())
     }
 
@@ -178,10 +206,10 @@ impl Pages {
         };
         when(mount.truncation == Some(Truncation::Committing))?;
         when(state.writer == Some(side) && size != state.size)?;
+        when(size < state.size || !self.bars_growth(mount))?;
         (state.size, other.must_refresh) = (size, true);
         other.outdate();
-        mount.knock.iter_mut().for_each(|knock| knock.is_overtaken = true);
-        if is_by_name && self.obeys(SettlingFreesToken) {
+        if mount.is_closed || is_by_name && self.obeys(SettlingFreesToken) {
             state.writer = None;
         }
         mount.truncation =
@@ -195,13 +223,23 @@ impl Pages {
             return None;
         };
         mount.truncation = match mount.truncation? {
+            Truncation::AwaitingKnock if !mount.may_clear_stores() => Some(Truncation::Committing),
+            Truncation::AwaitingKnock => {
+                when(mount.pages[LAST_PAGE] == Page::Dirty && self.obeys(LengtheningGivesWay))?;
+                None
+            }
             Truncation::Settling if !other.must_refresh => Some(Truncation::RetakingToken),
-            Truncation::RetakingToken if has_token => Some(Truncation::PurgingLastPage),
+            Truncation::RetakingToken if has_token || mount.is_closed => {
+                Some(Truncation::PurgingLastPage)
+            }
+            Truncation::PurgingLastPage if !has_token && !mount.is_closed => {
+                Some(Truncation::RetakingToken)
+            }
             Truncation::PurgingLastPage => {
                 let is_busy = mount.pages[LAST_PAGE] == Page::Dirty && mount.is_reading();
                 when(self.obeys(TruncationSkipsDirtyPage) || !is_busy)?;
                 mount.size = state.size;
-                if !self.obeys(TruncationKeepsToken) {
+                if has_token && !self.obeys(TruncationKeepsToken) {
                     state.writer = None;
                 }
                 Some(Truncation::Waking)
@@ -254,7 +292,8 @@ impl Pages {
             }
             Request::WriteToken => {
                 use Truncation::{Committing, RetakingToken};
-                matches!(mount.truncation, Some(Committing | RetakingToken))
+                (mount.truncation == Some(Committing)
+                    || mount.truncation == Some(RetakingToken) && !mount.is_closed)
                     && state.writer.is_none()
             }
         })?;

@@ -29,7 +29,7 @@ fn one_truncation_that_waits_for_its_last_page_hangs_with_no_release() {
 
 #[test]
 fn every_other_rule_for_pages_is_needed() {
-    let cases: [(&[Rule], _); 12] = [
+    let cases: [(&[Rule], _); 15] = [
         (&[OwnerYields], NEVER_OLD),
         (&[YielderGoesThrough], NO_CIRCLE),
         (&[ClaimLeavesTurn], NO_CIRCLE),
@@ -40,8 +40,11 @@ fn every_other_rule_for_pages_is_needed() {
         (&[OpenAwaitsKnock], NEVER_CROPPED),
         (&[RefreshGoesRoundReads], NO_CIRCLE),
         (&[WriteBackAwaitsPagesOnly], NO_CIRCLE),
-        (&[TruncationKeepsToken], NO_CIRCLE),
+        (&[TruncationKeepsToken], NEVER_CROPPED),
         (&[SettlingFreesToken], NO_CIRCLE),
+        (&[OpenAwaitsTruncator], NEVER_CROPPED),
+        (&[LengtheningAwaitsKnock], NEVER_CROPPED),
+        (&[LengtheningGivesWay], NO_CIRCLE),
     ];
     for (without, broken) in cases {
         assert_eq!(broken_without(without, CALLS), Some(broken), "{without:?}");
