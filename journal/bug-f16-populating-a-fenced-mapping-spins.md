@@ -3,6 +3,14 @@
 **How it shows.** An outside checker of mapped pages called `mmap` with `MAP_POPULATE` through a descriptor that had lost its lease, or its writes. The call never returned, and
 used a core until it was killed. Release 0.1.0 does the same. Nothing is lost.
 
-**Cause.** Not traced. Every read for such a descriptor fails, and our guess is that the kernel's loop for populating retries the fault without end, where a plain load gets `SIGBUS`.
+**Cause.** It is a bug in Linux, for any file whose reads keep failing. `filemap_fault` reports a failed read only on a fault's second try, and `__mm_populate` makes first tries for ever.
+`mlock` has the same loop. Harrison Crosse's patch for `mm/gup.c`, posted to linux-mm in November 2026, describes it, and shows it on ext4 with bad sectors under Linux 6.12 and 7.4-rc3.
+`MADV_POPULATE_READ` does make the second try, and gives `EFAULT`.
 
-**Test.** There is none yet.
+| What ends the loop | Why the daemon does not |
+|---|---|
+| The read succeeds | Pages belong to the file, so the fenced program could load from them, and store into them for another's descriptor to save |
+| The kernel's size falls below the page | `sendfile` through any descriptor would take that for the file's end. We have [removed false sizes](a-gate-instead-of-false-sizes.md) |
+| A fatal signal | The reads of every program on the node fail while the fenced descriptor is open, and the loop of any other ends rightly once that is closed. Killing only a caller whose own descriptor is fenced is possible, but denies it the `EIO` or `SIGBUS` that it may handle |
+
+**Test.** `mappings`: `stores::populating_a_mapping_through_a_failed_descriptor_returns`. It is expected to fail.

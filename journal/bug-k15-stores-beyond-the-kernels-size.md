@@ -1,4 +1,4 @@
-# K15: a store beyond the kernel's size was dropped, although `msync` succeeded (partly fixed)
+# K15: a store beyond the kernel's size was dropped, although `msync` succeeded
 
 Found by a tester of the mount.
 
@@ -32,8 +32,32 @@ So we took it out.
 **The second fix** is [one logged owner](one-owner-of-storable-pages.md). The fault does raise the size, but waits first for any reply that could set it back, and a knock runs under the claim, so none is out when the file grows.
 The test passes, as does `tails::a_store_into_a_record_that_was_appended_just_after_a_truncation_is_saved`.
 
-**Still open,** by reading. A truncation holds the write token only if the node has read the file's pages. If the first fault locks its page just as the reply is sent, and another node appends before that
-fault is served, the truncation's caller clears the new bytes in the page. Saved bytes are safe. Holding the token for every file that is open for reading and writing would mend it, at up to two more commits for each `ftruncate`. It has no test.
+## Threads that clear late
 
-A second form is open by reading too. After another node's cut, a knock can wait for the write-back of the last page, which a lengthening truncation here holds back. That gives up on the knock after 2 s. If the knock's thread then gets no CPU
-until a program has stored into the new pages, it drops them. The wait has been seen once, and the loss never.
+Two forms stayed open, both found by reading. They have one cause. A knock, or the caller of a truncation, sets the kernel's size, and clears what lies beyond it only when it next runs.
+The suite `mappings::cuts` keeps that thread from its CPU with a real-time one. That lost a store in each of these ways, in 3 runs of 3:
+
+| While the thread is starved | The rule now |
+|---|---|
+| A file that is open, but has had no fault, is truncated. Another node appends, and a first fault stores into that record | A truncation holds the write token if any handle can read |
+| The same, but the file is first opened after the reply | That `open` waits for the truncation's caller |
+| The append lands while a truncation by name has let the token go. Reading had missed this one: it needs no first fault | On retaking the token, a node that owns the pages answers with the size that it finds. It used to answer with its own, so that dirty pages beyond the cut would go, but those are now yielded to the append |
+| A knock waits for the last page, that for its write-back, and that for a lengthening truncation, which gave up on the knock after 2 s | The truncation waits for the knock before it changes anything, and is refused if it holds the knock back |
+
+A refusal is `ESTALE` for a call by name, which the kernel repeats, and `EINTR` for `ftruncate`. We cannot see who has a page locked, so it comes when the knock has slept for a second with no read or write-back
+under way. That time only chooses between a wait and an error. Any other call that lengthens a file now waits for a knock for as long as for anything else, 15 s.
+
+If a token or a lease is lost in that instant, or those 15 s pass, the reads in the thread's way wait or fail. No test forces that.
+
+| Option that lost | Why |
+|---|---|
+| Let the truncation go ahead, and keep the pages in the knock's way unfilled. Built in "Keep stores out of the way of a thread that clears a file's old end" | The knock comes to wait for the locked page, so the read must fail. We guessed that the fault's second try would queue behind the knock. But it reads in its own thread, and takes the lock again first. The test died in 3 runs of 4, and lost nothing once it tried failed faults again |
+| Keep the truncation's caller in the kernel until the knock has passed | After the reply it sends no request, and waits only for pages that the knock needs too |
+| Lower the size by a `SETATTR` of our own, which has the file's lock | A writer has that lock while it waits for the read that needs the lower size. Not built |
+
+Our first test of the knock passed on the old code, because its `msync` saved the page before the knock had woken.
+
+**The model** had overlooked both: it took no account of a truncation's caller in a fill, and excused a knock that its own mount had overtaken. It now has the clearing as a step, and a mount with the file closed. It finds a lost store or a circle
+without any one of the three new rules, and none with them, in 5.7 million states. It has no separate rule for the size in the reply, which was always the newest there.
+
+**Cost.** The token was [timed before](bug-w1-stall-of-a-file-that-is-resized.md): about 0.5 ms for an `open` with `O_RDWR`, `ftruncate` and `close`. A file that is open only for writing pays nothing.

@@ -1,13 +1,58 @@
-# M11: `ETXTBSY` and file leases know only of one node (open)
+# M11: `ETXTBSY` and file leases know only of one node (a departure)
 
 Found by a tester of the mount.
 
-**How it shows.** A program that runs on one node can be opened with `O_TRUNC` on another, and then dies of `SIGBUS`. And `F_SETLEASE` grants a read lease while another node has the file open for writing.
+**How it shows.** A program that runs on one node can be opened with `O_TRUNC` on another, and then dies of `SIGBUS`. And `F_SETLEASE` grants a lease while another node has the file open for writing, and no other node's `open` breaks it.
 
 **Cause.** Each kernel keeps its own count of writers, and checks both against that.
 
-**Why it is open.** For a lease FUSE has no request, so the daemon can neither refuse one nor break it, as with [F10](bug-f10-flock-on-a-directory.md).
 An `execve` does reach the daemon, as an open with a mark. But to refuse writers, the file's leader would have to keep a new kind of lock for each running program, through changes of leader, and every open for writing would have to ask it.
-That was not tried.
+That was not tried, since [POSIX does not ask for it](checking-the-departures.md). The rest of this page is about leases.
 
 **Tests.** `small_print`: `a_program_that_runs_on_one_node_cannot_be_opened_for_writing_on_another` and `a_read_lease_is_refused_while_another_node_has_the_file_open_for_writing`. Both are expected to fail.
+
+## What decides a lease
+
+FUSE has no request and no flag for leases. Before Linux 7.0 it has no `setlease`, so `fs/locks.c` falls back on `generic_setlease`. From 7.0 a file system must opt in, and the patch
+"fuse: add setlease file operation" does that for every FUSE file. We read three versions of the check (`check_conflicting_open`, lately `lease_open_conflict`), and they agree. Only these refuse a lease to a file's owner:
+
+| What | Can a daemon use it? |
+|---|---|
+| `fs.leases-enable` is 0 | No. It is for the whole machine, and so fails right calls on every other file system |
+| A security module's `file_lock` hook | Only if BPF programs may attach to it, which our kernel refuses |
+| Another descriptor is open: for writing, or for a write lease any at all | Yes, as a *stand-in* |
+| Another lease on the file is being broken | Yes, with a lease of its own |
+
+Only an `open` or a `truncate` on the same kernel breaks one. So a cure must either mirror other nodes' descriptors by stand-ins, or refuse every lease. We tried the parts of both on a
+mount under Linux 7.3, with a script in the daemon's place.
+
+## Mirroring cannot hold
+
+A stand-in that is open for writing does refuse both kinds with `EAGAIN`, and its `open` breaks a lease. But the node must act before another node's `open` returns. With its daemon stopped:
+
+| Step | Result |
+|---|---|
+| Another node opens the leased file, rewrites it and closes it | It succeeded after 1.7 s. The holder got no signal, and `F_GETLEASE` still gave `F_RDLCK` |
+| A new lease of either kind, while another node has the file open for writing | Granted at once. The call sends no request and passes no [gate](a-gate-instead-of-false-sizes.md) |
+| A second process opens a stand-in, as the supervisor would | It stuck in `fuse_permission`, before the kernel looks at leases. The signal came only once the daemon ran again |
+
+To make the other node wait instead would break promise 5. So the stand-in must be there before the daemon stops, which can be at any time. That is to refuse every lease.
+
+## Refusing every lease fails right calls
+
+The only error to be had is `EAGAIN`, which says that somebody else has the file open. A program that uses a lease to learn that a file's writer has finished would wait for good, even if the file is
+never used on another node. Release 0.1.0's manual says that leases "know only of this node", so such a program follows it, and works. This is [F10](bug-f10-flock-on-a-directory.md)'s verdict again. Each way has further harm too:
+
+| Stand-in for every open file | Read lease | Write lease | Further harm |
+|---|---|---|---|
+| `O_PATH`, or access mode 3 | granted | granted | |
+| Open for reading | granted | refused | |
+| Open for writing | refused | refused | `inotify` showed `IN_OPEN` and `IN_CLOSE_WRITE` for a file that nobody wrote. Before Linux 6.14 `execve` gives `ETXTBSY`, as it did here for a local file with no permission mark |
+| The same, made by `fanotify` | refused | refused | `inotify` showed nothing. `execve` is as above |
+| Open for reading, with a lease that is left half broken | refused | refused | `execve` worked. An `open` for writing with `O_NONBLOCK` gave `EAGAIN`, which failed `truncate(1)` |
+
+A stand-in must also be there before the first `open` returns. That took a warm `open` and `close` from 93, 97 and 105 µs to 271, 172 and 177 (medians of 1,000, alternating, a loaded machine).
+Keeping stand-ins after the last `close` would save that for recent files, at a descriptor each in the supervisor, so that they outlast a crash.
+
+The nearest to a cure is thus `fanotify`'s stand-in, from Linux 6.14. It would trade a wrong answer across nodes for a wrong answer on one. We did not build it.
+An admin who would rather have no leases at all can set `fs.leases-enable` to 0, which by the source gives an honest `EINVAL`.

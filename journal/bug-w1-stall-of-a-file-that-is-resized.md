@@ -66,3 +66,5 @@ keeps a thread from storing again in between.
 
 We tried holding the token for any file that is open for reading, not only once its pages have been read. An `open`, `ftruncate` and `close` then took 1.5 to 2.2 ms against 1.0 to 1.6, and no longer than before with a create or a write among them
 (medians of 200, three alternating runs, tmpfs, a loaded machine). That leaves a file which is first opened while the truncation's caller is waking, so we did not keep it.
+
+**It was kept for [K15](bug-k15-stores-beyond-the-kernels-size.md#threads-that-clear-late),** where such an `open` now waits for the caller. So that test must now pass.

@@ -52,7 +52,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K3](bug-k3-old-size-and-pages.md): an open file kept its old size and pages after another node's `close`
 - [K2 and K4](bug-k2-k4-on-older-kernels.md): the forms that were left on older kernels
 - [K4](bug-k4-read-into-a-mapping.md): bytes that `read` put into a mapping vanished, and [the witness](bug-k4-a-witness-of-lost-pages.md) that makes the rest an error
-- [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded (partly fixed)
+- [K15](bug-k15-stores-beyond-the-kernels-size.md): a store beyond the kernel's size was dropped, although `msync` succeeded
 - [K17](bug-k17-munmap-did-not-settle.md): `munmap` returned before other nodes' mappings showed the stores
 - [K18](bug-k18-a-synchronous-append-did-not-settle.md): a synchronous append returned before other nodes showed it
 - [K19](bug-k19-unsaved-stores-had-no-blocks.md): `stat` and `futimens` took no account of unsaved stores
@@ -170,4 +170,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X6, X7 and X9](bug-x6-x7-x9-attributes-inside-the-kernel.md): old attributes that the kernel serves without asking (partly fixed)
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
-- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open)
+- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (a departure)

@@ -54,7 +54,7 @@ It leaves out failures, a third mount, partial yields, `write` and `fallocate`, 
 
 - **Only the leader's turn protected the owner.** An entry now says which bytes were yielded under which claim, and apply checks it. A write-back names its claim. The tests are `state::tests::owners`.
 - **A cut, then growth, within one fault.** We first took the claim only for files whose pages had been read. The new test in `tails` still lost a store, in a file's first round: the first fault had locked its page before we heard of it.
-  So any file that is open for reading and writing is claimed for such a knock, and disowned afterwards if it is not mapped. A lookup's reply with another node's size is discarded. [K15](bug-k15-stores-beyond-the-kernels-size.md) has what is left.
+  So any file that is open for reading and writing is claimed for such a knock, and disowned afterwards if it is not mapped. A lookup's reply with another node's size is discarded. [K15](bug-k15-stores-beyond-the-kernels-size.md) has the forms that were mended later.
   We also let a knock that changes nothing go without holding the size back. That broke a test of the inode's, and we took it out.
 - **A rise was taken for landed** when a peek showed its size, which a writer may have set. It now counts until its own thread has returned or sleeps, and there are at most 1,024 such threads. No test starves that thread.
 - **A reload forgot its claims,** so they were never ended. They now pass to the next daemon, and a mount that is asked to yield a file that it does not have disowns it.
@@ -70,7 +70,7 @@ It ran for about 11 minutes with no fault, and as long with pauses, cuts, kills,
 |---|---|
 | A lengthening `fallocate` waits for a yield, that for a dirty page which the owner's truncation by name holds back, and that for the first node's refresh, whose size cannot land during the `fallocate` | It hung for good. The call counted as frozen only while it waited for refreshes itself. It now does from its start, so the refresh goes round it. The model has no `fallocate` |
 | A lengthening truncation waits for a knock, and that for dirty pages which the truncation holds back | It took 2 s, and the old design did not. The truncation now goes on once the knock's stack shows that it has done its clearing |
-| The same, but the knock has yet to clear the last page, which is being written back | **Open.** It takes 2 s, and is logged. That was seen once, and the page is our guess. See [K15](bug-k15-stores-beyond-the-kernels-size.md) |
+| The same, but the knock has yet to clear the last page, which is being written back | It took 2 s, and could lose a store. The truncation is now refused after 1 s, and can be repeated. See [K15](bug-k15-stores-beyond-the-kernels-size.md) |
 | A read beyond a new end waits for the caller of a `link`, and that for the read's page | **Open.** It takes 1 to 3 s, as in the old design. With the same look at the caller's stack it did not recur in 45 s, but we had no test that forces it, and left that out |
 
 The tests of the first two are `circles::a_truncation_by_name_during_*` and `circles::lengthening_a_file_*`. Both failed before, the second with only the look at the stack left out. A few MiB of dirty pages make the yield or the knock last long enough.

@@ -19,8 +19,8 @@ use rustix::{
 };
 
 use crate::{
-    Mapping,
-    common::{Cluster, http_get},
+    Mapping, PATIENT,
+    common::{Cluster, http_get, within},
     signal, truncate, updater, word_at, writer,
 };
 
@@ -775,4 +775,30 @@ fn zeros_that_are_stored_just_after_lengthening_a_file_are_saved() {
         file.sync_all().unwrap();
         assert_eq!(fs::read(&there).unwrap()[152..160], [0; 8], "round {round}");
     }
+}
+
+/// An open bug: Linux tries the read again for ever.
+#[test]
+fn populating_a_mapping_through_a_failed_descriptor_returns() {
+    let cluster = Cluster::up();
+    fs::write(cluster.mount(1).join("table"), [1; PAGE]).unwrap();
+    let file = updater(&cluster.mount(4).join("table"));
+    file.lock().unwrap();
+    file.write_all_at(b"lost", 0).unwrap();
+    signal(cluster.pid(4), libc::SIGKILL);
+    within(PATIENT, || file.read_at(&mut [0], 0).err());
+    let mapping = Mapping::to_read(&file, PAGE);
+    // Only a signal ends that loop, so it needs a process of its own.
+    // SAFETY: the child makes only system calls.
+    let status = unsafe {
+        let (child, mut status) = (libc::fork(), 0);
+        if child == 0 {
+            libc::alarm(2);
+            libc::mlock(mapping.word(0).cast(), PAGE);
+            libc::_exit(0);
+        }
+        libc::waitpid(child, &mut status, 0);
+        status
+    };
+    assert_eq!(status, 0, "the call had to be killed");
 }
