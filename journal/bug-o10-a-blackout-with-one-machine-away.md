@@ -28,6 +28,10 @@ A voter whose disk is empty, or that a stamp has shown to be old, is not one of 
 
 **Tests.** `four_voters_go_on_a_minute_after…` in `consensus`, and `forty_nodes_heal_unaided…` and `going_on_without_one_node_loses_nothing…` in the simulator, all failed before.
 The *blackout* seeds roll one disk back while another node stays away. With the floor left out of the new rule, 21 of the first 50 fail.
+Once, on 40 real processes with one mount and a seat missing, the council formed after about 65 s, the tree served by 127 s, and `status` said safe at 132 s. All 200 files were right, and `fsck` was clean.
+
+**Racks.** A rack that stays dark is one absent voter only if no two share it, so the planner now gives each a rack (`voters_per_rack`). A fixed limit of one was rejected: with four racks of eight
+and a fifth of one node, that node would be in all 33 shards. So the limit is one only where no node needs over twice the mean number of replicas, and two otherwise.
 
 **Cost.** If the absent node has a council seat the wait is two minutes, since the shards start only once there is a council. Two old disks and a machine that is over a minute late used to lose nothing, and now can.
 

@@ -10,8 +10,6 @@ use baton_wire::{
 use super::layout::{At, Layout, without};
 use crate::state::{GroupId, QUORUM, Step};
 
-/// So that a group keeps its quorum when a rack is lost.
-const PER_RACK: usize = VOTERS - QUORUM;
 /// A node that is catching up with this many groups is given no more, except to repair them.
 const LEARNERS_MAX: usize = 2;
 /// Each round may hand over one leader, and one more for this many nodes.
@@ -22,13 +20,15 @@ impl Layout<'_> {
     pub(super) fn add_shards(&mut self) {
         for number in self.state.map().shards.len()..self.serving().count() {
             let shard = ShardId(number as u32);
-            let leader = self.pick(&[], PER_RACK, |_, site| Some((site.leads, site.shards.len())));
+            let leader = self
+                .pick(&[], self.voters_per_rack, |_, site| Some((site.leads, site.shards.len())));
             let mut voters = Vec::from_iter(leader);
             // A node that leads nothing yet is going to get a replica that way.
             let load =
                 |at: At| self.sites[at].shards.len() + usize::from(self.sites[at].leads == 0);
             while voters.len() < VOTERS {
-                let Some(next) = self.pick(&voters, PER_RACK, |at, _| Some(load(at))) else {
+                let Some(next) = self.pick(&voters, self.voters_per_rack, |at, _| Some(load(at)))
+                else {
                     return;
                 };
                 voters.push(next);
@@ -62,10 +62,11 @@ impl Layout<'_> {
     pub(super) fn spread_groups_over_racks(&mut self) {
         let state = self.state;
         for (group, seats) in state.groups() {
-            if let Some((from, others)) = self.misplaced(&self.wanted(seats), PER_RACK)
+            if let Some((from, others)) = self.misplaced(&self.wanted(seats), self.voters_per_rack)
                 && self.may_rearrange(group, seats)
                 && let Some(to) = self.pick_voter(seats, &others)
-                && self.crowding(to, &others, PER_RACK) < self.crowding(from, &others, PER_RACK)
+                && self.crowding(to, &others, self.voters_per_rack)
+                    < self.crowding(from, &others, self.voters_per_rack)
                 && self.learners_on(to) < LEARNERS_MAX
             {
                 self.move_seat(group, from, to);
@@ -148,8 +149,8 @@ impl Layout<'_> {
                 let others = without(&self.wanted(seats), from);
                 self.may_rearrange(group, seats)
                     && !others.contains(&to)
-                    && self.crowding(to, &others, PER_RACK)
-                        <= self.crowding(from, &others, PER_RACK)
+                    && self.crowding(to, &others, self.voters_per_rack)
+                        <= self.crowding(from, &others, self.voters_per_rack)
             })
         };
         let movable = self.sites[from].shards.iter().filter(can_move);
@@ -185,7 +186,7 @@ impl Layout<'_> {
     }
 
     fn pick_voter(&self, seats: &Seats, others: &[At]) -> Option<At> {
-        self.pick(others, PER_RACK, |_, site| {
+        self.pick(others, self.voters_per_rack, |_, site| {
             let lacks = |replicas: &[ReplicaId]| replicas.iter().all(|it| it.node != site.node);
             // A member that was to make way for a node that has since died needs no catching up.
             let is_new = lacks(&seats.members);

@@ -5,17 +5,19 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_host::Set;
 use baton_wire::{
     NodeId, ShardId, TrioId,
-    map::{NodeInfo, Standing},
+    map::{NodeInfo, Standing, VOTERS},
 };
 
 use super::REPLACE_AFTER;
 use crate::{
     roster::Roster,
-    state::{GroupId, State, Step},
+    state::{GroupId, QUORUM, State, Step},
 };
 
 /// How many of the most loaded nodes are tried as donors for each underloaded one.
 const DONORS_MAX: usize = 64;
+/// To keep voters in racks of their own, a node may get this many times the mean number of replicas.
+const OVERLOAD_MAX: usize = 2;
 
 pub struct Layout<'a> {
     pub state: &'a State,
@@ -24,6 +26,8 @@ pub struct Layout<'a> {
     pub steps: Vec<Step>,
     /// The racks that have a serving node.
     racks: Vec<usize>,
+    /// How many of a group's voters a rack may have before it counts as crowded.
+    pub voters_per_rack: usize,
     trio_bytes: BTreeMap<TrioId, u64>,
     /// The map no longer describes these, so later parts of the round leave them alone.
     pub moved_groups: Set<GroupId>,
@@ -99,6 +103,7 @@ impl<'a> Layout<'a> {
         let closed_trios = map.trios.values().filter(|trio| !trio.leaving.is_empty()).count();
         let mut layout = Self {
             state,
+            voters_per_rack: voters_per_rack(&sites),
             sites,
             steps,
             racks,
@@ -231,6 +236,20 @@ const VARIETY: usize = 8;
 
 pub fn without(members: &[At], at: At) -> Vec<At> {
     members.iter().copied().filter(|&other| other != at).collect()
+}
+
+/// One lets a group outlive any two racks. But a small rack would then be swamped if there are too few
+/// others, since it would be in nearly every group. Two still let a group outlive any one.
+fn voters_per_rack(sites: &[Site]) -> usize {
+    let mut sizes = BTreeMap::<usize, usize>::new();
+    // A node that is only away for a moment counts, or the answer would swing with it.
+    for site in sites.iter().filter(|site| !site.is_dead() && !site.is_draining()) {
+        *sizes.entry(site.rack).or_default() += 1;
+    }
+    // There is a shard for each node, and a rack can be in each once.
+    let shards: usize = sizes.values().sum();
+    let places: usize = sizes.values().map(|size| shards.min(size * VOTERS * OVERLOAD_MAX)).sum();
+    if places >= shards * VOTERS { 1 } else { VOTERS - QUORUM }
 }
 
 fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {

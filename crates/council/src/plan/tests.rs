@@ -191,13 +191,18 @@ impl Model {
 
     #[track_caller]
     fn assert_survives_any_rack(&self) {
+        self.assert_voters_in_a_rack_at_most(2);
+    }
+
+    #[track_caller]
+    fn assert_voters_in_a_rack_at_most(&self, limit: usize) {
         let map = self.map();
         let most_in_a_rack = |set: &BTreeSet<NodeId>| {
             let with =
                 |a: &NodeId| set.iter().filter(|b| map.nodes[a].rack == map.nodes[b].rack).count();
             set.iter().map(with).max().unwrap()
         };
-        assert!(self.group_sets().iter().all(|set| set.len() == 5 && most_in_a_rack(set) <= 2));
+        assert!(self.group_sets().iter().all(|set| set.len() == 5 && most_in_a_rack(set) <= limit));
         assert!(self.trio_sets().iter().all(|set| set.len() == 3 && most_in_a_rack(set) == 1));
     }
 
@@ -221,6 +226,25 @@ fn a_new_cluster_is_even_and_is_left_alone() {
             model.assert_survives_any_rack();
         }
     }
+}
+
+#[test]
+fn no_rack_has_two_voters_of_a_group_where_there_are_five_racks_or_more() {
+    for (nodes, racks) in [(7, 5), (23, 6), (40, 5), (100, 10)] {
+        Model::found(nodes, racks).assert_voters_in_a_rack_at_most(1);
+    }
+}
+
+#[test]
+fn voters_move_into_racks_of_their_own_only_once_that_swamps_no_small_rack() {
+    let mut model = Model::found(32, 4);
+    model.register(32, "new".into(), TERABYTE);
+    model.settle();
+    model.assert_groups_even();
+    (33..40).for_each(|node| model.register(node, "new".into(), TERABYTE));
+    model.settle();
+    model.assert_groups_even();
+    model.assert_voters_in_a_rack_at_most(1);
 }
 
 /// The copies were placed while each spelling counted as a rack.
