@@ -159,7 +159,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [W6](bug-w6-a-long-lock-queue-stalls-its-shard.md): a long queue for one lock failed its waiters, and stalled the shard
 - [W7](bug-w7-a-deep-move-holds-up-all-moves.md): one move in a very deep tree held up every move of a directory
 - [W8](bug-w8-waiting-for-a-dead-nodes-file.md): calls that waited for a dead node's file held up other files (partly open)
-- [W9](bug-w9-a-restarting-reader-slows-each-write.md): a node that keeps restarting holds up each write to a file that it has open (open)
+- [W9](bug-w9-a-restarting-reader-slows-each-write.md): a node that keeps restarting held up each write to a file that it has open
 - [W10](bug-w10-a-detached-mount-was-kept.md): a mount that nobody could take over was kept for a minute
 - [Long waits](bug-long-waits.md): calls on a healthy node's files took about 5 s (partly open)
 - [Shared fetches](bug-a-read-inherits-a-failed-fetch.md): a read gave `EIO` for an outage that was over before it began

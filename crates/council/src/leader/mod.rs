@@ -4,6 +4,7 @@
 //! again. So each first looks whether an earlier copy of the request has done the work.
 
 mod admin;
+mod crash_loops;
 mod duties;
 mod members;
 mod sessions;
@@ -19,6 +20,7 @@ use baton_consensus::{Group, NotLeader};
 use baton_host::{Host, Signal, Time};
 use baton_rpc::Rpc;
 use baton_wire::{NodeId, admin::Denied, council::Usage};
+use crash_loops::CrashLoops;
 use futures::{
     FutureExt,
     future::{LocalBoxFuture, Shared},
@@ -48,6 +50,7 @@ pub struct Leader {
     leases: RefCell<Leases>,
     roster: RefCell<Roster>,
     revocations: RefCell<Revocations>,
+    crash_loops: RefCell<CrashLoops>,
     usage: Cell<Usage>,
     progress: RefCell<Progress>,
     /// The read-index that requests are gathering for, until it is taken.
@@ -83,6 +86,7 @@ impl Leader {
             leases,
             roster,
             revocations,
+            crash_loops: RefCell::default(),
             usage,
             progress,
             gathering,

@@ -16,7 +16,7 @@ use baton_wire::{
 use super::{Answer, Leader};
 use crate::{
     leases::gets_windows,
-    state::{Command, State},
+    state::{Arrival, Command, State},
 };
 
 /// How often a revocation looks whether it has settled.
@@ -48,12 +48,30 @@ impl Leader {
     pub async fn join(self: Rc<Self>, node: NodeId, join: Join) -> Answer<Joined> {
         let join = join.into();
         if self.council.state().answer_join(node, &join).is_none() {
+            self.sit_out_crash_loop(node, &join).await?;
             self.commit(Command::Join(node, join.clone())).await?;
         }
         let state = self.council.state();
         // A notice for an earlier session must not be reused for this one.
         self.leases.borrow_mut().show(node, state.map().version);
         state.answer_join(node, &join).ok_or(NotLeader)
+    }
+
+    async fn sit_out_crash_loop(&self, node: NodeId, join: &Arrival) -> Answer<()> {
+        let last = SessionId { node, incarnation: join.after };
+        let is_live = |session| self.council.state().is_live(session);
+        let due = self.crash_loops.borrow_mut().delay(node, join.nonce, self.host().now(), is_live);
+        if let Some(due) = due {
+            // Its locks and files are not kept from the others meanwhile.
+            if is_live(last) {
+                tracing::warn!(%node, "delaying the next session of a node that keeps crashing");
+                self.commit(Command::Expire(vec![last])).await?;
+            }
+            self.host().sleep_until(due).await;
+        }
+        let next = SessionId { node, incarnation: join.after + 1 };
+        self.crash_loops.borrow_mut().note_start(next, self.host().now());
+        Ok(())
     }
 
     pub async fn renew(self: Rc<Self>, node: NodeId, renew: Renew) -> Answer<Renewal> {
