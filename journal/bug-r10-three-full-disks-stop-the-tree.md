@@ -20,7 +20,10 @@ the tree stopped as before. It is now `.ballast` in the data directory, and stay
 **Tests.** `shortages`: `disks::three_disks_that_another_program_fills_at_once_stop_no_read` and `nor_do_they_after_their_nodes_have_restarted`. In `baton-consensus`: `room::a_group_goes_on_when_another_program_takes_every_disks_last_byte`.
 That replaces a test which required that a full disk put its checkpoints off, and that a node follow its groups although they can do without it: the causes of this bug and of [R1](bug-r1-filling-the-cluster-stops-it.md)'s last.
 
-**Cost.** A fortieth of each storage disk, 32 MiB at most, also while the node is stopped. Disks under 2 GiB have more checkpoints.
+**Cost.** A fortieth of each storage disk, 1 GiB at most, also while the node is stopped. Disks under 2 GiB have more checkpoints.
+
+**Its size.** At first it was 32 MiB at most, whatever the checkpoints might have to copy. It is now as large as the state file, from 32 MiB to 1 GiB, and a metric and an alert say when part of it is missing.
+A flat 1 GiB was rejected, since 40 nodes of a demo on one disk would then hold 40 GiB for nothing. How much longer a large one lasts was not measured.
 
 **Still open.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, first ran this release on a disk with nothing free, or has a file system
 without `fallocate`, waits for room as before. Under a filler that never stopped, a ballast of 5.5 MiB shrank by 0.2 MiB in three minutes.

@@ -25,12 +25,17 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
     /// Whether a call by any of the node's roles is waiting for the end of a shortage: of room,
-    /// descriptors or memory. This alone never blocks.
+    /// descriptors or memory. This never blocks.
     fn is_short(&self) -> bool {
         false
     }
-    /// Holds some of the free space back from other programs, unless enough is held already.
-    fn restore_ballast(&self) {}
+    /// Holds some of the free space back from other programs, unless enough is held already. What
+    /// is enough grows with the size of the file that it may have to pay for rewriting.
+    fn restore_ballast(&self, _state_bytes: u64) {}
+    /// How much of that space could not be had at the last try. This never blocks.
+    fn missing_ballast(&self) -> u64 {
+        0
+    }
     /// Frees a little of that space. False if there is none left.
     fn release_ballast(&self) -> bool {
         false

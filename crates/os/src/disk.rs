@@ -121,8 +121,13 @@ impl Disk for DataDir {
         Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
     }
 
-    fn restore_ballast(&self) {
-        let _a_node_runs_without = self.space().and_then(|it| self.ballast.restore(&self.root, it));
+    fn restore_ballast(&self, state_bytes: u64) {
+        let _a_node_runs_without =
+            self.space().and_then(|it| self.ballast.restore(&self.root, it, state_bytes));
+    }
+
+    fn missing_ballast(&self) -> u64 {
+        self.ballast.missing()
     }
 
     fn release_ballast(&self) -> bool {

@@ -46,6 +46,11 @@ impl Machine {
         Self::new(credentials, None, Arc::new(NoDisk))
     }
 
+    /// See [`Disk::missing_ballast`].
+    pub fn missing_ballast(&self) -> u64 {
+        self.disk.missing_ballast()
+    }
+
     pub fn identity(&self) -> Identity {
         self.exchange.identity
     }

@@ -70,7 +70,8 @@ impl Room {
         loop {
             let disk = host.disk();
             let measuring = host.blocking(move || {
-                disk.restore_ballast();
+                // Each checkpoint tells the disk how large the state is.
+                disk.restore_ballast(0);
                 disk.space()
             });
             let Ok(Space { total, free }) = measuring.await else {

@@ -103,7 +103,8 @@ impl Directory {
 
     /// What a trim has just given back goes to the ballast first, before another program takes it.
     pub fn free(&self) -> Option<u64> {
-        self.disk.restore_ballast();
+        let state_bytes = self.open(STATE, false).ok().and_then(|file| file.size().ok());
+        self.disk.restore_ballast(state_bytes.unwrap_or(0));
         self.disk.space().ok().map(|space| space.free)
     }
 

@@ -142,8 +142,12 @@ impl Disk for Patient<dyn Disk> {
         self.persist(|| self.inner.space())
     }
 
-    fn restore_ballast(&self) {
-        self.inner.restore_ballast();
+    fn restore_ballast(&self, state_bytes: u64) {
+        self.inner.restore_ballast(state_bytes);
+    }
+
+    fn missing_ballast(&self) -> u64 {
+        self.inner.missing_ballast()
     }
 
     fn is_short(&self) -> bool {

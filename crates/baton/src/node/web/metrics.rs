@@ -19,6 +19,11 @@ pub fn of_node(machine: &Machine, healthy: bool, activity: Option<Activity>) -> 
     page.begin("baton_node_info", "gauge", "The node's number and release.");
     page.sample(&format!("{{node=\"{node}\",version=\"{version}\"}}"), 1);
     page.gauge("baton_node_healthy", "1 if /health says ok.", u8::from(healthy));
+    page.gauge(
+        "baton_ballast_missing_bytes",
+        "Space that the node should hold back against a full disk, and cannot.",
+        machine.missing_ballast(),
+    );
     let mut traffic = |name, help, bytes: fn(&Traffic) -> u64| {
         page.begin(name, "counter", help);
         for role in [Role::Council, Role::Shard, Role::Store, Role::Mount] {
