@@ -12,13 +12,17 @@ use crate::{Client, recall::ANSWER_WITHIN};
 
 impl Client {
     /// Has other mounts' kernels follow a change that we have made. It cannot fail, since the change
-    /// stands. And it gives up in time: a mount may need a lock that its own change holds while it
-    /// waits for us in the same way.
+    /// stands. For a place, each mount knows when it must not be waited for. For an owner we give up in
+    /// time: a mount may need a lock that its own change holds while it waits for us in the same way.
     pub async fn push(&self, ino: Ino, what: Lasting) {
         let pushed = self.ask(ino.shard(), Query::Push { ino, what });
-        let _ = self.0.host.timeout(PUSH_LIMIT, pushed).await;
+        match what {
+            Lasting::Place => drop(pushed.await),
+            Lasting::Owner => drop(self.0.host.timeout(PUSH_LIMIT, pushed).await),
+        }
     }
 
+    /// A mount that is out of touch may not get its answers for a long time, so it lets the change go on.
     pub(crate) async fn on_push(self, Push(list): Push) -> bool {
         let pushes = list.into_iter().map(|(ino, what)| self.0.kernel.push(ino, what));
         let mut pushed = join_all(pushes).map(drop);
@@ -26,6 +30,6 @@ impl Client {
         if !is_done {
             self.0.host.spawn(pushed);
         }
-        is_done
+        is_done || self.contact().is_none()
     }
 }

@@ -26,6 +26,7 @@ mod nodes;
 mod pages;
 mod parents;
 mod permissions;
+mod places;
 mod pruning;
 mod readers;
 mod recall;
@@ -60,6 +61,7 @@ pub use handover::Handover;
 pub use inode::{Inode, Need, Tick};
 pub use lifetime::Lifetimes;
 pub use pages::size_refused;
+pub use parents::Outcome;
 pub use recall::Link;
 pub use renewer::{FINISHED, UNFINISHED};
 pub use retries::Retry;
@@ -97,7 +99,8 @@ pub struct Caches {
     suspends: suspend::Suspends,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
-    workplaces: RefCell<workplaces::Workplaces>,
+    places: RefCell<places::Places>,
+    may_have_missed_moves: Cell<bool>,
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
@@ -154,7 +157,8 @@ impl Caches {
             suspends: suspend::Suspends::new(),
             nodes: RefCell::default(),
             moves: RefCell::default(),
-            workplaces: RefCell::default(),
+            places: RefCell::default(),
+            may_have_missed_moves: Cell::default(),
             renames: RefCell::default(),
             twins: RefCell::default(),
             readers: RefCell::default(),

@@ -265,7 +265,7 @@ struct Mount {
 
 impl Mount {
     async fn obey(mut self, mut orders: Receiver<Order>) -> io::Result<()> {
-        let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_surveys());
+        let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_placing());
         let host = self.caches.host.clone();
         let _catching_up = host.spawn_owned(self.filesystem.clone().catch_up_after_lapses());
         let (failure, has_failed) = oneshot::channel();

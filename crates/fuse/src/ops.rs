@@ -18,11 +18,11 @@ mod names;
 mod orphans;
 mod owner;
 mod parents;
+mod places;
 mod programs;
 mod rights;
 mod rollback;
 mod truncation;
-mod workplaces;
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -74,7 +74,7 @@ pub struct Filesystem {
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
     /// The directories whose moves are waiting for other mounts to follow, and since when.
-    announcing: RefCell<Map<Ino, Time>>,
+    announcing: RefCell<Vec<(Ino, Time)>>,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
@@ -287,7 +287,7 @@ impl Filesystem {
             Op::Fsync { handle } => Box::pin(self.fsync(request, handle)).await,
             Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
             Op::Release { handle } => Box::pin(self.release(request, handle)).await,
-            Op::OpenDir => self.open_dir(request),
+            Op::OpenDir => self.open_dir(request).await,
             Op::ReadDir { io, plus: true } if self.caches.renewer.is_thread(request.pid) => {
                 self.renew(request, &io)
             }

@@ -41,10 +41,10 @@ pub const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(120);
 /// How often a role shows its node's agent that its disk work is getting done.
 pub const PULSE_EVERY: Duration = Duration::from_secs(1);
 
-/// How long a change of owner, or a directory's move, waits for other mounts' kernels to follow.
+/// How long a change of owner waits for other mounts, and a directory's move for a lock in their kernels.
 pub const PUSH_LIMIT: Duration = Duration::from_secs(2);
 
-/// How often a mount looks at the directories that its programs work in, so that their leaders know.
+/// How often a mount looks at the directories that its programs work in, for moves that nobody has pushed.
 pub const SURVEY_EVERY: Duration = Duration::from_secs(10);
 
 /// A store paces its scrub so that the rests in one pass add up to no more than this.

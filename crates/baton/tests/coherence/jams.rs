@@ -1,12 +1,13 @@
 //! Directories that other mounts move while this mount's kernel cannot get the locks to follow.
 
 use std::{
+    env,
     fs::{self, File},
     io,
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
     path::{Path, PathBuf},
     ptr::null_mut,
-    sync::mpsc,
+    sync::{Barrier, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -14,6 +15,7 @@ use std::{
 use crate::{
     common::{Cluster, within},
     names::directory,
+    places::{Program, enter_alone},
 };
 
 const PAGE: usize = 4096;
@@ -112,4 +114,58 @@ fn a_move_that_was_held_up_does_not_undo_a_later_one() {
     thread::sleep(Duration::from_millis(200));
     assert!(here.join("final/shot/frame").try_exists().unwrap());
     assert_eq!(path_of(&shot), here.join("final/shot"));
+}
+
+/// Has another mount move `wip/shot` to `final/shot` while a rename here keeps the kernel's lock on moves.
+fn move_during_a_stuck_rename(here: &Path, there: &Path) -> Listing {
+    ["listed", "from/other", "final"]
+        .iter()
+        .for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let mut jam = Listing::of(&here.join("listed"));
+    let (from, to) = (here.join("from/other"), here.join("listed/other"));
+    jam.threads.push(stuck_in("rename", || fs::rename(from, to).unwrap()));
+    fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
+    jam
+}
+
+#[test]
+fn a_directory_that_is_looked_up_and_entered_while_its_move_is_held_up_has_one_path_for_all() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir_all(there.join("wip/shot/sub")).unwrap();
+    let found = File::open(here.join("wip/shot")).unwrap();
+    fs::create_dir(there.join("final")).unwrap();
+    let jam = Listing::of(&here.join("wip"));
+    let (from, to) = (there.join("wip/shot"), there.join("final/shot"));
+    let mover = thread::spawn(|| fs::rename(from, to).unwrap());
+    let sub = here.join("final/shot/sub");
+    while !sub.try_exists().unwrap() {}
+
+    let (began, has_begun) = mpsc::channel();
+    let newcomer = thread::spawn(move || {
+        began.send(()).unwrap();
+        enter_alone(&sub);
+        mover.join().unwrap();
+        fs::rename(there.join("final/shot"), there.join("take")).unwrap();
+        let path = env::current_dir();
+        env::set_current_dir("/").unwrap();
+        path.unwrap()
+    });
+    has_begun.recv().unwrap();
+    thread::sleep(Duration::from_millis(20));
+    drop(jam);
+    assert_eq!(newcomer.join().unwrap(), here.join("take/sub"));
+    assert_eq!(path_of(&found), here.join("take"));
+}
+
+#[test]
+fn a_move_is_followed_as_soon_as_the_kernel_lets_go_of_its_lock_however_late() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir_all(there.join("wip/shot")).unwrap();
+    let found = File::open(here.join("wip/shot")).unwrap();
+    let jam = move_during_a_stuck_rename(&here, &there);
+    assert!(here.join("final/shot").try_exists().unwrap());
+    drop(jam);
+    within(Duration::from_secs(20), || (path_of(&found) == here.join("final/shot")).then_some(()));
 }

@@ -172,12 +172,12 @@ pub struct Program(pub Child);
 
 impl Program {
     /// It does nothing in this working directory.
-    fn within(dir: &Path) -> Self {
+    pub fn within(dir: &Path) -> Self {
         Self(Command::new("sleep").arg("600").current_dir(dir).spawn().unwrap())
     }
 
     /// What its `getcwd` would give, below this directory.
-    fn path(&self, top: &Path) -> PathBuf {
+    pub fn path(&self, top: &Path) -> PathBuf {
         let path = fs::read_link(format!("/proc/{}/cwd", self.0.id())).unwrap();
         path.strip_prefix(top).unwrap().into()
     }
@@ -205,7 +205,7 @@ fn a_directory_that_is_found_before_a_move_and_entered_after_it_has_its_new_path
 }
 
 /// Changes the working directory of the calling thread, and of no other.
-fn enter_alone(dir: &Path) {
+pub fn enter_alone(dir: &Path) {
     // SAFETY: the thread gets its own copy of the working directory, and nothing else changes.
     assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
     env::set_current_dir(dir).unwrap();
@@ -240,18 +240,51 @@ fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
         fs::read_dir(here.join("final")).unwrap().for_each(drop);
         thread::sleep(Duration::from_millis(1));
     };
-    let move_around = |is_quiet: bool| {
-        for (from, to) in paths.iter().zip(&paths[1..]).cycle().take(12) {
+    let move_around = || {
+        for (from, to) in paths.iter().zip(&paths[1..]).cycle().take(24) {
             fs::rename(there.join(from), there.join(to)).unwrap();
             let shown = || idlers.each_ref().map(|idler| idler.path(&here));
             let right = [to.into(), Path::new(to).join("sub")];
-            assert!(!is_quiet || shown()[1] == right[1], "{:?} after a move to {to}", shown());
-            // A lookup of the old name can make `getcwd` fail for a moment.
+            assert_eq!(shown()[1], right[1]);
+            // A lookup of the old name that is sent late can make `getcwd` fail for a moment.
             within(Duration::from_secs(30), || (shown() == right).then_some(()));
         }
     };
-    move_around(true);
-    while_checking(&[&look], || move_around(false));
+    move_around();
+    while_checking(&[&look], move_around);
+}
+
+#[test]
+fn its_path_is_the_old_one_or_the_new_one_all_through_a_move() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    ["wip/shot/sub", "final"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
+    let idler = Program::within(&here.join("wip/shot/sub"));
+    let paths = ["wip/shot", "final/shot"];
+    let check = || {
+        let shown = idler.path(&here);
+        assert!(paths.iter().any(|it| shown == Path::new(it).join("sub")), "{shown:?}");
+    };
+    while_checking(&[&check], || {
+        for turn in 0..20 {
+            fs::rename(there.join(paths[turn % 2]), there.join(paths[1 - turn % 2])).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_chrooted_programs_working_directory_follows_a_move_and_stays_below_its_root() {
+    Cluster::up().sh(r#"mkdir -p mnt/1/jail/{wip/shot,final}
+python3 - <<'END'
+import os
+other = os.open('mnt/1', os.O_PATH)
+os.chroot('mnt/0/jail')
+os.chdir('/wip/shot')
+for move in ('jail/wip/shot', 'jail/final/shot'), ('jail', 'cell'):
+    os.rename(*move, src_dir_fd=other, dst_dir_fd=other)
+    assert os.getcwd() == '/final/shot', os.getcwd()
+    assert os.path.samefile('../../..', '/')
+END"#);
 }
 
 /// Each kernel makes one move at a time, and needs that turn to follow the other's.

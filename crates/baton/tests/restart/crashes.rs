@@ -120,3 +120,17 @@ fn a_mount_that_has_been_detached_is_not_kept_for_a_daemon_that_could_not_find_i
     farm.run("umount -l bound");
     assert!(outcome.is_err() && waited < Duration::from_secs(30), "{outcome:?} after {waited:?}");
 }
+
+#[test]
+fn dot_dot_leads_to_the_new_parent_of_an_open_directory_that_was_moved_during_a_crash() {
+    let farm = Farm::up();
+    farm.run(START);
+    farm.run("mkdir -p mnt/1/wip/shot mnt/1/wip/kept mnt/1/final/lit");
+    let [shot, kept] =
+        ["wip/shot", "wip/kept"].map(|dir| File::open(farm.mount(0).join(dir)).unwrap());
+    farm.end(0, "KILL");
+    farm.run("mv mnt/1/wip/shot mnt/1/final");
+    farm.run(START);
+    let has = |dir, path| rustix::fs::statat(dir, path, rustix::fs::AtFlags::empty()).map(drop);
+    assert_eq!([has(&shot, "../lit"), has(&kept, "../kept")], [Ok(()); 2]);
+}

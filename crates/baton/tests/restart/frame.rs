@@ -61,17 +61,19 @@ impl Drop for Mapping {
 }
 
 /// Has another node move `first` to `shot`, which here gets an id of the daemon's own making. That takes
-/// a move which this mount does not follow, as it does not for a program that is chrooted there.
+/// a move which this mount cannot follow, into a directory that another mount covers.
 pub fn move_to_fresh_id(here: &Path, there: &Path) {
-    const STAY: &str = "import os, sys; os.chroot(sys.argv[1]); os.chdir('/cwd'); os.write(1, b'\\n'); os.read(0, 1)";
-    let mut python = Command::new("python3");
-    python.args(["-c", STAY]).arg(here.join("first"));
-    let mut jailed = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    BufReader::new(jailed.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-    fs::rename(there.join("first"), there.join("shot")).unwrap();
-    let path = fs::read_link(format!("/proc/{}/cwd", jailed.id())).unwrap();
-    jailed.wait().unwrap();
-    assert!(!path.ends_with("shot/cwd"), "the directory has kept its id");
+    const MOVE: &str = r#"mkdir "$1/covered"
+        exec 3<"$0/first" 4<"$0/covered"
+        mount -t tmpfs cover "$0/covered"
+        mv "$1/first" "$1/covered"
+        exec 5</proc/self/fd/4/first
+        umount "$0/covered"
+        mv "$1/covered/first" "$1/shot"
+        [[ $(readlink /proc/self/fd/5) == */shot && $(readlink /proc/self/fd/3) != */shot ]]
+        rmdir "$1/covered""#;
+    let status = Command::new("bash").args(["-ec", MOVE]).args([here, there]).status().unwrap();
+    assert!(status.success(), "the directory has not got a fresh id");
 }
 
 /// A shell that stays in a directory.

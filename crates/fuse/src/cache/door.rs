@@ -39,6 +39,8 @@ pub struct Door {
     threads: Pool,
     /// Reads wait for peeks, and knocks wait for reads, so a peek must not queue behind knocks.
     peekers: Pool,
+    /// Any number of moves may be waiting for one directory's lock, and no knock must queue behind those.
+    walkers: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
     is_wanted: Cell<bool>,
@@ -51,6 +53,8 @@ struct Way {
     visitors: Set<u32>,
     /// The threads that are knocking, and for which files.
     knockers: Map<u32, Ino>,
+    /// The threads whose lookups are to move directories, and which.
+    bringers: Map<u32, Node>,
     held: Option<Arc<Held>>,
     wants_copy: bool,
 }
@@ -78,9 +82,10 @@ impl Door {
     fn numbered(number: u64, mountpoint: &Path, device: Arc<Device>) -> Self {
         let name = name_of(number);
         let peekers = Pool::new("fuse-peek", device.clone());
+        let walkers = Pool::new("fuse-walk", device.clone());
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
-        Self { mountpoint, name, number, threads, peekers, way, is_wanted, is_in_use }
+        Self { mountpoint, name, number, threads, peekers, walkers, way, is_wanted, is_in_use }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
@@ -132,7 +137,7 @@ impl Door {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.threads.is_busy() || self.peekers.is_busy()
+        self.threads.is_busy() || self.peekers.is_busy() || self.walkers.is_busy()
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -200,17 +205,37 @@ impl Door {
         })
     }
 
-    /// Looks a directory up under a hidden name in `parent`, and then again. True if the first found it.
-    pub fn bring(&self, dir: Node, parent: PathBuf) -> impl Future<Output = bool> + 'static {
-        let name = format!("{}.{}", self.name, dir.0);
-        let found = self.run(&self.threads, move |held, way| {
+    /// Walks to a path below the root. True if anything was found there.
+    pub fn look_up(&self, path: PathBuf) -> impl Future<Output = bool> + 'static {
+        let found = self
+            .run(&self.walkers, move |held, way| as_visitor(way, || held.walk(&path)).map(drop));
+        async move { found.await.is_some() }
+    }
+
+    /// Looks a directory up in `parent`, and gives whether it was found. Without a name it uses a hidden one,
+    /// which a second lookup takes away again.
+    pub fn bring(
+        &self,
+        dir: Node,
+        parent: PathBuf,
+        name: Option<Name>,
+    ) -> impl Future<Output = bool> + 'static {
+        let hidden = format!("{}.{}", self.name, dir.0);
+        let found = self.run(&self.walkers, move |held, way| {
             as_visitor(way, || {
                 let parent = held.walk(&parent)?;
-                let look_up = || rustix::fs::openat(&parent, &name, HANDLE, Mode::empty()).ok();
-                look_up().map(|_| drop(look_up()))
+                let look_up = |name| rustix::fs::openat(&parent, name, HANDLE, Mode::empty()).ok();
+                lock(way).bringers.insert(this_thread(), dir);
+                let found = look_up(name.as_ref().map_or(hidden.as_bytes(), |it| &it.0));
+                lock(way).bringers.remove(&this_thread());
+                found.map(|_| drop(name.is_none().then(|| look_up(hidden.as_bytes()))))
             })
         });
         async move { found.await.is_some() }
+    }
+
+    pub fn is_bringing(&self, thread: u32, dir: Node) -> bool {
+        lock(&self.way).bringers.get(&thread) == Some(&dir)
     }
 
     /// Looks for a hidden name in the directory at `path`, which takes a share of its lock. True if that

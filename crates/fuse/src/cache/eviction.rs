@@ -71,7 +71,7 @@ impl Caches {
         });
     }
 
-    fn notify(self: Rc<Self>, dir: Node, batch: Batch) -> impl Future<Output = ()> {
+    pub(super) fn notify(self: Rc<Self>, dir: Node, batch: Batch) -> impl Future<Output = ()> {
         for (name, ino) in files_in(&batch) {
             self.nodes.borrow_mut().begin_leaving(ino, (dir, name));
         }

@@ -36,7 +36,8 @@ impl Caches {
     }
 
     /// Picks the id for a reply that names this inode, and counts the reference. `seeker` is the
-    /// thread, if it is looking up this one name, and whether it needs a spare id for a file.
+    /// thread, if it is looking up this one name, and whether it needs a spare id for a file or a
+    /// displaced directory.
     pub fn name(
         self: &Rc<Self>,
         place: (Node, &Name),
@@ -45,13 +46,17 @@ impl Caches {
     ) -> Node {
         let before = self.own_node(attr.ino);
         let is_dir = attr.kind == Kind::Dir;
+        let is_arriving = is_dir && self.is_arriving(attr.ino, place);
         let is_doomed = |thread| self.retries.borrow_mut().looked_up(thread, place, is_dir);
         let node = match (attr.kind, seeker) {
-            (_, Some((thread, _))) if is_doomed(thread) => self.nodes.borrow_mut().issue(attr.ino),
-            (Kind::Dir, _)
-                if self.keeps_id(attr.ino, seeker.map(|it| it.0))
-                    && self.is_displaced(attr.ino, place) =>
-            {
+            (_, Some((thread, _))) if is_doomed(thread) => {
+                // Its own id loses the name, and must get it back if the removal fails.
+                self.start_following(attr.ino);
+                self.nodes.borrow_mut().issue(attr.ino)
+            }
+            (Kind::Dir, Some((_, false))) if is_arriving => before,
+            (Kind::Dir, _) if self.is_displaced(attr.ino, place) && self.keeps_id(attr.ino) => {
+                self.start_following(attr.ino);
                 self.nodes.borrow_mut().issue(attr.ino)
             }
             (Kind::Dir, _) => self.nodes.borrow_mut().for_directory(attr.ino, place),
@@ -66,14 +71,14 @@ impl Caches {
         if self.own_node(attr.ino) != before {
             self.retire(attr.ino, before);
         }
-        if is_dir {
+        if is_dir && !(is_arriving && node == before) {
             self.nodes.borrow_mut().lodge(node, place.0);
         }
         self.looked_up(node, attr);
         self.enter_homes();
         if !self.is_spare(node) {
             self.with_inode(attr.ino, |inode| inode.aliases.add(place));
-        } else if seeker == Some((UNKNOWN_THREAD, true)) {
+        } else if !is_dir && seeker == Some((UNKNOWN_THREAD, true)) {
             self.with_inode(attr.ino, |inode| inode.aliases.spared_for_hidden(place));
         }
         node
@@ -152,7 +157,7 @@ impl Caches {
         let nodes = self.nodes.borrow();
         let kind = |node| self.with_inode(nodes.ino(node), |inode| inode.told().kind);
         thread == UNKNOWN_THREAD
-            || nodes.has_residents(place)
+            || !nodes.residents(place).is_empty()
             || nodes.given(thread, place).and_then(kind) == Some(Kind::Dir)
     }
 
@@ -165,8 +170,9 @@ impl Caches {
         moved: Entry,
         swapped: Option<Entry>,
     ) {
+        [from, to].into_iter().for_each(|place| self.overtake_arrivals(place));
         let had_directory = [from, to].map(|place| self.may_have_directory(request.pid, place));
-        {
+        let concerned = {
             let (mut nodes, dirs) = (self.nodes.borrow_mut(), [from.0, to.0]);
             let [from, to] = [from, to].map(|(dir, name)| (dir, name.clone()));
             let [at_target, at_source] = [&to, &from].map(|place| nodes.vacate(place));
@@ -181,7 +187,12 @@ impl Caches {
                 }
             }
             nodes.end_call(request.pid);
-        }
+            let others = swapped.map(|it| [at_target, vec![it.ino]].concat());
+            [at_source, vec![moved.ino], others.unwrap_or_default()].concat()
+        };
+        // The kernel has moved another id than the directory's own, or another directory than the shard.
+        let is_unplaced = |ino: &Ino| self.place_of(self.own_node(*ino)).is_none();
+        concerned.into_iter().filter(is_unplaced).for_each(|ino| self.start_following(ino));
         self.enter_homes();
         self.victims.borrow_mut().renamed(from, to, swapped.is_some());
         [from, to].into_iter().for_each(|place| self.retries.borrow_mut().disturb(place));

@@ -4,7 +4,7 @@
 //! wrong when another node changes names between the kernel's lookups and its request:
 //!
 //! - It keeps a directory under one name. Finding it under another, it tries to move it, and fails
-//!   the call if it cannot get the locks.
+//!   the call if it cannot get the locks. So only our own threads may find it there. See `places`.
 //! - It marks as dead the directory that it believes `rmdir` or `rename` has removed.
 //! - It reports success, without asking, for a rename whose two names had the same id. See `aliases`.
 //! - An unlink or a rename waits for the lock of the inode that it has found, and holds up others meanwhile.
@@ -24,6 +24,9 @@ use crate::{crash::Entry, kernel::request::Node};
 const FRESH_IDS: u64 = 1 << 63;
 /// Longer than any request may keep a thread between two lookups.
 const SEEKER_MEMORY: Duration = Duration::from_secs(60);
+/// For how many sweeps after a directory's move a lookup of its old name is still expected. That is one
+/// whose thread had found the name in the kernel, and was put off before it could ask us.
+const LEAVER_SWEEPS: u8 = 3;
 
 pub type Place = (Node, Name);
 
@@ -65,6 +68,12 @@ pub struct Nodes {
     /// still there, so that is the lock which the next attempt needs.
     #[serde(skip)]
     uprooted: Map<Node, Node>,
+    /// By the hash of a name, the directories that have lately lost it, and the sweeps that each has left.
+    #[serde(skip)]
+    leavers: Map<u64, Map<Ino, u8>>,
+    /// The directories whose own ids are left where they are.
+    #[serde(skip)]
+    abandoned: Set<Ino>,
     seekers: Map<u32, Seeker>,
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
     #[serde(skip)]
@@ -91,14 +100,22 @@ impl Nodes {
         self.homes.get(&self.ino(dir)).filter(|home| home.node == dir)?.place.as_ref()
     }
 
-    /// Whether the kernel may have this directory anywhere but in `parent`. After a crash we do not
-    /// know where it has any, and moving them all would detach the mounts below them.
+    /// Whether the kernel may have this directory anywhere but in `parent`.
     pub fn is_astray(&self, dir: Node, parent: Ino) -> bool {
-        let is_lost = |home: &Home| home.node == dir && home.lost_place.is_some();
-        match self.parent_of(dir) {
-            Some(known) => self.ino(known) != parent,
-            None => dir != Ino::ROOT.into() && !self.homes.get(&self.ino(dir)).is_some_and(is_lost),
-        }
+        dir != Ino::ROOT.into() && self.parent_of(dir).is_none_or(|it| self.ino(it) != parent)
+    }
+
+    /// Whether a crash has left us only the hash of this id's place.
+    pub fn is_lost(&self, dir: Node) -> bool {
+        self.homes.get(&self.ino(dir)).is_some_and(|it| it.node == dir && it.lost_place.is_some())
+    }
+
+    /// Gives the directory's own id, if this is the place of which a crash has left the hash.
+    pub fn recognise(&mut self, ino: Ino, (parent, name): (Node, &Name)) -> Option<Node> {
+        let node =
+            self.homes.get(&ino).filter(|it| it.lost_place == Some(hash((parent, name))))?.node;
+        self.settle(ino, node, (parent, name.clone()));
+        Some(node)
     }
 
     pub fn has_directories(&self) -> bool {
@@ -107,6 +124,30 @@ impl Nodes {
 
     pub fn parent_of(&self, dir: Node) -> Option<Node> {
         self.place_of(dir).map(|place| place.0).or_else(|| self.lodgings.get(&dir).copied())
+    }
+
+    /// The same, or else where it was before that fell into doubt.
+    pub fn last_parent_of(&self, dir: Node) -> Option<Node> {
+        self.parent_of(dir).or_else(|| self.uprooted.get(&dir).copied())
+    }
+
+    /// Whether the directory's own id may be moved. Not out of a spare: that may be some program's
+    /// root, and `..` would not stop at the root's other id.
+    pub fn may_move(&self, ino: Ino) -> bool {
+        self.homes.contains_key(&ino)
+            && !self.abandoned.contains(&ino)
+            && !self.last_parent_of(self.own(ino)).is_some_and(|parent| self.is_spare(parent))
+    }
+
+    pub fn set_abandoned(&mut self, ino: Ino, is_abandoned: bool) {
+        match is_abandoned && self.homes.contains_key(&ino) {
+            true => self.abandoned.insert(ino),
+            false => self.abandoned.remove(&ino),
+        };
+    }
+
+    pub fn leavers(&self, place: u64) -> impl Iterator<Item = Ino> {
+        self.leavers.get(&place).into_iter().flat_map(|inos| inos.keys().copied())
     }
 
     /// The kernel has been told of this directory in `parent`.
@@ -121,37 +162,40 @@ impl Nodes {
         self.is_known(dir) && self.place_of(dir).is_none()
     }
 
-    /// The directory is about to be moved, so no lookup may give this id again. Gives its last known parent.
-    pub fn uproot(&mut self, dir: Node) -> Option<Node> {
+    /// The directory is about to be moved into `to`, so no lookup may give this id again. Gives its last
+    /// known parent.
+    pub fn uproot(&mut self, dir: Node, to: Ino) -> Option<Node> {
         if !self.is_spare(dir) {
             self.unplace(self.ino(dir));
         }
-        self.uprooted.extend(self.lodgings.remove(&dir).map(|parent| (dir, parent)));
-        self.uprooted.get(&dir).copied()
+        if self.parent_of(dir) != Some(self.own(to)) {
+            self.uprooted.extend(self.lodgings.remove_entry(&dir));
+        }
+        self.last_parent_of(dir)
     }
 
-    pub fn rehome(&mut self, ino: Ino, place: Place) {
-        self.unplace(ino);
-        self.settle(ino, self.own(ino), place);
+    /// The kernel has moved this id to that place.
+    pub fn rehome(&mut self, dir: Node, place: Place) {
+        match self.is_homeless(dir) && !self.is_spare(dir) {
+            true => self.settle(self.ino(dir), dir, place),
+            false => self.lodge(dir, place.0),
+        }
     }
 
     /// Our own rename may have moved any directory that had no home in `parent` out of it.
     pub fn doubt_lodgings(&mut self, parent: Node) {
-        self.lodgings.retain(|_, known| *known != parent);
+        self.uprooted.extend(self.lodgings.extract_if(|_, known| *known == parent));
     }
 
     /// The id under which to tell the kernel of a directory. It may become the directory's own.
     pub fn for_directory(&mut self, ino: Ino, (parent, name): (Node, &Name)) -> Node {
+        if let Some(node) = self.recognise(ino, (parent, name)) {
+            return node;
+        }
         let home = self.homes.get(&ino);
         let is_here = |place: &Place| place.0 == parent && place.1 == *name;
         if let Some(home) = home.filter(|home| home.place.as_ref().is_some_and(is_here)) {
             return home.node;
-        }
-        if let Some(node) =
-            home.filter(|it| it.lost_place == Some(hash((parent, name)))).map(|it| it.node)
-        {
-            self.settle(ino, node, (parent, name.clone()));
-            return node;
         }
         let node =
             if home.is_some() || self.is_spare(parent) { self.issue(ino) } else { Node(ino.0) };
@@ -209,8 +253,8 @@ impl Nodes {
         given.find(|(at, _)| *at == hash(place)).map(|(_, node)| node)
     }
 
-    pub fn has_residents(&self, (dir, name): (Node, &Name)) -> bool {
-        self.residents.contains_key(&(dir, name.clone()))
+    pub fn residents(&self, (dir, name): (Node, &Name)) -> &[Ino] {
+        self.residents.get(&(dir, name.clone())).map_or(&[], Vec::as_slice)
     }
 
     /// The file that the thread has just found under this name.
@@ -248,7 +292,7 @@ impl Nodes {
         let residents = self.residents.remove(place).unwrap_or_default();
         for ino in &residents {
             self.homes.entry(*ino).and_modify(|home| home.place = None);
-            self.lodgings.insert(self.own(*ino), place.0);
+            self.leave(*ino, place);
         }
         self.moved.extend(&residents);
         residents
@@ -287,6 +331,7 @@ impl Nodes {
         self.lodgings.remove(&self.own(ino));
         self.lodgings.remove(&ino.into());
         self.homes.remove(&ino);
+        self.abandoned.remove(&ino);
     }
 
     /// A directory's own id, and the hash of its place.
@@ -332,6 +377,14 @@ impl Nodes {
         let mut uprooted = std::mem::take(&mut self.uprooted);
         uprooted.retain(|dir, _| self.is_known(*dir) && self.parent_of(*dir).is_none());
         self.uprooted = uprooted;
+        self.leavers.retain(|_, inos| {
+            inos.retain(|ino, sweeps| {
+                let Some(home) = self.homes.get(ino) else { return false };
+                *sweeps -= u8::from(home.place.is_some());
+                *sweeps > 0
+            });
+            !inos.is_empty()
+        });
     }
 
     /// A fresh id, which is a spare unless it is made a directory's home.
@@ -348,9 +401,15 @@ impl Nodes {
 
     fn settle(&mut self, ino: Ino, node: Node, place: Place) {
         self.lodgings.remove(&node);
+        self.abandoned.remove(&ino);
         self.residents.entry(place.clone()).or_default().push(ino);
         self.homes.insert(ino, Home { node, place: Some(place), lost_place: None });
         self.moved.push(ino);
+    }
+
+    fn leave(&mut self, ino: Ino, (parent, name): &Place) {
+        self.lodgings.insert(self.own(ino), *parent);
+        self.leavers.entry(hash((*parent, name))).or_default().insert(ino, LEAVER_SWEEPS);
     }
 
     fn unplace(&mut self, ino: Ino) {
@@ -358,7 +417,7 @@ impl Nodes {
         self.moved.push(ino);
         home.lost_place = None;
         let Some(place) = home.place.take() else { return };
-        self.lodgings.insert(home.node, place.0);
+        self.leave(ino, &place);
         if let Some(residents) = self.residents.get_mut(&place) {
             residents.retain(|resident| *resident != ino);
             if residents.is_empty() {

@@ -5,8 +5,8 @@
 //! the walk's `GETATTR` waits until the kernel has moved it.
 //!
 //! The kernel moves a directory when a lookup finds its id elsewhere, and fails that lookup if it cannot get
-//! the locks at once. So a thread of ours makes the lookup, under a hidden name, which it then has refused.
-//! The real name is left alone, since it may have been given another id by now.
+//! the locks at once. So a thread of ours makes the lookup. For a directory's own id, that is of its real
+//! name: see `places`. Any other id is found under a hidden name, which the thread then has refused.
 //!
 //! Those locks are the old parent's and the one for all renames between directories. On a busy mount
 //! they are never free, so once a lookup has failed, walks wait outside the directories concerned.
@@ -16,11 +16,12 @@ use std::{path::PathBuf, rc::Rc, time::Duration};
 use baton_host::Set;
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, Kind, Name},
+    fs::{Attr, Entry, Kind, Name},
 };
 
 use super::{
     Caches,
+    names::Lease,
     nodes::{self, Place},
 };
 use crate::kernel::{
@@ -36,10 +37,27 @@ const RETRY_AFTER: Duration = Duration::from_millis(1);
 pub struct Move {
     ino: Ino,
     to: Ino,
+    /// The name that it is to have there, unless that is the hidden one.
+    name: Option<Name>,
     /// The id of that parent under which the kernel has been shown it.
     shown_in: Option<Node>,
     /// While it is waiting for locks: the directories that are barred for its sake.
     hushed: Option<Set<Node>>,
+}
+
+impl Move {
+    fn is_shown_at(&self, (dir, name): (Node, &Name)) -> bool {
+        self.shown_in == Some(dir) && self.name.as_ref() == Some(name)
+    }
+}
+
+/// How an attempt to move a directory has ended.
+pub enum Outcome {
+    Moved,
+    /// The kernel could not get its locks.
+    Refused,
+    /// The path no longer leads there, or another mount covers it.
+    Unreached,
 }
 
 /// While it lives, a rename of ours is under way. The kernel moves those names by itself.
@@ -56,6 +74,8 @@ impl Drop for Renaming<'_> {
 impl Caches {
     pub fn is_astray(&self, node: Node, attr: &Attr) -> bool {
         attr.kind == Kind::Dir && attr.nlink > 0 && self.nodes.borrow().is_astray(node, attr.parent)
+            // After a crash we would move them all under hidden names, which detaches the mounts below them.
+            && (!self.nodes.borrow().is_lost(node) || self.keeps_id(attr.ino))
     }
 
     pub fn place_of(&self, dir: Node) -> Option<Place> {
@@ -88,27 +108,56 @@ impl Caches {
         self.progress.until(|| self.is_at_rest(dir)).await;
     }
 
-    /// Starts one attempt to move a directory that is at rest into its parent, which is at `path`.
-    pub fn start_move(self: &Rc<Self>, dir: Node, attr: &Attr, path: PathBuf) {
-        let from = self.nodes.borrow_mut().uproot(dir);
+    /// Begins one attempt to move a directory that is at rest into its parent, which is at `path`.
+    /// The future must be run to its end.
+    pub fn make_move(
+        self: &Rc<Self>,
+        dir: Node,
+        attr: &Attr,
+        path: PathBuf,
+        name: Option<Name>,
+    ) -> impl Future<Output = Outcome> + use<> {
+        let (caches, ino, to) = (self.clone(), attr.ino, attr.parent);
+        let from = self.nodes.borrow_mut().uproot(dir, to);
         self.enter_homes();
-        self.moves
-            .borrow_mut()
-            .insert(dir, Move { ino: attr.ino, to: attr.parent, shown_in: None, hushed: None });
-        let caches = self.clone();
-        self.host.spawn(async move {
+        let it = Move { ino, to, name: name.clone(), shown_in: None, hushed: None };
+        self.moves.borrow_mut().insert(dir, it);
+        async move {
             // A lookup that has found it in the old place would move it back on waking.
             if let Some(from) = from {
                 caches.pass_lock(from).await;
             }
-            let is_moved =
-                caches.door.bring(dir, path.clone()).await || caches.insist(dir, from, path).await;
-            let shown_in = caches.moves.borrow_mut().remove(&dir).and_then(|it| it.shown_in);
-            if let Some(parent) = shown_in.filter(|_| is_moved) {
-                caches.nodes.borrow_mut().lodge(dir, parent);
+            let attempt = || caches.look_for(dir, path.clone(), name.as_ref());
+            let mut outcome = attempt().await;
+            // Without stacks a bar would also stop the changes that have the locks.
+            if matches!(outcome, Outcome::Refused)
+                && stack::is_visible()
+                && (name.is_none() || caches.is_urgent(ino))
+            {
+                outcome = caches.insist(dir, from, attempt).await;
             }
+            // The name may have a lifetime, in which the kernel does not ask.
+            if let (Outcome::Unreached, Some(name)) = (&outcome, name) {
+                caches.clone().notify(caches.own_node(to), vec![(name, Lease::default())]).await;
+            }
+            caches.moves.borrow_mut().remove(&dir);
             caches.progress.notify();
-        });
+            outcome
+        }
+    }
+
+    /// Makes the lookup, and records what the kernel has made of it.
+    async fn look_for(&self, dir: Node, parent: PathBuf, name: Option<&Name>) -> Outcome {
+        let is_found = self.door.bring(dir, parent, name.cloned()).await;
+        let shown_in = self.moves.borrow_mut().get_mut(&dir).and_then(|it| it.shown_in.take());
+        let Some(parent) = shown_in else { return Outcome::Unreached };
+        match name {
+            _ if !is_found => return Outcome::Refused,
+            Some(name) => self.nodes.borrow_mut().rehome(dir, (parent, name.clone())),
+            None => self.nodes.borrow_mut().lodge(dir, parent),
+        }
+        self.enter_homes();
+        Outcome::Moved
     }
 
     /// Whether walks through this directory must wait, for an eviction or a move.
@@ -118,17 +167,12 @@ impl Caches {
     }
 
     /// Tries again for as long as the kernel is shown the directory and does not move it.
-    async fn insist(self: &Rc<Self>, dir: Node, from: Option<Node>, parent: PathBuf) -> bool {
-        let must_retry = || {
-            let mut moves = self.moves.borrow_mut();
-            moves
-                .get_mut(&dir)
-                .is_some_and(|it| it.shown_in.take().is_some() && it.hushed.is_some())
-        };
-        // Without stacks a bar would also stop the changes that have the locks.
-        if !stack::is_visible() {
-            return false;
-        }
+    async fn insist<F: Future<Output = Outcome>>(
+        self: &Rc<Self>,
+        dir: Node,
+        from: Option<Node>,
+        attempt: impl Fn() -> F,
+    ) -> Outcome {
         self.hush(dir, Some(from.into_iter().collect()));
         // An overlay walks with a lock held, so the bars must end even if our lookup is stuck.
         let caches = self.clone();
@@ -136,13 +180,14 @@ impl Caches {
             caches.host.sleep(HUSH_LIMIT).await;
             caches.hush(dir, None);
         });
-        while must_retry() {
+        while self.moves.borrow().get(&dir).is_some_and(|it| it.hushed.is_some()) {
             self.host.sleep(RETRY_AFTER).await;
-            if self.door.bring(dir, parent.clone()).await {
-                return true;
+            match attempt().await {
+                Outcome::Refused => {}
+                outcome => return outcome,
             }
         }
-        false
+        Outcome::Refused
     }
 
     fn hush(&self, dir: Node, hushed: Option<Set<Node>>) {
@@ -150,20 +195,59 @@ impl Caches {
         self.progress.notify();
     }
 
-    /// What to answer our own thread's lookup of this directory's hidden name with. It is found once.
-    pub fn show_moved(&self, request: &Request, dir: Node) -> Result<Attr, Errno> {
-        let mut moves = self.moves.borrow_mut();
-        let it = moves.get_mut(&dir).ok_or(Errno::NOENT)?;
-        if it.to != request.ino || it.shown_in.is_some() || self.ino_of(dir) != it.ino {
-            return Err(Errno::NOENT);
-        }
-        // The kernel may have forgotten the directory since the move began, and found it again elsewhere.
-        if !self.nodes.borrow().is_homeless(dir) {
-            return Err(Errno::NOENT);
-        }
-        let attr = self.with_inode(it.ino, |inode| *inode.told()).ok_or(Errno::NOENT)?;
-        it.shown_in = Some(request.node);
+    /// Whether this is our own thread's lookup for a move of that id. It is found once.
+    fn is_bringing(&self, dir: Node, request: &Request, name: Option<&Name>) -> bool {
+        let is_meant = |it: &Move| {
+            (it.ino, it.to, it.name.as_ref(), it.shown_in)
+                == (self.ino_of(dir), request.ino, name, None)
+        };
+        self.moves.borrow().get(&dir).is_some_and(is_meant)
+            && self.door.is_bringing(request.pid, dir)
+            // The kernel may have forgotten the directory since the move began, and found it again elsewhere.
+            && self.nodes.borrow().is_homeless(dir)
+    }
+
+    /// The same for the directory's own id, and its real name.
+    pub fn awaits_lookup(&self, ino: Ino, request: &Request, name: &Name) -> bool {
+        self.is_bringing(self.own_node(ino), request, Some(name))
+            && self.is_displaced(ino, (request.node, name))
+    }
+
+    /// What to answer our own thread's lookup of this directory with.
+    pub fn show_moved(
+        &self,
+        request: &Request,
+        dir: Node,
+        name: Option<&Name>,
+    ) -> Result<Attr, Errno> {
+        let attr = self.with_inode(self.ino_of(dir), |inode| *inode.told());
+        let attr = attr.filter(|_| self.is_bringing(dir, request, name)).ok_or(Errno::NOENT)?;
+        self.moves.borrow_mut().entry(dir).and_modify(|it| it.shown_in = Some(request.node));
         self.looked_up(dir, &attr);
+        if let Some(name) = name {
+            let (place, Attr { ino, kind, .. }) = ((request.node, name), attr);
+            self.names.borrow_mut().supersede(place, Entry { ino, kind });
+            self.victims.borrow_mut().told(place, Some((ino, kind)));
+        }
         Ok(attr)
+    }
+
+    /// Whether the kernel may have moved the directory to this name, and our thread has yet to tell.
+    pub fn is_arriving(&self, ino: Ino, place: (Node, &Name)) -> bool {
+        self.moves.borrow().get(&self.own_node(ino)).is_some_and(|it| it.is_shown_at(place))
+    }
+
+    /// Our own rename changes this name, so what our thread has yet to tell of it is out of date.
+    pub(super) fn overtake_arrivals(&self, place: (Node, &Name)) {
+        let mut moves = self.moves.borrow_mut();
+        moves.values_mut().filter(|it| it.is_shown_at(place)).for_each(|it| it.shown_in = None);
+    }
+
+    /// Whether this lookup is our thread's second try, which the kernel makes if it could not move the directory.
+    pub fn was_refused(&self, request: &Request) -> bool {
+        let moves = self.moves.borrow();
+        moves
+            .iter()
+            .any(|(dir, it)| it.shown_in.is_some() && self.door.is_bringing(request.pid, *dir))
     }
 }

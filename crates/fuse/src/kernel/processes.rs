@@ -14,10 +14,7 @@ use rustix::{
     process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
 };
 
-use super::{
-    caller::{IS_OUR_PROC, is_chrooted},
-    request::UNKNOWN_THREAD,
-};
+use super::{caller::IS_OUR_PROC, request::UNKNOWN_THREAD};
 
 /// How often a walk to the first process starts again because one on the way has ended.
 const WALK_TRIES: usize = 16;
@@ -176,29 +173,16 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
     Ok(found)
 }
 
-/// Of every process that we can see.
-pub fn all_threads() -> io::Result<Vec<u32>> {
+/// Those on this connection's mount, of every thread that we can see.
+pub fn working_directories(connection: u32) -> Vec<Ino> {
     let threads_of = |process| numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
-    Ok(all()?.into_iter().flat_map(threads_of).collect())
-}
-
-pub struct WorkingDirectory {
-    pub ino: Ino,
-    pub is_chrooted: bool,
-}
-
-/// Those of these threads that are on this connection's mount.
-pub fn working_directories(threads: Vec<u32>, connection: u32) -> Vec<WorkingDirectory> {
     let of = |thread| {
         let (path, flags) = (format!("/proc/{thread}/cwd"), AtFlags::STATX_DONT_SYNC);
         let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
         let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
-        is_ours.then(|| WorkingDirectory {
-            ino: Ino(status.stx_ino),
-            is_chrooted: is_chrooted(thread),
-        })
+        is_ours.then_some(Ino(status.stx_ino))
     };
-    threads.into_iter().filter_map(of).collect()
+    all().unwrap_or_default().into_iter().flat_map(threads_of).filter_map(of).collect()
 }
 
 /// The files that the process has mapped. It seems to have none if it is hidden.

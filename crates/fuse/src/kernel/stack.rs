@@ -73,12 +73,26 @@ impl Stack {
         self.0.contains(" link_path_walk") && !self.0.contains(" ovl_")
     }
 
-    /// Whether this is a walk's lookup of a name that the kernel does not have. Its thread then shares
-    /// the directory's lock, so no change is between its own two lookups there.
-    pub fn looks_up_afresh(&self) -> bool {
-        self.0.contains(" fuse_lookup+")
-            && self.0.contains("lookup_slow")
-            && !self.0.contains("rename")
+    /// Whether the kernel does not have the name that it is looking up. Otherwise it only confirms it.
+    pub fn looks_up_anew(&self) -> bool {
+        self.0.contains(" fuse_lookup+") || self.0.contains(" fuse_atomic_open+")
+    }
+
+    /// Whether this is a walk's last word on a name, so that its call is over if there is none.
+    pub fn fails_if_absent(&self) -> bool {
+        self.looks_up_anew() && self.0.contains("lookup_slow") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether a `chdir` or a `chroot` has found its directory. Unlike `fchdir`, they try again after `ESTALE`.
+    pub fn enters_path(&self) -> bool {
+        (self.0.contains("sys_chdir+") || self.0.contains("sys_chroot+"))
+            && self.checks_end_of_path()
+            && !self.0.contains(" ovl_")
+    }
+
+    /// Whether a program is opening a path, which it would walk again after `ESTALE`.
+    pub fn opens_path(&self) -> bool {
+        self.0.contains(" path_openat") && !self.0.contains(" ovl_")
     }
 
     /// Whether the thread is checking its right to change or open a directory.

@@ -79,6 +79,7 @@ impl Filesystem {
             if self.doubts_ancestors(request.node) {
                 Box::pin(self.follow_ancestors(request)).await;
             }
+            self.keep_out_of_spares(request, false).await?;
             self.caches.unbarred(request).await;
         }
         let mut attr = self.tellable(attr, since, need).await?;

@@ -37,6 +37,11 @@ impl Refusals {
         self.0.borrow_mut().insert(thread, now);
     }
 
+    /// The thread's call is over, so its next one has both tries.
+    pub fn end_call(&self, thread: u32) {
+        self.0.borrow_mut().remove(&thread);
+    }
+
     pub fn sweep(&self, now: Time) {
         self.0.borrow_mut().retain(|_, at| now - *at < REFUSAL_MEMORY);
     }

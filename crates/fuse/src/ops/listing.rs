@@ -92,7 +92,8 @@ impl Page {
 }
 
 impl Filesystem {
-    pub(super) fn open_dir(&self, request: &Request) -> Result {
+    pub(super) async fn open_dir(&self, request: &Request) -> Result {
+        self.keep_out_of_spares(request, true).await?;
         let mut listings = self.listings.borrow_mut();
         listings.last_handle += 1;
         let handle = listings.last_handle;
@@ -175,7 +176,7 @@ impl Filesystem {
         entry: &Entry,
     ) -> Option<abi::EntryOut> {
         self.client.trust_name(request.ino, name, Some(entry.ino))?;
-        // A program may be working in it, which only a lookup can find out.
+        // It would get a spare id, which is of no use to the next lookup.
         if entry.kind == Kind::Dir && self.caches.is_displaced(entry.ino, (request.node, name)) {
             return None;
         }

@@ -33,7 +33,7 @@ pub(super) enum Occasion {
     Found {
         /// It is for a rename that could find the same file under its other name. Or it is for a rename
         /// or an unlink, which would wait for the file's lock with the directory's, while a write that
-        /// has the file's may be waiting for a dead node.
+        /// has the file's may be waiting for a dead node. Or it would move a directory that the kernel has elsewhere.
         needs_spare: bool,
     },
     Listed,
@@ -49,35 +49,62 @@ impl Filesystem {
         if let Some(dir) = self.caches.door.directory_named(name)
             && self.caches.door.is_thread(request.pid)
         {
-            let (attr, never) =
-                (convert::attr(&self.caches.show_moved(request, dir)?), Duration::ZERO);
-            return self.answer(request, &convert::entry_out(dir.0, attr, never, never));
+            return self.answer_mover(request, dir, None);
+        }
+        if self.caches.was_refused(request) {
+            return Err(Errno::NOENT);
         }
         if self.caches.door.is_trying(request.node, name) {
             return Err(Errno::EXIST);
         }
+        let (place, _unanswered) = ((request.node, name), self.caches.begin_lookup(request, name));
         self.births.await_name(request.ino, name).await;
         if self.is_about_to_create(request, name) {
             let occasion = Occasion::Found { needs_spare: false };
             return self.answer_entry(request, name, None, occasion, &[]);
         }
         self.caches.follow_retry(request, name).await;
-        self.find(request, name, true).await
+        let overtaken_by = self.overtaken_by(request, name).await;
+        let found = self.find(request, name, true).await;
+        overtaken_by.into_iter().for_each(|ino| self.caches.start_following(ino));
+        self.caches.follow_ousted(place, found.unwrap_or_default());
+        found.map(drop)
     }
 
-    async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result {
+    /// Answers the lookup by which our own thread has the kernel move a directory.
+    fn answer_mover(&self, request: &Request, dir: Node, name: Option<&Name>) -> Result {
+        let attr = convert::attr(&self.caches.show_moved(request, dir, name)?);
+        self.answer(request, &convert::entry_out(dir.0, attr, Duration::ZERO, Duration::ZERO))
+    }
+
+    /// Answers a lookup, and gives what it has found.
+    async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result<Option<Ino>> {
         let since = self.caches.now();
-        let mut found = self.client.lookup(request.ino, name).await?;
-        if let Some(dir) = found.filter(|it| it.kind == Kind::Dir)
-            && self.caches.is_displaced(dir.ino, (request.node, name))
+        let found = self.client.lookup(request.ino, name).await?;
+        if found.is_none()
+            && self.refusals.may_be_last_try(request.pid)
+            && self.stack_of(request).await.is_some_and(|it| it.fails_if_absent())
         {
-            found = Box::pin(self.look_up_displaced(request, name, dir)).await?;
+            self.refusals.end_call(request.pid);
         }
+        if let Some(dir) = found
+            && self.is_to_move(request, name, &dir).await
+        {
+            self.tellable(dir, since, Need::Reply).await?;
+            self.answer_mover(request, self.caches.own_node(dir.ino), Some(name))?;
+            return Ok(Some(dir.ino));
+        }
+        // A lookup that only confirms a name moves nothing, so it can be given an id that is on its way there.
+        let mut needs_spare = match found.filter(|it| it.kind == Kind::Dir) {
+            Some(dir) if self.caches.is_arriving(dir.ino, (request.node, name)) => {
+                self.stack_of(request).await.is_none_or(|it| it.looks_up_anew())
+            }
+            dir => dir.is_some(),
+        };
         let mut attr = match found {
             Some(attr) => Some(self.tellable(attr, since, Need::Reply).await?),
             None => None,
         };
-        let mut needs_spare = false;
         let may_wait = attr.is_some_and(|it| self.client.may_wait_for_writer(it.ino));
         let depends_on_call =
             |it: &Attr| may_wait || self.caches.id_depends_on_call(request, name, it);
@@ -101,7 +128,7 @@ impl Filesystem {
         }
         self.answer_entry(request, name, attr.as_ref(), Occasion::Found { needs_spare }, &[])?;
         self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
-        Ok(())
+        Ok(attr.map(|it| it.ino))
     }
 
     pub(super) fn at_the_door(&self, request: &Request, op: Op) -> Result {
@@ -274,15 +301,17 @@ impl Filesystem {
         self.caches.rename_aliases(inos, places, swapped.is_some());
         self.caches.renamed(request, places, moved, swapped);
         let dirs = [Some(moved), swapped].into_iter().flatten().filter(|it| it.kind == Kind::Dir);
-        for dir in dirs.clone() {
+        let dirs = Vec::from_iter(dirs.map(|it| it.ino));
+        if !dirs.is_empty() {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
-            let moved = dirs.clone().map(|it| self.caches.own_node(it.ino));
+            let moved = dirs.iter().map(|it| self.caches.own_node(*it));
             let _closure = self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir])));
-            self.announce_move(dir.ino).await;
+            self.announce_move(&dirs).await;
         }
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;
         }
+        self.refusals.end_call(request.pid);
         self.caches.await_landing(request.pid);
         self.done(request)
     }

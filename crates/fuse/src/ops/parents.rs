@@ -13,6 +13,7 @@ use baton_wire::{
     Errno, Ino,
     fs::{Attr, Name},
 };
+use futures::FutureExt;
 
 use super::{Filesystem, Result};
 use crate::kernel::{
@@ -22,18 +23,18 @@ use crate::kernel::{
 };
 
 /// The kernel moves nothing while any rename between directories is under way on this mount.
-pub(super) const MOVE_LIMIT: Duration = Duration::from_secs(5);
+const MOVE_LIMIT: Duration = Duration::from_secs(5);
 /// Such a rename, or our own questions on the way, may be waiting for a node that has failed. That
 /// takes up to 30 s. It is less than the time for which a call's second try is expected.
 const WALK_LIMIT: Duration = Duration::from_secs(45);
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// Each step of a walk looks at no more ancestors than this, so that a deep walk takes linear time.
 const GLANCE_MAX: usize = 32;
-/// How often a rename has the same move tried. An attempt waits for locks by itself, so one that keeps
+/// How often the same move is tried. An attempt waits for locks by itself, so one that keeps
 /// failing cannot reach the new parent: another mount covers it, for example.
-const SAME_MOVE_TRIES: usize = 3;
+pub(super) const SAME_MOVE_TRIES: usize = 3;
 /// No path can name more directories than this.
-const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
+pub(super) const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;
 
 impl Filesystem {
     /// Ends once `..` leads to the directory's parent, if the caller may be about to take it.
@@ -148,7 +149,15 @@ impl Filesystem {
         if !self.caches.is_astray(dir, &attr) {
             return Ok(true);
         }
-        let path = self.path_to(attr.parent).await?;
+        if !self.caches.is_spare(dir) && self.caches.keeps_id(ino) {
+            self.caches.follow_for_walk(ino);
+            return Ok(false);
+        }
+        let path = match self.steps_to(attr.parent).await {
+            // It has been moved on, and that parent removed.
+            Err(Errno::STALE) => None,
+            steps => steps?.map(|steps| path_along(&steps)),
+        };
         // Otherwise a rename of our own may be the reason.
         let is_unchanged = self.caches.is_at_rest(dir) && self.caches.place_of(dir) == place;
         if let Some(path) = path.filter(|_| is_unchanged && self.caches.is_astray(dir, &attr)) {
@@ -159,28 +168,47 @@ impl Filesystem {
             if !is_worth_trying(&path) {
                 return Ok(true);
             }
-            self.caches.start_move(dir, &attr, path);
+            self.host().spawn(self.caches.make_move(dir, &attr, path, None).map(drop));
         }
         Ok(false)
     }
 
-    /// A directory's path below the root. `None` if it has changed meanwhile.
-    pub(super) async fn path_to(&self, mut dir: Ino) -> Result<Option<PathBuf>> {
-        let mut names = Vec::new();
+    /// Each directory on the way down from the root to this one, with its name. `None` if that has changed
+    /// meanwhile, and `ESTALE` if the directory has been removed, or lies too deep for any path.
+    pub(super) async fn steps_to(&self, mut dir: Ino) -> Result<Option<Vec<(Attr, Name)>>> {
+        let mut steps = Vec::new();
         while dir != Ino::ROOT {
-            let attr = self.client.stat(dir).await?;
-            let Some(name) = self.name_of(&attr).await?.filter(|_| names.len() < DEPTH_MAX) else {
-                return Ok(None);
+            let attr = match self.client.stat(dir).await {
+                Ok(Attr { nlink: 0, .. }) | Err(Errno::STALE) if !steps.is_empty() => {
+                    return Ok(None);
+                }
+                Ok(Attr { nlink: 0, .. }) => return Err(Errno::STALE),
+                attr => attr?,
             };
-            names.push(name);
+            match self.name_of(&attr).await {
+                Ok(Some(name)) if steps.len() < DEPTH_MAX => steps.push((attr, name)),
+                Ok(Some(_)) => return Err(Errno::STALE),
+                Ok(None) | Err(Errno::STALE) => return Ok(None),
+                Err(error) => return Err(error),
+            }
             dir = attr.parent;
         }
-        Ok(Some(names.iter().rev().map(|name| OsStr::from_bytes(&name.0)).collect()))
+        steps.reverse();
+        Ok(Some(steps))
     }
 
-    pub(super) async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {
+    /// Not by a lookup, which would wait if the name now meant a file that a dead node was writing.
+    pub(super) async fn has_name(&self, dir: &Attr, name: &Name) -> Result<bool> {
+        if self.client.knows_name(dir.parent, name) {
+            return Ok(self.client.trust_name(dir.parent, name, Some(dir.ino)).is_some());
+        }
+        let listing = self.client.list(dir.parent, name.cookie() - 1).await?;
+        Ok(listing.entries.iter().any(|(it, entry)| it == name && entry.ino == dir.ino))
+    }
+
+    async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {
         if let Some((_, name)) = self.caches.place_of(self.caches.own_node(dir.ino))
-            && self.client.lookup(dir.parent, &name).await?.is_some_and(|it| it.ino == dir.ino)
+            && self.has_name(dir, &name).await?
         {
             return Ok(Some(name));
         }
@@ -210,4 +238,8 @@ impl Filesystem {
         }
         self.client.trust_name(parent, &name, Some(request.ino)).map(|_| parent)
     }
+}
+
+pub(super) fn path_along(steps: &[(Attr, Name)]) -> PathBuf {
+    steps.iter().map(|(_, name)| OsStr::from_bytes(&name.0)).collect()
 }

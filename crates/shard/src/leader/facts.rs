@@ -144,9 +144,7 @@ impl<'a> Report<'a> {
             && inode.attr.kind == Kind::Dir
             && self.grant(inode, Token::Access(inode.attr.ino));
         let attr = inode.attr;
-        if !granted {
-            self.leader.acquaint(attr.ino, self.session);
-        }
+        self.leader.acquaint(&attr, self.session);
         let is_file = attr.kind == Kind::File;
         if is_file && !granted {
             self.leader.watchers.add(attr.ino, self.session, self.serial, false);

@@ -101,6 +101,7 @@ pub struct Leader {
     changes: Flights<(SessionId, u64), Receipt>,
     prepares: Flights<TxnId, Ballot>,
     finishes: Flights<TxnId, ()>,
+    pushes: Flights<(SessionId, Ino), ()>,
     /// Who waits for an inode to lose its writer or its claims.
     inode_waits: Waits<Ino>,
     /// The inodes whose claims keep a mount waiting. They take no new claims meanwhile.
@@ -169,6 +170,7 @@ impl Leader {
             changes: Flights::default(),
             prepares: Flights::default(),
             finishes: Flights::default(),
+            pushes: Flights::default(),
             inode_waits: Waits::default(),
             starving: Waits::default(),
             ticket_waits: Waits::default(),
@@ -242,6 +244,7 @@ impl Leader {
             tracing::debug!(shard = %self.shard, term = self.term, "serving as leader");
             self.phase.set(Phase::Serving);
             self.phase_changed.notify();
+            self.start_acquaintances();
             self.start_chores();
         }
         Ok(())

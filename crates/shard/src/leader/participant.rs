@@ -58,6 +58,9 @@ impl Leader {
         loop {
             self.check()?;
             if let Some(intent) = self.records().intent(txn) {
+                if let Ok(Some(made)) = &intent.vote.outcome {
+                    self.acquaint(made, session);
+                }
                 let expiry = self.records().expiries().fenced;
                 return Ok(Ballot::Cast { vote: intent.vote, expiry });
             }

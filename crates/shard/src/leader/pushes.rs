@@ -1,97 +1,115 @@
 //! Telling mounts of a new owner or place, which their kernels would use without asking.
 //!
 //! A recall is no help. It comes before the change, and only marks what the kernel has as old. So
-//! after the change its author has the news pushed to every mount that may be using the inode. For a place
-//! those are the holders of its token, and its *acquaintances*, which have had it lately without one.
-//! A new leader has yet to meet those, so it tells every mount. An owner always goes to every mount,
-//! since any of them may have had a descriptor for hours, of a kind that no leader hears of.
+//! after the change its author has the news pushed to every mount whose kernel may have the inode. A kernel
+//! can keep one for hours without a word, so that is every mount, unless we know all that were ever shown it.
+//! We do for the last directories that were made in this term, which are the ones most often renamed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    future::pending,
-    rc::Rc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, future::pending, rc::Rc};
 
-use baton_host::{Time, race};
+use baton_host::race;
 use baton_wire::{
     Ino, NodeId, SessionId,
-    shard::Detail,
-    timing::{PUSH_LIMIT, SURVEY_EVERY},
-    token::{Lasting, Push, Token},
+    fs::{Attr, Kind},
+    shard::{Detail, Refusal},
+    timing::PUSH_LIMIT,
+    token::{Lasting, Push},
 };
 use futures::{channel::oneshot, future::join_all};
 
 use super::{Leader, recall::SILENT_MAY_ANSWER_WITHIN};
 
-/// A mount whose programs work in a directory asks about it well within this time.
-const MEMORY: Duration = SURVEY_EVERY.saturating_mul(3);
-/// The second goes round a cut link.
-const SILENT_ATTEMPTS: usize = 2;
+/// How many meetings of a directory and a mount are remembered.
+const MEETINGS_MAX: usize = 1 << 15;
+/// All but the first go round a cut link, each by another relay. Together they outlast a window.
+const SILENT_ATTEMPTS: usize = 4;
 
 #[derive(Default)]
 pub struct Acquaintances {
-    /// When each mount last lost the inode's token, or was shown the inode without it.
-    met_at: BTreeMap<(Ino, NodeId), Time>,
-    swept_at: Time,
-    /// The first sweep of this term.
-    since: Option<Time>,
+    /// Each mount that has been shown a directory whose number comes from a later entry than `known_above`.
+    met: BTreeSet<(Ino, NodeId)>,
+    known_above: Option<u64>,
+    /// The mounts that left their last push unanswered. When many nodes fail, the council is slow to say so.
+    mute: BTreeSet<NodeId>,
+}
+
+impl Acquaintances {
+    fn knows_all_of(&self, ino: Ino) -> bool {
+        self.known_above.is_some_and(|index| ino.index() > index)
+    }
+
+    fn add(&mut self, ino: Ino, node: NodeId) {
+        if self.knows_all_of(ino) && self.met.insert((ino, node)) && self.met.len() > MEETINGS_MAX {
+            self.known_above = self.met.pop_first().map(|(oldest, _)| oldest.index());
+        }
+    }
+
+    fn may_have(&self, ino: Ino, node: NodeId) -> bool {
+        !self.knows_all_of(ino) || self.met.contains(&(ino, node))
+    }
 }
 
 impl Leader {
-    pub(super) fn acquaint(&self, ino: Ino, session: SessionId) {
-        self.acquaintances.borrow_mut().met_at.insert((ino, session.node), self.host().now());
+    /// Call it once the entries of earlier terms have been applied.
+    pub(super) fn start_acquaintances(&self) {
+        self.acquaintances.borrow_mut().known_above = Some(self.group.applied());
     }
 
-    pub(super) fn lose_token(&self, token: &Token, session: SessionId) {
-        if let Token::Inode(ino) | Token::Access(ino) = token {
-            self.acquaint(*ino, session);
+    /// The session is shown this inode, or has made it.
+    pub(super) fn acquaint(&self, attr: &Attr, session: SessionId) {
+        if attr.kind == Kind::Dir {
+            self.acquaintances.borrow_mut().add(attr.ino, session.node);
         }
     }
 
-    /// Call it regularly.
-    pub(super) fn forget_acquaintances(&self) {
-        let (mut known, now) = (self.acquaintances.borrow_mut(), self.host().now());
-        known.since.get_or_insert(now);
-        if now - known.swept_at >= SURVEY_EVERY {
-            known.swept_at = now;
-            known.met_at.retain(|_, at| now - *at < MEMORY);
+    pub(super) async fn push(
+        self: &Rc<Self>,
+        asker: SessionId,
+        ino: Ino,
+        what: Lasting,
+    ) -> Result<Detail, Refusal> {
+        let work = self.clone().push_to_all(asker, ino, what);
+        match what {
+            Lasting::Place => self.pushes.join_or_start(self, (asker, ino), work).await?,
+            // Its author gives up in time, so an earlier push that is still under way may be of an earlier change.
+            Lasting::Owner => work.await?,
         }
+        Ok(Detail::Done)
     }
 
-    pub(super) async fn push(self: &Rc<Self>, asker: SessionId, ino: Ino, what: Lasting) -> Detail {
+    async fn push_to_all(
+        self: Rc<Self>,
+        asker: SessionId,
+        ino: Ino,
+        what: Lasting,
+    ) -> Result<(), Refusal> {
         let start = |node| {
             let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
-            // It outlasts this request, which is retried if it takes long.
+            // It goes on for a mount that is no longer waited for.
             self.spawn(async move {
-                let _ = leader.host().timeout(PUSH_LIMIT, leader.push_to(node, ino, what)).await;
+                leader.push_to(node, ino, what).await;
                 done.send(())
             });
             race(is_done, self.until_unresponsive(node))
         };
         join_all(self.audience(ino, what).into_iter().filter(|it| *it != asker.node).map(start))
             .await;
-        Detail::Done
+        Ok(())
     }
 
-    fn audience(&self, ino: Ino, what: Lasting) -> BTreeSet<NodeId> {
-        let (known, table) = (self.acquaintances.borrow(), self.tokens.borrow());
-        let met = known.met_at.range((ino, NodeId(0))..=(ino, NodeId(!0))).map(|((_, it), _)| *it);
-        let tokens = [Token::Inode(ino), Token::Access(ino)];
-        let holders = tokens.iter().flat_map(|token| table.holders_of(token));
-        let map = self.map.get();
-        let is_new = known.since.is_none_or(|since| self.host().now() - since < MEMORY);
-        let strangers = map.sessions.keys().copied().filter(|_| is_new || what == Lasting::Owner);
-        let is_alive = |node: &NodeId| {
-            map.sessions.get(node).is_some_and(|it| it.incarnation > it.expired_through)
-        };
-        met.chain(holders.map(|session| session.node)).chain(strangers).filter(is_alive).collect()
+    fn audience(&self, ino: Ino, what: Lasting) -> Vec<NodeId> {
+        let (known, map) = (self.acquaintances.borrow(), self.map.get());
+        let alive = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
+        let nodes = alive.map(|(node, _)| *node);
+        nodes.filter(|node| what == Lasting::Owner || known.may_have(ino, *node)).collect()
     }
 
     /// Ends once a node counts as silent, unless its mount answers: only its disk may be of no use.
     async fn until_unresponsive(&self, node: NodeId) {
         let is_silent = || self.map.get().nodes.get(&node).is_none_or(|info| info.silent);
-        self.map.changed().until(is_silent).await;
+        if !self.acquaintances.borrow().mute.contains(&node) {
+            self.map.changed().until(is_silent).await;
+        }
         let nothing = Push(vec![(Ino::default(), Lasting::Owner)]);
         let asked = self.host().timeout(SILENT_MAY_ANSWER_WITHIN, self.routes.call(node, &nothing));
         if let Ok(Some(_)) = asked.await {
@@ -101,15 +119,35 @@ impl Leader {
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.
     async fn push_to(&self, node: NodeId, ino: Ino, what: Lasting) {
-        let push = Push(vec![(ino, what)]);
+        let (push, began) = (Push(vec![(ino, what)]), self.host().now());
         let mut silences = 0;
         while silences < SILENT_ATTEMPTS {
-            match self.routes.call(node, &push).await {
-                Some(true) => return,
-                Some(false) => {}
-                None => silences += 1,
+            let Some(is_done) = self.routes.call(node, &push).await else {
+                silences += 1;
+                continue;
+            };
+            silences = 0;
+            self.acquaintances.borrow_mut().mute.remove(&node);
+            if is_done || what == Lasting::Owner && self.host().now() - began >= PUSH_LIMIT {
+                return;
             }
         }
-        self.acquaintances.borrow_mut().met_at.remove(&(ino, node));
+        self.acquaintances.borrow_mut().mute.insert(node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_wire::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn any_mount_may_have_a_directory_whose_acquaintances_were_forgotten() {
+        let mut known = Acquaintances { known_above: Some(1), ..Acquaintances::default() };
+        let dir = |index| Ino::made_at(ShardId(3), index);
+        (2..MEETINGS_MAX as u64 + 3).for_each(|index| known.add(dir(index), NodeId(0)));
+        assert_eq!([1, 2, 3].map(|it| known.may_have(dir(it), NodeId(0))), [true; 3]);
+        assert_eq!([1, 2, 3].map(|it| known.may_have(dir(it), NodeId(1))), [true, true, false]);
     }
 }

@@ -53,7 +53,7 @@ impl Leader {
             Query::AwaitOwner { ino } => Ok(self.await_owner(session, ino).await),
             Query::Purge { ino } => Ok(self.purge(session, ino).await),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
-            Query::Push { ino, what } => Ok(self.push(session, ino, what).await),
+            Query::Push { ino, what } => Ok(self.push(session, ino, what).await?),
             query => return self.describe(session, !ask.confirm, &query).await,
         };
         Ok(Report::new(&self, session, false).finish(outcome))
@@ -209,7 +209,6 @@ impl Leader {
         let mut table = self.tokens.borrow_mut();
         for (token, stamp) in tokens.iter().filter(|(_, stamp)| stamp.term == self.term) {
             table.give_back(token, session, stamp.serial);
-            self.lose_token(token, session);
         }
         if !tokens.is_empty() {
             self.recalls.progress.notify();

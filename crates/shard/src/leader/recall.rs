@@ -116,7 +116,6 @@ impl Leader {
         for (session, token) in grants {
             if table.start_recall(&token, session) {
                 self.activity.count(&token, |tally| tally.recalls += 1);
-                self.lose_token(&token, session);
                 unsent.entry(session).or_default().push(token);
             }
         }

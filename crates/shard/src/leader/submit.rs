@@ -177,7 +177,10 @@ impl Leader {
         let is_create = matches!(order.change, Change::Create { .. });
         let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
         match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {
-            (Some(Ok(Detail::Made { attr, .. })), _) if is_create => self.note_birth(attr.ino),
+            (Some(Ok(Detail::Made { attr, .. })), _) if is_create => {
+                self.acquaint(attr, session);
+                self.note_birth(attr.ino);
+            }
             (Some(Ok(_)), Some(ino)) => self.note_new_content(ino, session),
             _ => {}
         }

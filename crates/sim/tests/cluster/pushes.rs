@@ -32,9 +32,9 @@ async fn is_told_of(s: &Stage, node: NodeId, dir: Ino, what: Lasting) -> bool {
 #[test]
 fn a_mount_whose_nodes_disk_hangs_is_told() {
     play(async |s| {
-        let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
         let (node, mount) = mount_on_a_hung_disk(s).await;
         s.world.sleep(MINUTE).await;
+        let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
         mount.stat(dir).await.unwrap();
         assert!(is_told(s, node, dir).await);
         assert!(!is_told(s, A, dir).await, "it has never had the directory");
@@ -50,6 +50,61 @@ fn so_is_one_that_only_the_last_leader_had_met() {
         s.world.kill(s.leader_of(dir).await);
         s.world.sleep(5 * SECOND).await;
         assert!(s.within(500 * MILLI, is_told(s, A, dir)).await);
+    });
+}
+
+#[test]
+fn and_one_that_has_not_asked_about_the_directory_for_minutes() {
+    play(async |s| {
+        s.world.sleep(5 * SECOND).await;
+        let dir = s.far_directory().await;
+        s.a.stat(dir).await.unwrap();
+        s.b.set_attr(dir, SetAttr { gid: Some(7), ..SetAttr::default() }).await.unwrap();
+        s.world.sleep(2 * MINUTE).await;
+        assert!(is_told(s, A, dir).await);
+    });
+}
+
+#[test]
+fn the_mount_that_made_a_directory_is_told_of_its_move() {
+    play(async |s| {
+        s.world.sleep(MINUTE).await;
+        for number in 0..20 {
+            let dir = s.a.make(ROOT, &name(&format!("d{number}")), Kind::Dir, 0).await.unwrap();
+            assert!(is_told(s, A, dir).await);
+        }
+    });
+}
+
+#[test]
+fn a_move_waits_for_a_mount_whose_link_to_the_leader_is_cut() {
+    play(async |s| {
+        let dir = s.far_directory().await;
+        s.a.stat(dir).await.unwrap();
+        let leader = s.leader_of(dir).await;
+        s.world.partition(&[A], &[leader]);
+        // The first relay is of no use either.
+        let (relayed, is_told) = (Cell::new(0), Rc::new(Cell::new(false)));
+        let note = is_told.clone();
+        s.intercept(Verdict::Drop, move |packet| {
+            let is_push = packet.to.node == A && packet.request::<Push>().is_some();
+            let is_relayed = is_push && packet.from.node != leader;
+            relayed.update(|it| it + u32::from(is_relayed));
+            note.set(relayed.get() > 1);
+            is_relayed && !note.get()
+        });
+        s.b.announce(dir, Lasting::Place).await.unwrap();
+        assert!(is_told.get());
+    });
+}
+
+#[test]
+fn a_dead_mount_holds_up_only_the_first_move() {
+    play(async |s| {
+        let dir = s.a.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        s.world.isolate(&[A]);
+        s.within(3 * SECOND, s.b.announce(dir, Lasting::Place)).await.unwrap();
+        s.within(200 * MILLI, s.b.announce(dir, Lasting::Place)).await.unwrap();
     });
 }
 
