@@ -1,5 +1,7 @@
 # K8: in a directory that another node had moved, `..` was the old parent
 
+Today's design, and what is left, are in [the last section](#every-directory-keeps-its-id). The others tell how it came about.
+
 **How it showed.** Five seconds after another node's `mv wip/shot final/shot`, `rm ../x` in the shot removed `wip/x`, and `getcwd` gave the old path.
 
 **Cause.** The kernel answers both from its own tree. A moved directory gets a fresh id, so the old one never moved.
@@ -101,4 +103,66 @@ and a home there. Our thread arrived, and took it to the first move's parent. Fr
 **Fix.** An id is shown to our thread only while no lookup would give it.
 
 **Test.** `jams::a_move_that_was_held_up_does_not_undo_a_later_one` forces that order with a listing whose buffer faults. It gave `ESTALE` in three runs of three. Its first draft passed:
-the next attempt to follow repairs the damage, unless the lock is taken again at once. That is why it was so rare.
+the next attempt to follow repairs the damage, unless the lock is taken again at once. That is why it was so rare: in 1,997 rounds of the failed test's workload the late move came 27 times, and no call failed.
+
+## Every directory keeps its id
+
+**The problem.** Whether a move was followed depended on a leader's 30 s memory, on a 2 s limit for the whole push, on what `/proc` showed, and on whose lookup came first. Each loss left the old id stranded behind a fresh one.
+And every move to another parent showed the hidden name in `getcwd` for a moment.
+
+**The rules now.**
+
+1. A directory that the kernel has keeps its id. One task follows it until the kernel has that id under the true name, however long that takes (`ops/places.rs`). Only that task's thread is given the id
+   in the new place, under the real name, and the new home is recorded when the kernel has said that it moved it. So no program's lookup can fail in `__d_unalias`.
+2. Until then programs' lookups get spare ids at once, since they hold a lock that the move may need. A `chdir`, `chroot` or `open` that ends in a spare holds no lock by then. It waits for the move, and is sent back with `ESTALE`.
+3. A reply that can make the kernel drop a directory's name starts the task too. The task ends by waiting for such replies to land, and looking the name up again.
+4. A move is pushed to every mount, unless the leader knows all that were ever shown the directory. It does for the last 32,768 meetings with directories made in its term, so forgetting only costs messages.
+5. The mover waits for each mount until it has followed, is out of touch, or has been silent by four routes. The mount lets it go on only when its *kernel* has withheld a lock for 2 s, or in a stalemate.
+
+`/proc` is left for moves that nobody pushed, and to choose whom to strand when the lock is stuck. A fresh id is left for a new parent that another mount covers, for whatever lies below such an abandoned id
+(it may be a chrooted program's root), and for a daemon that cannot see stacks. After a crash, a walk now checks a directory's place against the hash in the ledger, so `..` is right there too.
+
+**Numbers.** Five nodes on four cores of a loaded machine, dev profile, one run each. Times are medians in ms.
+
+| | Before | After |
+|---|---|---|
+| One mover, of a directory that all five mounts have | 31 | 22 |
+| Three movers of one directory, without pause | 21 | 12 |
+| Three movers without pause, each of a directory that the other two have | 45 | **141** |
+| One mover, and programs on three nodes that keep entering the directory: `getcwd` gave neither the old path nor the new, of about 38,800 calls | 585 | 0 |
+| The same: it gave `ENOENT` during a rename | 786 | 515 |
+| The same: it gave `ENOENT` just after one, on the mover's own node | 1 | 1 |
+
+The third row is the price of not asking `/proc`: each round is a stalemate, which takes 100 ms to tell. Giving way at once would be wrong whenever our own rename is not waiting for that mover.
+
+**Not built.** Giving programs' lookups the own id spends the kernel's one retry, which a rename needs. Answering them with a symbolic link to the same name would let them wait with no lock, but breaks `O_NOFOLLOW`
+and `RESOLVE_NO_SYMLINKS`. Checking every directory after a lapse, instead of those in `/proc`, would have every mount ask about all that it has after each council election.
+A first draft had a lookup that confirms the new name wait for our thread's news. That can deadlock, since the kernel retries our thread's lookup, which then needs the lock that a rename holds. It is given the own id instead, which moves nothing.
+
+### What no daemon can mend: a lock that is kept
+
+`getcwd` reads `d_parent` and `d_name`. In `fs/dcache.c` only `__d_move` changes those for a directory that is in the tree. A rename reaches it with both parents' locks and, if they differ, `s_vfs_rename_mutex`. A lookup reaches it through `__d_unalias`,
+with a share of the new parent's lock, and for another parent only if it gets that mutex and a share of the old parent's lock. No FUSE notification moves a name, and dropping it gives `ENOENT`, which is as wrong.
+
+A rename takes the mutex before the parents' locks, and before it sends any request. So it can keep it for ever without the daemon having anything to answer or refuse: it need only wait for a directory that is being listed into a page which is slow to come.
+The other node's rename must then return unfollowed, or wait for as long. That page may be a dead node's, as in the `stuck_move` suite, so waiting would break promise 5 for renames that take 2 s today.
+`jams::a_working_directory_follows_a_move_while_a_rename_on_its_own_mount_is_stuck` shows the old path, and the test before it shows the move being followed once the lock is free.
+
+Meanwhile a program that enters by the new name must wait as long, or get a second id. Only one id can have the name, so the other's `getcwd` fails once that is looked up.
+
+### What is open
+
+None of these is shown to be beyond a daemon.
+
+- **`ENOENT` during the move.** If a lookup that confirms the old name is told that it has gone, `fuse_dentry_revalidate` has the name dropped. The only replies that keep it are the old id, `ENOMEM` and `EINTR`. `getcwd` fails until our thread's lookup, for some milliseconds.
+  A thread that was put off between finding the name and asking can do that just after the rename has returned. The old id is a right answer only while no node can have seen the move, so a cure must hide the commit from all until all have followed,
+  or bar the old parent on every mount from before the commit.
+- **A stalemate.** Two renames that each hold their kernel's mutex cannot both be followed before either returns. A cure must refuse one with `ESTALE` before it commits, and hold its second walk until it has a turn that spans the cluster and the push.
+  At 20 ms each that allows about 50 moves a second in all, and a dead holder stops them.
+- **A mover that fails between its commit and its push.** The next survey finds the move, within 10 s, if a program works there. A cure is for the leader to log that a push is owed.
+- **An `O_PATH` descriptor of a spare id** comes with no request, and a call can be sent back only once. Whoever enters a spare that way has right relative paths, and no `getcwd`.
+
+The first two have tests in `jams`, which are expected to fail.
+
+**Tests.** These failed before: `jams::a_directory_that_is_looked_up_and_entered_*` and `a_move_is_followed_as_soon_as_*`, `places::its_path_is_the_old_one_or_the_new_one_*` and `a_chrooted_programs_*`, and
+`crashes::dot_dot_leads_to_the_new_parent_*`. The simulator's `pushes` has the leader's side. The `restart` suite now gets its fresh id from a move into a covered directory.

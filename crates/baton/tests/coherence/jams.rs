@@ -7,7 +7,7 @@ use std::{
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
     path::{Path, PathBuf},
     ptr::null_mut,
-    sync::{Barrier, mpsc},
+    sync::mpsc,
     thread::{self, JoinHandle},
     time::Duration,
 };
