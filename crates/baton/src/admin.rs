@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
+use baton_host::{Either, race};
 use baton_os::{Machine, Rights};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
@@ -59,7 +60,13 @@ impl Target {
             "a workstation cannot administer the cluster; run this on a storage node"
         );
         let seeds = config.seeds_for(machine.identity());
-        machine.run(Role::Admin, async |host| command(Admin::new(Rpc::new(host), &seeds)).await)?
+        machine.run(Role::Admin, async |host| {
+            let command = command(Admin::new(Rpc::new(host.clone()), &seeds));
+            match race(host.level().outdated(), command).await {
+                Either::Left(format) => Err(baton_council::Error::Outdated(format).into()),
+                Either::Right(outcome) => outcome,
+            }
+        })?
     }
 }
 

@@ -18,6 +18,7 @@ mod status;
 mod top;
 mod tree;
 mod typed;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -53,6 +54,9 @@ enum Command {
     Node(node::Args),
     /// Restart this machine's node in place, for a new release or new settings
     Reload(node::control::Args),
+    /// Finish a rolling upgrade, once every machine runs the new release
+    #[command(subcommand)]
+    Upgrade(upgrade::Verb),
     /// Say whether the data is safe, what is wrong and what to do
     Status(status::Args),
     /// Show the busiest files, directories, shards and nodes, live
@@ -98,6 +102,7 @@ fn main() -> ExitCode {
         Command::Join(args) => enrol::join(&args),
         Command::Node(args) => node::run(&args),
         Command::Reload(args) => node::control::run(&args),
+        Command::Upgrade(verb) => upgrade::run(&verb),
         Command::Status(args) => status::run(&args),
         Command::Top(args) => top::run(&args),
         Command::Explain(args) => explain::run(&args),

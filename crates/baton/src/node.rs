@@ -153,7 +153,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             stores: machine.identity().rights == Rights::Storage,
             mountpoint: config.mount.clone(),
             owner: control::owner(&credentials),
-            account: successor::account(&config, &credentials),
+            account: successor::Account::new(&config, &credentials),
+            level: machine.level(),
             binary: std::env::current_exe()?,
             is_stand_in,
             succession,
@@ -210,7 +211,7 @@ struct Tenancy {
     /// Why the data directory is not this node's. The machine then has no disk, so that not even
     /// the mount's cache touches it.
     refusal: Option<baton_council::Error>,
-    /// The storage roles will shut the last release out of the disk.
+    /// The storage roles will shut release 0.1.0 out of the disk.
     is_upgrade: bool,
 }
 
@@ -232,7 +233,7 @@ fn occupy(
         let is_upgrade = identity.rights == Rights::Storage
             && baton_council::check_format(&disk)
                 .with_context(|| format!("cannot use {}", config.data_dir.display()))?
-                < Level::NEWEST;
+                < Level::FIRST;
         let source = Some(config.listen.ip()).filter(|address| !address.is_unspecified());
         let disk: Arc<dyn Disk> = if refusal.is_some() { Arc::new(NoDisk) } else { Arc::new(disk) };
         let machine = Machine::new(credentials, source, disk)?;

@@ -14,7 +14,10 @@ use baton_wire::{
 use indicatif::{HumanBytes, HumanDuration};
 use serde_json::json;
 
-use crate::admin::{Admin, Target};
+use crate::{
+    admin::{Admin, Target},
+    upgrade::Stage,
+};
 
 /// In a larger cluster, only the nodes that need attention are listed unless all are asked for.
 const NODES_LISTED: usize = 24;
@@ -131,6 +134,7 @@ fn print(status: &Status, of_mounts: &[String], all: bool) {
         status.shards,
         status.trios_by_copies.iter().sum::<usize>()
     );
+    println!("Format  level {}", status.level);
     println!("Scrub   {}", scrub(status));
     if let Some(cap) = status.rebuild_cap {
         println!("Cap     {}/s of copying for each node", HumanBytes(cap));
@@ -288,6 +292,7 @@ fn advice(status: &Status) -> Vec<String> {
             |node| node.info.standing == Standing::Draining,
             "draining. `baton drain NODE` shows progress, and finishes the removal.",
         ),
+        Stage::of(status).advice(),
         (!status.steady).then(|| copying(status)),
     ];
     lines.into_iter().flatten().collect()
@@ -301,7 +306,7 @@ fn is_missing(node: &NodeStatus) -> bool {
     node.info.silent && !node.is_sick && node.info.standing == Standing::Active
 }
 
-fn name_nodes(nodes: &[&NodeStatus]) -> String {
+pub fn name_nodes(nodes: &[&NodeStatus]) -> String {
     let names: Vec<_> = nodes.iter().take(NODES_NAMED).map(|it| it.node.to_string()).collect();
     match nodes.len() {
         1 => format!("Node {}", names[0]),
@@ -337,6 +342,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
             "node": node.node,
             "endpoint": node.info.endpoint,
             "rack": node.info.rack,
+            "level": node.info.level,
             "stores": node.info.stores,
             "standing": format!("{:?}", node.info.standing).to_lowercase(),
             "silent_seconds": node.info.silent.then_some(node.silent_for.as_secs()),
@@ -360,6 +366,8 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "safety": verdict(status.safety).0,
         "advice": advice(status),
         "ready": status.ready,
+        "level": status.level,
+        "upgrade": Stage::of(status).to_json(),
         "steady": status.steady,
         "council_leader": status.council_leader,
         "total_bytes": status.usage.total,

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, future::poll_fn, pin::Pin, time::Duration};
 use baton_host::{Time, race};
 use baton_wire::{
     Cast, Errno, Level, Role, SessionId, ShardId,
-    council::{Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage},
+    council::{DeclareLevel, Join, Joined, Leave, Nudge, Renew, RenewWithWindow, Renewal, Usage},
     map::Standing,
     timing::{LEASE, RENEW_EVERY, WINDOW},
     token::Token,
@@ -174,7 +174,8 @@ impl Client {
     async fn join(&self, mut after: u32) -> SessionId {
         let (nonce, endpoint) = (self.0.host.random(), &self.0.config.endpoint);
         loop {
-            let join = Join { after, nonce, endpoint: endpoint.clone(), level: Level::NEWEST };
+            let join =
+                Join { after, nonce, endpoint: endpoint.clone(), level: Level::of_release() };
             match self.timing_silence(self.0.map.council().attempt(&join)).await {
                 Some(Joined::Session(id)) => return id,
                 Some(Joined::Behind(latest)) => after = latest,
@@ -239,6 +240,7 @@ impl Client {
         let Some(renewal) = renewal else { return };
         if self.session_is(id) {
             self.open_window(id, sent, renewal);
+            self.declare_level();
         }
         let has_news = || {
             let session = self.0.session.borrow();
@@ -250,6 +252,16 @@ impl Client {
         };
         race(self.0.renew_now.until(has_news), self.0.host.sleep_until(sent + RENEW_EVERY)).await;
         self.0.session.borrow_mut().nudged = 0;
+    }
+
+    /// Every renewal compares, so a stray word from the node's last release is put right too.
+    fn declare_level(&self) {
+        let (level, map) = (Level::of_release(), self.0.map.get());
+        if map.nodes.get(&self.0.host.node()).is_some_and(|info| info.level != level) {
+            self.spawn(|client| async move {
+                client.0.map.council().attempt(&DeclareLevel(level)).await;
+            });
+        }
     }
 
     /// After a failure the lease comes first, since an older council does not know that call.

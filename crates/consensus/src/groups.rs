@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_host::Signal;
 use baton_rpc::Rpc;
-use baton_wire::{Level, NodeId, ReplicaId};
+use baton_wire::{NodeId, ReplicaId};
 use futures::TryFutureExt;
 
 use crate::{
@@ -167,7 +167,8 @@ impl<M: Machine> Group<M> {
         command: &M::Command,
     ) -> impl Future<Output = Result<M::Outcome, NotLeader>> + use<M> {
         self.engine.flush_soon();
-        self.replica.propose(term, Level::NEWEST.encode(command).into()).map_err(|_| NotLeader)
+        let entry = self.replica.stored.table.level().encode(command);
+        self.replica.propose(term, entry.into()).map_err(|_| NotLeader)
     }
 
     /// Succeeds if this replica still led after the call, once the table holds everything that

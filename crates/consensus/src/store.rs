@@ -118,10 +118,13 @@ impl Store {
             Directory { disk: host.disk(), path: dir.to_owned(), cache_bytes: config.cache_bytes };
         // Odd, so that zeros never look like a frame.
         let (place, fresh_id) = (directory.clone(), host.random() | 1);
-        let found = host.blocking(move || place.recover(fresh_id)).await?;
+        let level = host.level().get();
+        let found = host.blocking(move || place.recover(fresh_id, level)).await?;
+        // Otherwise this replica might lead, and log an entry of a lower level than the one before it.
+        host.level().learn(found.level);
         let health = Health::default();
         let groups = found.groups.into_iter().map(|(group, (id, base, log))| {
-            (group, Stored::new(group, id, Table::new(base, health.clone()), log))
+            (group, Stored::new(group, id, Table::new(base, health.clone(), host.level()), log))
         });
         Ok(Rc::new(Self {
             groups: RefCell::new(groups.collect()),
@@ -176,9 +179,13 @@ impl Store {
         self.erased.borrow().get(&group).is_some_and(|serial| me.serial <= *serial)
     }
 
+    fn empty_table(&self) -> Table {
+        Table::new(None, self.health.clone(), self.host.level())
+    }
+
     /// An empty replica that is stored nowhere, for a group that will not run.
     pub fn placeholder(&self, group: u32, me: ReplicaId) -> Rc<Stored> {
-        Stored::new(group, TableId::NONE, Table::new(None, self.health.clone()), Log::new(me, &[]))
+        Stored::new(group, TableId::NONE, self.empty_table(), Log::new(me, &[]))
     }
 
     /// What is stored for this replica, or else a new one in place of any other of its group.
@@ -189,7 +196,7 @@ impl Store {
         self.erase(group);
         let (id, log) = (TableId(self.host.random()), Log::new(me, founders));
         self.record(group, Record::Begin(id, Box::new(log.clone())));
-        let stored = Stored::new(group, id, Table::new(None, self.health.clone()), log);
+        let stored = Stored::new(group, id, self.empty_table(), log);
         self.groups.borrow_mut().insert(group, stored.clone());
         stored
     }
@@ -269,7 +276,8 @@ impl Store {
         if self.pending.borrow().records.is_empty() {
             return None;
         }
-        let batch = Batch { last: self.recorded(), saved: self.saved.get(), ..self.pending.take() };
+        let (last, saved, level) = (self.recorded(), self.saved.get(), self.host.level().get());
+        let batch = Batch { last, saved, level, ..self.pending.take() };
         let (syncing, store) = (self.scribe.sync(&self.host, batch)?, self.clone());
         Some(async move {
             let Ok(outcome) = syncing.await else { return };

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use baton_host::Map;
+use baton_host::{ClusterLevel, Map};
 use baton_wire::{DecodeError, Level};
 use bytes::Bytes;
 
@@ -37,14 +37,18 @@ struct Contents {
     /// What `view` gave for keys that have not been written since.
     remembered: RefCell<Map<Key, Option<Bytes>>>,
     recent_bytes: Cell<usize>,
-    level: Cell<Level>,
+    /// The level of the entry that is being applied.
+    applying: Cell<Option<Level>>,
+    cluster: ClusterLevel,
     health: Health,
 }
 
 impl Table {
     /// A table with no disk behind it, for unit tests of machines.
     pub fn in_memory() -> Self {
-        Self::new(None, Health::default())
+        let level = ClusterLevel::default();
+        level.learn(Level::NEWEST);
+        Self::new(None, Health::default(), &level)
     }
 
     /// Gives the machine an entry of its log.
@@ -55,9 +59,9 @@ impl Table {
         entry: &[u8],
     ) -> Result<M::Outcome, DecodeError> {
         let command = Level::decode(entry)?;
-        let outside = self.0.level.replace(Level::split(entry)?.0);
+        let outside = self.0.applying.replace(Some(Level::split(entry)?.0));
         let outcome = machine.apply(self, index, command);
-        self.0.level.set(outside);
+        self.0.applying.set(outside);
         Ok(outcome)
     }
 
@@ -66,7 +70,7 @@ impl Table {
     /// A machine writes its values at this level, and behaves as that level's release did. Replicas
     /// then stay equal byte for byte, whichever release each of them applied the entry with.
     pub fn level(&self) -> Level {
-        self.0.level.get()
+        self.0.applying.get().unwrap_or_else(|| self.0.cluster.get())
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
@@ -144,13 +148,14 @@ impl Table {
 
 /// What checkpoints and snapshots need.
 impl Table {
-    pub(crate) fn new(base: Option<Base>, health: Health) -> Self {
+    pub(crate) fn new(base: Option<Base>, health: Health, level: &ClusterLevel) -> Self {
         let view = RefCell::new(View { base, ..View::default() });
         Self(Rc::new(Contents {
             view,
             remembered: RefCell::default(),
             recent_bytes: Cell::new(0),
-            level: Cell::new(Level::NEWEST),
+            applying: Cell::new(None),
+            cluster: level.clone(),
             health,
         }))
     }

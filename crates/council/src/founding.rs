@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io};
 
 use baton_host::Disk;
-use baton_wire::{NodeId, ReplicaId, decode, encode, map::VOTERS};
+use baton_wire::{Level, NodeId, ReplicaId, decode, encode, map::VOTERS};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -39,6 +39,8 @@ pub fn found(disk: &dyn Disk, cluster: u64, founders: &[Founder]) -> io::Result<
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
     }
     write_founders(disk, &founders)?;
+    // The founders take their level from here, and the map takes it from their first entry.
+    file.raise(Level::of_release());
     file.write(&Identity { cluster, stamp: first_stamp(&founders), ..Identity::default() })
 }
 

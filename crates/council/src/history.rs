@@ -2,10 +2,7 @@
 
 use std::{cell::OnceCell, collections::VecDeque};
 
-use baton_wire::{
-    Level,
-    map::{ClusterMap, MapChange, MapUpdate, News},
-};
+use baton_wire::map::{ClusterMap, MapChange, MapUpdate, News};
 use bytes::Bytes;
 
 pub struct History {
@@ -31,7 +28,7 @@ impl History {
         if self.recent.len() >= self.depth {
             self.recent.pop_front();
         }
-        self.recent.push_back(Level::NEWEST.encode(&change).into());
+        self.recent.push_back(self.map.level.written().encode(&change).into());
         self.map.apply(change);
         if self.whole.get().is_some_and(|it| self.map.version - it.after > self.depth as u64 / 8) {
             self.whole.take();

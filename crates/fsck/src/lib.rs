@@ -26,6 +26,7 @@ use baton_wire::{Ino, NodeId, ShardId, admin::GetMap, map::ClusterMap, timing::P
 use futures::{StreamExt, stream};
 
 use crate::{catalogue::Catalogue, copies::Shortfalls, namespace::Namespace, scan::Reading};
+pub use replicas::find_unequal_replicas;
 pub use report::{Problem, Report};
 
 /// How much of the cluster a stage may keep busy, as nodes for each job.

@@ -5,13 +5,14 @@ use std::{
     time::Duration,
 };
 
+use baton_rpc::{CouncilLink, Rpc};
 use baton_wire::{
     NodeId, ShardId,
     audit::{Digest, VerifyMetadata},
 };
 use futures::future::join_all;
 
-use crate::{Checker, Error, NODES_PER_JOB, Problem, Report, is_silent};
+use crate::{Checker, Error, NODES_PER_JOB, Options, Problem, Report, is_silent};
 
 /// A replica hashes all that it holds.
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,6 +22,21 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 /// For each applied index, the replicas that were seen at it and their digests.
 type Sightings = BTreeMap<u64, BTreeMap<NodeId, u64>>;
+
+/// Makes only this check, and gives a shard that fails it.
+pub async fn find_unequal_replicas(
+    rpc: &Rpc,
+    council: &CouncilLink,
+) -> Result<Option<ShardId>, Error> {
+    let (options, mut report) = (Options { quick: true, ..Options::default() }, Report::default());
+    Checker { rpc, council, options: &options, progress: &|_| {} }
+        .compare_replicas(&mut report)
+        .await?;
+    Ok(report.problems.iter().find_map(|problem| match problem {
+        Problem::ReplicasDiffer { shard, .. } => Some(*shard),
+        _ => None,
+    }))
+}
 
 impl Checker<'_> {
     pub async fn compare_replicas(&self, report: &mut Report) -> Result<(), Error> {

@@ -80,5 +80,6 @@ pub fn salvage(
         client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
         requests,
         is_after_crash: true,
+        level: baton_wire::Level::FIRST,
     }))
 }

@@ -5,10 +5,12 @@
 
 use std::io;
 
-use baton_wire::{WIRE_VERSION, decode, encode};
+use baton_wire::{Level, WIRE_VERSION, decode, encode};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use serde_reflection::{Tracer, TracerConfig};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_reflection::{
+    ContainerFormat, Format, FormatHolder, Named, Tracer, TracerConfig, VariantFormat,
+};
 
 use crate::{cache, kernel::init::Features, ops};
 
@@ -17,11 +19,34 @@ const MEANING: u32 = 1;
 
 /// Names the handover's format. It follows from the types, so that nobody can change one and forget
 /// to say so: a daemon would then misread what its predecessor left.
-pub fn format() -> u32 {
+///
+/// The fields of later levels do not count, so a release that adds some can still change places with
+/// the one before it.
+pub fn format(level: Level) -> u32 {
+    layout::<Handover>(level)
+}
+
+fn layout<T: DeserializeOwned>(level: Level) -> u32 {
     let mut tracer = Tracer::new(TracerConfig::default());
-    tracer.trace_simple_type::<Handover>().expect("a test traces these same types");
-    let layout = encode(&(MEANING, tracer.registry_unchecked()));
-    xxhash_rust::xxh3::xxh3_64(&layout) as u32
+    level.scope(|| tracer.trace_simple_type::<T>()).expect("a test traces these same types");
+    let mut registry = tracer.registry_unchecked();
+    let drop_unread = |fields: &mut Vec<Named<Format>>| fields.retain(|it| !it.value.is_unknown());
+    for container in registry.values_mut() {
+        match container {
+            ContainerFormat::Struct(fields) => drop_unread(fields),
+            ContainerFormat::Enum(variants) => {
+                for variant in variants.values_mut() {
+                    variant.value.reduce();
+                    if let VariantFormat::Struct(fields) = &mut variant.value {
+                        drop_unread(fields);
+                    }
+                }
+            }
+            _ => {}
+        }
+        container.normalize().expect("all that is left has been read");
+    }
+    xxhash_rust::xxh3::xxh3_64(&encode(&(MEANING, registry))) as u32
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,17 +59,20 @@ pub struct Handover {
     /// Requests that were read and not answered, as the kernel wrote them, in order.
     pub requests: Vec<Bytes>,
     pub is_after_crash: bool,
+    /// The cluster's, at which all this is written.
+    pub level: Level,
 }
 
 impl Handover {
     pub fn encode(&self) -> Vec<u8> {
-        encode(&(format(), WIRE_VERSION, self))
+        self.level.encode_onto(encode(&(format(self.level), WIRE_VERSION)), self)
     }
 
     /// A daemon of another wire version could not even renew the session.
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         let (theirs, wire): (u32, u32) = decode(bytes).map_err(io::Error::other)?;
-        let ours = format();
+        let body = bytes.get(encode(&(theirs, wire)).len()..).unwrap_or_default();
+        let ours = format(Level::split_any(body).0.written());
         if (theirs, wire) != (ours, WIRE_VERSION) {
             return Err(io::Error::other(format!(
                 "the last daemon left handover format {theirs} and wire version {wire}, but this \
@@ -52,8 +80,7 @@ impl Handover {
                  stand-in too (`systemctl kill baton`)"
             )));
         }
-        let (_, _, handover): (u32, u32, Self) = decode(bytes).map_err(io::Error::other)?;
-        Ok(handover)
+        Level::decode(body).map_err(io::Error::other)
     }
 }
 
@@ -63,8 +90,26 @@ mod tests {
 
     #[test]
     fn another_format_is_refused_by_name() {
-        let error = Handover::decode(&encode(&(!format(), WIRE_VERSION, "anything")));
-        let expected = format!("left handover format {}", !format());
+        let other = !format(Level::NEWEST);
+        let error = Handover::decode(&encode(&(other, WIRE_VERSION, "anything")));
+        let expected = format!("left handover format {other}");
         assert!(error.is_err_and(|error| error.to_string().contains(&expected)));
+    }
+
+    #[test]
+    fn a_later_field_changes_the_handover_format_only_at_its_level() {
+        macro_rules! formats {
+            ($($field:tt)*) => {{
+                #[derive(Serialize, Deserialize)]
+                struct Outer { $($field)* inner: Vec<Inner> }
+                #[derive(Serialize, Deserialize)]
+                enum Inner { Only { $($field)* old: Option<u8> } }
+                [Level(6), Level(7)].map(layout::<Outer>)
+            }};
+        }
+        let before = formats!();
+        let after = formats!(#[serde(with = "baton_wire::Since::<7>")] new: u64,);
+        assert_eq!(before[0], after[0]);
+        assert_ne!(before[1], after[1]);
     }
 }

@@ -205,6 +205,7 @@ impl Makings {
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
         let host = caches.host.clone();
+        host.level().learn(handover.level);
         if handover.is_after_crash {
             tracing::warn!(
                 "files that lost writes in the crash now give EIO; if it cost any lock, so do all that are open for writing or were locked"
@@ -311,6 +312,7 @@ impl Mount {
             client: self.client.hand_over(),
             requests: self.session.unanswered(),
             is_after_crash: false,
+            level: self.caches.host.level().get(),
         };
         self.caches.watch.borrow_mut().leave_behind(&handover.encode())
     }

@@ -8,7 +8,7 @@ use futures::{
     future::{AbortHandle, Abortable, LocalBoxFuture, pending},
 };
 
-use crate::{Disk, Either, NetEvent, Packet, Time, race};
+use crate::{ClusterLevel, Disk, Either, NetEvent, Packet, Time, race};
 
 /// What one role of one node needs from the world.
 pub trait Platform {
@@ -47,6 +47,8 @@ pub trait Platform {
     fn on_net_event(&self, receiver: Box<dyn Fn(NetEvent)>);
 
     fn disk(&self) -> Arc<dyn Disk>;
+    /// It starts afresh with each life of the role.
+    fn level(&self) -> &ClusterLevel;
 }
 
 #[derive(Clone)]

@@ -7,6 +7,7 @@
 
 mod disk;
 mod host;
+mod level;
 mod net;
 mod panic;
 mod sync;
@@ -14,6 +15,7 @@ mod time;
 
 pub use disk::{Disk, File, Space};
 pub use host::{Elapsed, Host, Platform, Task};
+pub use level::ClusterLevel;
 pub use net::{BACKLOG_AFTER, NetEvent, PACKET_MAX, Packet};
 pub use panic::{contain_panic, is_panic_contained};
 pub use sync::{Either, Gate, Permit, Signal, race};

@@ -8,9 +8,13 @@ use std::{
     thread,
 };
 
-use baton_host::{Disk, Either, Host, race};
-use baton_wire::Role;
-use tokio::{runtime, sync::oneshot, task::LocalSet};
+use baton_host::{ClusterLevel, Disk, Either, Host, race};
+use baton_wire::{Level, Role};
+use tokio::{
+    runtime,
+    sync::{oneshot, watch},
+    task::LocalSet,
+};
 
 use crate::{
     CertificateError, Credentials, Identity,
@@ -25,6 +29,7 @@ pub struct Machine {
     exchange: Arc<Exchange>,
     disk: Arc<dyn Disk>,
     shortages: Shortages,
+    level: watch::Sender<Level>,
 }
 
 impl Machine {
@@ -38,6 +43,7 @@ impl Machine {
             exchange: Arc::new(Exchange::new(credentials, source)?),
             disk,
             shortages: Shortages::default(),
+            level: watch::Sender::default(),
         })
     }
 
@@ -53,6 +59,11 @@ impl Machine {
 
     pub fn identity(&self) -> Identity {
         self.exchange.identity
+    }
+
+    /// The highest that any role knows the cluster's level to be. It may be beyond this release.
+    pub fn level(&self) -> watch::Receiver<Level> {
+        self.level.subscribe()
     }
 
     /// What the node has sent to other nodes and received from them.
@@ -76,8 +87,10 @@ impl Machine {
         let (tasks, patience) = (LocalSet::new(), Patience::new(role, self.shortages.clone()));
         let result = tasks.block_on(&runtime, async {
             let switch = Switch::start(self.exchange.clone(), role);
-            main(Host::new(Rc::new(OsPlatform::new(switch, patience.wrap(self.disk.clone())))))
-                .await
+            let host =
+                Host::new(Rc::new(OsPlatform::new(switch, patience.wrap(self.disk.clone()))));
+            host.spawn(publish(host.level().clone(), self.level.clone()));
+            main(host).await
         });
         patience.end();
         {
@@ -106,6 +119,14 @@ impl Machine {
             }
         })?;
         Ok(RoleThread { _stop: stop, ended })
+    }
+}
+
+async fn publish(of_role: ClusterLevel, of_machine: watch::Sender<Level>) {
+    let mut level = Level::FIRST;
+    loop {
+        level = of_role.above(level).await;
+        of_machine.send_modify(|highest| *highest = level.max(*highest));
     }
 }
 

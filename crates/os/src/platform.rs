@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Disk, NetEvent, Packet, Platform, Time};
+use baton_host::{ClusterLevel, Disk, NetEvent, Packet, Platform, Time};
 use baton_wire::{Address, NodeId, Role, fs::Timestamp};
 use futures::future::LocalBoxFuture;
 
@@ -17,6 +17,7 @@ use crate::{clock, machine::thread_name, net::Switch, pool::Pool, vigil::Vigil};
 pub(crate) struct OsPlatform {
     switch: Rc<Switch>,
     disk: Arc<dyn Disk>,
+    level: ClusterLevel,
     pool: Arc<Pool>,
     vigil: Rc<Vigil>,
     random_key: RandomState,
@@ -39,6 +40,7 @@ impl OsPlatform {
         Self {
             switch,
             disk,
+            level: ClusterLevel::default(),
             pool,
             vigil: Rc::default(),
             random_key: RandomState::new(),
@@ -50,6 +52,10 @@ impl OsPlatform {
 impl Platform for OsPlatform {
     fn address(&self) -> Address {
         self.switch.address()
+    }
+
+    fn level(&self) -> &ClusterLevel {
+        &self.level
     }
 
     fn now(&self) -> Time {

@@ -157,8 +157,8 @@ impl CouncilLink {
         let (node, reply) = match route {
             Route::Direct(node) => (node, rpc.call(node, request, ATTEMPT).await.map(Some)),
             Route::Through { seat, .. } => {
-                let relay =
-                    Relay { method: C::METHOD, request: Level::NEWEST.encode(request).into() };
+                let request = rpc.host().level().get().encode(request).into();
+                let relay = Relay { method: C::METHOD, request };
                 let reply = rpc.call(seat, &relay, ATTEMPT).await;
                 (seat, reply.map(|bytes| Level::decode(&bytes?).ok()))
             }

@@ -2,6 +2,9 @@
 //!
 //! A packet's head is a kind (1 byte), a method (2), a call number (8) and then the message, after the
 //! mark of its level.
+//!
+//! A call is served only at the level that its server is at. A caller that is behind is told so, and
+//! asks again. A server that is behind takes the caller's word, unless that is a mount.
 
 use std::{
     cell::{Cell, RefCell},
@@ -19,7 +22,11 @@ use crate::ration::{Ration, Rations, Share};
 
 const REQUEST: u8 = 0;
 const REPLY: u8 = 1;
+/// In place of a reply: the request was not served, since the cluster is at this packet's level.
+const BEHIND: u8 = 2;
 const PREFIX: usize = 11;
+/// How long a mount's request waits for word of its level from a storage node.
+const LEVEL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// No usable reply came. The request may have been carried out all the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +47,8 @@ struct Request {
     share: Option<Share>,
 }
 
+/// Takes the kind of the answer, and the rest of it.
+type Caller = oneshot::Sender<(u8, Packet)>;
 type Handler = Rc<dyn Fn(Request) -> Result<(), DecodeError>>;
 type Screen = Rc<dyn Fn(Address, u16) -> bool>;
 type Watcher = Rc<dyn Fn(Address)>;
@@ -51,7 +60,7 @@ pub struct Rpc(Rc<Endpoint>);
 struct Endpoint {
     host: Host,
     next_call: Cell<u64>,
-    calls: RefCell<Map<u64, (Address, oneshot::Sender<Packet>)>>,
+    calls: RefCell<Map<u64, (Address, Caller)>>,
     handlers: RefCell<Map<u16, Handler>>,
     watcher: RefCell<Option<Watcher>>,
     screen: RefCell<Option<Screen>>,
@@ -125,14 +134,8 @@ impl Rpc {
         timeout: Duration,
     ) -> Result<(C::Reply, Bytes), CallError> {
         let to = Address { node, role: C::TO };
-        let number = self.0.next_call.replace(self.0.next_call.get() + 1);
-        let (sender, receiver) = oneshot::channel();
-        self.0.calls.borrow_mut().insert(number, (to, sender));
-        let _outstanding = Outstanding(&self.0, number);
-        self.host().send(to, pack(REQUEST, C::METHOD, number, request, bulk));
-        let packet = self.host().timeout(timeout, receiver).await;
-        let packet =
-            packet.map_err(|_| CallError::TimedOut)?.map_err(|_| CallError::Unreachable)?;
+        let packet = self.host().timeout(timeout, self.exchange(to, request, bulk)).await;
+        let packet = packet.map_err(|_| CallError::TimedOut)??;
         let reply = unpack(&packet.head).map_err(|error| {
             tracing::warn!(?to, method = C::METHOD, %error, "dropped a reply");
             CallError::Garbled
@@ -140,8 +143,38 @@ impl Rpc {
         Ok((reply, packet.bulk))
     }
 
+    /// It goes round again only at a higher level.
+    async fn exchange<C: Call>(
+        &self,
+        to: Address,
+        request: &C,
+        bulk: Bytes,
+    ) -> Result<Packet, CallError> {
+        let level = self.host().level();
+        loop {
+            let (asked_at, number) =
+                (level.get(), self.0.next_call.replace(self.0.next_call.get() + 1));
+            let (sender, receiver) = oneshot::channel();
+            self.0.calls.borrow_mut().insert(number, (to, sender));
+            let _outstanding = Outstanding(&self.0, number);
+            self.host().send(to, pack(asked_at, REQUEST, C::METHOD, number, request, bulk.clone()));
+            let (kind, packet) = receiver.await.map_err(|_| CallError::Unreachable)?;
+            if let Some(claimed) = self.0.take_level(to, &packet) {
+                level.reached(claimed).await;
+            }
+            match kind {
+                BEHIND if level.get() > asked_at => {}
+                BEHIND => return Err(CallError::Garbled),
+                _ => return Ok(packet),
+            }
+        }
+    }
+
     pub fn cast<C: Cast>(&self, to: Address, message: &C) {
-        self.host().send(to, pack(REQUEST, C::METHOD, 0, message, Bytes::new()));
+        self.host().send(
+            to,
+            pack(self.host().level().get(), REQUEST, C::METHOD, 0, message, Bytes::new()),
+        );
     }
 
     /// Answers each request of this type in a task of its own.
@@ -162,11 +195,19 @@ impl Rpc {
     {
         let host = self.host().clone();
         self.register(C::METHOD, move |Request { from, number, packet, share }| {
+            let level = host.level().get();
+            if (Level::FIRST..level).contains(&Level::split_any(&packet.head).0) {
+                host.send(from, pack(level, BEHIND, C::METHOD, number, &(), Bytes::new()));
+                return Ok(());
+            }
             let work = handler(from, unpack(&packet.head)?, packet.bulk);
             let replier = host.clone();
             host.spawn(async move {
                 let (reply, bulk) = work.await;
-                replier.send(from, pack(REPLY, C::METHOD, number, &reply, bulk));
+                replier.send(
+                    from,
+                    pack(replier.level().get(), REPLY, C::METHOD, number, &reply, bulk),
+                );
                 drop(share);
             });
             Ok(())
@@ -245,17 +286,27 @@ impl Endpoint {
         let (kind, method, number) =
             (packet.head.get_u8(), packet.head.get_u16_le(), packet.head.get_u64_le());
         match kind {
-            REPLY => self.take_reply(from, number, packet),
+            REPLY | BEHIND => self.take_reply(from, kind, number, packet),
             _ => self.take_request(from, method, number, packet),
         }
     }
 
-    fn take_reply(&self, from: Address, number: u64, packet: Packet) {
+    /// Learns the cluster's level from a packet. A workstation could end the way back by claiming a
+    /// higher one, so a mount's claim is given to the caller, to wait for.
+    fn take_level(&self, from: Address, packet: &Packet) -> Option<Level> {
+        let (ours, theirs) = (self.host.level(), Level::split_any(&packet.head).0);
+        if from.role != Role::Mount {
+            ours.learn(theirs);
+        }
+        (theirs.written() > ours.get()).then_some(theirs)
+    }
+
+    fn take_reply(&self, from: Address, kind: u8, number: u64, packet: Packet) {
         let mut calls = self.calls.borrow_mut();
         if calls.get(&number).is_some_and(|(to, _)| *to == from)
             && let Some((_, caller)) = calls.remove(&number)
         {
-            let _ = caller.send(packet);
+            let _ = caller.send((kind, packet));
         }
     }
 
@@ -269,12 +320,26 @@ impl Endpoint {
         if is_rationed && share.is_none() {
             return tracing::warn!(?from, method, len, "dropped a request beyond a mount's ration");
         }
-        let handler = self.handlers.borrow().get(&method).cloned();
-        match handler.map(|handler| handler(Request { from, number, packet, share })) {
-            Some(Ok(())) => {}
-            Some(Err(error)) => tracing::warn!(?from, method, %error, "dropped a request"),
-            None => tracing::debug!(?from, method, "dropped a request that nothing serves yet"),
-        }
+        // Only the answer to a call of its own makes a role take itself for outdated, and stop.
+        let claimed = Level::split(&packet.head).ok().and_then(|_| self.take_level(from, &packet));
+        let Some(handler) = self.handlers.borrow().get(&method).cloned() else {
+            return tracing::debug!(?from, method, "dropped a request that nothing serves yet");
+        };
+        let serve = move || {
+            if let Err(error) = handler(Request { from, number, packet, share }) {
+                tracing::warn!(?from, method, %error, "dropped a request");
+            }
+        };
+        let Some(claimed) = claimed else { return serve() };
+        let host = self.host.clone();
+        self.host.spawn(async move {
+            match host.timeout(LEVEL_PATIENCE, host.level().reached(claimed)).await {
+                Ok(()) => serve(),
+                Err(_) => {
+                    tracing::warn!(?from, method, "dropped a request above the cluster's level")
+                }
+            }
+        });
     }
 }
 
@@ -282,12 +347,19 @@ fn forbid(from: Address, method: u16) {
     tracing::warn!(?from, method, "dropped a request that its sender may not make");
 }
 
-fn pack(kind: u8, method: u16, number: u64, message: &impl Serialize, bulk: Bytes) -> Packet {
+fn pack(
+    level: Level,
+    kind: u8,
+    method: u16,
+    number: u64,
+    message: &impl Serialize,
+    bulk: Bytes,
+) -> Packet {
     let mut head = Vec::with_capacity(128);
     head.put_u8(kind);
     head.put_u16_le(method);
     head.put_u64_le(number);
-    Packet { head: Level::NEWEST.encode_onto(head, message).into(), bulk }
+    Packet { head: level.encode_onto(head, message).into(), bulk }
 }
 
 fn unpack<T: DeserializeOwned>(message: &[u8]) -> Result<T, DecodeError> {

@@ -83,6 +83,7 @@ impl MapWatch {
         introduce(self.0.rpc.host(), &news);
         self.0.map.borrow_mut().take(news);
         let map = self.get();
+        self.0.rpc.host().level().learn(map.level);
         self.0.council.observe(&map);
         self.0.changed.notify();
     }

@@ -21,8 +21,8 @@ pub use check::Violation;
 pub use cluster::{Cluster, Tuning};
 pub use mount::{DISCONNECTED, Mount, name};
 pub use plan::{
-    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, OPERATIONS, Plan, TURMOILS, Trouble,
-    UPGRADES, UPHEAVALS,
+    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan, TURMOILS,
+    Trouble, UPGRADES, UPHEAVALS,
 };
 pub use run::{Report, run};
 pub use workload::Job;

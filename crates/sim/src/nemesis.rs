@@ -10,6 +10,7 @@ mod churn;
 mod disks;
 mod mishaps;
 mod operators;
+mod releases;
 mod syncs;
 mod upgrade;
 mod upheaval;
@@ -56,6 +57,8 @@ pub struct Schemes {
     seized: RefCell<BTreeSet<NodeId>>,
     /// Nodes whose disks have lost or spoiled something.
     injured: RefCell<BTreeSet<NodeId>>,
+    /// Nodes that went back to the old release while an upgrade was being finished.
+    outdated: RefCell<BTreeSet<NodeId>>,
     /// How many reloads and stops are under way. They cannot be cut short.
     restarts: Cell<usize>,
     /// Once set, every fault is undone at once.
@@ -139,6 +142,7 @@ impl Nemesis {
             faults,
             seized,
             injured,
+            outdated: RefCell::default(),
             restarts,
             over,
             ended,
@@ -194,6 +198,7 @@ impl Nemesis {
                 self.mishap().await?;
                 None
             }
+            Trouble::NewRelease => self.new_release().await?,
             Trouble::Upgrade if self.chance(0.3) => Some(self.rolling_upgrade().await?),
             Trouble::Upgrade => {
                 self.troubled_upgrade().await;
@@ -205,7 +210,8 @@ impl Nemesis {
 
     /// A role may give up only on a disk that has failed it.
     pub fn account_for_stopped_roles(&self) -> Result<(), Violation> {
-        let stops = self.cluster.stops();
+        let mut stops = self.cluster.stops();
+        stops.retain(|(node, cause)| !self.is_refusal(*node, cause));
         let unprovoked = stops.iter().find(|(node, _)| !self.injured.borrow().contains(node));
         unprovoked.map_or(Ok(()), |stop| Err(Violation::new("staying up", format!("{stop:?}"))))
     }

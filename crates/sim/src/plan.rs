@@ -52,6 +52,8 @@ pub enum Trouble {
     BadSyncs,
     /// A node stays away after a blackout, and another's disk may be old. Nothing may be lost.
     Blackout,
+    /// Nodes go between this release and one of the next level, and the upgrade is finished or undone.
+    NewRelease,
 }
 
 /// The seeds that stand for [`Trouble::Upheaval`].
@@ -72,6 +74,8 @@ pub const OPERATIONS: Range<u64> = 10_000_000_000..11_000_000_000;
 pub const BAD_SYNCS: Range<u64> = 15_000_000_000..16_000_000_000;
 /// The seeds that stand for [`Trouble::Blackout`].
 pub const BLACKOUTS: Range<u64> = 17_000_000_000..18_000_000_000;
+/// The seeds that stand for [`Trouble::NewRelease`].
+pub const NEW_RELEASES: Range<u64> = 23_000_000_000..24_000_000_000;
 
 impl Plan {
     pub fn new(seed: u64) -> Self {
@@ -89,6 +93,7 @@ impl Plan {
             _ if OPERATIONS.contains(&seed) => Trouble::Operation,
             _ if BAD_SYNCS.contains(&seed) => Trouble::BadSyncs,
             _ if BLACKOUTS.contains(&seed) => Trouble::Blackout,
+            _ if NEW_RELEASES.contains(&seed) => Trouble::NewRelease,
             0 => Trouble::Calm,
             1 => Trouble::Churn,
             2..9 => Trouble::Failures,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeId, SessionId, TrioId, call,
+    Level, NodeId, SessionId, TrioId, call,
     council::{Led, Unverified, Usage},
     map::{ClusterMap, NodeInfo, Standing},
 };
@@ -23,6 +23,7 @@ pub struct Status {
     pub steady: bool,
     pub council_leader: NodeId,
     pub map_version: u64,
+    pub level: Level,
     pub usage: Usage,
     pub shards: usize,
     pub leaderless_shards: usize,
@@ -165,6 +166,11 @@ pub struct Abandon {
 }
 call!(723, Council, Abandon => Led<Result<(), Denied>>);
 
+/// Takes the cluster to this level, for good. The reply comes once that has settled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FinishUpgrade(pub Level);
+call!(760, Council, FinishUpgrade => Led<Result<(), Denied>>);
+
 /// Why the council will not do as the operator asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denied {
@@ -182,6 +188,8 @@ pub enum Denied {
     NotDrained,
     #[error("the node is in touch, so nobody is waiting for it")]
     InTouch,
+    #[error("some node still runs a release that does not speak that level")]
+    OldRelease,
 }
 
 impl Status {

@@ -47,6 +47,12 @@ pub enum Joined {
     Outdated(OtherFormat),
 }
 
+/// Corrects the map's record of the sender's release. A session outlives a reload, so the new
+/// release does not [`Join`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DeclareLevel(pub Level);
+call!(160, Council, DeclareLevel => Led<()>);
+
 /// Opens a new window. It is answered from a read-index taken after it arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {

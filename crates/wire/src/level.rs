@@ -17,18 +17,19 @@ use crate::{DecodeError, decode};
 const CONTINUES: u8 = 0x80;
 
 thread_local! {
-    /// serde gives a field no context of its own, so this tells [`Since`] the level.
-    static AMBIENT: Cell<Level> = const { Cell::new(Level::NEWEST) };
+    /// serde gives a field no context of its own, so this tells [`Since`] the level. Bytes that name
+    /// none keep one layout in every release.
+    static AMBIENT: Cell<Level> = const { Cell::new(Level::FIRST) };
+    static RELEASE: Cell<Level> = const { Cell::new(Level::NEWEST) };
 }
 
 /// A version of all messages and stored formats together. It is below 128.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Level(pub u8);
 
-/// The first that was written down. A cluster or a node that has named none is at this one.
 impl Default for Level {
     fn default() -> Self {
-        Self(Self::UNMARKED.0 + 1)
+        Self::FIRST
     }
 }
 
@@ -41,15 +42,35 @@ impl fmt::Display for Level {
 impl Level {
     /// That of release 0.1.0. It is found on disks, and never spoken.
     pub const UNMARKED: Self = Self(5);
+    /// The first that was written down. A cluster or a node that has named none is at this one, and
+    /// a role speaks it until it knows better.
+    pub const FIRST: Self = Self(6);
     /// This release reads the levels from here...
     pub const OLDEST: Self = Self::UNMARKED;
-    /// ...to here, and writes this one.
+    /// ...to here. It writes the cluster's.
     pub const NEWEST: Self = Self(6);
+
+    /// [`Self::NEWEST`] of the release that is running on this thread.
+    pub fn of_release() -> Self {
+        RELEASE.get()
+    }
+
+    /// For a platform that runs several nodes on one thread, each with a release of its own.
+    pub fn set_release(self) {
+        RELEASE.set(self);
+    }
+
+    /// The level at which this release writes in a cluster that is at this one.
+    pub fn written(self) -> Self {
+        self.min(Self::of_release())
+    }
 
     /// The level with this number, if this release reads it.
     pub fn known(number: u32) -> Result<Self, OtherFormat> {
         let level = u8::try_from(number).map(Self).ok();
-        level.filter(|it| (Self::OLDEST..=Self::NEWEST).contains(it)).ok_or(OtherFormat(number))
+        level
+            .filter(|it| (Self::OLDEST..=Self::of_release()).contains(it))
+            .ok_or(OtherFormat(number))
     }
 
     /// The mark, and then the value.
@@ -72,11 +93,15 @@ impl Level {
 
     /// The level of these bytes, and what follows their mark.
     pub fn split(bytes: &[u8]) -> Result<(Self, &[u8]), OtherFormat> {
+        let (level, value) = Self::split_any(bytes);
+        Ok((Self::known(level.0.into())?, value))
+    }
+
+    /// The same, even for a level that this release does not read.
+    pub fn split_any(bytes: &[u8]) -> (Self, &[u8]) {
         match bytes {
-            [mark @ CONTINUES..=u8::MAX, 0, value @ ..] => {
-                Ok((Self::known((mark - CONTINUES).into())?, value))
-            }
-            _ => Ok((Self::UNMARKED, bytes)),
+            [mark @ CONTINUES..=u8::MAX, 0, value @ ..] => (Self(mark - CONTINUES), value),
+            _ => (Self::UNMARKED, bytes),
         }
     }
 
@@ -98,7 +123,7 @@ impl Level {
 #[error(
     "format {0}, and this release reads only {oldest} to {newest}; {remedy}",
     oldest = Level::OLDEST,
-    newest = Level::NEWEST,
+    newest = Level::of_release(),
     remedy = self.remedy()
 )]
 pub struct OtherFormat(pub u32);

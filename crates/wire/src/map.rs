@@ -212,6 +212,12 @@ impl NodeInfo {
         self.disk == DiskState::Present && replica.serial >= self.first_serial
     }
 
+    /// Whether the cluster's level waits for this node's release. A workstation that is not mounted
+    /// has nothing to lose, and may be away for months.
+    pub fn counts_for_level(&self, is_mounted: bool) -> bool {
+        self.standing != Standing::Removed && (self.stores || is_mounted)
+    }
+
     /// A storage node that is in touch, and that no operator has set aside.
     pub fn is_serving(&self) -> bool {
         self.stores && self.standing == Standing::Active && !self.silent
@@ -283,7 +289,7 @@ fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
 impl MapUpdate {
     pub fn whole(map: &ClusterMap) -> Self {
         Self {
-            base: Some(Level::NEWEST.encode(map).into()),
+            base: Some(map.level.written().encode(map).into()),
             after: map.version,
             changes: Vec::new(),
         }

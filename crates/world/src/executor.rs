@@ -15,6 +15,7 @@ use std::{
 
 use baton_host::NetEvent;
 use baton_wire::Address;
+use baton_wire::Level;
 use futures::future::LocalBoxFuture;
 
 use crate::{
@@ -52,6 +53,8 @@ pub(crate) type EventKey = (u64, u64);
 
 #[derive(Default)]
 pub(crate) struct Executor {
+    /// Of all that have been installed. The test itself runs this one.
+    pub latest_release: Cell<Level>,
     now: Cell<u64>,
     events: RefCell<BTreeMap<EventKey, Event>>,
     next_event: Cell<u64>,
@@ -144,7 +147,9 @@ impl Executor {
             }
             _ => {
                 self.now.set(self.now() + POLL_COST);
-                self.speak(owner.as_ref().map_or(Speaker::Test, |o| Speaker::Role(o.address)));
+                self.speak(
+                    owner.as_ref().map_or(Speaker::Test, |o| Speaker::Role(o.address, o.release)),
+                );
                 task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready()
             }
         };
@@ -157,6 +162,12 @@ impl Executor {
     }
 
     pub fn speak(&self, speaker: Speaker) -> Speaker {
+        match speaker {
+            Speaker::Role(_, release) => release.set_release(),
+            Speaker::Test | Speaker::Dead => {
+                self.latest_release.get().max(Level::NEWEST).set_release()
+            }
+        }
         log::stamp(self.now(), speaker)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, fmt};
 
-use baton_wire::Address;
+use baton_wire::{Address, Level};
 use tracing_subscriber::{
     EnvFilter,
     filter::dynamic_filter_fn,
@@ -14,7 +14,8 @@ use tracing_subscriber::{
 #[derive(Clone, Copy)]
 pub(crate) enum Speaker {
     Test,
-    Role(Address),
+    /// With its release.
+    Role(Address, Level),
     /// A process that is being torn down. A real one would have no last words.
     Dead,
 }
@@ -43,7 +44,7 @@ impl FormatTime for VirtualTime {
     fn format_time(&self, line: &mut Writer<'_>) -> fmt::Result {
         let (now, speaker) = STAMP.get();
         let who = match speaker {
-            Speaker::Role(Address { node, role }) => format!("{node}/{role:?}"),
+            Speaker::Role(Address { node, role }, _) => format!("{node}/{role:?}"),
             Speaker::Test | Speaker::Dead => "-".into(),
         };
         write!(line, "{:11.6} {who:10}", now as f64 / 1e9)

@@ -71,7 +71,7 @@ impl Envelope {
     }
 
     pub fn is_reply(&self) -> bool {
-        self.packet.head.first() == Some(&1)
+        self.packet.head.first().is_some_and(|kind| *kind != 0)
     }
 
     pub fn request<C: Call>(&self) -> Option<C> {

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Disk, NetEvent, PACKET_MAX, Packet, Platform, Time};
-use baton_wire::{Address, NodeId, fs::Timestamp};
+use baton_host::{ClusterLevel, Disk, NetEvent, PACKET_MAX, Packet, Platform, Time};
+use baton_wire::{Address, Level, NodeId, fs::Timestamp};
 use futures::future::LocalBoxFuture;
 
 use crate::{
@@ -31,6 +31,8 @@ pub(crate) struct Machine {
     pub drive: Drive,
     /// A machine without power does not even refuse connections.
     pub powered: Cell<bool>,
+    /// The newest level of the release that is installed.
+    pub release: Cell<Level>,
 }
 
 type Receiver = Rc<dyn Fn(NetEvent)>;
@@ -38,6 +40,8 @@ type Receiver = Rc<dyn Fn(NetEvent)>;
 pub(crate) struct Process {
     pub address: Address,
     pub machine: Rc<Machine>,
+    pub release: Level,
+    level: ClusterLevel,
     world: World,
     disk: Arc<dyn Disk>,
     rng: RefCell<Rng>,
@@ -50,9 +54,21 @@ pub(crate) struct Process {
 impl Process {
     pub fn new(world: World, address: Address, machine: Rc<Machine>) -> Self {
         let (rng, disk) = (RefCell::new(world.rng()), machine.drive.for_this_life());
-        let (paused, backlog, receiver) = Default::default();
-        let alive = Cell::new(true);
-        Self { address, machine, world, disk, rng, alive, paused, backlog, receiver }
+        let (level, paused, backlog, receiver) = Default::default();
+        let (alive, release) = (Cell::new(true), machine.release.get());
+        Self {
+            address,
+            machine,
+            release,
+            level,
+            world,
+            disk,
+            rng,
+            alive,
+            paused,
+            backlog,
+            receiver,
+        }
     }
 
     pub fn is_alive(&self) -> bool {
@@ -75,7 +91,7 @@ impl Process {
         if self.is_paused() {
             return self.put_off(action);
         }
-        self.world.0.executor.speak(Speaker::Role(self.address));
+        self.world.0.executor.speak(Speaker::Role(self.address, self.release));
         match action {
             Action::Job(job) => job(),
             Action::Step(mut step) => {
@@ -196,6 +212,10 @@ impl Platform for Simulated {
         if self.0.is_alive() {
             drop(self.0.receiver.replace(Some(receiver.into())));
         }
+    }
+
+    fn level(&self) -> &ClusterLevel {
+        &self.0.level
     }
 
     fn disk(&self) -> Arc<dyn Disk> {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use baton_host::{Disk, Either, Host, race};
-use baton_wire::{Address, NodeId, Role};
+use baton_wire::{Address, Level, NodeId, Role};
 use futures::{FutureExt, channel::oneshot};
 
 use crate::{
@@ -74,6 +74,8 @@ impl World {
         if let Ok(filter) = std::env::var("BATON_LOG") {
             crate::show_logs(&filter);
         }
+        // An earlier world on this thread may have left another.
+        Level::NEWEST.set_release();
         let mut rng = Rng::new(seed);
         let (net, rng) = (RefCell::new(Net::new(rng.fork())), RefCell::new(rng));
         let (executor, processes, machines, ever_started, counters, trace) = Default::default();
@@ -101,6 +103,12 @@ impl World {
             process
         });
         Host::new(Rc::new(Simulated(process)))
+    }
+
+    /// The node's later processes run a release whose newest level is this one.
+    pub fn install(&self, node: NodeId, release: Level) {
+        self.machine(node).release.set(release);
+        self.0.executor.latest_release.update(|latest| latest.max(release));
     }
 
     /// The node's disk. It works in every life, but a file opened on it only in the current one.
@@ -215,7 +223,12 @@ impl World {
         let machine = machines.entry(node).or_insert_with(|| {
             let mut rng = self.rng();
             let clock = Cell::new(Clock::new(self.0.executor.now(), &mut rng));
-            Rc::new(Machine { clock, drive: Drive::new(rng), powered: Cell::new(true) })
+            Rc::new(Machine {
+                clock,
+                drive: Drive::new(rng),
+                release: Cell::new(Level::NEWEST),
+                powered: Cell::new(true),
+            })
         });
         machine.clone()
     }

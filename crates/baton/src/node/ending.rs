@@ -14,6 +14,7 @@ use baton_council::Succession;
 use baton_fuse::Order;
 use baton_rpc::Rpc;
 use baton_wire::{
+    Level, OtherFormat,
     admin::GetStatus,
     council::{ResignCouncil, WatchMap},
     shard::ResignShards,
@@ -22,10 +23,13 @@ use baton_wire::{
 use futures::{
     FutureExt, SinkExt, StreamExt,
     channel::{mpsc, oneshot},
-    future::join,
+    future::{join, ready},
     stream::{self, LocalBoxStream},
 };
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+};
 
 use super::{
     control::{self, Answerer, Request},
@@ -61,7 +65,8 @@ pub struct Node {
     pub mountpoint: Option<PathBuf>,
     pub owner: u64,
     /// What a successor must agree with.
-    pub account: String,
+    pub account: successor::Account,
+    pub level: watch::Receiver<Level>,
     /// The file that this process was started from. By now it may be a later release.
     pub binary: PathBuf,
     pub is_stand_in: bool,
@@ -74,6 +79,7 @@ enum Event {
     Quit,
     Leave,
     Reload,
+    Outdated(OtherFormat),
     Asked(Request, Answerer),
 }
 
@@ -86,6 +92,7 @@ impl Node {
             on(SignalKind::quit(), || Event::Quit)?,
             on(SignalKind::user_defined2(), || Event::Leave)?,
             on(SignalKind::hangup(), || Event::Reload)?,
+            outdated(self.level.clone()).into_stream().filter_map(ready).boxed_local(),
             control::listen(self.owner).map(|(it, to)| Event::Asked(it, to)).boxed_local(),
         ]);
         Ok(async move {
@@ -95,6 +102,12 @@ impl Node {
                     Event::Quit => return self.quit().await,
                     Event::Leave => return self.leave().await,
                     Event::Reload => drop(self.reload(None).await),
+                    Event::Outdated(format) => {
+                        if let Err(error) = self.quit().await {
+                            tracing::debug!(%error, "there was no mount to end");
+                        }
+                        return Err(baton_council::Error::Outdated(format).into());
+                    }
                     Event::Asked(request, to) => {
                         if self.answer(request, to).await {
                             break;
@@ -156,7 +169,7 @@ impl Node {
         ensure!(!self.is_stand_in, successor::STANDING_IN);
         self.probe_disk().await?;
         let (binary, account, mountpoint) =
-            (binary.to_owned(), self.account.clone(), self.mountpoint.clone());
+            (binary.to_owned(), self.account.at(*self.level.borrow()), self.mountpoint.clone());
         let vet = move || successor::vet(&binary, &account, mountpoint.as_deref());
         self.rpc.host().blocking(vet).await?;
         if self.stores {
@@ -250,6 +263,11 @@ impl Node {
         }
         Ok(format!("Node {} now runs version {}.", host.node(), env!("CARGO_PKG_VERSION")))
     }
+}
+
+async fn outdated(mut level: watch::Receiver<Level>) -> Option<Event> {
+    let level = *level.wait_for(|level| *level > Level::NEWEST).await.ok()?;
+    Some(Event::Outdated(OtherFormat(level.0.into())))
 }
 
 fn on(kind: SignalKind, event: fn() -> Event) -> io::Result<LocalBoxStream<'static, Event>> {

@@ -48,6 +48,9 @@ pub fn start_storage(
             tracing::warn!("{cause}; it will be rebuilt once the cluster can do without it");
             cause = salvage(&machine, &storage).await.unwrap_or_else(|error| error);
         }
+        if let Some(baton_council::Error::Outdated(_)) = cause.downcast_ref() {
+            return Err(cause);
+        }
         tracing::error!(
             "{STOPPED_STORING} in {}: {cause:#}. The cluster carries on with the \
              other copies. If the disk has failed, replace it and restart the node. Keep the old \

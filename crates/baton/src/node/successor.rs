@@ -18,6 +18,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use baton_council::{Proof, Succession};
 use baton_os::{Credentials, Machine};
+use baton_wire::Level;
 
 use super::{Args, control, port};
 use crate::config::Config;
@@ -30,6 +31,7 @@ pub const STANDING_IN: &str = "the new daemon did not start, so the previous one
 const THIS_BINARY: &str = "/proc/self/exe";
 const CONSENT: &str = "could succeed";
 const WIRE_VERSION: &str = "wire version";
+const DISK_FORMAT: &str = "disk format";
 const VET_LIMIT: Duration = Duration::from_secs(20);
 const VET_POLL: Duration = Duration::from_millis(2);
 /// Tells a supervisor the stand-in's arguments and settings.
@@ -42,25 +44,38 @@ const PROOFS_VARIABLE: &str = "BATON_LOG_PROOFS";
 type Plan = (Vec<String>, String);
 
 /// What must stay the same through a reload.
-pub fn account(config: &Config, credentials: &Credentials) -> String {
-    let mountpoint = config.mount.as_deref().unwrap_or(Path::new("none"));
-    let facts = [
-        (WIRE_VERSION, baton_wire::WIRE_VERSION.to_string()),
-        ("disk format", baton_wire::Level::NEWEST.to_string()),
-        ("handover format", baton_fuse::handover_format().to_string()),
-        ("certificate", format!("{:016x}", control::owner(credentials))),
-        ("mountpoint", mountpoint.display().to_string()),
-        ("mount options", config.mount_options.to_string()),
-        ("data directory", config.data_dir.display().to_string()),
-    ];
-    serde_json::Value::from_iter(facts).to_string()
+#[derive(Clone)]
+pub struct Account([(&'static str, String); 5]);
+
+impl Account {
+    pub fn new(config: &Config, credentials: &Credentials) -> Self {
+        let mountpoint = config.mount.as_deref().unwrap_or(Path::new("none"));
+        Self([
+            (WIRE_VERSION, baton_wire::WIRE_VERSION.to_string()),
+            ("certificate", format!("{:016x}", control::owner(credentials))),
+            ("mountpoint", mountpoint.display().to_string()),
+            ("mount options", config.mount_options.to_string()),
+            ("data directory", config.data_dir.display().to_string()),
+        ])
+    }
+
+    /// As JSON, with the formats that this release writes in a cluster of this level.
+    pub fn at(&self, level: Level) -> String {
+        let formats = [
+            (DISK_FORMAT, level.written().to_string()),
+            ("handover format", baton_fuse::handover_format(level.written()).to_string()),
+        ];
+        serde_json::Value::from_iter(self.0.iter().cloned().chain(formats)).to_string()
+    }
 }
 
 /// The new binary's side of [`vet`]. It judges, since a later release may read earlier formats.
 pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Result<ExitCode> {
     Machine::without_disk(credentials)?;
-    let ours: BTreeMap<String, String> = serde_json::from_str(&account(config, credentials))?;
     let theirs: BTreeMap<String, String> = serde_json::from_str(theirs)?;
+    let level = theirs.get(DISK_FORMAT).and_then(|it| it.parse().ok()).map_or(Level::FIRST, Level);
+    let ours = Account::new(config, credentials).at(level.max(Level::FIRST).max(Level::OLDEST));
+    let ours: BTreeMap<String, String> = serde_json::from_str(&ours)?;
     // Each has its own remedy, and that for one is harmful if another differs too.
     let changes = theirs.iter().filter_map(|(fact, old)| {
         let new = ours.get(fact).map_or("none", String::as_str);
@@ -69,6 +84,10 @@ pub fn vet_self(config: &Config, credentials: &Credentials, theirs: &str) -> Res
     let changes = changes.collect::<Vec<_>>().join(" and ");
     let is_for_all = ours.get(WIRE_VERSION) != theirs.get(WIRE_VERSION);
     let stop = if is_for_all { "a stop of all nodes at once" } else { "a stop" };
+    ensure!(
+        level <= Level::NEWEST,
+        "{changes}, but there is no way back after `baton upgrade finish`"
+    );
     ensure!(changes.is_empty(), "{changes}, which takes {stop}");
     println!("{CONSENT}");
     Ok(ExitCode::SUCCESS)

@@ -1,6 +1,6 @@
 //! What only a leader does: appending, confirming reads, steering the membership, handing over.
 
-use baton_wire::{Level, NodeId, ReplicaId};
+use baton_wire::{NodeId, ReplicaId};
 use raft::{ProgressState, SnapshotStatus};
 
 use super::Node;
@@ -74,8 +74,8 @@ impl Node {
         }
         match membership.step(self.me, &self.wanted, &self.healthy()) {
             Some(Step::Change(next)) => {
-                let index = self
-                    .append([Content::Membership(Level::NEWEST.encode(&next).into())].into_iter());
+                let entry = self.stored.table.level().encode(&next);
+                let index = self.append([Content::Membership(entry.into())].into_iter());
                 self.raw.raft.pending_conf_index = index;
                 self.spare_nobody();
             }

@@ -86,8 +86,9 @@ impl Store {
         }
         let groups = self.groups.borrow().clone();
         let (records, log_bytes) = (self.recorded.get(), self.log_bytes.get());
-        let erased = self.erased.borrow().clone();
-        let mut manifest = Manifest { log_id: self.log_id, records, erased, ..Manifest::default() };
+        let (erased, level) = (self.erased.borrow().clone(), self.host.level().get());
+        let mut manifest =
+            Manifest { log_id: self.log_id, records, erased, level, ..Manifest::default() };
         let mut writes = Vec::new();
         for (group, stored) in &groups {
             let table = stored.table_id.get();

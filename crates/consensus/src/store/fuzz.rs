@@ -1,7 +1,7 @@
 //! Recovery from files that say anything at all, with and without good checksums.
 
 use baton_fuzz::{fuzz, join, parts, value, values, zeros};
-use baton_wire::{NodeId, ReplicaId, encode};
+use baton_wire::{Level, NodeId, ReplicaId, encode};
 use baton_world::World;
 
 use super::{
@@ -34,29 +34,29 @@ fn fuzz_log_records() {
     fuzz(&[join(records().iter().map(encode)), zeros()], 300, |input| {
         values!(input => Manifest);
         let directory = directory();
-        let mut ring = directory.recover(LOG_ID).unwrap().ring;
+        let mut ring = directory.recover(LOG_ID, Level::NEWEST).unwrap().ring;
         for record in parts(input).filter_map(value::<(u32, Record)>) {
-            ring.append(&[record], 0).unwrap();
+            ring.append(&[record], 0, Level::NEWEST).unwrap();
         }
-        drop(directory.recover(LOG_ID));
+        drop(directory.recover(LOG_ID, Level::NEWEST));
     });
 }
 
 /// A part is a sector's number, and a frame from after its checksum, which is made to fit.
 #[test]
 fn fuzz_log_frames() {
-    let payload = baton_wire::Level::NEWEST.encode(&records()[..]);
+    let payload = Level::NEWEST.encode(&records()[..]);
     let header =
         [&(payload.len() as u32).to_le_bytes()[..], &3_u64.to_le_bytes(), &[0; 8]].concat();
     fuzz(&[[&[8], &header[..], &payload].concat()], 300, |input| {
         let directory = directory();
-        drop(directory.recover(LOG_ID).unwrap());
+        drop(directory.recover(LOG_ID, Level::NEWEST).unwrap());
         let file = directory.disk.open("groups/log", false).unwrap();
         for (sector, rest) in parts(input).filter_map(<[u8]>::split_first) {
             let frame = [&LOG_ID.to_le_bytes()[..], &crc32c::crc32c(rest).to_le_bytes(), rest];
             file.write_at(&frame.concat(), u64::from(*sector) * 512).unwrap();
         }
-        drop(directory.recover(LOG_ID));
+        drop(directory.recover(LOG_ID, Level::NEWEST));
     });
 }
 
@@ -67,12 +67,12 @@ fn fuzz_state_header() {
     let examples: Vec<_> = (0..16).map(|word| vec![word * 4, 0, 3]).collect();
     fuzz(&examples, 300, |input| {
         let directory = directory();
-        drop(directory.recover(LOG_ID).unwrap());
+        drop(directory.recover(LOG_ID, Level::NEWEST).unwrap());
         let file = directory.disk.open("groups/state", false).unwrap();
         for (place, bytes) in parts(input).filter_map(<[u8]>::split_first_chunk) {
             file.write_at(bytes, 4096 + u64::from(u16::from_le_bytes(*place) % 512)).unwrap();
         }
-        if let Ok(recovered) = directory.recover(LOG_ID) {
+        if let Ok(recovered) = directory.recover(LOG_ID, Level::NEWEST) {
             drop(recovered.state.extend(TableId(1), &[("key".into(), "value".into())]));
         }
     });
@@ -82,7 +82,7 @@ fn fuzz_state_header() {
 #[test]
 fn fuzz_state_nodes() {
     let directory = directory();
-    drop(directory.recover(LOG_ID).unwrap());
+    drop(directory.recover(LOG_ID, Level::NEWEST).unwrap());
     let file = directory.disk.open("groups/state", false).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];
     file.read_at(&mut bytes, 0).unwrap();

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use baton_host::{Disk, File};
+use baton_wire::Level;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -65,11 +66,13 @@ pub(super) struct Recovered {
     pub records: u64,
     pub groups: BTreeMap<u32, (TableId, Option<Base>, Log)>,
     pub erased: BTreeMap<u32, u32>,
+    /// The highest that either file was written at.
+    pub level: Level,
 }
 
 impl Directory {
-    /// `fresh_id` is used if the directory is new.
-    pub fn recover(&self, fresh_id: u64) -> Result<Recovered, Error> {
+    /// `fresh_id` and `level` are used if the directory is new.
+    pub fn recover(&self, fresh_id: u64, level: Level) -> Result<Recovered, Error> {
         self.disk.create_dir(&self.path)?;
         let names = self.disk.list(&self.path)?;
         let has = |name| names.iter().any(|present| present == name);
@@ -77,7 +80,7 @@ impl Directory {
             self.disk.remove(&self.path_of(UNFINISHED_STATE))?;
         }
         if !has(STATE) {
-            self.create(fresh_id)?;
+            self.create(fresh_id, level)?;
         } else if !has(LOG) {
             return Err(Error::corrupt("there is a state file, but its log is missing"));
         }
@@ -87,10 +90,13 @@ impl Directory {
         self.disk.sync_dir(&self.path)?;
 
         let state = Arc::new(StateFile::open(self.open(STATE, false)?, self.cache_bytes)?);
-        let Manifest { log_id, records: saved, groups: saved_groups, erased } = state.manifest()?;
+        let Manifest { log_id, records: saved, groups: saved_groups, erased, level } =
+            state.manifest()?;
         let (ring, replay) = Ring::open(self.open(LOG, false)?, log_id, saved)?;
         let (records, groups) = (saved + replay.len() as u64, BTreeMap::new());
-        let mut recovered = Recovered { state, ring, log_id, saved, records, groups, erased };
+        let level = level.max(ring.found_level);
+        let mut recovered =
+            Recovered { state, ring, log_id, saved, records, groups, erased, level };
         for (group, (table, log)) in saved_groups {
             log.check()?;
             recovered.groups.insert(group, (table, Some(recovered.state.base(table)?), log));
@@ -136,10 +142,10 @@ impl Directory {
     }
 
     /// The state file gets its name last, so a crash leaves either both files or a fresh start.
-    fn create(&self, log_id: u64) -> Result<(), Error> {
+    fn create(&self, log_id: u64, level: Level) -> Result<(), Error> {
         Ring::format(&*self.open(LOG, true)?)?;
         self.disk.sync_dir(&self.path)?;
-        let manifest = Manifest { log_id, ..Manifest::default() };
+        let manifest = Manifest { log_id, level, ..Manifest::default() };
         self.replace_state(|state| state.checkpoint(&manifest, &[], &Default::default())).map(drop)
     }
 

@@ -43,6 +43,8 @@ pub(super) struct Ring {
     runs: VecDeque<(Range<u64>, u64)>,
     /// Where the next frames go.
     room: Range<u64>,
+    /// The highest level among the frames that it was opened with.
+    pub found_level: Level,
 }
 
 struct Frame<'a> {
@@ -78,11 +80,13 @@ impl Ring {
         frames.retain(|frame| !frame.payload.is_empty() && frame.last >= saved);
         frames.sort_by_key(|frame| frame.last);
 
-        let mut ring = Self { file, id, size, last: 0, runs: VecDeque::new(), room: 0..0 };
+        let (runs, found_level) = Default::default();
+        let mut ring = Self { file, id, size, last: 0, runs, room: 0..0, found_level };
         let mut records = Vec::new();
         for frame in frames {
             let batch: Vec<R> =
                 Level::decode(frame.payload).map_err(|it| Error::undecodable("the log", it))?;
+            ring.found_level = ring.found_level.max(Level::split_any(frame.payload).0);
             let before = frame.last.saturating_sub(batch.len() as u64);
             if before > ring.last.max(saved) {
                 break;
@@ -99,10 +103,15 @@ impl Ring {
 
     /// Writes and syncs the records, and says how many bytes they took. The state file has the
     /// first `saved` records, so their space may be used.
-    pub fn append<R: Serialize>(&mut self, records: &[R], saved: u64) -> io::Result<u64> {
+    pub fn append<R: Serialize>(
+        &mut self,
+        records: &[R],
+        saved: u64,
+        level: Level,
+    ) -> io::Result<u64> {
         // The frame with record `saved` stays, to show that the log got that far.
         while self.runs.pop_front_if(|(_, last)| *last < saved).is_some() {}
-        let (payload, last) = (Level::NEWEST.encode(records), self.last + records.len() as u64);
+        let (payload, last) = (level.encode(records), self.last + records.len() as u64);
         let len = frame_len(payload.len());
         if self.room.end - self.room.start < len + SECTOR {
             self.find_room(len + SECTOR)?;

@@ -9,6 +9,7 @@ use std::{
 };
 
 use baton_host::Host;
+use baton_wire::Level;
 use futures::channel::oneshot;
 
 use super::{recovery::Record, ring::Ring};
@@ -39,6 +40,7 @@ pub(super) struct Batch {
     /// The numbers of the last of them, and of the last record that is in a checkpoint.
     pub last: u64,
     pub saved: u64,
+    pub level: Level,
 }
 
 pub(super) struct Synced {
@@ -59,7 +61,7 @@ impl Scribe {
         if let Some((earlier, _)) = &mut desk.next {
             earlier.records.extend(batch.records);
             earlier.entry_bytes += batch.entry_bytes;
-            (earlier.last, earlier.saved) = (batch.last, batch.saved);
+            (earlier.last, earlier.saved, earlier.level) = (batch.last, batch.saved, batch.level);
             return None;
         }
         let (reply, outcome) = oneshot::channel();
@@ -79,8 +81,8 @@ impl Scribe {
 
     /// Syncs one batch, and gives the next if there is one.
     fn work(&self, Job { mut ring, batch, reply }: Job) -> Option<Job> {
-        let Batch { records, entry_bytes, last, saved } = batch;
-        let outcome = ring.append(&records, saved);
+        let Batch { records, entry_bytes, last, saved, level } = batch;
+        let outcome = ring.append(&records, saved, level);
         let is_sound = outcome.is_ok();
         let _role_may_have_ended =
             reply.send(outcome.map(|log_bytes| Synced { last, entry_bytes, log_bytes }));

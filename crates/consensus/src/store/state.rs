@@ -38,6 +38,9 @@ pub(super) struct Manifest {
     pub groups: BTreeMap<u32, (TableId, Log)>,
     /// For each group, the highest serial that has been erased here.
     pub erased: BTreeMap<u32, u32>,
+    /// That of its mark.
+    #[serde(skip)]
+    pub level: Level,
 }
 
 pub(super) struct StateFile {
@@ -70,7 +73,10 @@ impl StateFile {
     pub fn manifest(&self) -> std::result::Result<Manifest, Error> {
         let read = || -> Result<_> {
             let table = self.database.begin_read()?.open_table(MANIFEST)?;
-            Ok(table.last()?.map(|(_, bytes)| Level::decode(bytes.value())))
+            Ok(table.last()?.map(|(_, bytes)| {
+                let level = Level::split_any(bytes.value()).0;
+                Level::decode(bytes.value()).map(|manifest| Manifest { level, ..manifest })
+            }))
         };
         let found = read()?.ok_or_else(|| Error::corrupt("the state file has no manifest"))?;
         found.map_err(|error| Error::undecodable("the manifest", error))
@@ -173,7 +179,7 @@ impl TableId {
 fn save(transaction: &WriteTransaction, manifest: &Manifest) -> Result<()> {
     let mut rows = transaction.open_table(MANIFEST)?;
     rows.pop_last()?;
-    rows.insert(u32::from(Level::NEWEST.0), &*Level::NEWEST.encode(manifest))?;
+    rows.insert(u32::from(manifest.level.0), &*manifest.level.encode(manifest))?;
     Ok(())
 }
 

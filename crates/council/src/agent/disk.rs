@@ -135,7 +135,7 @@ impl Agent {
             endpoint: self.config.endpoint.clone(),
             rack: self.config.rack.clone(),
             capacity: self.space.get().total,
-            level: Level::NEWEST,
+            level: Level::of_release(),
         }
     }
 
@@ -232,6 +232,15 @@ impl Agent {
         }
     }
 
+    /// Puts each new level on the disk without waiting for the next stamp.
+    pub(super) async fn follow_level(&self) -> Forever {
+        let mut level = Level::FIRST;
+        loop {
+            level = self.host().level().above(level).await;
+            self.amend(|_| ()).await?;
+        }
+    }
+
     async fn stamp(&self) -> Result<(), Error> {
         let (disk, known) = (self.host().disk(), self.identity.borrow().role_dirs.clone());
         let survey = move || {
@@ -267,7 +276,11 @@ impl Agent {
             identity.life = self.history.borrow().map().life;
         }
         let mut file = slot.take().ok_or_else(|| io::Error::other("an earlier write failed"))?;
-        let write = move || file.write(&identity).map(|()| (file, identity));
+        file.raise(self.host().level().get());
+        let write = move || {
+            file.upgrade(&identity)?;
+            file.write(&identity).map(|()| (file, identity))
+        };
         let (file, identity) = self.host().blocking(write).await?;
         slot.set(Some(file));
         self.excused.borrow_mut().on_disk.clone_from(&identity.excused);

@@ -4,7 +4,7 @@
 //! no free space, and leaves the previous identity if it is torn.
 //!
 //! A slot begins with a level, which stands for the whole data directory: no role opens that before
-//! this file has been read, and none writes at a higher level than it names.
+//! this file has been read. It follows the cluster's level, and so shuts earlier releases out.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -61,6 +61,8 @@ pub struct IdentityFile {
     file: Arc<dyn File>,
     /// How many times it has been written.
     writes: u64,
+    /// The level that it is written at, which never falls.
+    level: Level,
     /// A slot is of an earlier level, so an earlier release might still take the disk for its own.
     is_outdated: bool,
 }
@@ -85,14 +87,25 @@ impl IdentityFile {
         file.read_at(&mut bytes, 0)?;
         let (first, second) = bytes.split_at(SLOT_BYTES);
         let slots = [read_slot(first)?, read_slot(second)?];
-        let is_outdated = slots.iter().flatten().any(|slot| slot.level < Level::NEWEST);
+        let level = slots.iter().flatten().map(|slot| slot.level).fold(Level::FIRST, Level::max);
+        let is_outdated = slots.iter().flatten().any(|slot| slot.level < level);
         let latest = slots.into_iter().flatten().max_by_key(|slot| slot.writes);
         let (writes, identity) = latest.map(|slot| (slot.writes, slot.identity)).unzip();
-        Ok((Self { file, writes: writes.unwrap_or(0), is_outdated }, identity))
+        Ok((Self { file, writes: writes.unwrap_or(0), level, is_outdated }, identity))
     }
 
-    /// Shuts earlier releases out. This comes before any other write to the disk, and is all the
-    /// migration that there is. Both slots are written, since the first might rot.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// Takes effect with the next write.
+    pub fn raise(&mut self, level: Level) {
+        self.is_outdated |= level > self.level;
+        self.level = self.level.max(level);
+    }
+
+    /// Shuts earlier releases out, which is all the migration that there is. Both slots are written,
+    /// since the first might rot.
     pub fn upgrade(&mut self, identity: &Identity) -> io::Result<()> {
         if std::mem::take(&mut self.is_outdated) {
             self.write(identity)?;
@@ -103,7 +116,7 @@ impl IdentityFile {
 
     pub fn write(&mut self, identity: &Identity) -> io::Result<()> {
         let writes = self.writes + 1;
-        let mut slot = encode(&(Level::NEWEST, writes, identity));
+        let mut slot = self.level.scope(|| encode(&(self.level, writes, identity)));
         if slot.len() > SLOT_BYTES - size_of::<u32>() {
             return Err(io::Error::other("the council's endpoints are too long to store"));
         }
@@ -128,7 +141,7 @@ pub fn check_format(disk: &dyn Disk) -> io::Result<Level> {
             _ => {}
         }
     }
-    Ok(level.unwrap_or(Level::NEWEST))
+    Ok(level.unwrap_or(Level::FIRST))
 }
 
 /// Fails only for a disk that names another cluster or another node. It writes nothing.

@@ -109,9 +109,12 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
     agent.listen_for_probation(&nudges);
     let member = async {
         agent.check_in().await?;
-        try_join_all([agent.report(&nudges).boxed_local(), agent.keep_stamping().boxed_local()])
-            .await
-            .map(|ends| ends[0])
+        let duties = [
+            agent.report(&nudges).boxed_local(),
+            agent.keep_stamping().boxed_local(),
+            agent.follow_level().boxed_local(),
+        ];
+        try_join_all(duties).await.map(|ends| ends[0])
     };
     let tasks = [
         member.boxed_local(),
@@ -120,6 +123,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         agent.keep_seat(groups).boxed_local(),
         agent.watch_vitals().boxed_local(),
         agent.await_disk_failure().boxed_local(),
+        agent.host().level().outdated().map(|it| Err(Error::Outdated(it))).boxed_local(),
     ];
     let outcome = try_join_all(tasks).await.map(drop);
     agent.rpc.close();
@@ -139,6 +143,7 @@ impl Agent {
             Ok::<_, Error>((file, identity, read_founders(disk)?, role_dirs(disk)?, space))
         };
         let (file, identity, founders, role_dirs, space) = host.blocking(read).await?;
+        host.level().learn(file.level());
         let identity = match identity {
             Some(Identity { node: None, cluster, stamp, .. }) => {
                 Identity { cluster, stamp, ..founders_identity(host.node(), &founders) }

@@ -170,6 +170,7 @@ impl Agent {
             let news = briefing.update.news_since(self.version());
             introduce(self.host(), &news);
             self.history.borrow_mut().take(news);
+            self.host().level().learn(self.history.borrow().map().level);
             self.link.observe(self.history.borrow().map());
             self.changed.notify();
         }

@@ -54,6 +54,7 @@ impl Agent {
     pub(super) fn serve_council_calls(self: &Rc<Self>) {
         let mut routes = Routes { agent: self.clone(), by_method: Map::default() };
         routes.add_with(&[Role::Mount], Leader::join, |join: &Join| Some(&join.endpoint));
+        routes.add(&[Role::Mount], Leader::declare_level);
         routes.add(&[Role::Mount], Leader::renew);
         routes.add(&[Role::Mount], Leader::renew_with_window);
         routes.add(&[Role::Mount], Leader::leave);
@@ -69,6 +70,7 @@ impl Agent {
         routes.add(&[Role::Council], Leader::report);
         routes.add(&[Role::Admin, Role::Council], Leader::get_status);
         routes.add(&[Role::Admin], Leader::get_map);
+        routes.add(&[Role::Admin], Leader::finish_upgrade);
         routes.add(&[Role::Admin], Leader::set_standing);
         routes.add(&[Role::Admin], Leader::invite);
         routes.add(&[Role::Admin], Leader::evict);
@@ -182,9 +184,11 @@ impl Routes {
             }
         };
         self.agent.rpc.serve(serve.clone());
+        let level = self.agent.host().level().clone();
         let route = move |from, request: &[u8]| {
             let reply = serve(from, Level::decode(request).ok()?);
-            Some(reply.map(|reply| Level::NEWEST.encode(&reply).into()).boxed_local())
+            let level = level.clone();
+            Some(reply.map(move |reply| level.get().encode(&reply).into()).boxed_local())
         };
         self.by_method.insert(C::METHOD, Box::new(route));
     }

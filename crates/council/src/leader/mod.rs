@@ -6,6 +6,7 @@
 mod admin;
 mod crash_loops;
 mod duties;
+mod levels;
 mod members;
 mod sessions;
 mod status;

@@ -117,6 +117,7 @@ pub fn status(
         } else {
             Safety::Lost
         },
+        level: state.map().level,
         ready: leaderless_shards == 0,
         steady,
         council_leader,

@@ -199,6 +199,10 @@ impl<'a> Writer<'a> {
         Self { version_before: state.map().version, state, table }
     }
 
+    pub fn entry_level(&self) -> Level {
+        self.table.level()
+    }
+
     pub fn change(&mut self, change: MapChange) {
         self.write(Row::Map(change));
     }

@@ -60,6 +60,8 @@ pub enum Command {
     RaiseLevel(Level),
     /// Disks that may have had the last copies of these trios' chunks are being given up.
     MarkWrittenOff(Vec<TrioId>),
+    /// The node has gone over to a release whose newest level is this one.
+    DeclareLevel(NodeId, Level),
 }
 
 /// One decision of the planner.
@@ -172,6 +174,7 @@ impl Writer<'_> {
             Command::RebuildCap(cap) => self.change(MapChange::RebuildCap(cap)),
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
             Command::RaiseLevel(level) => self.raise_level(level),
+            Command::DeclareLevel(node, level) => self.declare_level(node, level),
             Command::Abandon(nodes) => self.abandon(&nodes),
             Command::MarkWrittenOff(trios) => {
                 trios.into_iter().for_each(|trio| self.mark_written_off(trio));

@@ -147,6 +147,7 @@ impl Writer<'_> {
         if self.map().version > 0 {
             return;
         }
+        self.raise_level(self.entry_level());
         let seats = first_seats(&founders).iter().map(|seat| seat.node).collect::<Vec<_>>();
         let stamp = first_stamp(&founders);
         for Founder { node, endpoint, rack } in founders {
@@ -192,9 +193,21 @@ impl Writer<'_> {
 
     /// The log orders this against the start of an older release, so one of the two is refused.
     pub(super) fn raise_level(&mut self, level: Level) {
-        let lags = |info: &NodeInfo| info.standing != Standing::Removed && info.level < level;
-        if level > self.map().level && !self.map().nodes.values().any(lags) {
+        let lags = |(node, info): (&NodeId, &NodeInfo)| {
+            let session = self.map().sessions.get(node);
+            let is_mounted = session.is_some_and(|it| it.incarnation > it.expired_through);
+            info.counts_for_level(is_mounted) && info.level < level
+        };
+        if level > self.map().level && !self.map().nodes.iter().any(lags) {
             self.change(MapChange::Level(level));
+        }
+    }
+
+    pub(super) fn declare_level(&mut self, node: NodeId, level: Level) {
+        if self.outdates(level).is_none()
+            && let Some(info) = self.map().nodes.get(&node).cloned()
+        {
+            self.set_node(node, NodeInfo { level, ..info });
         }
     }
 

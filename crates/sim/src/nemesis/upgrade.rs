@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Each of these can meet a handover half way, or a successor that knows nothing of it.
-const MISHAPS: [Fault; 7] = [
+pub(super) const MISHAPS: [Fault; 7] = [
     Nemesis::kill,
     Nemesis::isolate,
     Nemesis::deafen_or_mute,
@@ -30,6 +30,10 @@ impl Nemesis {
             self.cluster.reload(node, self.duration(0..self.pick(&[50, 3000]))).await;
             self.wait(0..1500).await;
         }
+        self.expect_no_harm().await
+    }
+
+    pub(super) async fn expect_no_harm(&self) -> Result<Expectation, Violation> {
         match self.cluster.map().await.expiry {
             0 => Ok(Expectation::new(Vec::new(), PROMISED, PROMISED)),
             _ => Err(Violation::new("healthy leases", "a session did not survive its handover")),
@@ -45,6 +49,10 @@ impl Nemesis {
             self.pick(&faults)(self, a, b);
             self.wait(0..self.pick(&[10, 1500])).await;
         }
+        self.end_restarts().await;
+    }
+
+    pub(super) async fn end_restarts(&self) {
         self.mend_everything();
         while self.restarts.get() > 0 {
             self.wait(50..50).await;
@@ -53,7 +61,7 @@ impl Nemesis {
     }
 
     /// The gap may outlast the lease.
-    fn reload(&self, node: NodeId, _: NodeId) {
+    pub(super) fn reload(&self, node: NodeId, _: NodeId) {
         let gap = self.span();
         self.occupy("reload", node, async move |this| this.cluster.reload(node, gap).await);
     }

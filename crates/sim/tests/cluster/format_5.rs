@@ -152,7 +152,7 @@ async fn describe(mount: &Mount, attr: Attr) -> String {
         + &xattrs.collect::<String>()
 }
 
-fn contents(world: &World, node: NodeId) -> BTreeMap<String, Vec<u8>> {
+pub fn contents(world: &World, node: NodeId) -> BTreeMap<String, Vec<u8>> {
     let read = |(path, size): (String, u64)| {
         let mut bytes = vec![0; size as usize];
         world.disk(node).open(&path, false).unwrap().read_at(&mut bytes, 0).unwrap();

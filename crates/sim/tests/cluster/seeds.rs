@@ -1,8 +1,8 @@
 //! Random runs. `baton-sim replay SEED` shows what happened in one that fails.
 
 use baton_sim::{
-    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, OPERATIONS, Plan, TURMOILS, UPGRADES,
-    UPHEAVALS, run,
+    ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan, TURMOILS,
+    UPGRADES, UPHEAVALS, run,
 };
 use baton_testkit::seed;
 
@@ -67,6 +67,11 @@ fn some_operations_pass() {
 #[test]
 fn some_upgrades_pass() {
     pass(UPGRADES.take(16));
+}
+
+#[test]
+fn some_changes_of_release_pass() {
+    pass(NEW_RELEASES.take(24));
 }
 
 #[test]
