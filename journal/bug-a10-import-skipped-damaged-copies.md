@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Cost.** A run that resumes or catches up now reads every file on both sides, as `--check` does. Before, it only looked at attributes.
 
 **Test.** `programs`: `import_replaces_a_copy_that_differs_only_in_its_contents`.
+
+**Since then.** That cost was too high for a studio's catch-up runs, so a file over 64 KiB is now read only with `--verify`: see [A17](bug-a17-import-from-nfs4-and-lustre.md).

@@ -1,11 +1,14 @@
 //! Commands that go through a whole tree with many threads. They use only ordinary system calls.
 
 mod copy;
+mod foreign;
 mod held;
 pub mod import;
+mod nfs4_acl;
 pub mod warm;
 
 use std::{
+    fmt::Display,
     fs::{self, DirEntry},
     io,
     path::{Path, PathBuf},
@@ -83,8 +86,12 @@ impl Pass {
     fn note(&self, path: &Path, result: io::Result<()>) {
         if let Err(error) = result {
             self.failures.fetch_add(1, Relaxed);
-            self.bar.suspend(|| eprintln!("{}: {error}", path.display()));
+            self.tell(path, error);
         }
+    }
+
+    fn tell(&self, path: &Path, news: impl Display) {
+        self.bar.suspend(|| eprintln!("{}: {news}", path.display()));
     }
 
     fn count_file(&self) {

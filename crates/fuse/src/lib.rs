@@ -37,5 +37,5 @@ pub use kernel::{
     sleeve::SLEEVE_EXTENSION,
 };
 pub use life::{Options, Order, serve, vet_mount};
-pub use ops::{SELINUX_LABEL, WARMING, WARMING_LASTS};
+pub use ops::{WARMING, WARMING_LASTS, stores_xattr};
 pub use supervisor::{Kept, Supervisor, supervise};

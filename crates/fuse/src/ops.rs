@@ -26,7 +26,7 @@ mod truncation;
 
 use std::{cell::RefCell, rc::Rc};
 
-pub use attrs::{SELINUX_LABEL, WARMING, WARMING_LASTS};
+pub use attrs::{WARMING, WARMING_LASTS, stores_xattr};
 use baton_client::{Client, Handle};
 use baton_host::{Host, Map, Task, Time};
 use baton_wire::{Errno, Ino, activity::Activity};

@@ -16,14 +16,15 @@ use rustix::{
     process::geteuid,
 };
 
-use super::{BLOCK, held::Held};
+use super::{BLOCK, foreign::ACCESS_ACL, held::Held};
 
-const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+/// A file up to this size takes about as long to look at as to read.
+const ALWAYS_READ: u64 = 64 * 1024;
 
 /// Makes `to`, which must not exist. Only its owner can read it until it has its attributes.
 pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Held> {
     if !original.metadata.is_file() {
-        match FileType::from_raw_mode(original.metadata.mode()) {
+        match FileType::from_raw_mode(original.mode) {
             FileType::Symlink => symlink(original.target()?, to)?,
             kind => mknodat(CWD, to, kind, Mode::RUSR, original.metadata.rdev())?,
         }
@@ -68,6 +69,17 @@ pub fn compare_contents(original: &Held, copy: &Held) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether a copy with the right attributes should be read all the same. A program can set an mtime
+/// back, but not a ctime.
+pub fn is_worth_reading(original: &Held, copy: &Held) -> bool {
+    let millis = |it: &Held| {
+        i128::from(it.metadata.ctime()) * 1000 + i128::from(it.metadata.ctime_nsec()) / 1_000_000
+    };
+    // Lustre keeps whole seconds, and others take their times from the kernel's tick.
+    let grain = if original.metadata.ctime_nsec() == 0 { 1000 } else { 10 };
+    original.metadata.len() <= ALWAYS_READ || millis(original) + grain >= millis(copy)
+}
+
 /// False at the end of the file.
 fn read_block(file: &File, block: &mut Vec<u8>) -> io::Result<bool> {
     block.clear();
@@ -99,7 +111,7 @@ pub fn compare_attributes(original: &Held, copy: &Held) -> io::Result<()> {
 /// Only root can give files away. Others' copies may have another owner or group, but not where
 /// that gives anyone a right.
 fn access_difference(original: &Held, copy: &Held) -> Option<&'static str> {
-    let (wanted, found, mode) = (&original.metadata, &copy.metadata, original.metadata.mode());
+    let (wanted, found, mode) = (&original.metadata, &copy.metadata, original.mode);
     let runs_as = |bit| wanted.is_file() && mode & bit != 0;
     let owner_counts = keeps_owners() || runs_as(libc::S_ISUID);
     let group_counts = keeps_owners()
@@ -132,7 +144,7 @@ pub fn opens_up(original: &Held, copy: &Held) -> bool {
     // What everyone else may do already is no gain for a group.
     let by_group = if same_groups { found.mode() & 0o070 } else { (found.mode() & 0o007) << 3 };
     let allowed = by_group | found.mode() & 0o007;
-    changes_hands(original, copy) || keeps_owners() && wanted.mode() & 0o077 & !allowed != 0
+    changes_hands(original, copy) || keeps_owners() && original.mode & 0o077 & !allowed != 0
 }
 
 /// Shuts out of a directory's copy whoever the original shuts out, before anything is put there.
@@ -146,7 +158,7 @@ pub fn narrow(original: &Held, copy: &Held) -> io::Result<()> {
     }
     // The group's bits are also the mask of an access control list.
     let same_groups = wanted.gid() == found.gid() && original.xattrs == copy.xattrs;
-    let shared = wanted.mode() & found.mode() & if same_groups { 0o077 } else { 0o007 };
+    let shared = original.mode & found.mode() & if same_groups { 0o077 } else { 0o007 };
     let mode = found.mode() & 0o7000 | 0o700 | shared;
     if mode != found.mode() & 0o7777 || found.uid() != geteuid().as_raw() {
         chmod(copy.path(), Mode::from_raw_mode(mode))?;
@@ -163,9 +175,10 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
         Err(error) if !keeps_owners() && error.kind() == io::ErrorKind::PermissionDenied => {}
         outcome => outcome?,
     }
+    let copy = copy.look_again()?;
     extended_attributes(original, &copy)?;
     if !wanted.is_symlink() {
-        chmod(&to, Mode::from_raw_mode(wanted.mode()))?;
+        chmod(&to, Mode::from_raw_mode(original.mode))?;
     }
     let times = Timestamps {
         last_access: Timespec { tv_sec: wanted.atime(), tv_nsec: wanted.atime_nsec() },
@@ -181,7 +194,7 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
 
 /// The copy may have some that the original has lost, or lists that came from its directory.
 fn extended_attributes(original: &Held, copy: &Held) -> io::Result<()> {
-    let (to, found) = (copy.path(), copy.read_xattrs()?);
+    let (to, found) = (copy.path(), &copy.xattrs);
     let cannot = |verb, name, error| {
         io::Error::other(format!("cannot {verb} {}: {error}", String::from_utf8_lossy(name)))
     };

@@ -15,10 +15,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use baton_fuse::stores_xattr;
 use rustix::{
     fs::{Mode, OFlags, getxattr, listxattr, open},
     io::Errno,
 };
+
+use super::foreign::{self, LeftBehind};
 
 /// Linux's limit on one attribute, and on the list of their names.
 const XATTR_MAX: usize = 64 * 1024;
@@ -29,9 +32,12 @@ pub type Identity = (u64, u64);
 
 pub struct Held {
     file: File,
-    /// These two are as they were when it was last looked at.
+    /// The rest is as it was when it was last looked at.
     pub metadata: Metadata,
+    /// These two are what a copy of it should have.
+    pub mode: u32,
     pub xattrs: Xattrs,
+    pub left_behind: LeftBehind,
 }
 
 impl Held {
@@ -42,8 +48,10 @@ impl Held {
     }
 
     pub fn of(file: File) -> io::Result<Self> {
-        let mut held = Self { metadata: file.metadata()?, file, xattrs: Xattrs::new() };
+        let (metadata, (xattrs, left_behind)) = (file.metadata()?, Default::default());
+        let mut held = Self { mode: metadata.mode(), metadata, file, xattrs, left_behind };
         held.xattrs = held.read_xattrs()?;
+        held.left_behind = foreign::leave_behind(&mut held.mode, &mut held.xattrs);
         Ok(held)
     }
 
@@ -83,19 +91,25 @@ impl Held {
         Ok(OsString::from_vec(target.into_bytes()).into())
     }
 
-    /// All but the SELinux label, which a mount does not store.
-    pub fn read_xattrs(&self) -> io::Result<Xattrs> {
-        let (path, mut names) = (self.path(), vec![0; XATTR_MAX]);
+    /// One that is neither kept nor a list is not read, and has an empty value here.
+    fn read_xattrs(&self) -> io::Result<Xattrs> {
+        let (path, mut names, mut xattrs) = (self.path(), vec![0; XATTR_MAX], Xattrs::new());
         let len = match listxattr(&path, &mut names[..]) {
             Err(Errno::OPNOTSUPP) => 0,
             result => result?,
         };
-        let is_kept = |name: &&[u8]| !name.is_empty() && *name != baton_fuse::SELINUX_LABEL;
-        let read = |name: &[u8]| {
-            let mut value = vec![0; XATTR_MAX];
-            let len = getxattr(&path, name, &mut value[..])?;
-            Ok((name.to_vec(), value[..len].to_vec()))
-        };
-        names[..len].split(|byte| *byte == 0).filter(is_kept).map(read).collect()
+        for name in names[..len].split(|byte| *byte == 0).filter(|name| !name.is_empty()) {
+            let mut value = Vec::new();
+            if stores_xattr(name) || foreign::is_list(name) {
+                let mut buffer = vec![0; XATTR_MAX];
+                match getxattr(&path, name, &mut buffer[..]) {
+                    // NFS lists what the server supports, whether or not this inode has it.
+                    Err(Errno::NODATA | Errno::OPNOTSUPP) => continue,
+                    len => value.extend(&buffer[..len?]),
+                }
+            }
+            xattrs.insert(name.to_vec(), value);
+        }
+        Ok(xattrs)
     }
 }

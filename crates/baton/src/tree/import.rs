@@ -11,10 +11,14 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
     process::ExitCode,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
 use rustix::{
     fs::{AtFlags, CWD, linkat},
     io::Errno,
@@ -23,6 +27,7 @@ use rustix::{
 
 use super::{
     Pass, copy,
+    foreign::{NARROWED, Tally},
     held::{Held, Identity},
 };
 use crate::dev::mounts;
@@ -33,8 +38,12 @@ const DRAFT: &str = ".baton-import-";
 #[derive(clap::Args)]
 #[command(after_help = "\
 It keeps owners, modes, times, links, holes and extended attributes, and reads every file back.
-After an interruption, run it again: finished files are compared, and not copied again. Files in
-DEST that differ from SRC's or cannot be read are replaced, and others are left alone.
+It says which attributes it has left behind, such as Lustre's layouts. An NFSv4 access control list
+becomes a mode that grants nobody more than the list did.
+
+Run it again after an interruption, or to catch up. Files in DEST that differ from SRC's are
+replaced, and others are left alone. A file over 64 KiB whose size and times show no change is not
+read, unless you add --verify.
 
 Examples:
   baton import /nfs/shows /mnt/farm/shows
@@ -48,6 +57,9 @@ pub struct Args {
     /// Change nothing, but compare every byte, link, owner, mode, mtime and extended attribute
     #[arg(long)]
     check: bool,
+    /// Read every file that has been copied before, and replace those that differ or cannot be read
+    #[arg(long, conflicts_with = "check")]
+    verify: bool,
     /// How many files to copy at once
     #[arg(long, short, default_value_t = 32)]
     jobs: usize,
@@ -78,15 +90,33 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
 
     baton_os::raise_file_limit();
+    let (left_behind, unread) = (Mutex::default(), AtomicU64::new(0));
     let pass = Pass::run(&from, args.jobs, |pass| {
         let (first_copies, originals) = Default::default();
-        let import = Import { pass, from: &from, top: &top, first_copies, originals };
+        let import = Import {
+            pass,
+            from: &from,
+            top: &top,
+            verifies: args.verify,
+            left_behind: &left_behind,
+            unread: &unread,
+            first_copies,
+            originals,
+        };
+        import.account_for(&from, &original);
         let outcome = top.child(".".as_ref()).and_then(|copy| match args.check {
             true => import.check(&from, &original, &copy),
             false => import.directory(&from, &original, copy),
         });
         pass.note(&from, outcome);
     })?;
+    lock(&left_behind).print();
+    if let count @ 1.. = unread.into_inner() {
+        println!(
+            "{} files show no change, and were not read. --verify reads them too.",
+            HumanCount(count)
+        );
+    }
     Ok(pass.summarize(if args.check { "Checked" } else { "Imported" }))
 }
 
@@ -99,6 +129,10 @@ struct Import<'a> {
     from: &'a Path,
     /// The destination.
     top: &'a Held,
+    verifies: bool,
+    left_behind: &'a Mutex<Tally>,
+    /// How many earlier copies were judged by their attributes alone.
+    unread: &'a AtomicU64,
     /// For originals that have several names.
     first_copies: Mutex<HashMap<Identity, FirstCopy>>,
     /// For copies that have several names: the one original that each stands for.
@@ -119,9 +153,20 @@ impl Import<'_> {
         self.pass.each(
             &original.names()?,
             |name| path.join(name),
-            |name| visit(&path.join(name), name, &original.child(name)?),
+            |name| {
+                let (path, original) = (path.join(name), original.child(name)?);
+                self.account_for(&path, &original);
+                visit(&path, name, &original)
+            },
         );
         Ok(())
+    }
+
+    fn account_for(&self, path: &Path, original: &Held) {
+        lock(self.left_behind).add(&original.left_behind);
+        if original.left_behind.is_narrowed {
+            self.pass.tell(path, NARROWED);
+        }
     }
 
     fn directory(&self, path: &Path, original: &Held, copy: Held) -> io::Result<()> {
@@ -161,9 +206,11 @@ impl Import<'_> {
     fn file(&self, original: &Held, dir: &Held, name: &OsStr) -> io::Result<Identity> {
         if let Some(copy) = dir.child_if_any(name)?
             && copy::compare_attributes(original, &copy).is_ok()
-            && copy::compare_contents(original, &copy).is_ok()
+            && let reads = (self.verifies || copy::is_worth_reading(original, &copy))
+            && (!reads || copy::compare_contents(original, &copy).is_ok())
             && self.stands_for(&copy, original)
         {
+            self.unread.fetch_add((!reads).into(), Relaxed);
             self.count_bytes(original);
             return Ok(copy.identity());
         }

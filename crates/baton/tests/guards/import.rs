@@ -145,3 +145,13 @@ fn a_destination_that_is_on_no_mount_is_refused() {
         fails 'not on a BatonFS mount' baton import --check src bare/to",
     );
 }
+
+#[test]
+fn a_catch_up_sees_a_large_file_that_was_changed_under_its_old_mtime() {
+    run(
+        &Cluster::up(),
+        "mkdir src; seq 100000 >src/scene; baton import src mnt/0/to
+        echo new | dd of=src/scene conv=notrunc; touch -r mnt/0/to/scene src/scene
+        baton import src mnt/0/to; cmp src/scene mnt/1/to/scene",
+    );
+}

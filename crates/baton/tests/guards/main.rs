@@ -4,6 +4,7 @@
 mod common;
 mod enrolment;
 mod import;
+mod import_foreign;
 mod mounting;
 mod owners;
 mod reloads;

@@ -23,7 +23,7 @@ const SYSTEM: &[u8] = b"system.";
 pub const WARMING: &str = "system.baton.warming";
 pub const WARMING_LASTS: Duration = Duration::from_secs(2);
 /// `ls -l` asks for this of every file, unless it is told that there is no such thing here.
-pub const SELINUX_LABEL: &[u8] = b"security.selinux";
+const SELINUX_LABEL: &[u8] = b"security.selinux";
 pub(super) const ACLS: [&[u8]; 2] = [b"system.posix_acl_access", b"system.posix_acl_default"];
 
 impl Filesystem {
@@ -222,6 +222,11 @@ impl Filesystem {
         };
         self.answer(request, &statfs)
     }
+}
+
+/// Whether a mount takes an extended attribute of this name.
+pub fn stores_xattr(name: &[u8]) -> bool {
+    has_namespace(name) && !is_foreign(name)
 }
 
 pub(super) fn is_foreign(name: &[u8]) -> bool {
