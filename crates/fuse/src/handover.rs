@@ -30,23 +30,29 @@ fn layout<T: DeserializeOwned>(level: Level) -> u32 {
     let mut tracer = Tracer::new(TracerConfig::default());
     level.scope(|| tracer.trace_simple_type::<T>()).expect("a test traces these same types");
     let mut registry = tracer.registry_unchecked();
-    let drop_unread = |fields: &mut Vec<Named<Format>>| fields.retain(|it| !it.value.is_unknown());
     for container in registry.values_mut() {
         match container {
             ContainerFormat::Struct(fields) => drop_unread(fields),
             ContainerFormat::Enum(variants) => {
-                for variant in variants.values_mut() {
-                    variant.value.reduce();
-                    if let VariantFormat::Struct(fields) = &mut variant.value {
-                        drop_unread(fields);
-                    }
-                }
+                variants.values_mut().for_each(|it| drop_unread_in(&mut it.value));
             }
             _ => {}
         }
         container.normalize().expect("all that is left has been read");
     }
     xxhash_rust::xxh3::xxh3_64(&encode(&(MEANING, registry))) as u32
+}
+
+fn drop_unread(fields: &mut Vec<Named<Format>>) {
+    fields.retain(|it| !it.value.is_unknown());
+}
+
+fn drop_unread_in(variant: &mut VariantFormat) {
+    match variant {
+        VariantFormat::Struct(fields) => drop_unread(fields),
+        VariantFormat::Variable(inner) => inner.borrow_mut().iter_mut().for_each(drop_unread_in),
+        _ => {}
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +78,9 @@ impl Handover {
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         let (theirs, wire): (u32, u32) = decode(bytes).map_err(io::Error::other)?;
         let body = bytes.get(encode(&(theirs, wire)).len()..).unwrap_or_default();
-        let ours = format(Level::split_any(body).0.written());
+        let (level, _) = Level::split(body)
+            .map_err(|it| io::Error::other(format!("the last daemon left a handover in {it}")))?;
+        let ours = format(level);
         if (theirs, wire) != (ours, WIRE_VERSION) {
             return Err(io::Error::other(format!(
                 "the last daemon left handover format {theirs} and wire version {wire}, but this \

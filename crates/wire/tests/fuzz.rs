@@ -17,6 +17,7 @@ fn fuzz_messages() {
             admin::Evict, admin::Invite, admin::SetRebuildCap, admin::WriteOff);
         calls!(bytes => admin::WriteOffDisks, admin::GetAwaited, admin::CarryOn, admin::Abandon);
         values!(bytes => council::OnProbation);
+        calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
         calls!(bytes => audit::VerifyMetadata);
         calls!(bytes => shard::ListNamed, council::RenewWithWindow);

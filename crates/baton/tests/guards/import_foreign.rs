@@ -182,7 +182,7 @@ fn an_import_from_nfs4_lets_nobody_do_what_a_list_denied() {
         modes=$(cd mnt/1/to; stat -c %a . plain listless barred masked vault drop garbled rich | xargs)
         test "$modes" = '775 664 644 600 640 700 1777 600 600'
         grep 'Left behind system.nfs4_acl on 9 ' said
-        test "$(cut -d: -f1 named | sort | xargs)" = "$(echo src/{barred,drop,garbled,heirs,masked,rich,vault})"
+        test "$(basename -a $(cut -d: -f1 named) | sort | xargs)" = 'barred drop garbled heirs masked rich vault'
         baton import --check src mnt/1/to
         as_user cat mnt/1/to/plain >/dev/null
         fails denied as_user cat mnt/1/to/barred

@@ -114,3 +114,13 @@ fn a_user_cannot_take_the_port_of_a_node_that_has_crashed() {
         baton dev restart . 4"#,
     );
 }
+
+#[test]
+fn finishing_an_upgrade_that_has_not_begun_changes_nothing() {
+    run(
+        &Cluster::up(),
+        r#"baton upgrade finish -c . >said; grep 'no upgrade to finish' said
+        baton status -c . --json >status || [ $? = 3 ]
+        grep '"stage": "none"' status"#,
+    );
+}
