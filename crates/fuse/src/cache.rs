@@ -42,7 +42,7 @@ mod victims;
 mod workplaces;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     io,
     path::{Path, PathBuf},
     rc::Rc,
@@ -67,7 +67,10 @@ pub use renewer::{FINISHED, UNFINISHED};
 pub use retries::Retry;
 
 use crate::{
-    kernel::{device::Device, guard::Guard, init::Features, pool::Pool, request::Node},
+    kernel::{
+        device::Device, guard::Guard, init::Features, pool::Pool, request::Node,
+        witness::WriteBacks,
+    },
     supervisor::Watch,
 };
 
@@ -104,6 +107,8 @@ pub struct Caches {
     /// The hashes of both names of each rename of ours that is under way.
     renames: RefCell<Vec<[u64; 2]>>,
     twins: RefCell<twins::Twins>,
+    /// It is there if a purge does not wait for every write-back of its pages.
+    pub write_backs: OnceCell<WriteBacks>,
     readers: RefCell<readers::Readers>,
     /// Notified when a cached read may begin or has ended, and when a write's turn has.
     turns_changed: Signal,
@@ -161,6 +166,7 @@ impl Caches {
             may_have_missed_moves: Cell::default(),
             renames: RefCell::default(),
             twins: RefCell::default(),
+            write_backs: OnceCell::new(),
             readers: RefCell::default(),
             turns_changed: Signal::default(),
             doubts: RefCell::default(),

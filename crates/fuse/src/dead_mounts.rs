@@ -136,7 +136,9 @@ impl DeadLocks {
     /// be there twice, if it has been bound to itself.
     pub fn all(stack: &[u32], owner: u64) -> Vec<Self> {
         let beneath = stack.iter().filter(|it| **it != stack[0]).map(|it| DeadMount::attached(*it));
-        beneath.chain(DeadMount::detached(stack, owner)).map(Self::of).collect()
+        // Before Linux 6.5 the last dead mount stays even if it had no locks.
+        let beneath = beneath.map(Self::of).filter(|it| !it.are_none());
+        beneath.chain(DeadMount::detached(stack, owner).map(Self::of)).collect()
     }
 
     fn of(mount: DeadMount) -> Self {
@@ -161,13 +163,17 @@ impl DeadLocks {
         }) != Some(false)
     }
 
+    fn are_none(&self) -> bool {
+        self.is_complete && self.claims.is_empty()
+    }
+
     fn has_unseen_holder(&self) -> bool {
         self.claims.iter().any(|claim| claim.job.is_none())
     }
 
     /// Whether any process still has one of the files open. Nothing can open them again.
     pub fn are_believed_in(&self) -> bool {
-        if self.is_complete && self.claims.is_empty() || !self.mount.exists() {
+        if self.are_none() || !self.mount.exists() {
             return false;
         }
         if self.has_unseen_holder() {

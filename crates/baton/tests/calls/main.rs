@@ -48,7 +48,10 @@ fn aio_write(file: &File, bytes: *const [u8], offset: u64, flags: i32) -> io::Re
     // SAFETY: the kernel only reads the bytes, and is done with everything when the context ends.
     unsafe {
         assert_eq!(libc::syscall(libc::SYS_io_setup, 1usize, &raw mut context), 0);
-        assert_eq!(libc::syscall(libc::SYS_io_submit, context, 1usize, &block.as_ptr()), 1);
+        // It refuses a flag that it does not know.
+        if libc::syscall(libc::SYS_io_submit, context, 1usize, &block.as_ptr()) != 1 {
+            return Err(io::Error::last_os_error());
+        }
         let (one, event) = (1usize, event.as_mut_ptr());
         assert_eq!(libc::syscall(libc::SYS_io_getevents, context, one, one, event, none), 1);
         libc::syscall(libc::SYS_io_destroy, context);

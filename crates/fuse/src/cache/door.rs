@@ -71,7 +71,7 @@ pub struct Seen {
     pub permissions: Permissions,
     pub size: u64,
     pub links: u32,
-    file: OwnedFd,
+    pub(super) file: OwnedFd,
 }
 
 impl Door {

@@ -12,7 +12,7 @@
 //! So no write returns, on any node, while its bytes lie in the cropped part of a page here: the
 //! kernel gets the larger size, and the page is purged. A store before that has raced the write.
 
-use std::{collections::BTreeMap, ops::Range, rc::Rc};
+use std::{collections::BTreeMap, ops::Range, os::fd::AsFd, rc::Rc};
 
 use baton_host::Map;
 use baton_wire::{Errno, Ino, timing::PATIENCE};
@@ -363,11 +363,25 @@ impl Caches {
         former
     }
 
-    /// Call it when a purge has ended. Before Linux 6.16 the write-backs of its pages may still be in
-    /// the kernel's queue, so the twins stay until a request of our own has been through that.
+    /// Before Linux 6.16 a purge can end before the write-backs of its pages have reached us.
+    pub async fn outwait_write_backs(&self, ino: Ino) {
+        if let Some(write_backs) = self.write_backs.get()
+            && let Some(seen) = self.door.peek(ino).await
+        {
+            let are_out = || write_backs.are_out(seen.file.as_fd()).unwrap_or(true);
+            // The notification takes the inode's spinlock.
+            while are_out() || self.device.drop_attr(ino.into()) && are_out() {
+                self.host.sleep(KNOCK_PATIENCE).await;
+            }
+        } else {
+            self.door.pass_queue().await;
+        }
+    }
+
+    /// Call it when a purge has ended.
     pub(super) async fn forget_twins(&self, ino: Ino, pages: Range<u64>, began: Tick) {
         if self.twins.borrow().files.contains_key(&ino) {
-            self.door.pass_queue().await;
+            self.outwait_write_backs(ino).await;
             self.twins.borrow_mut().purged(ino, pages, began);
         }
     }
@@ -386,7 +400,9 @@ impl Caches {
         });
         purge.await;
         drop(disturbance);
-        self.door.pass_queue().await;
+        for file in runs.chunk_by(|one, next| one.0 == next.0) {
+            self.outwait_write_backs(file[0].0).await;
+        }
         let mut twins = self.twins.borrow_mut();
         runs.into_iter().for_each(|(ino, pages)| twins.purged(ino, pages, began));
         twins.is_shedding = false;

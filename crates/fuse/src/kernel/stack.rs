@@ -161,31 +161,34 @@ pub fn finished_reads(thread: u32) -> Option<u64> {
 
 /// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.
 pub fn allocation_waits_for_page(thread: u32) -> bool {
-    let is_there = |stack: String| {
-        stack.contains(" fuse_file_fallocate+") && stack.contains(" folio_wait_bit")
-    };
+    let is_there =
+        |stack: String| stack.contains(" fuse_file_fallocate+") && sleeps_on_page(&stack);
     caller::read(thread, "stack").is_some_and(is_there)
 }
 
 /// Whether a thread that has brought the kernel a file's size has cleared what lies beyond that, and is
 /// only left dropping the other pages.
 pub fn is_past_clearing(thread: u32) -> bool {
-    let is_there = |stack: String| {
-        stack.contains(" invalidate_inode_pages2") && stack.contains(" folio_wait_bit")
-    };
+    let is_there =
+        |stack: String| stack.contains(" invalidate_inode_pages2") && sleeps_on_page(&stack);
     caller::read(thread, "stack").is_some_and(is_there)
 }
 
 /// Whether such a thread is asleep until it can have a page that it is to clear.
 pub fn waits_to_clear(thread: u32) -> bool {
-    let is_there = |stack: String| {
-        stack.contains(" truncate_inode_pages") && stack.contains(" folio_wait_bit")
-    };
+    let is_there =
+        |stack: String| stack.contains(" truncate_inode_pages") && sleeps_on_page(&stack);
     caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
 }
 
 pub fn is_setting_attributes(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(|stack| stack.contains(" fuse_do_setattr+"))
+}
+
+/// Before Linux 6.16 FUSE has a wait of its own for a write-back.
+fn sleeps_on_page(stack: &str) -> bool {
+    let waits = [" folio_wait_bit", " wait_on_page_bit", " fuse_wait_on_", " fuse_launder_"];
+    waits.iter().any(|function| stack.contains(function))
 }
 
 /// Whether this process can see threads' stacks.

@@ -16,6 +16,7 @@
 //! All that they know is in their maps, which a successor takes over from a [`Shelf`].
 
 mod programs;
+mod write_backs;
 
 use std::{
     ffi::CStr,
@@ -28,6 +29,7 @@ use baton_wire::Ino;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use self::programs::{Author, Layout};
+pub use self::write_backs::WriteBacks;
 use super::{
     bpf::{Btf, Map, MapKind, Program},
     device::Device,

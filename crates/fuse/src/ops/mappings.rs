@@ -81,6 +81,9 @@ impl Filesystem {
         }
         if caches.needs_twins(ino) {
             caches.purged(ino).await;
+            if caches.write_backs.get().is_some() && caches.storable_bytes(ino) > 0 {
+                caches.outwait_write_backs(ino).await;
+            }
         }
     }
 

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use super::{Filesystem, Result};
 use crate::kernel::{
     request::Request,
-    witness::{Findings, Scope, Unseen, Witness, drain_batches},
+    witness::{Findings, Scope, Unseen, Witness, WriteBacks, drain_batches},
 };
 
 /// The name under which the supervisor keeps the witness.
@@ -66,6 +66,14 @@ impl Filesystem {
         let witness = shelf.and_then(|it| Witness::inherit(it).ok()).map(Ok).unwrap_or_else(|| {
             let witness = Witness::load(watch.connection())?;
             watch.keep(KEPT_AS, Some(witness.as_fd().try_clone_to_owned()?));
+            Ok(witness)
+        });
+        let witness = witness.and_then(|witness| {
+            if !self.caches.features.waits_for_write_backs()
+                && let Some(write_backs) = WriteBacks::load()?
+            {
+                self.caches.write_backs.get_or_init(|| write_backs);
+            }
             Ok(witness)
         });
         match witness {

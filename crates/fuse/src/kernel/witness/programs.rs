@@ -53,7 +53,6 @@ pub struct Layout {
     writers: Field,
     /// From an inode to the list of its open files that have been mapped for storing.
     storers: i32,
-    /// From a thread to its array of open files.
     files: [Field; 3],
     /// From the device's file to the hash table of the requests that have been read and not answered.
     unanswered: [Field; 2],
@@ -95,11 +94,7 @@ impl Layout {
             size: btf.field("inode.i_size")?,
             writers: btf.field("inode.i_writecount")?,
             storers: btf.offset("fuse_inode.write_files")? - btf.offset("fuse_inode.inode")?,
-            files: [
-                btf.field("task_struct.files")?,
-                btf.field("files_struct.fdt")?,
-                btf.field("fdtable.fd")?,
-            ],
+            files: files_of_thread(btf)?,
             unanswered: [btf.field("file.private_data")?, btf.field("fuse_dev.pq.processing")?],
             link_in_request: btf.offset("fuse_req.list")?,
             unique: btf.field("fuse_req.in.h.unique")?,
@@ -252,9 +247,8 @@ impl Author<'_> {
         let [walk, wanted, next, listed, other, none] = code.labels();
         let (arguments, link, head, steps) = (R6, R7, R8, R9);
         let argument = |number: i16| (arguments, number * WORD as i16);
-        code.set(arguments, R1).call(Helper::CurrentTask).fetch(head, R0, &layout.files);
-        code.load(R0, argument(0), WORD).shift_left(R0, WORD.ilog2()).add(head, R0);
-        code.fetch(head, head, &[POINTER]).fetch(head, head, &layout.unanswered);
+        fetch_file(code.set(arguments, R1), head, argument(0), &layout.files);
+        code.fetch(head, head, &layout.unanswered);
         code.load(R0, argument(1), WORD).shift_left(R0, (2 * WORD).ilog2()).add(head, R0);
         code.set(link, head).set(steps, 0);
         code.here(walk).jump_if(steps, IsAtLeast, BUCKET_MAX, none).add(steps, 1);
@@ -352,7 +346,18 @@ impl Author<'_> {
     }
 }
 
-trait Fetch {
+/// From a thread to its array of open files.
+pub fn files_of_thread(btf: &Btf) -> io::Result<[Field; 3]> {
+    Ok([btf.field("task_struct.files")?, btf.field("files_struct.fdt")?, btf.field("fdtable.fd")?])
+}
+
+/// Finds the running thread's file whose descriptor is at this place.
+pub fn fetch_file(code: &mut Assembler, to: Register, place: (Register, i16), files: &[Field]) {
+    code.call(Helper::CurrentTask).fetch(to, R0, files);
+    code.load(R0, place, WORD).shift_left(R0, WORD.ilog2()).add(to, R0).fetch(to, to, &[POINTER]);
+}
+
+pub trait Fetch {
     /// Reads a field, by way of the pointers before it. What cannot be read is 0.
     fn fetch(&mut self, to: Register, from: Register, path: &[Field]) -> &mut Self;
 }
@@ -368,6 +373,6 @@ impl Fetch for Assembler {
     }
 }
 
-fn load(code: Assembler) -> io::Result<Program> {
+pub fn load(code: Assembler) -> io::Result<Program> {
     Program::load(ProgramKind::RawTracepoint, code, LICENCE)
 }
