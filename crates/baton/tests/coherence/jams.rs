@@ -15,7 +15,7 @@ use std::{
 use crate::{
     common::{Cluster, within},
     names::directory,
-    places::{Program, enter_alone},
+    places::enter_alone,
 };
 
 const PAGE: usize = 4096;
