@@ -2,14 +2,16 @@
 //!
 //! This is Raft with one entry for each leader, and the probation of `consensus/src/node/probation.rs`.
 //! There is no clock, so a replica may give up on the silent at any moment, and each on different
-//! ones: nothing that holds here rests on how long they are waited for. One voter may have kept its
-//! power, and go on as the leader or candidate that it was.
+//! ones: nothing that holds here rests on how long they are waited for. A voter that has kept its
+//! power goes on as the leader or candidate that it was.
 //!
 //! The sound voters are sorted after each step, so their numbers change in a printed run.
 //! Left out: changes of membership, a second blackout, and answers that age during a round.
 
 #[cfg(test)]
 mod tests;
+
+use std::ops::RangeInclusive;
 
 use stateright::{Model, Property};
 
@@ -20,7 +22,7 @@ pub const ONE_LEADER: &str = "no term is led twice";
 
 const VOTERS: usize = 5;
 const QUORUM: u8 = 3;
-/// The voter that a blackout may spare.
+/// The voter that a blackout strikes last.
 const SPARED: usize = VOTERS - 1;
 /// More terms than there are elections.
 const LEAP: u8 = 3;
@@ -35,9 +37,13 @@ pub enum Rule {
     Leap,
     /// All who answer it have moved there first.
     Fence,
+    /// A proven majority is enough only if the leader of its latest term has answered too.
+    AskLeader,
 }
 
 pub struct Probation {
+    /// How many voters may lose power.
+    pub struck: RangeInclusive<usize>,
     /// How many disks may go back. They are those of the first voters.
     pub old_disks: usize,
     /// How many voters a replica may go on without.
@@ -100,11 +106,23 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Stand(usize),
-    Vote { voter: usize, candidate: usize },
-    Append { leader: usize, follower: usize },
+    Vote {
+        voter: usize,
+        candidate: usize,
+    },
+    Append {
+        leader: usize,
+        follower: usize,
+    },
     CopyDisk(usize),
-    Blackout { spares_one: bool },
-    EndRound { asker: usize, answered: Voters },
+    /// The first so many voters restart.
+    Blackout {
+        struck: usize,
+    },
+    EndRound {
+        asker: usize,
+        answered: Voters,
+    },
 }
 
 impl Replica {
@@ -180,6 +198,10 @@ impl Probation {
         let replicas = state.replicas;
         let answers = || (0..VOTERS).filter(|at| answered & 1 << at != 0).map(|at| replicas[at]);
         let has_proven_majority = answers().filter(Replica::is_proven).count() as u8 >= QUORUM;
+        let latest = answers().map(|it| it.disk.term).max()?;
+        let leads = |it: Replica| matches!(it.role, Role::Leader(_)) && it.disk.term == latest;
+        let has_proven_majority =
+            has_proven_majority && (answers().any(leads) || !self.obeys(Rule::AskLeader));
         let silent = VOTERS as u32 - answered.count_ones();
         when(has_proven_majority || silent <= self.silent)?;
         let (own, longest) = (&mut state.replicas[asker], answers().map(|it| it.disk.log).max()?);
@@ -188,7 +210,7 @@ impl Probation {
             own.floor = longest;
         }
         if self.obeys(Rule::Abstain) {
-            own.disk.term = answers().map(|it| it.disk.term).max()?;
+            own.disk.term = latest;
         }
         if self.obeys(Rule::Leap) && silent > 0 && !has_proven_majority {
             let term = (own.disk.term + 1).max(last_term(longest) + LEAP);
@@ -227,7 +249,7 @@ impl Model for Probation {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if !state.is_after_blackout {
             actions.extend((0..self.old_disks).map(Action::CopyDisk));
-            actions.extend([false, true].map(|spares_one| Action::Blackout { spares_one }));
+            actions.extend(self.struck.clone().map(|struck| Action::Blackout { struck }));
         }
         for (at, replica) in state.replicas.iter().enumerate() {
             let others = (0..VOTERS).filter(|other| *other != at);
@@ -265,12 +287,11 @@ impl Model for Probation {
             Action::Vote { voter, candidate } => self.vote(&mut state, voter, candidate)?,
             Action::Append { leader, follower } => self.append(&mut state, leader, follower)?,
             Action::CopyDisk(at) => _ = state.copies[at].get_or_insert(state.replicas[at].disk),
-            Action::Blackout { spares_one } => {
+            Action::Blackout { struck } => {
                 (state.is_after_blackout, state.elections) = (true, 0);
                 for (replica, copy) in state.replicas.iter_mut().zip(&mut state.copies) {
                     replica.disk = copy.take().unwrap_or(replica.disk);
                 }
-                let struck = if spares_one { SPARED } else { VOTERS };
                 state.replicas[..struck].iter_mut().for_each(|it| it.role = Role::Mute);
             }
             Action::EndRound { asker, answered } => self.end_round(&mut state, asker, answered)?,
@@ -290,7 +311,11 @@ impl Model for Probation {
                 "the rest commit without the silent",
                 |model: &Self, state: &State| {
                     let mute = state.replicas.iter().filter(|it| it.role == Role::Mute).count();
-                    let least_term = if model.silent > 0 { LEAP + 1 } else { 2 };
+                    let least_term = if model.silent > 0 && model.struck.contains(&VOTERS) {
+                        LEAP + 1
+                    } else {
+                        2
+                    };
                     mute as u32 >= model.silent && last_term(state.committed) >= least_term
                 },
             ),

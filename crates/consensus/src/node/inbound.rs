@@ -33,6 +33,9 @@ impl Node {
             }
         }
         self.inquire_of(from);
+        if matches!(message, Raft::Heartbeat { .. } | Raft::Append { .. }) {
+            self.note_leader_in_round(from, term);
+        }
         let from = raft_id(from);
         if !self.admits(from, term, &message) {
             return Ok(());

@@ -10,7 +10,7 @@
 //! Those who are present cannot tell an old disk whose fellows are late from a sound one whose
 //! fellows have died. So they count answers, and one of three things ends the wait:
 //!
-//! - A majority that is past its own probation has answered.
+//! - A majority that is past its own probation has answered, and so has its leader.
 //! - Every voter has, or is known to have nothing. Only the role can know that: see `Group::excuse`.
 //! - All but one of five have, from their logs. Two of them had each committed entry, so it is missed
 //!   only if both disks are old. With the silent voter, that is three failures.
@@ -21,8 +21,9 @@
 //! is led twice.
 //!
 //! One that is merely silent may even be leading still, and count an acknowledgement that the old disk
-//! has forgotten. One more would let it commit. So the answers of the other three count only once
-//! they have leapt too, which *fences* it. `baton_models::probation` checks these rules.
+//! has forgotten. One more would let it commit. That is why a majority is not enough without its
+//! leader: if that is silent, they can elect another unaided. And it is why all but one are enough only
+//! once they have all leapt, which *fences* it. `baton_models::probation` checks these rules.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -64,6 +65,8 @@ struct Round {
     asked: Replicas,
     /// Each with the term that it came in.
     answers: BTreeMap<ReplicaId, (u64, Position)>,
+    /// The latest term that a peer has been heard to lead, and that peer.
+    leader: Option<(u64, ReplicaId)>,
     /// For how long just one voter's answer has been missing, counted in ticks.
     waited_for_last: Duration,
     /// Once that voter has been given up on: the term in which all the others must answer.
@@ -78,11 +81,11 @@ impl Round {
     }
 
     /// Whether all who may know more have answered.
-    fn is_over(&self, me: ReplicaId, excuses: &Excuses) -> bool {
+    fn is_over(&self, me: ReplicaId, excuses: &Excuses, is_first: bool) -> bool {
         let (answers, membership) = (&self.answers, &self.membership);
         // Without a majority there can be no election, and so no reason to stop asking.
         membership.is_quorum(|voter| *voter == me || answers.contains_key(voter))
-            && (self.has_proven_majority()
+            && (self.has_proven_majority() && (!is_first || self.has_leaders_answer())
                 || self.awaited(me, excuses).next().is_none()
                 || self.lacks_just_one(me) && self.is_fenced()
                 || cfg!(sabotage = "probation"))
@@ -91,6 +94,11 @@ impl Round {
     /// A majority that has proved its disks holds every committed entry.
     fn has_proven_majority(&self) -> bool {
         self.membership.is_quorum(|voter| self.answers.get(voter).is_some_and(|it| it.1.is_proven))
+    }
+
+    fn has_leaders_answer(&self) -> bool {
+        self.leader
+            .is_some_and(|(term, it)| term >= self.latest_term() && self.answers.contains_key(&it))
     }
 
     /// Excuses do not count here: a voter that has nothing is one failure, and a silent one another.
@@ -175,6 +183,15 @@ impl Node {
         };
         self.say(from, Body::Position(Box::new(position)));
         self.inquire_of(from);
+        // An answer does not say who leads, and an idle group's next heartbeat may be long in coming.
+        self.reassure(from.node);
+    }
+
+    pub(super) fn note_leader_in_round(&mut self, from: ReplicaId, term: u64) {
+        if let Some(round) = self.round().filter(|round| round.leader < Some((term, from))) {
+            round.leader = Some((term, from));
+            self.carry_on_round();
+        }
     }
 
     pub fn note_position(&mut self, from: ReplicaId, term: u64, position: Position) {
@@ -218,6 +235,7 @@ impl Node {
                     membership: Membership::default(),
                     asked: Replicas::new(),
                     answers: BTreeMap::new(),
+                    leader: None,
                     waited_for_last: Duration::ZERO,
                     fence: None,
                 });
@@ -231,7 +249,7 @@ impl Node {
         let Some(round) = self.probation.as_mut().and_then(|it| it.round.as_mut()) else { return };
         // It may have moved on since the round began, as the log was replayed.
         round.learn(&self.stored.log.borrow().applied.membership);
-        if round.is_over(self.me, &self.excuses) {
+        if round.is_over(self.me, &self.excuses, is_mute) {
             return self.end_round();
         }
         let voters: Vec<_> = round.membership.all_voters().copied().collect();

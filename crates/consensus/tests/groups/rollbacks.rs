@@ -75,8 +75,7 @@ fn four_voters_go_on_a_minute_after_the_last_of_them_started_and_lose_nothing_to
 }
 
 /// The leader sleeps with the old disk's acknowledgement, and wakes within reach of one follower.
-#[test]
-fn a_leader_that_four_voters_went_on_without_cannot_commit_with_a_forgotten_acknowledgement() {
+fn expect_no_commit_with_a_forgotten_acknowledgement(others_restarted: usize) {
     let cluster = Cluster::new(0, 1, Config { has_spares: false, ..Config::default() });
     cluster.settle(&FOUNDERS);
     let (world, (term, leader)) = (&cluster.world, cluster.await_leader(0));
@@ -87,11 +86,16 @@ fn a_leader_that_four_voters_went_on_without_cannot_commit_with_a_forgotten_ackn
     assert_eq!(world.block_on(world.timeout(50 * MS, &mut writing)), None);
     world.pause(NodeId(leader));
     world.roll_back(NodeId(old), &copy);
-    ids(&[b, c]).into_iter().for_each(|node| world.power_cut(node));
     world.heal_between(&ids(&[old]), &ids(&[b, c, loyal]));
-    [old, b, c].into_iter().for_each(|node| cluster.start(node));
-    world.run_for(30 * SECOND);
-    let votes = |node| cluster.group(node, 0).unwrap().on_probation().is_none();
+    cluster.start(old);
+    for node in [b, c].into_iter().take(others_restarted) {
+        world.power_cut(NodeId(node));
+        cluster.start(node);
+    }
+    if others_restarted > 0 {
+        world.run_for(30 * SECOND);
+    }
+    let votes = |node| cluster.group(node, 0).is_some_and(|it| it.on_probation().is_none());
     cluster.await_that("the end of the wait", || [old, b, c].into_iter().all(votes));
 
     world.isolate(&ids(&[loyal]));
@@ -100,6 +104,16 @@ fn a_leader_that_four_voters_went_on_without_cannot_commit_with_a_forgotten_ackn
     world.heal_between(&ids(&[leader]), &ids(&[loyal]));
     world.resume(NodeId(leader));
     assert!(!world.block_on(writing));
+}
+
+#[test]
+fn a_leader_that_four_voters_went_on_without_cannot_commit_with_a_forgotten_acknowledgement() {
+    expect_no_commit_with_a_forgotten_acknowledgement(2);
+}
+
+#[test]
+fn a_leader_that_slept_through_one_restart_cannot_commit_with_a_forgotten_acknowledgement() {
+    expect_no_commit_with_a_forgotten_acknowledgement(0);
 }
 
 #[test]
