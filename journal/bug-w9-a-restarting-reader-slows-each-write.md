@@ -7,10 +7,11 @@ the longest wait was 40.6 s, against 1.9 s for one restart. No call failed, and 
 
 **Cause.** Each life gets a window of 2 s, opens the file and dies. The next write must wait that window out, and by then the next life has the file open. It is what [W4](bug-w4-a-restarting-node-keeps-its-locks.md) left.
 
-**Fix.** After three sessions in a row that each crashed within 4 s, a node must stay up for 4 s before it gets another (`council/src/leader/crash_loops.rs`). Its last session is expired at once, so its locks are not kept.
+**Fix.** After three sessions in a row that each crashed within 4 s, a node that has missed a recall meanwhile must stay up for 4 s before it gets another (`council/src/leader/crash_loops.rs`). Its last session is expired at once, so its locks are not kept.
 A node that dies sooner gets no session at all, and one that dies of its first calls leaves the others about 2 s in each round, in which a queue drains. A clean stop, or a longer session, ends the count.
 
-**Not chosen.** Giving such a node sessions without windows, as in maintenance: a mount can still ask for one. A delay that doubles: past 8 s the node's own calls would fail.
+**Not chosen.** Delaying every node that keeps crashing: `a_power_cut_at_any_write_of_a_start…` rightly failed, since a node that had held nobody up took 4 s to come back.
+Giving such a node sessions without windows, as in maintenance: a mount can still ask for one. A delay that doubles: past 8 s the node's own calls would fail.
 
 **Cost.** That node's calls wait 4 s more. The count is not logged, so each new leader of the council allows three more crashes.
 

@@ -25,6 +25,8 @@ struct Record {
     latest: Option<(SessionId, Time)>,
     /// In a row.
     early_crashes: u32,
+    /// Some change has had to wait for the node since the first of those.
+    has_held_up: bool,
     /// The nonce of the life that is asking, and since when.
     asking: Option<(u64, Time)>,
 }
@@ -32,6 +34,10 @@ struct Record {
 impl CrashLoops {
     pub fn note_start(&mut self, session: SessionId, now: Time) {
         self.0.entry(session.node).or_default().latest = Some((session, now));
+    }
+
+    pub fn note_missed_recall(&mut self, node: NodeId) {
+        self.0.entry(node).and_modify(|record| record.has_held_up = true);
     }
 
     /// When this life of the node may have a session, if it must wait for one.
@@ -48,10 +54,12 @@ impl CrashLoops {
             if let Some((session, began)) = record.latest.take() {
                 let is_early = is_live(session) && now - began < EARLY;
                 record.early_crashes = if is_early { record.early_crashes + 1 } else { 0 };
+                record.has_held_up &= is_early;
             }
         }
         let (_, since) = record.asking?;
-        Some(since + DELAY).filter(|due| record.early_crashes >= EARLY_CRASHES_MAX && now < *due)
+        let is_harmful = record.has_held_up && record.early_crashes >= EARLY_CRASHES_MAX;
+        Some(since + DELAY).filter(|due| is_harmful && now < *due)
     }
 }
 
@@ -60,7 +68,7 @@ mod tests {
     use super::*;
 
     /// Each life has a session for so many seconds, and then crashes or leaves. Gives which had to wait.
-    fn delayed(lives: &[(u64, bool)]) -> Vec<usize> {
+    fn delayed(lives: &[(u64, bool)], is_recalled: bool) -> Vec<usize> {
         let (mut loops, mut now, mut is_live) = (CrashLoops::default(), Time::default(), false);
         let has_waited = |life: &usize| {
             let due = loops.delay(NodeId(0), *life as u64, now, |_| is_live);
@@ -68,15 +76,19 @@ mod tests {
             assert_eq!(loops.delay(NodeId(0), *life as u64, now, |_| is_live), None);
             loops.note_start(SessionId { node: NodeId(0), incarnation: *life as u32 + 1 }, now);
             (now, is_live) = (now + Duration::from_secs(lives[*life].0), lives[*life].1);
+            if is_recalled {
+                loops.note_missed_recall(NodeId(0));
+            }
             due.is_some()
         };
         (0..lives.len()).filter(has_waited).collect()
     }
 
     #[test]
-    fn a_session_is_delayed_only_after_three_early_crashes_in_a_row() {
+    fn a_session_is_delayed_only_after_three_early_crashes_in_a_row_that_hold_others_up() {
         let (crash, stop, long) = ((1, true), (1, false), (60, true));
-        assert_eq!(delayed(&[crash, crash, crash, crash, long, crash, crash]), [3, 4]);
-        assert_eq!(delayed(&[crash, crash, stop, crash, stop, stop, stop, stop]), []);
+        assert_eq!(delayed(&[crash, crash, crash, crash, long, crash, crash], true), [3, 4]);
+        assert_eq!(delayed(&[crash, crash, stop, crash, stop, stop, stop, stop], true), []);
+        assert_eq!(delayed(&[crash; 8], false), []);
     }
 }

@@ -168,6 +168,7 @@ impl Leader {
 
     pub async fn revoke(self: Rc<Self>, node: NodeId, revoke: Revoke) -> Answer<u64> {
         let Revoke { session, nonce } = revoke;
+        self.crash_loops.borrow_mut().note_missed_recall(session.node);
         let key = (node, nonce, session);
         let (shown, notice) = {
             let (arrived, shown) = (self.host().now(), self.leases.borrow().shown(session.node));
