@@ -35,5 +35,4 @@ and a fifth of one node, that node would be in all 33 shards. So the limit is on
 
 **Cost.** If the absent node has a council seat the wait is two minutes, since the shards start only once there is a council. Two old disks and a machine that is over a minute late used to lose nothing, and now can.
 
-**Not mended.** The fence is raised only by this rule. A lone restart, which three proven voters answer, raises none. A looser draft of the model suggests that the same forgotten acknowledgement can then count:
-the leader is paused just after it, that follower's disk loses it, and a third node hears nothing of the next election but does hear the old leader. That is three nodes in trouble at once. It was not run on the real code.
+The model also found [two older gaps](bug-o12-o13-promises-of-an-earlier-life.md) of the same kind, in the restart of a single node.
