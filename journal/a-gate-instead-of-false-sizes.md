@@ -20,14 +20,31 @@ The old design is last whole just before "Hold reads at a gate while out of touc
 | Call | With the gate alone | What was built |
 |---|---|---|
 | a lock from `SEEK_END` | It starts at the old end. | The daemon reads the caller's `struct flock` and reckons again. It looks only if the file may be behind, or a lapse has ever moved its end, since a caller can be late by any time. It used to give `ESTALE`, and through a descriptor that cannot read it started at the old end. |
-| an append | The bytes are right, but the position was 6 where it should be 9. | The supervisor takes the lock of each file that is both read and appended to there, with a call that the daemon answers after the refresh (`supervisor/appenders.rs`). An error instead would have cost `stdio` its line. |
+| an append | The bytes are right, but the position was 6 where it should be 9. | The supervisor takes the lock of each file that is [open for writing](bug-x12-position-after-a-lapse.md) there, with a call that the daemon answers after the refresh (`supervisor/appenders.rs`). An error instead would have cost `stdio` its line. |
 | a seek to the end | It asks, and is right. | Nothing. |
-| `copy_file_range` | It has cut its length to 0, and reports the end. | `EPERM`, only if its offset lies among the bytes that the lapse has hidden. It used to wait. A recorder that copies the saved tail of a growing file met it 10 times in 17 blips. |
+| `copy_file_range` | It has cut its length to 0, and reports the end. | `EPERM`, only if its offset lies among the bytes that the lapse has hidden. It used to wait. A recorder that copies the saved tail of a growing file met it 10 times in 17 blips, before [the change below](#a-copy-that-is-under-way). |
 | a load beyond the old end | `SIGBUS`. It used to wait. | A page of a doubted file is filled only after the refresh, so a program that learns of the growth from the mapping finds all of it. One that learns elsewhere still gets `SIGBUS`: `filemap_fault` tests the size before it takes any lock or sends anything. Only a false size could help. |
 | any read of a dead mount | The gate goes with its last descriptor, and `sendfile` reports the old end for ever. | After the last purge each open file's size is raised once, so that every call asks and gets `ENOTCONN`. A process that stayed to keep the gate would give `EPERM` to every `read` instead, and fail open if it were killed. |
 
-These gaps are known. A `copy_file_range` whose thread is kept off the processor between its look at the size and the gate, for the whole of a refresh, can still return 0. Appends are held for
-1,024 files, and for 5 s after contact is back; the first `RWF_APPEND` through a plain descriptor is not held at all. Those then have [X12](bug-x12-position-after-racing-appends.md)'s position.
+One gap is known. A `copy_file_range` whose thread is kept off the processor between its look at the size and the gate, for the whole of a refresh, can still return 0.
+
+## A copy that is under way
+
+`cp` repeats `copy_file_range` until it gets 0, and fails at an `EPERM` after the first byte. Its second call begins exactly at the old end, and was refused in two ways. It could begin after its file's refresh, with the right
+size, but find the gate still shut: the gate does not show a call's length. For the same reason an `fstat` beforehand, which we advised, did not help. Or the first call's `WRITE` was answered before the refresh.
+
+Now the daemon notes the kernel's size whenever it answers a thread about a doubted file, and refuses only beyond that. And it answers a copy's `WRITE` only once the source has been refreshed (`ops/gate/copies.rs`).
+The three tests `gate::a_copy_*` gave `EPERM` before. What is left is a thread that spends the start of the lapse outside any such call, and then copies from the old end.
+
+| Option for what is left | Result on Linux 7.3 |
+|---|---|
+| An error after which callers try again, such as `EINTR` | Of the numbers 1 to 255 the gate takes only `EPERM`, `EIO`, `EAGAIN`, `EBUSY`, `ETXTBSY`, `ENOSPC` and `EDQUOT`. |
+| Let the call go after the refresh | It returns 0, which is a wrong answer. |
+| Trust a call that was not queued when the refresh ended | Not built. It would widen the gap above. |
+| Restart the call with `ptrace`, or raise the size | 79df4b7 shows that each mechanism works. They are what the gate was built to be rid of. |
+
+A load beyond the old end has only the raised size. On a marked file of three bytes, a load from the second page raised `SIGBUS` and queued no event. With the daemon stopped it fails at once, so it sends no request either
+(`gate::a_load_beyond_the_old_end_during_a_lapse_waits`).
 
 ## A write lease
 
@@ -38,7 +55,10 @@ stop of 3 s every waiting reader on the node stood until Linux took the lease aw
 |---|---|
 | Open with `O_NONBLOCK` (built) | No other reader waits. Linux refuses the holder's call with `EPERM`. `read` on the gate then gives `EAGAIN` as for an empty queue, so `poll` tells the two apart. |
 | More threads, each taking one call | Not built. The holder would be right, but only after 45 s, and a reload would wait for it. |
-| Take calls without an `open` | A permission event always has a descriptor, as far as we know, and `O_PATH` is not among its flags. |
+| Take calls without an `open` | `O_PATH` gives `EINVAL`, and so does every flag of `fanotify_init` that would report a file by its handle. With `FAN_REPORT_FD_ERROR` the holder still gets `EPERM`. |
+| Close the group with the call still queued | The read is right, and the lease whole. But every other call in the queue goes unjudged too, so a copy would report the old end. |
+| Exempt leased files by marks of their own | Not built. Making a mark checks the file's permissions, which asks the daemon that is stopped. |
+| Borrow the holder's descriptor, and give its lease up while the call is taken | Not built. An `open` in that moment would pass without the holder's being told, which is worse than an error. |
 
 `gate::a_reader_with_a_write_lease_holds_up_no_other_reader_after_a_lapse` failed before. `a_reader_with_a_write_lease_waits_through_a_lapse` is expected to fail.
 We expected a named pipe with no writer to block that `open` too, but its reads do not meet the gate.
@@ -85,5 +105,5 @@ A model that wrote none of this spent about a quarter of an hour on real five-no
 | The supervisor killed while the daemon is stopped | `sendfile` gave the old end, as at 79df4b7. |
 | The position after an append, when another node had added 3 bytes | It was 3 too low if the file was open only for writing, as at 79df4b7. So it was after a first `RWF_APPEND`, **which 79df4b7 got right**. |
 
-Holding the lock of every file that is open for reading and writing should mend the last. It was not tried: every overwrite would wait as well, and such files would use up the 1,024 threads.
+Holding the lock of every file that is open for reading and writing should mend the last. That was [built later](bug-x12-position-after-a-lapse.md).
 With no fault, on a loaded machine and a dev build against a release build, `open` took 0.22 ms on both, `execve` 2.5 against 2.8 ms and a cached `pread` 74 against 59 µs, in one run each. No machine or control group was frozen or suspended.

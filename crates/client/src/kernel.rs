@@ -93,8 +93,8 @@ pub trait Kernel {
     /// Called first if the council has counted a window for that renewal. Until then notices wait for us.
     fn heard(&self, _until: Time) {}
 
-    /// Whether a file is open whose pages a program can reach.
-    fn has_readers(&self) -> bool {
+    /// Whether a file is open, so that a program can use its pages or size without asking.
+    fn has_open_files(&self) -> bool {
         false
     }
 }

@@ -269,7 +269,7 @@ impl Client {
         let (session, map) = (self.0.session.borrow(), self.0.map.get());
         map.nodes.get(&id.node).is_some_and(|info| info.standing == Standing::Maintenance)
             && session.unanswered.is_zero()
-            && (session.is_renewal_awaited || self.0.kernel.has_readers())
+            && (session.is_renewal_awaited || self.0.kernel.has_open_files())
     }
 
     async fn timing_silence<T>(&self, attempt: impl Future<Output = Option<T>>) -> Option<T> {

@@ -236,7 +236,7 @@ impl Filesystem {
         }
         // The reply to either gives the kernel a size.
         if matches!(op, Op::SetAttr(_) | Op::Fallocate(_))
-            && self.caches.is_read_out_of_touch(request.ino)
+            && self.caches.is_open_out_of_touch(request.ino)
         {
             Box::pin(self.client.await_contact()).await?;
         }

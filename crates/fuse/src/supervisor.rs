@@ -2,7 +2,7 @@
 //!
 //! The kernel never checks a lifetime before it serves a mapping or a splice, so a stopped or
 //! cut-off daemon would leave old bytes readable for ever. The daemon therefore publishes, in
-//! shared memory, the end of its window and the files that are open for reading. Just before the window
+//! shared memory, the end of its window and the files that are open. Just before the window
 //! ends the supervisor shuts the [gate](crate::kernel::gate), so that no file seems to end early. As it
 //! ends it drops their pages, and the next touch waits for the daemon. It drops all attributes too, so
 //! that the kernel discards the replies that callers have yet to act on.
@@ -41,6 +41,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 pub use succession::{Inheritance, inherit, vet_inheritance};
+pub use table::Uses;
 pub use watch::Watch;
 
 use self::{
@@ -60,8 +61,9 @@ use crate::{
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
 /// How often we look for a new window meanwhile. One whose renewal was slow can be very short.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// How long before other nodes may go on the gate is shut. A call that meets it in that time goes on at once.
-const LEAD: Duration = Duration::from_millis(100);
+/// How long before other nodes may go on the gate is shut, and appends are held. A call that meets the gate
+/// in that time goes on at once.
+pub const LEAD: Duration = Duration::from_millis(100);
 const MOUNTPOINT_VARIABLE: &str = "BATON_SUPERVISED_MOUNT";
 
 /// How to start the supervisor: this same program, in a way that makes it call [`supervise`].
@@ -105,7 +107,7 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     if device.is_connected() {
         warden.set_open(false);
     }
-    purger.purge(table.open_files());
+    purger.purge(table.read_files());
     drop_attributes(&table.ledger, &device);
     alarm.relax();
     let is_in_place =
@@ -156,21 +158,23 @@ fn watch_over(table: &Table, device: &Device, purger: &Purger, warden: &mut Ward
         let ends = [sure_until, heard_until].into_iter().filter(|end| *end > now);
         alarm.set(ends.fold(next_look, Time::min));
         warden.set_open(is_sure && table.daemon.load(SeqCst) != 0);
+        table.is_gate_open.store(warden.is_open().into(), SeqCst);
         let has_just_lapsed =
             heard_until <= now && purged_for.replace(heard_until) != Some(heard_until);
         if has_just_lapsed {
-            purger.purge(table.open_files());
+            purger.purge(table.read_files());
             purged_at = now;
         } else if heard_until <= now && now - purged_at >= REPEAT_EVERY {
-            purger.purge_again(table.open_files());
+            purger.purge_again(table.read_files());
             purged_at = now;
-        }
-        if sure_until <= now && held_for.replace(sure_until) != Some(sure_until) || has_just_lapsed
-        {
-            warden.hold_appends(table);
         }
         if has_just_lapsed {
             drop_attributes(&table.ledger, device);
+        }
+        // Ahead of time, since each file takes a thread, and then again for those that have been opened since.
+        let stage = (sure_until, sure_until <= now);
+        if !is_sure && held_for.replace(stage) != Some(stage) || has_just_lapsed {
+            warden.hold_appends(table);
         }
         if !alarm.wait() {
             break;

@@ -162,6 +162,78 @@ fn a_first_append_by_its_own_flag_during_a_lapse_leaves_the_position_at_the_true
 }
 
 #[test]
+fn an_append_during_a_lapse_to_a_file_that_nobody_reads_leaves_the_position_at_the_true_end() {
+    let scene = Scene::new();
+    let mut log = File::options().append(true).open(&scene.here).unwrap();
+    assert_eq!(scene.after_growth(b"new", || log.write(b"est")).unwrap(), 3);
+    assert_eq!(log.stream_position().unwrap(), 9);
+}
+
+/// The supervisor has threads for 1,024 files.
+#[test]
+fn an_append_that_a_lapse_has_not_held_back_is_refused_only_if_the_end_has_moved() {
+    const FILES: usize = 1030;
+    baton_os::raise_file_limit();
+    let cluster = Cluster::up();
+    let open = |node, name: usize| {
+        let path = cluster.mount(node).join(name.to_string());
+        File::options().append(true).create(true).open(path).unwrap()
+    };
+    let logs = Vec::from_iter((0..FILES).map(|name| open(NODE, name)));
+    let rivals = [0, FILES - 1].map(|name| open(0, name));
+    let grow = || {
+        for mut rival in &rivals {
+            rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+        }
+        await_lapse(&cluster, NODE);
+    };
+    let append = |mut log: &File| log.write_all(b"est").and_then(|()| log.stream_position());
+    let [held, unmoved, moved] = look_after(&[cluster.pid(NODE)], grow, || {
+        thread::scope(|scope| {
+            let logs = [0, FILES - 2, FILES - 1].map(|name| &logs[name]);
+            logs.map(|log| scope.spawn(move || append(log))).map(|it| it.join().unwrap())
+        })
+    });
+    let moved = moved.or_else(|error| {
+        assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+        append(&logs[FILES - 1])
+    });
+    assert_eq!([held, unmoved, moved].map(Result::unwrap), [6, 3, 6]);
+}
+
+/// An open bug: a new leader goes on at once without the old one's mount, if it has been promised that it may.
+#[test]
+fn appends_on_a_stopped_leaders_own_node_leave_the_positions_at_the_true_ends() {
+    let cluster = Cluster::up();
+    // Directories are spread over the shards, some of which the node leads.
+    let logs = Vec::from_iter((0..24).map(|name| {
+        fs::create_dir(cluster.mount(0).join(name.to_string())).unwrap();
+        let open = |node| {
+            let path = cluster.mount(node).join(format!("{name}/log"));
+            File::options().append(true).create(true).open(path).unwrap()
+        };
+        // Nobody is given the token of a file that is fought over.
+        [0, 1, 0, 1].into_iter().for_each(|node| open(node).write_all(b".").unwrap());
+        let [mut rival, log] = [0, NODE].map(open);
+        rival.write_all(b"old").and_then(|()| rival.sync_data()).unwrap();
+        (rival, log)
+    }));
+    let paused = Paused::new(cluster.pid(NODE));
+    let positions = thread::scope(|scope| {
+        let appends = Vec::from_iter(logs.into_iter().map(|(mut rival, mut log)| {
+            scope.spawn(move || {
+                rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+                log.write_all(b"est").and_then(|()| log.stream_position()).unwrap()
+            })
+        }));
+        await_lapse(&cluster, NODE);
+        drop(paused);
+        Vec::from_iter(appends.into_iter().map(|append| append.join().unwrap()))
+    });
+    assert_eq!(positions, [13; 24]);
+}
+
+#[test]
 fn an_append_that_begins_between_two_daemons_leaves_the_right_position() {
     let scene = Scene::new();
     let mut log = File::options().read(true).append(true).open(&scene.here).unwrap();
@@ -197,6 +269,73 @@ fn copy_file_range_during_a_lapse_reports_no_old_end() {
     }
     scene.await_open_gate();
     assert_eq!((copied(&file, Some(3)), copied(&file, Some(6))), (Ok(3), Ok(0)));
+}
+
+/// Each of some threads has a file of three bytes, and an empty one to copy it into. They begin while the node
+/// is stopped, and after another has made that six. So some go on while the gate is still shut for the rest.
+fn check_copies(copy: impl Fn(&File, &File) -> io::Result<()> + Sync) {
+    let cluster = Cluster::up();
+    let files = Vec::from_iter((0..16).map(|name| {
+        let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join(name.to_string()));
+        fs::write(&there, "old").unwrap();
+        let target = here.with_extension("copy");
+        (writer(&there), File::open(&here).unwrap(), File::create(&target).unwrap(), target)
+    }));
+    let grow = || {
+        for (writer, ..) in &files {
+            writer.write_all_at(b"new", 3).and_then(|()| writer.sync_data()).unwrap();
+        }
+    };
+    let outcomes = look_after(&[cluster.pid(NODE)], grow, || {
+        thread::scope(|scope| {
+            let copies = files.iter().map(|(_, from, to, _)| scope.spawn(|| copy(from, to)));
+            Vec::from_iter(Vec::from_iter(copies).into_iter().map(|it| it.join().unwrap()))
+        })
+    });
+    for (outcome, (.., target)) in outcomes.into_iter().zip(&files) {
+        outcome.unwrap();
+        assert_eq!(fs::read(target).unwrap(), b"oldnew");
+    }
+}
+
+/// As `cp` does it.
+fn copy_the_rest(from: &File, to: &File) -> io::Result<()> {
+    while rustix::fs::copy_file_range(from, None, to, None, 1 << 30)? > 0 {}
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_begins_during_a_lapse_goes_on_beyond_the_old_end() {
+    check_copies(copy_the_rest);
+}
+
+#[test]
+fn a_copy_from_the_old_end_works_once_fstat_has_shown_the_new_one() {
+    check_copies(|mut from, mut to| {
+        from.seek(SeekFrom::Start(3))?;
+        to.seek(SeekFrom::Start(3))?;
+        from.metadata()?;
+        copy_the_rest(from, to)?;
+        to.write_all_at(b"old", 0)
+    });
+}
+
+/// Its first call finds the gate open and the page cached, and then waits in its write.
+#[test]
+fn a_copy_that_a_lapse_interrupts_goes_on_beyond_the_old_end() {
+    let scene = Scene::new();
+    let (from, target) = (File::open(&scene.here).unwrap(), scene.here.with_extension("copy"));
+    let (to, writer) = (File::create(&target).unwrap(), writer(&scene.there));
+    assert_eq!(sent(&from, 0, 100).unwrap(), b"old");
+    to.write_all_at(b"?", 0).unwrap();
+    thread::scope(|scope| {
+        let paused = Paused::new(scene.cluster.pid(NODE));
+        let copying = scope.spawn(|| copy_the_rest(&from, &to));
+        writer.write_all_at(b"new", 3).and_then(|()| writer.sync_data()).unwrap();
+        drop(paused);
+        copying.join().unwrap().unwrap();
+    });
+    assert_eq!(fs::read(target).unwrap(), b"oldnew");
 }
 
 /// A load that would raise `SIGBUS` gives an error here.

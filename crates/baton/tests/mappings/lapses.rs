@@ -692,6 +692,31 @@ fn nor_does_it_report_an_old_end_after_a_truncation() {
     });
 }
 
+/// The supervisor holds back appends only to the files that are open as the window ends.
+#[test]
+fn a_log_that_is_opened_without_the_council_leaves_no_wrong_position() {
+    let cluster = Cluster::up_with(&["--nodes=7"]);
+    let (seats, others) = seats_and_others(&cluster, 7);
+    let (here, there) = (others[1], seats[0]);
+    let open = |node| File::options().append(true).open(cluster.mount(node).join("log"));
+    fs::write(cluster.mount(there).join("log"), "old").unwrap();
+    let seats = seats.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
+    cluster.dev("cut", &["--from", &here.to_string(), "--to", &seats]);
+    await_lapse(&cluster, here);
+    let position = thread::scope(|scope| {
+        let appending = scope.spawn(|| {
+            let mut log = open(here)?;
+            open(there).unwrap().write_all(b"new").unwrap();
+            log.write_all(b"est").and_then(|()| log.stream_position())
+        });
+        thread::sleep(6 * LINGER);
+        cluster.dev("heal", &[]);
+        appending.join().unwrap()
+    });
+    // An error is lawful there.
+    assert!(matches!(position, Ok(9) | Err(_)), "{position:?}");
+}
+
 /// A node is cut off from the council's seats. Each unlink begins within its window, and waits beyond that for
 /// a stopped node which has the file open too.
 #[test]

@@ -246,7 +246,7 @@ impl Caches {
         let ino = attr.ino;
         let look = || self.with_inode(ino, |it| (it.size_check().resizes, it.is_short()));
         if self.with_inode(ino, |it| it.supersedes(attr, since)) != Some(false)
-            || self.is_read_out_of_touch(ino)
+            || self.is_open_out_of_touch(ino)
         {
             return false;
         }

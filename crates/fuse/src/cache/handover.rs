@@ -97,9 +97,6 @@ impl Caches {
         for (ino, inode) in &mut inodes {
             inode.aliases = Aliases::unknown();
             inode.has_unclaimed_pages = inode.spares_pages() && !self.client.has_claimed(*ino);
-            if inode.readers > 0 {
-                inode.watch_slot = self.watch.get_mut().add(*ino);
-            }
         }
         (self.inodes, self.nodes, self.victims) = (inodes.into(), nodes.into(), victims.into());
         (self.retries, self.callers, self.twins) = (retries.into(), callers.into(), twins.into());

@@ -10,6 +10,7 @@ use baton_host::{Map, Set, Time};
 use baton_wire::Ino;
 
 use super::{Caches, Tick};
+use crate::{kernel::request::UNKNOWN_THREAD, supervisor::Uses};
 
 #[derive(Default)]
 pub struct Doubts {
@@ -21,6 +22,10 @@ pub struct Doubts {
     moved: Map<Ino, Range<u64>>,
     /// The open files to which a program here appends.
     appended: Set<Ino>,
+    /// Those whose appends have been let go before the refresh, in the latest lapse.
+    let_go: Set<Ino>,
+    /// For each thread that has been answered since a file was doubted, the least that its size was then.
+    callers: Map<Ino, Map<u32, u64>>,
 }
 
 struct Doubt {
@@ -47,6 +52,7 @@ impl Caches {
             if inode.handles > 0 && concerns(*ino) {
                 let sizes = (inode.least_size(), inode.largest_size());
                 doubts.files.entry(*ino).or_insert(Doubt { since, sizes }).since = since;
+                doubts.callers.remove(ino);
                 watch.doubt_from(Some(*doubts.due.get_or_insert(watch.heard_until())));
             }
         }
@@ -72,6 +78,8 @@ impl Caches {
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
         doubts.appended.remove(&ino);
+        doubts.let_go.remove(&ino);
+        doubts.callers.remove(&ino);
         self.end_doubt(&mut doubts, ino);
     }
 
@@ -85,18 +93,24 @@ impl Caches {
         }
     }
 
-    /// Call it for each handle, and each append. The supervisor holds appends back only if the file is
-    /// open for reading too, so that a mere log goes on for as long as it can be saved.
+    /// Tells the supervisor what the file is open for. Call it as each handle comes and goes, and for each append.
     pub fn note_use(&self, ino: Ino, appends: bool) {
-        let appended = &mut self.doubts.borrow_mut().appended;
+        let (appended, mut watch) =
+            (&mut self.doubts.borrow_mut().appended, self.watch.borrow_mut());
         if appends {
             appended.insert(ino);
         }
-        if appended.contains(&ino)
-            && let Some(slot) = self.with_inode(ino, |inode| inode.watch_slot).flatten()
-        {
-            self.watch.borrow().note_appender(slot);
-        }
+        self.with_inode(ino, |inode| {
+            if inode.handles == 0 {
+                return inode.watch_slot.take().map_or((), |slot| watch.remove(slot));
+            }
+            inode.watch_slot = inode.watch_slot.or_else(|| watch.add(ino));
+            let writing = inode.storers > 0 || inode.handles > inode.readers;
+            let (reading, appending) = (inode.readers > 0, writing && appended.contains(&ino));
+            if let Some(slot) = inode.watch_slot {
+                watch.set_uses(slot, Uses { reading, writing, appending });
+            }
+        });
     }
 
     pub fn is_in_touch(&self) -> bool {
@@ -105,6 +119,11 @@ impl Caches {
 
     pub fn doubts_due(&self) -> Option<Time> {
         self.doubts.borrow().due
+    }
+
+    /// Until then no other node goes on without us.
+    pub fn sure_until(&self) -> Time {
+        self.doubts_due().into_iter().fold(self.watch.borrow().heard_until(), Time::min)
     }
 
     pub fn doubted_files(&self) -> Vec<Ino> {
@@ -123,5 +142,42 @@ impl Caches {
     /// hear of it, and we cannot tell how long before.
     pub fn hidden_bytes(&self, ino: Ino) -> Option<Range<u64>> {
         self.doubts.borrow().moved.get(&ino).cloned()
+    }
+
+    /// Those that may still have been hidden when the thread began its present call.
+    pub fn bytes_hidden_from(&self, ino: Ino, thread: u32) -> Range<u64> {
+        let (hidden, doubts) = (self.hidden_bytes(ino).unwrap_or_default(), self.doubts.borrow());
+        let shown = doubts.callers.get(&ino).and_then(|sizes| sizes.get(&thread));
+        hidden.start.max(shown.copied().unwrap_or(0))..hidden.end
+    }
+
+    /// The thread is about to be answered, so its next call has yet to take the kernel's size.
+    pub fn note_caller(&self, ino: Ino, thread: u32) {
+        let is_doubted = |it: &Doubts| it.files.contains_key(&ino) || it.moved.contains_key(&ino);
+        if is_doubted(&self.doubts.borrow()) && thread != UNKNOWN_THREAD && self.gate_may_be_shut()
+        {
+            let size = self.with_inode(ino, |inode| inode.least_size()).unwrap_or(0);
+            self.doubts.borrow_mut().callers.entry(ino).or_default().insert(thread, size);
+        }
+    }
+
+    pub fn gate_may_be_shut(&self) -> bool {
+        !self.watch.borrow().is_gate_open() || self.doubts_due().is_some() || !self.is_in_touch()
+    }
+
+    /// The supervisor's hold on the file's appends is about to end.
+    pub fn note_hold(&self, ino: Ino, has_lasted: bool) {
+        let let_go = &mut self.doubts.borrow_mut().let_go;
+        match !has_lasted && self.with_inode(ino, |inode| inode.handles > 0) == Some(true) {
+            true => let_go.insert(ino),
+            false => let_go.remove(&ino),
+        };
+    }
+
+    /// Whether an append may have taken this for the file's end because a lapse did not hold it back.
+    pub fn may_have_slipped_through(&self, ino: Ino, offset: u64) -> bool {
+        (self.watch.borrow().has_unheld_files() || self.doubts.borrow().let_go.contains(&ino))
+            && (self.may_be_behind(ino)
+                || self.hidden_bytes(ino).is_some_and(|it| it.contains(&offset)))
     }
 }

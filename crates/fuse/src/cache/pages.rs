@@ -53,7 +53,7 @@ impl Caches {
     /// Records the attributes as told, unless they need [`Self::settle`] first.
     pub fn try_tell(&self, attr: &Attr, since: Tick, need: Need) -> bool {
         if self.twins.borrow().cropped_below(attr.ino, attr.size).is_some()
-            || self.is_read_out_of_touch(attr.ino)
+            || self.is_open_out_of_touch(attr.ino)
         {
             return false;
         }
@@ -66,10 +66,10 @@ impl Caches {
         told.unwrap_or(true)
     }
 
-    /// If so, no size may be told, and no `open` may end that brings the file's pages within reach. The
+    /// If so, no size may be told, and no `open` may end that brings the file's pages or size within reach. The
     /// kernel would go on using either, and nobody waits for this node.
-    pub fn is_read_out_of_touch(&self, ino: Ino) -> bool {
-        self.with_inode(ino, |inode| inode.readers > 0) == Some(true) && !self.is_in_touch()
+    pub fn is_open_out_of_touch(&self, ino: Ino) -> bool {
+        self.with_inode(ino, |inode| inode.handles > 0) == Some(true) && !self.is_in_touch()
     }
 
     pub async fn turn(&self, ino: Ino) -> Turn<'_> {
@@ -488,11 +488,7 @@ impl Caches {
             inode.has_unclaimed_pages |= is_first_storer && inode.purging > 0;
             inode.storers += u32::from(flags.may_store());
             inode.handles += 1;
-            if flags.reads() {
-                inode.readers += 1;
-                inode.watch_slot =
-                    inode.watch_slot.or_else(|| self.watch.borrow_mut().add(attr.ino));
-            }
+            inode.readers += u32::from(flags.reads());
         });
         self.note_use(attr.ino, flags.has(libc::O_APPEND));
     }
@@ -507,10 +503,8 @@ impl Caches {
                 inode.has_closed_storer = false;
             }
             inode.is_paged &= inode.readers > 0;
-            if let Some(slot) = inode.watch_slot.take_if(|_| inode.readers == 0) {
-                self.watch.borrow_mut().remove(slot);
-            }
         });
+        self.note_use(ino, false);
         if self.with_inode(ino, |inode| inode.handles > 0) != Some(true) {
             self.forget_doubt(ino);
         }

@@ -166,7 +166,7 @@ impl Kernel for Link {
         self.caches().inspect(|caches| caches.heard(until));
     }
 
-    fn has_readers(&self) -> bool {
+    fn has_open_files(&self) -> bool {
         self.caches().is_some_and(|caches| caches.watch.borrow().has_files())
     }
 }

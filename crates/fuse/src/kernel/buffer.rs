@@ -131,7 +131,7 @@ fn within(parts: &[Range<u64>], bytes: Range<u64>) -> Vec<Range<u64>> {
 }
 
 /// The inode number behind a descriptor, from Linux 5.14 on. It asks nothing of the file system.
-fn file_of(thread: u32, descriptor: u32) -> Option<Ino> {
+pub(super) fn file_of(thread: u32, descriptor: u32) -> Option<Ino> {
     let info = std::fs::read_to_string(format!("/proc/{thread}/fdinfo/{descriptor}")).ok()?;
     info.lines().find_map(|line| line.strip_prefix("ino:"))?.trim().parse().ok().map(Ino)
 }

@@ -4,7 +4,9 @@
 
 use std::{fs::File, os::unix::fs::FileExt};
 
-use super::{call::Call, caller};
+use baton_wire::Ino;
+
+use super::{buffer::file_of, call::Call, caller};
 
 /// The numbers of these calls in a 32-bit x86 program.
 const COPY_32: libc::c_long = 377;
@@ -23,6 +25,11 @@ impl Call {
     pub fn is_copy(self) -> bool {
         self.number() == libc::SYS_copy_file_range
             || cfg!(target_arch = "x86_64") && self.number() == COPY_32
+    }
+
+    /// The file that a `copy_file_range` reads. It may be on another mount.
+    pub fn copied_file(self, thread: u32) -> Option<Ino> {
+        file_of(thread, self.arguments()[0] as u32)
     }
 
     /// The offset from which a `copy_file_range` reads.

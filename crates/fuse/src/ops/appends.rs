@@ -71,6 +71,7 @@ impl Filesystem {
         if sequel.is_none() {
             self.client.end_call(ino);
         }
+        let has_slipped = self.caches.may_have_slipped_through(ino, args.offset);
         let at_offset = async || {
             self.client.end_call(ino);
             self.client.write(handle, args.offset, data.clone()).await.map(|()| None)
@@ -112,6 +113,8 @@ impl Filesystem {
             Intent::Either => at_end(Some(args.offset), None).await?,
             // Probably `RWF_NOAPPEND`, but that is too little on which to overwrite bytes.
             Intent::ProbablyEnd if !may_be_append => None,
+            // Anywhere else it would leave the descriptor at a wrong position.
+            _ if follows.is_none() && has_slipped => at_end(Some(args.offset), length).await?,
             _ if follows.is_none() && is_last(args, length, is_direct) => {
                 self.client.end_call(ino);
                 Some(self.client.append(handle, data.clone()).await?)

@@ -39,7 +39,7 @@ impl Filesystem {
     async fn settle(&self, mut attr: Attr, mut since: Tick, need: Need) -> Result<Attr> {
         let turn = self.caches.turn(attr.ino).await;
         for _ in 0..SETTLE_TRIES {
-            if self.caches.is_read_out_of_touch(attr.ino) {
+            if self.caches.is_open_out_of_touch(attr.ino) {
                 self.client.await_contact().await?;
             } else if self.caches.settle(&turn, &attr, since, need).await? {
                 return Ok(attr);
@@ -94,6 +94,7 @@ impl Filesystem {
         let mut attr = self.caches.with_newest_permissions(attr);
         attr.allocated = attr.allocated.max(self.caches.storable_bytes(attr.ino).min(attr.size));
         self.caches.telling_attr(request.node, &attr);
+        self.caches.note_caller(attr.ino, request.pid);
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
 

@@ -357,7 +357,12 @@ impl Filesystem {
         Ok(may_end && !held.was_spared())
     }
 
-    pub(super) async fn write(&self, request: &Request, args: &abi::IoIn, data: Bytes) -> Result {
+    pub(super) async fn write(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::IoIn,
+        data: Bytes,
+    ) -> Result {
         let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
         self.activity.borrow_mut().bytes_written += len;
         let written = abi::SizeOut { size: args.size, padding: 0 };
@@ -393,6 +398,7 @@ impl Filesystem {
             let has_sequel = Box::pin(self.is_sure_of_sequel(request, args)).await;
             synced = self.client.sync_piece(handle, has_sequel).await;
         }
+        self.catch_up_with_source(request.pid).await;
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         let mut _turn = None;

@@ -1,6 +1,8 @@
 //! The daemon's part at the [gate](crate::kernel::gate): it puts that up, and answers the calls that wait
 //! there. Each goes on once the mount is in touch and its own file has been refreshed.
 
+mod copies;
+
 use std::{
     cell::Cell,
     io,
@@ -25,7 +27,6 @@ use crate::{
     cache::Caches,
     kernel::{
         abi::FlushIn,
-        call::Call,
         gate::{self, Gate, Waiter},
         mount,
         pool::Pool,
@@ -218,25 +219,7 @@ impl Filesystem {
             tracing::warn!(pid = thread, %ino, "a program was given EIO at the gate");
             self.activity.borrow_mut().failures += 1;
         }
+        self.caches.note_caller(ino, thread);
         verdict
-    }
-
-    /// `copy_file_range` cuts its length to the kernel's size before it comes to the gate. So one that
-    /// begins among the bytes that a lapse has hidden would report the end of the file. After `EPERM`,
-    /// `cp` and most libraries go on with `read`, but only if they have copied nothing yet.
-    async fn check_copy(&self, ino: Ino, thread: u32) -> Result {
-        let Some(hidden) = self.caches.hidden_bytes(ino).filter(|it| !it.is_empty()) else {
-            return Ok(());
-        };
-        let Some(copy) = Call::of(self.host(), thread).await.filter(|call| call.is_copy()) else {
-            return Ok(());
-        };
-        match self.lookers.run(move |_| copy.copies_from(thread)).await.flatten() {
-            Some(offset) if !hidden.contains(&offset) => Ok(()),
-            _ => {
-                tracing::warn!(%ino, "EPERM: a copy began at an end that had moved while this node was out of touch");
-                Err(Errno::PERM)
-            }
-        }
     }
 }

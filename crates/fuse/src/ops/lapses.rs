@@ -22,6 +22,7 @@ use crate::{
         reckoning::{Origin, range_from_end},
         request::Request,
     },
+    supervisor::LEAD,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -79,20 +80,30 @@ impl Filesystem {
         }
     }
 
-    /// Serves the call with which the supervisor keeps the file's lock from appends. That wait is bounded
-    /// too, since a refresh can be behind a call that wants the lock.
+    /// Serves the call with which the supervisor keeps the file's lock from appends.
     pub(super) async fn hold_appends(self: &Rc<Self>, ino: Ino) -> Result {
         self.caches.with_inode(ino, Inode::locked_again);
-        let is_read = || self.caches.with_inode(ino, |inode| inode.readers > 0) == Some(true);
-        while is_read()
-            && self.caches.may_be_behind(ino)
-            && self.client.await_contact().await.is_ok()
-        {
-            if self.host().timeout(HOLD_LIMIT, self.catch_up_with(ino)).await != Ok(Ok(())) {
-                break;
+        let sure_until = self.caches.sure_until();
+        if sure_until <= self.host().now() + LEAD {
+            self.host().sleep_until(sure_until).await;
+        }
+        let has_caught_up = self.catch_up_holding_a_lock(ino).await;
+        self.caches.note_hold(ino, has_caught_up);
+        Err(Errno::NOTSUP)
+    }
+
+    /// This wait is bounded too, since a refresh can be behind a call that wants the lock. False if it has
+    /// been given up.
+    pub(super) async fn catch_up_holding_a_lock(self: &Rc<Self>, ino: Ino) -> bool {
+        let is_open = || self.caches.with_inode(ino, |inode| inode.handles > 0) == Some(true);
+        while is_open() && self.caches.may_be_behind(ino) {
+            if self.client.await_contact().await.is_err()
+                || self.host().timeout(HOLD_LIMIT, self.catch_up_with(ino)).await != Ok(Ok(()))
+            {
+                return false;
             }
         }
-        Err(Errno::NOTSUP)
+        true
     }
 
     /// The kernel turns `SEEK_END` into an offset by its own size, and asks nothing first. If that may have

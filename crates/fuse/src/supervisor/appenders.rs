@@ -3,7 +3,8 @@
 //! An append takes that size for its offset without asking, and passes no gate. Its bytes would land at
 //! the true end all the same, but no reply can correct the descriptor's position. It takes the file's lock
 //! first, though. So a thread of ours takes that lock with a call which the daemon answers only once it
-//! has refreshed the file.
+//! has refreshed the file. That is done for every file that is open for writing, since `RWF_APPEND` makes an
+//! append of any write.
 
 use std::{
     os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd},
@@ -21,31 +22,36 @@ use crate::kernel::processes;
 
 /// The call is the removal of this attribute, which no file has.
 pub const HOLD_APPENDS: &str = "system.baton.hold-appends";
-/// Each file takes a thread. Appends to any others go ahead, like those that race another node's.
+/// Each file takes a thread. The daemon refuses an append to any other, if its end has moved.
 const FILES_MAX: usize = 1024;
+const STACK: usize = 64 * 1024;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Appenders(Map<Ino, JoinHandle<()>>);
 
 impl Appenders {
-    pub fn hold(&mut self, door: BorrowedFd, files: impl Iterator<Item = Ino>) {
+    /// False if some file has got no thread.
+    pub fn hold(&mut self, door: BorrowedFd, mut files: impl Iterator<Item = Ino>) -> bool {
         self.0.retain(|_, holder| !holder.is_finished());
         let (entered, have_entered) = mpsc::channel::<()>();
-        for ino in files {
-            if self.0.len() < FILES_MAX && !self.0.contains_key(&ino) {
-                let (door, entered) = (door.as_raw_fd(), entered.clone());
-                let holder = thread::Builder::new().name("hold-appends".into()).spawn(move || {
-                    // SAFETY: the door is borrowed until `entered` has been dropped.
-                    let is_inside = enter(unsafe { BorrowedFd::borrow_raw(door) });
-                    drop(entered);
-                    is_inside.and_then(|()| take_lock(ino));
-                });
-                self.0.extend(holder.ok().map(|holder| (ino, holder)));
-            }
-        }
+        let start = |ino| {
+            let (door, entered) = (door.as_raw_fd(), entered.clone());
+            let holder = thread::Builder::new().name("hold-appends".into()).stack_size(STACK);
+            holder.spawn(move || {
+                // SAFETY: the door is borrowed until `entered` has been dropped.
+                let is_inside = enter(unsafe { BorrowedFd::borrow_raw(door) });
+                drop(entered);
+                is_inside.and_then(|()| take_lock(ino));
+            })
+        };
+        let has_all = files.all(|ino| {
+            self.0.contains_key(&ino)
+                || self.0.len() < FILES_MAX && start(ino).map(|it| self.0.insert(ino, it)).is_ok()
+        });
         drop(entered);
         let _all_have_been_dropped = have_entered.recv();
+        has_all
     }
 
     /// A call that no daemon has read would end with this process, and let its file's appends go.

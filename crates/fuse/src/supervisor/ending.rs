@@ -46,7 +46,7 @@ pub fn wind_up(
     let has_poisoned = is_poisoned.clone();
     let work = thread::Builder::new().spawn(move || {
         if purger.wait(PURGE_LIMIT) {
-            table.open_files().for_each(|ino| poisoner.poison(ino));
+            table.read_files().for_each(|ino| poisoner.poison(ino));
             has_poisoned.store(true, SeqCst);
             warden.set_open(true);
         }

@@ -43,6 +43,9 @@ pub struct Table {
     doubts_due: AtomicU64,
     /// Not 0 while the daemon may have taken calls from the gate that it has not answered.
     pub has_waiters_in_hand: AtomicU64,
+    pub is_gate_open: AtomicU64,
+    /// Not 0 if the supervisor had no thread to hold some file's appends back with, in the latest lapse.
+    pub has_unheld_files: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.
     pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.
@@ -53,8 +56,17 @@ pub struct Table {
     pub slots_used: AtomicU64,
     /// Inode numbers, or 0.
     pub slots: [AtomicU64; SLOTS],
-    /// Not 0 if a program here appends to that slot's file.
-    pub has_appender: [AtomicU8; SLOTS],
+    /// The bits of each slot's [`Uses`].
+    uses: [AtomicU8; SLOTS],
+}
+
+/// What programs here have a file open for.
+#[derive(Clone, Copy, Default)]
+pub struct Uses {
+    pub reading: bool,
+    pub writing: bool,
+    /// Any writer may append, but this one is known to.
+    pub appending: bool,
 }
 
 impl Table {
@@ -75,15 +87,28 @@ impl Table {
         self.slots_used.load(SeqCst) as usize
     }
 
-    pub fn open_files(&self) -> impl Iterator<Item = Ino> {
-        let used = self.slots.iter().take(self.slots_used());
-        used.map(|slot| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
+    pub fn set_uses(&self, slot: u32, Uses { reading, writing, appending }: Uses) {
+        let bits = u8::from(reading) | u8::from(writing) << 1 | u8::from(appending) << 2;
+        self.uses[slot as usize].store(bits, SeqCst);
     }
 
-    pub fn files_with_appenders(&self) -> impl Iterator<Item = Ino> {
-        let used = self.slots.iter().zip(&self.has_appender).take(self.slots_used());
-        let marked = used.filter(|(_, mark)| mark.load(SeqCst) != 0);
-        marked.map(|(slot, _)| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
+    pub fn read_files(&self) -> impl Iterator<Item = Ino> {
+        self.files(|uses| uses.reading)
+    }
+
+    /// Those that are known to be appended to come first, and then again among the rest.
+    pub fn written_files(&self) -> impl Iterator<Item = Ino> {
+        self.files(|uses| uses.appending).chain(self.files(|uses| uses.writing))
+    }
+
+    fn files(&self, is_wanted: fn(Uses) -> bool) -> impl Iterator<Item = Ino> {
+        let used = self.slots.iter().zip(&self.uses).take(self.slots_used());
+        let wanted = used.filter(move |(_, bits)| {
+            let bits = bits.load(SeqCst);
+            let [reading, writing, appending] = [0, 1, 2].map(|bit| bits >> bit & 1 != 0);
+            is_wanted(Uses { reading, writing, appending })
+        });
+        wanted.map(|(slot, _)| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
     }
 }
 

@@ -35,6 +35,10 @@ impl Warden {
         self.gate.as_ref()
     }
 
+    pub fn is_open(&self) -> bool {
+        self.is_open == Some(true)
+    }
+
     pub fn set_open(&mut self, is_open: bool) {
         let Some((gate, door)) = self.gate_and_door().filter(|_| self.is_open != Some(is_open))
         else {
@@ -56,7 +60,8 @@ impl Warden {
 
     pub fn hold_appends(&mut self, table: &Table) {
         if let Some(door) = self.kept.get(DOOR) {
-            self.appenders.hold(door, table.files_with_appenders());
+            let has_all = self.appenders.hold(door, table.written_files());
+            table.has_unheld_files.store((!has_all).into(), SeqCst);
         }
     }
 

@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::{
     MOUNTPOINT_VARIABLE, Supervisor,
     kept::{CONNECTION, Kept, TABLE},
-    table::{Shared, THIS_BINARY},
+    table::{Shared, THIS_BINARY, Uses},
 };
 use crate::{
     crash::{Ledger, Pages},
@@ -115,6 +115,14 @@ impl Watch {
         self.shared.table().has_waiters_in_hand.store(has_any.into(), SeqCst);
     }
 
+    pub fn is_gate_open(&self) -> bool {
+        self.shared.table().is_gate_open.load(SeqCst) != 0
+    }
+
+    pub fn has_unheld_files(&self) -> bool {
+        self.shared.table().has_unheld_files.load(SeqCst) != 0
+    }
+
     /// Gives the slot to pass to [`Self::remove`], unless all are taken.
     pub fn add(&mut self, ino: Ino) -> Option<u32> {
         let table = self.shared.table();
@@ -128,12 +136,12 @@ impl Watch {
         self.shared.table().slots_used() > self.free.len()
     }
 
-    pub fn note_appender(&self, slot: u32) {
-        self.shared.table().has_appender[slot as usize].store(1, SeqCst);
+    pub fn set_uses(&self, slot: u32, uses: Uses) {
+        self.shared.table().set_uses(slot, uses);
     }
 
     pub fn remove(&mut self, slot: u32) {
-        self.shared.table().has_appender[slot as usize].store(0, SeqCst);
+        self.set_uses(slot, Uses::default());
         self.shared.table().slots[slot as usize].store(0, SeqCst);
         self.free.push(slot);
     }

@@ -1,0 +1,36 @@
+# X12: the position after an append on a node that was out of touch (partly open)
+
+**How it showed.** One node has a file of 3 bytes open, and is stopped. Another appends 3 and closes it. Then the first appends 3, and its position should be 9. Unlike
+[racing appends](bug-x12-position-after-racing-appends.md), this call begins after the other node's `close` has returned. On a node that is in touch every form gave 9.
+
+| Descriptor and call | 79df4b7 | With [the gate](a-gate-instead-of-false-sizes.md) |
+|---|---|---|
+| `O_RDWR` and `O_APPEND` | 9 | 9 |
+| a first `RWF_APPEND`, with the file open for reading too | 9 | **6** |
+| either kind, with no reader | 6 | 6 |
+
+**Cause.** We took only readers to use the kernel's size. But every append does, and `RWF_APPEND` makes one of any write. That mistake was in five places.
+
+| Where | Now | Test, in `mappings`, which failed before |
+|---|---|---|
+| The supervisor held a file's lock only if it was read, and known to be appended to. | It holds that of every file that is open for writing. | `a_first_append_by_its_own_flag_*`, `an_append_during_a_lapse_to_a_file_that_nobody_reads_*` |
+| An `open` for writing went ahead without the council, and so after the locks had been taken. | It waits. | `a_log_that_is_opened_without_the_council_*` |
+| A leader could promise to withhold a file that its own mount had opened for writing with no token. Its successor then went on after 0.4 s, within that mount's window. | **Open.** | `appends_on_a_stopped_leaders_own_node_*`, which still does |
+| An append that had not been held back went ahead. | It gives `ESTALE` unless its offset is the true end. | `an_append_that_a_lapse_has_not_held_back_*`, in an earlier form |
+| A node in maintenance asked for a window only for readers. | It does for any open file. | none |
+
+Having every `open` lift the promise mends that form, and is in the commit "Withhold no file from a mount that has opened it for writing". But the leader does not hear of a `close`. So a manifest that every
+node appends to lost its promise too, and stood for 2 s after a leader's death, where the simulator's `succession::*` allow 0.3 s. Two of those failed, and each such `open` would take a commit more. It was taken out again.
+The mount cannot refuse that append instead, since it looks like any that was under way as the node stopped.
+The test passed at first with no fix: a quiet file's `open` brings a token, whose recall counts any handle. Only a file that is fought over shows it.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| Hold only files that are open for reading and writing | It leaves the commonest log, a shell's `>>`, wrong. |
+| Refuse every append at an old offset, and hold none | A blip would cost `stdio` its line. That is kept for what cannot be held. |
+| Let the lock go while this node has the write token | Not built. The token can be recalled before the refresh. |
+| Begin to hold as the window ends, as before | 48 files took 9 ms and 1,024 took 97 ms on a loaded machine, which is all of the margin. So it begins 100 ms earlier, known appenders first, and the limit stays. |
+
+**Cost.** A node that is out of touch used to go on writing to files that it did not read. Those writes now wait, as its reads do. With 1,024 files held, a write returned 0.34 s after the daemon was resumed.
