@@ -6,8 +6,8 @@
 //! they end with the term or a revocation.
 //!
 //! So a new leader knows the watchers only once every mount has heard of its term. But a promise to
-//! withhold a file from a mount (`withholding`) also says that the mount does not have it
-//! open, and so lets a file be settled while that one mount is still silent.
+//! withhold a file from a mount (`withholding`) also says that the mount has no handle that can
+//! read it, and so lets a file be settled while that one mount is still silent.
 
 use std::{
     cell::{Cell, RefCell},
@@ -39,7 +39,7 @@ pub struct Watchers {
     behind: RefCell<BTreeSet<(Ino, SessionId)>>,
     /// The files that were made before this leader was serving. No earlier one has shown them.
     newborn: RefCell<Set<Ino>>,
-    /// Those that the mount on the leader's own node is opening.
+    /// Those that the mount on the leader's own node is opening for reading.
     opening: Waits<Ino>,
     refreshed: Waits<Ino>,
     swept_at: Cell<Time>,
@@ -52,16 +52,16 @@ struct Watch {
     /// The version of the content that the mount's kernel is known to have reached.
     shown: u64,
     is_refreshing: bool,
-    /// It may have the file open, and has not merely been shown it. Only a watch of the leader's own mount is sure to say so.
-    may_be_open: bool,
+    /// It may have a handle that can read. Only a watch of the leader's own mount is sure to say so.
+    may_read: bool,
 }
 
 impl Watchers {
-    pub fn add(&self, ino: Ino, session: SessionId, serial: u64, may_be_open: bool) {
+    pub fn add(&self, ino: Ino, session: SessionId, serial: u64, may_read: bool) {
         let mut watches = self.watches.borrow_mut();
         let watch = watches.entry((ino, session)).or_default();
         watch.serial = watch.serial.max(serial);
-        watch.may_be_open |= may_be_open;
+        watch.may_read |= may_read;
     }
 
     /// The session has answered this recall, and said whether it has any of those files open.
@@ -91,7 +91,7 @@ impl Leader {
         Detail::Done
     }
 
-    /// Shows a file to a mount that is opening it, once no promise says otherwise.
+    /// Shows a file to a mount that is opening it for reading, once no promise says otherwise.
     pub(super) async fn open(
         self: &Rc<Self>,
         session: SessionId,
@@ -124,7 +124,7 @@ impl Leader {
         let (watches, node) = (self.watchers.watches.borrow(), self.host().node());
         let [first, last] = [0, u32::MAX].map(|incarnation| (ino, SessionId { node, incarnation }));
         self.watchers.opening.has(&ino)
-            || watches.range(first..=last).any(|(_, watch)| watch.may_be_open)
+            || watches.range(first..=last).any(|(_, watch)| watch.may_read)
     }
 
     pub(super) fn note_birth(&self, ino: Ino) {

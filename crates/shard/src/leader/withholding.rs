@@ -7,7 +7,7 @@
 //! after a quorum's confirmation. Once that mount is the last straggler, a new leader can show and
 //! change whatever is so withheld from it (I4).
 //!
-//! If the mount wants a token after all, or to open the file, the promise is lifted
+//! If the mount wants a token after all, or to open the file for reading, the promise is lifted
 //! first, which costs it a commit.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
