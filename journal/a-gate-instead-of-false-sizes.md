@@ -34,7 +34,8 @@ One gap is known. A `copy_file_range` whose thread is kept off the processor bet
 size, but find the gate still shut: the gate does not show a call's length. For the same reason an `fstat` beforehand, which we advised, did not help. Or the first call's `WRITE` was answered before the refresh.
 
 Now the daemon notes the kernel's size whenever it answers a thread about a doubted file, and refuses only beyond that. And it answers a copy's `WRITE` only once the source has been refreshed (`ops/gate/copies.rs`).
-The three tests `gate::a_copy_*` gave `EPERM` before. What is left is a thread that spends the start of the lapse outside any such call, and then copies from the old end.
+The three tests `gate::a_copy_*` gave `EPERM` before. Through six stops and cuts of 3 s, three loops of `cp` on a growing file failed 3 times in 627 before, and never in 642 after.
+What is left is a thread that spends the start of the lapse outside any such call, and then copies from the old end.
 
 | Option for what is left | Result on Linux 7.3 |
 |---|---|
