@@ -135,6 +135,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A14](bug-a14-mount-options-were-ignored.md): `ro` and `noexec` in fstab were ignored
 - [A16](bug-a16-labels-were-taken-as-typed.md): a rack label with a stray space was another rack
 - [`status`](bug-status-did-not-wait-for-votes.md): it called a new cluster degraded, and gave no reason
+- [A fork that was none](bug-a-fork-that-was-none.md): a deposed leader set a sound disk aside
 - [A17](bug-a17-import-from-nfs4-and-lustre.md): `import` copied nothing from NFSv4 or Lustre
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 

@@ -62,6 +62,34 @@ impl Machine for Idle {
     fn apply(&self, _: &Table, _: u64, (): ()) {}
 }
 
+#[test]
+fn an_entry_that_was_replaced_in_the_same_turn_is_no_fork() {
+    let world = World::new(0);
+    let rpcs = [0, 1, 2].map(|node| Rpc::new(world.host(NodeId(node), Role::Shard)));
+    let groups = [0, 1, 2].map(|node| {
+        let opening = Groups::open(rpcs[node].clone(), "groups", Config::default());
+        let groups = world.block_on(opening).unwrap();
+        groups.start(0, replica(node as u64), &[0, 1, 2].map(replica), Rc::new(Idle))
+    });
+    world.run_for(Duration::from_secs(3));
+    let (leader, term) = (0..3).find_map(|node| Some((node, groups[node].leading()?))).unwrap();
+    let (follower, index) = ((leader + 1) % 3, groups[leader].applied());
+    let append_twice = |term_now, commit| {
+        let (to, after) = (replica(follower as u64), Point { index, term });
+        let envelope = |_| {
+            let entries = vec![Entry { term: term_now, content: Content::Blank }];
+            let body = Body::Raft(Raft::Append { after, commit, entries });
+            Envelope { group: 0, from: 1, to, term: term_now, body }
+        };
+        Batch((0..2).map(envelope).collect()).send(&rpcs[leader], to.node);
+        world.run_for(Duration::from_millis(20));
+    };
+    append_twice(term, index);
+    append_twice(term + 1, index + 1);
+    assert!(groups[follower].applied() > index, "it has stopped");
+    world.shutdown();
+}
+
 /// A lying peer can mislead a group or stop a node. It must not be able to crash the process.
 #[test]
 fn no_message_makes_a_replica_panic() {

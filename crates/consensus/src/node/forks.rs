@@ -36,9 +36,11 @@ impl Node {
 
     /// Reports a fork, if another entry is committed here in that place.
     fn contradicts(&self, leaders: Point) -> bool {
-        let is_fork = leaders.index <= self.raw.raft.raft_log.committed
+        // Not the stored log, which still has the entries that this turn's appends have replaced.
+        let log = &self.raw.raft.raft_log;
+        let is_fork = leaders.index <= log.committed
             && leaders.term != 0
-            && self.stored.log.borrow().term(leaders.index).is_some_and(|it| it != leaders.term);
+            && log.term(leaders.index).is_ok_and(|it| it != 0 && it != leaders.term);
         if is_fork {
             self.report_fork(leaders.index);
         }
