@@ -21,6 +21,7 @@ be made, or if --lost cannot tell about some files because their nodes do not an
 
 Examples:
   baton fsck --quick
+  baton fsck --repair
   baton fsck --lost > to-restore.txt")]
 pub struct Args {
     #[command(flatten)]
@@ -39,26 +40,33 @@ pub struct Args {
     /// Print only the paths of the files that have lost data
     #[arg(long, conflicts_with = "json")]
     lost: bool,
+    /// After `baton recover`: mend names and link counts, and list every file affected
+    #[arg(long, conflicts_with = "lost")]
+    repair: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let report = match args.target.run(async |admin| check(&admin, args).await) {
+    let mut repaired = Vec::new();
+    let mut report = match args.target.run(async |admin| check(&admin, args, &mut repaired).await) {
         Ok(report) => report,
         Err(error) => {
+            repaired.iter().filter(|_| args.json).for_each(|problem| eprintln!("{problem}"));
             eprintln!("baton: could not check the cluster: {error:#}");
             return Ok(ExitCode::from(UNCHECKED));
         }
     };
+    let is_clean = report.is_clean() && repaired.is_empty();
     if args.json {
+        report.problems.splice(..0, repaired);
         let mut json = serde_json::to_value(&report)?;
         json["clean"] = report.is_clean().into();
         println!("{json:#}");
     } else if args.lost {
         for problem in &report.problems {
-            if let Problem::LostData { path, .. } = problem {
+            if let Problem::LostData { path, .. } | Problem::DanglingName { path, .. } = problem {
                 println!("{path}");
             }
         }
@@ -76,12 +84,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             return Ok(ExitCode::from(UNCHECKED));
         }
     } else {
-        print(&report);
+        print(&report, if args.repair { usize::MAX } else { PROBLEMS_SHOWN });
     }
-    Ok(if report.is_clean() { ExitCode::SUCCESS } else { ExitCode::from(DAMAGED) })
+    Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::from(DAMAGED) })
 }
 
-async fn check(admin: &Admin, args: &Args) -> Result<Report> {
+async fn check(admin: &Admin, args: &Args, repaired: &mut Vec<Problem>) -> Result<Report> {
     let style = ProgressStyle::with_template("{msg:20} {wide_bar} {human_pos}/{human_len}")?;
     let bar = ProgressBar::no_length().with_style(style);
     let show = |Progress { stage, done, total }| {
@@ -90,6 +98,15 @@ async fn check(admin: &Admin, args: &Args) -> Result<Report> {
         bar.set_position(done);
     };
     let (host, options) = (admin.rpc.host(), Options { quick: args.quick, ..Options::default() });
+    if args.repair {
+        let mut list = |problem| {
+            if !args.json {
+                bar.suspend(|| println!("{problem}"));
+            }
+            repaired.push(problem);
+        };
+        baton_fsck::repair(&admin.rpc, &admin.council, &show, &mut list).await?;
+    }
     let deadline = host.now() + Duration::from_secs(args.wait);
     loop {
         let outcome = baton_fsck::check(&admin.rpc, &admin.council, &options, &show).await;
@@ -101,7 +118,7 @@ async fn check(admin: &Admin, args: &Args) -> Result<Report> {
     }
 }
 
-fn print(report: &Report) {
+fn print(report: &Report, shown: usize) {
     let Report { files, directories, orphans, chunks, shards, shards_compared, .. } = *report;
     let [files, directories, orphans, chunks] =
         [files, directories, orphans, chunks].map(HumanCount);
@@ -109,14 +126,15 @@ fn print(report: &Report) {
     println!("namespace  {files} files, {directories} directories, {orphans} unlinked but kept");
     println!("chunks     {chunks} holding {named}; {garbage} of garbage awaits collection");
     println!("shards     {shards}, of which {shards_compared} had their replicas compared\n");
-    for problem in report.problems.iter().take(PROBLEMS_SHOWN) {
+    for problem in report.problems.iter().take(shown) {
         println!("{problem}");
     }
     match report.problems.len() {
         0 => println!("All is well."),
         count => println!(
             "\nProblems found: {count}; --json lists them all. The cluster replaces bad and missing \
-             copies by itself, and `baton status` shows how that is going."
+             copies by itself, and `baton status` shows how that is going. `--repair` mends names and \
+             link counts."
         ),
     }
 }

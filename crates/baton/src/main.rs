@@ -14,6 +14,7 @@ mod manual;
 mod members;
 mod node;
 mod places;
+mod recover;
 mod status;
 mod top;
 mod tree;
@@ -67,6 +68,8 @@ enum Command {
     Members(members::Verb),
     /// After a blackout, stop waiting for machines that will not return
     CarryOn(carry_on::Args),
+    /// After three or more disks are destroyed, refound what has lost its majority
+    Recover(recover::Args),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Fill this node's cache with a tree, ahead of a job
@@ -108,6 +111,7 @@ fn main() -> ExitCode {
         Command::Explain(args) => explain::run(&args),
         Command::Members(verb) => members::run(verb),
         Command::CarryOn(args) => carry_on::run(&args),
+        Command::Recover(args) => recover::run(&args),
         Command::Import(args) => tree::import::run(&args),
         Command::Warm(args) => tree::warm::run(&args),
         Command::Manual(args) => manual::write(Cli::command(), &args),

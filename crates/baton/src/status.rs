@@ -272,6 +272,8 @@ fn advice(status: &Status) -> Vec<String> {
         (serving < VOTERS && short_groups > 0).then(|| {
             format!("Only {serving} storage nodes are serving. Missing replicas wait for a fifth.")
         }),
+        (status.groups_by_voters[..=VOTERS / 2].iter().any(|groups| *groups > 0))
+            .then(|| crate::recover::ADVICE.into()),
         (status.leaderless_shards > 0).then(|| {
             format!(
                 "{} of {} shards are without a leader.",

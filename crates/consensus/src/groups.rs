@@ -1,5 +1,7 @@
 //! The handles through which a role uses its groups.
 
+mod refound;
+
 use std::{rc::Rc, time::Duration};
 
 use baton_host::Signal;

@@ -9,6 +9,7 @@ mod checkpoint;
 mod fuzz;
 #[cfg(test)]
 mod golden;
+mod heirs;
 mod lineage;
 mod nodes;
 mod pages;
@@ -170,8 +171,9 @@ impl Store {
         self.groups.borrow().iter().map(|(group, stored)| (*group, stored.replica())).collect()
     }
 
+    /// A founder that is waiting for its first table does not count: nothing is wrong with its disk.
     pub fn has_hollow(&self) -> bool {
-        self.groups.borrow().values().any(|stored| stored.is_hollow())
+        self.groups.borrow().values().any(|it| it.is_hollow() && it.log.borrow().last_index() > 1)
     }
 
     /// Whether this replica, or a successor, has been erased here.
@@ -193,8 +195,16 @@ impl Store {
         if let Some(stored) = self.groups.borrow().get(&group).filter(|it| it.replica() == me) {
             return stored.clone();
         }
+        self.begin(group, Log::new(me, founders))
+    }
+
+    /// A new replica with an empty table, in place of any other of its group.
+    pub fn begin(&self, group: u32, log: Log) -> Rc<Stored> {
+        self.begin_on(group, TableId(self.host.random()), log)
+    }
+
+    fn begin_on(&self, group: u32, id: TableId, log: Log) -> Rc<Stored> {
         self.erase(group);
-        let (id, log) = (TableId(self.host.random()), Log::new(me, founders));
         self.record(group, Record::Begin(id, Box::new(log.clone())));
         let stored = Stored::new(group, id, self.empty_table(), log);
         self.groups.borrow_mut().insert(group, stored.clone());

@@ -164,6 +164,14 @@ impl Table {
         self.0.view.borrow().clone()
     }
 
+    /// One with the same contents, whose changes go nowhere.
+    pub(crate) fn scratch_copy(&self) -> Self {
+        let copy = Self::new(None, self.0.health.clone());
+        copy.0.view.replace(self.view());
+        copy.0.recent_bytes.set(self.0.recent_bytes.get());
+        copy
+    }
+
     /// Only what is in the state file.
     pub(crate) fn saved_view(&self) -> View {
         View { base: self.0.view.borrow().base.clone(), ..View::default() }

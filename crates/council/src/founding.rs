@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, io};
 
 use baton_host::Disk;
-use baton_wire::{Level, NodeId, ReplicaId, decode, encode, map::VOTERS};
-use serde::{Deserialize, Serialize};
+use baton_wire::{Level, NodeId, ReplicaId, encode, map::VOTERS};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     LABEL_MAX,
@@ -15,10 +15,10 @@ use crate::{
     messages::Stamp,
 };
 
-const DIR: &str = "council";
+pub(crate) const DIR: &str = "council";
 const FOUNDERS: &str = "council/founders";
-/// Far more than the list for the largest cluster.
-const FOUNDERS_BYTES_MAX: u64 = 16 << 20;
+/// Far more than the founders or the charter of the largest cluster.
+const SEALED_BYTES_MAX: u64 = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founder {
@@ -38,7 +38,7 @@ pub fn found(disk: &dyn Disk, cluster: u64, founders: &[Founder]) -> io::Result<
         let reason = "this disk already belongs to a cluster";
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason));
     }
-    write_founders(disk, &founders)?;
+    write_sealed(disk, FOUNDERS, encode(&founders))?;
     // The founders take their level from here, and the map takes it from their first entry.
     file.raise(Level::of_release());
     file.write(&Identity { cluster, stamp: first_stamp(&founders), ..Identity::default() })
@@ -61,28 +61,36 @@ fn check(founders: &[Founder]) -> Result<(), String> {
     Ok(())
 }
 
-fn write_founders(disk: &dyn Disk, founders: &[Founder]) -> io::Result<()> {
-    let mut bytes = encode(founders);
+/// Durably writes a file in the council's directory, with a checksum.
+pub(crate) fn write_sealed(disk: &dyn Disk, path: &str, mut bytes: Vec<u8>) -> io::Result<()> {
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     disk.create_dir(DIR)?;
-    let file = disk.open(FOUNDERS, true)?;
+    let file = disk.open(path, true)?;
     file.set_size(0)?;
     file.write_at(&bytes, 0)?;
     file.sync()?;
     disk.sync_dir(DIR)
 }
 
-/// Empty if this is not a founder's disk, or if the list has been damaged.
-pub(crate) fn read_founders(disk: &dyn Disk) -> io::Result<Vec<Founder>> {
-    let file = match disk.open(FOUNDERS, false) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+/// `None` if there is no such file, or if it has been damaged.
+pub(crate) fn read_sealed<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    path: &str,
+) -> io::Result<Option<T>> {
+    let file = match disk.open(path, false) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
-    let mut bytes = vec![0; file.size()?.min(FOUNDERS_BYTES_MAX) as usize];
+    let mut bytes = vec![0; file.size()?.min(SEALED_BYTES_MAX) as usize];
     file.read_at(&mut bytes, 0)?;
     let sound =
-        bytes.split_last_chunk().filter(|(list, sum)| crc32c::crc32c(list).to_le_bytes() == **sum);
-    Ok(sound.and_then(|(list, _)| decode(list).ok()).unwrap_or_default())
+        bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
+    Ok(sound.and_then(|(body, _)| Level::decode(body).ok()))
+}
+
+/// Empty if this is not a founder's disk, or if the list has been damaged.
+pub(crate) fn read_founders(disk: &dyn Disk) -> io::Result<Vec<Founder>> {
+    Ok(read_sealed(disk, FOUNDERS)?.unwrap_or_default())
 }
 
 /// Every founder works out the same. So does an earlier cluster on the same machines, whose disks

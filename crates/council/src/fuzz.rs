@@ -10,7 +10,8 @@ use crate::{
     agent::identity::{Identity, IdentityFile},
     founding::{first_seats, read_founders},
     messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
-    state::{Command, State},
+    recover::messages::{AdoptCharter, GiveUp, Inquest, Outlived, RefoundShards},
+    state::{Charter, Command, State},
 };
 
 fn with_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
@@ -27,7 +28,8 @@ fn fuzz_council_rows_and_messages() {
         .collect();
     fuzz(&examples, 5_000, |input| {
         calls!(input => CheckIn, Disclaim, Register, Report, Vouch, Forward);
-        values!(input => Command);
+        calls!(input => GiveUp, RefoundShards, Inquest, AdoptCharter);
+        values!(input => Command, Charter, Outlived);
         let table = Table::in_memory();
         parts(input).zip(0..u8::MAX).for_each(|(row, key)| table.put(&[key], row.to_vec()));
         drop(State::load(&table));

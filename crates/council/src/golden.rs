@@ -6,15 +6,28 @@ use crate::{
     Founder,
     agent::identity::Identity,
     messages::{CheckIn, Disclaim, Forward, Register, Report, Vouch},
-    state::{Command, Row},
+    recover::messages::{AdoptCharter, GiveUp, Inquest, Outlived, RefoundShards},
+    state::{Charter, Command, Row},
 };
 
 #[test]
 fn golden_council_entries_rows_and_files() {
-    check_stored(types![Command, Row, Identity, Vec<Founder>]);
+    check_stored(types![Command, Row, Identity, Vec<Founder>, Charter]);
 }
 
 #[test]
 fn golden_messages_of_agents() {
-    check_messages(calls![CheckIn, Disclaim, Register, Report, Vouch, Forward]);
+    let calls = calls![
+        CheckIn,
+        Disclaim,
+        Register,
+        Report,
+        Vouch,
+        Forward,
+        GiveUp,
+        RefoundShards,
+        Inquest,
+        AdoptCharter
+    ];
+    check_messages(calls.into_iter().chain(types![Outlived]));
 }

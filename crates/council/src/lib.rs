@@ -21,6 +21,7 @@ mod leases;
 mod messages;
 mod plan;
 mod racks;
+pub mod recover;
 mod roster;
 mod state;
 

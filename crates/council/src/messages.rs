@@ -2,7 +2,7 @@
 
 use baton_rpc::Seed;
 use baton_wire::{
-    Address, Level, NodeId, OtherFormat, ReplicaId, ShardId, TrioId, call,
+    Address, Level, Life, NodeId, OtherFormat, ReplicaId, ShardId, TrioId, call,
     council::{Copies, Led, Relay, Unverified},
     map::MapUpdate,
 };
@@ -35,6 +35,8 @@ impl Stamp {
 /// from an earlier start cannot condemn a good disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckIn {
+    /// The latest that the sender knows of. A council of an earlier one does not answer.
+    pub life: Life,
     pub endpoint: String,
 }
 call!(120, Council, CheckIn => Led<CheckedIn>);
@@ -83,6 +85,8 @@ pub enum Unwelcome {
 /// An agent's sign of life. It is answered from a read-index taken after it arrived.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// As in [`CheckIn`].
+    pub life: Life,
     pub stamp: Stamp,
     /// The version of the sender's map.
     pub have: u64,
@@ -125,6 +129,8 @@ call!(123, Council, Vouch => Witness);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Witness {
+    /// The latest that it knows of.
+    pub life: Life,
     pub testimony: Testimony,
     /// The council replica that it has. Of any other it says "I have nothing".
     pub seat: Option<ReplicaId>,

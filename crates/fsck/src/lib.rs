@@ -11,6 +11,7 @@
 mod catalogue;
 mod copies;
 mod namespace;
+mod repair;
 mod replicas;
 mod report;
 mod scan;
@@ -26,6 +27,7 @@ use baton_wire::{Ino, NodeId, ShardId, admin::GetMap, map::ClusterMap, timing::P
 use futures::{StreamExt, stream};
 
 use crate::{catalogue::Catalogue, copies::Shortfalls, namespace::Namespace, scan::Reading};
+pub use repair::repair;
 pub use replicas::find_unequal_replicas;
 pub use report::{Problem, Report};
 
@@ -70,6 +72,8 @@ pub enum Error {
     NoCouncil,
     #[error("shard {0} has no leader that answers")]
     NoLeader(ShardId),
+    #[error("lost+found cannot be made in the root; move what has that name away")]
+    NoShelter,
 }
 
 /// What the stages share.
@@ -89,14 +93,7 @@ pub async fn check(
     progress: &dyn Fn(Progress),
 ) -> Result<Report, Error> {
     let checker = Checker { rpc, council, options, progress };
-    let mut survey = checker.first_survey().await?;
-    for _ in usize::from(survey.suspects.is_empty())..SURVEYS {
-        if survey.is_suspicious() {
-            rpc.host().sleep(BETWEEN_SURVEYS).await;
-            survey = checker.next_survey(survey).await?;
-        }
-    }
-    let mut report = survey.into_report();
+    let mut report = checker.survey().await?.into_report();
     checker.compare_replicas(&mut report).await?;
     Ok(report)
 }
@@ -113,6 +110,18 @@ struct Survey {
 }
 
 impl Checker<'_> {
+    /// Surveys as often as it takes to confirm or to drop every suspicion.
+    async fn survey(&self) -> Result<Survey, Error> {
+        let mut survey = self.first_survey().await?;
+        for _ in usize::from(survey.suspects.is_empty())..SURVEYS {
+            if survey.is_suspicious() {
+                self.rpc.host().sleep(BETWEEN_SURVEYS).await;
+                survey = self.next_survey(survey).await?;
+            }
+        }
+        Ok(survey)
+    }
+
     async fn first_survey(&self) -> Result<Survey, Error> {
         let Reading { namespace, sieve, chunks, .. } = self.scan(Set::default()).await?;
         let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
@@ -126,9 +135,11 @@ impl Checker<'_> {
         let mut watched = earlier.suspects.clone();
         watched.extend(earlier.flaws.iter().map(namespace::Flaw::ino));
         watched.extend(earlier.shortfalls.files(&earlier.catalogue));
+        let pending = earlier.namespace.pending.clone();
         drop((earlier.namespace, earlier.catalogue));
 
-        let Reading { namespace, chunks, used, .. } = self.scan(watched).await?;
+        let Reading { mut namespace, chunks, used, .. } = self.scan(watched).await?;
+        namespace.pending.extend(pending);
         let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
         let mut flaws = namespace.flaws();
         flaws.retain(|flaw| earlier.flaws.contains(flaw) || earlier.suspects.contains(&flaw.ino()));

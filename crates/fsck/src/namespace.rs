@@ -19,10 +19,10 @@ struct Inode {
     version: u64,
 }
 
-struct Link {
-    dir: Ino,
-    name: Name,
-    kind: Kind,
+pub struct Link {
+    pub dir: Ino,
+    pub name: Name,
+    pub kind: Kind,
 }
 
 #[derive(Default)]
@@ -35,6 +35,8 @@ pub struct Namespace {
     links: Map<Ino, Vec<Link>>,
     subdirectories: Map<Ino, u32>,
     with_extents: Set<Ino>,
+    /// The inodes that have been seen in a transaction, by this survey or an earlier one.
+    pub pending: Set<Ino>,
 }
 
 /// A broken rule. Two are equal only if the inode has not changed between them.
@@ -83,6 +85,7 @@ impl Namespace {
             Record::Chunk { ino, .. } if self.watched.contains(&ino) => {
                 self.with_extents.insert(ino);
             }
+            Record::Pending(ino) => drop(self.pending.insert(ino)),
             _ => {}
         }
     }
@@ -118,7 +121,7 @@ impl Namespace {
         flaws
     }
 
-    fn is_sound(&self, ino: Ino, link: &Link) -> bool {
+    pub fn is_sound(&self, ino: Ino, link: &Link) -> bool {
         self.inodes.get(&ino).is_some_and(|inode| inode.kind == link.kind)
             && self.is_live_directory(link.dir)
     }
@@ -127,7 +130,15 @@ impl Namespace {
         self.inodes.get(&ino).is_some_and(|dir| dir.kind == Kind::Dir && dir.nlink > 0)
     }
 
-    fn links_to(&self, ino: Ino) -> &[Link] {
+    pub fn kind_and_parent(&self, ino: Ino) -> Option<(Kind, Ino)> {
+        self.inodes.get(&ino).map(|inode| (inode.kind, inode.parent))
+    }
+
+    pub fn subdirectories(&self, dir: Ino) -> u32 {
+        self.subdirectories.get(&dir).copied().unwrap_or(0)
+    }
+
+    pub fn links_to(&self, ino: Ino) -> &[Link] {
         self.links.get(&ino).map_or(&[], Vec::as_slice)
     }
 
@@ -135,22 +146,32 @@ impl Namespace {
     fn count(&self, ino: Ino, inode: &Inode) -> u32 {
         let names = self.links_to(ino).len() as u32 + u32::from(ino == Ino::ROOT);
         match inode.kind {
-            Kind::Dir if names > 0 => names + 1 + self.subdirectories.get(&ino).unwrap_or(&0),
+            Kind::Dir if names > 0 => names + 1 + self.subdirectories(ino),
             _ => names,
         }
     }
 
     /// Only the top of a detached subtree, or the members of a cycle, are to blame.
     fn is_detached(&self, ino: Ino, inode: &Inode) -> bool {
-        if ino == Ino::ROOT {
-            return false;
-        }
-        let parent =
-            |dir: &Ino| self.inodes.get(dir).map(|d| d.parent).filter(|_| *dir != Ino::ROOT);
+        ino != Ino::ROOT
+            && (!matches!(self.links_to(ino), [link] if link.dir == inode.parent)
+                || self.ancestors(ino).any(|dir| dir == ino))
+    }
+
+    /// Whether the directory is its own ancestor, and has the lowest number in that cycle.
+    pub fn heads_cycle(&self, dir: Ino) -> bool {
+        self.ancestors(dir).min() == Some(dir)
+    }
+
+    fn ancestors(&self, dir: Ino) -> impl Iterator<Item = Ino> {
+        let parent = |dir: &Ino| {
+            self.inodes
+                .get(dir)
+                .filter(|it| it.kind == Kind::Dir && *dir != Ino::ROOT)
+                .map(|it| it.parent)
+        };
         let mut seen = Set::default();
-        let ancestors = std::iter::successors(Some(inode.parent), parent);
-        !matches!(self.links_to(ino), [link] if link.dir == inode.parent)
-            || ancestors.take_while(|dir| seen.insert(*dir)).any(|dir| dir == ino)
+        std::iter::successors(parent(&dir), parent).take_while(move |dir| seen.insert(*dir))
     }
 
     /// One of the inode's paths.
@@ -165,11 +186,14 @@ impl Namespace {
         parts.join("/")
     }
 
+    pub fn path_in(&self, dir: Ino, name: &Name) -> String {
+        format!("{}/{}", self.path(dir), printable(name))
+    }
+
     pub fn describe(&self, flaw: &Flaw) -> Problem {
         match *flaw {
             Flaw::DanglingName { dir, ref name, ino } => {
-                let path = format!("{}/{}", self.path(dir), printable(name));
-                Problem::DanglingName { path, ino }
+                Problem::DanglingName { path: self.path_in(dir, name), ino }
             }
             Flaw::LinkCount { ino, recorded, counted, .. } => {
                 Problem::LinkCount { path: self.path(ino), ino, recorded, counted }

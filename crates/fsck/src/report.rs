@@ -92,6 +92,27 @@ pub enum Problem {
         index: u64,
         nodes: Vec<NodeId>,
     },
+    /// A repair has dropped this name, since its inode is gone.
+    LostInode {
+        path: String,
+        ino: Ino,
+        is_directory: bool,
+    },
+    /// A repair has given this name to an inode that had none.
+    Rescued {
+        path: String,
+        ino: Ino,
+    },
+    /// A repair has made the inode agree with this name.
+    Recounted {
+        path: String,
+        ino: Ino,
+    },
+    /// A repair has dropped this name of a directory that has another.
+    SecondName {
+        path: String,
+        ino: Ino,
+    },
 }
 
 impl fmt::Display for Problem {
@@ -115,6 +136,19 @@ impl fmt::Display for Problem {
                 write!(f, "{path}: its link count is {recorded}, but should be {counted}")
             }
             Self::Detached { path, .. } => write!(f, "{path}: is detached from the tree"),
+            Self::LostInode { path, is_directory: true, .. } => {
+                write!(f, "{path}: DIRECTORY LOST, with the files in it; its name is removed")
+            }
+            Self::LostInode { path, .. } => write!(f, "{path}: FILE LOST; its name is removed"),
+            Self::Rescued { path, .. } => {
+                write!(f, "{path}: had lost its name, and is given this one")
+            }
+            Self::Recounted { path, .. } => {
+                write!(f, "{path}: was half linked, moved or removed, and is kept under this name")
+            }
+            Self::SecondName { path, .. } => {
+                write!(f, "{path}: was half moved, and loses this name")
+            }
             Self::StrayExtents { ino } => write!(f, "inode {ino} is gone, but its extents remain"),
             Self::Leak { node, bytes } => {
                 write!(f, "node {node}: keeps {bytes} bytes that nothing has named for a long time")

@@ -8,10 +8,11 @@ use std::{
 
 use baton_host::Set;
 use baton_wire::{
-    ChunkId, Ino, NodeId, ShardId,
-    audit::{Record, Scan, Scanned},
+    Call, ChunkId, Ino, NodeId, ShardId,
+    audit::{Record, Scan},
     block::Blocks,
     fs::ChunkRef,
+    shard::Refusal,
     timing::PATIENCE,
 };
 use bytes::Bytes;
@@ -68,7 +69,7 @@ impl Checker<'_> {
             let (mut leader, mut next, mut roll) =
                 (info.leader, Some(Bytes::new()), Roll::default());
             while let Some(from) = next.take().filter(|_| failure.get().is_none()) {
-                match self.page(*shard, from, &mut leader).await {
+                match self.ask_leader(*shard, &Scan { shard: *shard, from }, &mut leader).await {
                     Ok(page) => {
                         reading.borrow_mut().add(page.records, &mut roll);
                         next = page.next;
@@ -82,19 +83,19 @@ impl Checker<'_> {
         failure.get().map_or(Ok(reading.into_inner()), Err)
     }
 
-    async fn page(
+    pub async fn ask_leader<C: Call<Reply = Result<T, Refusal>>, T>(
         &self,
         shard: ShardId,
-        from: Bytes,
+        request: &C,
         leader: &mut Option<NodeId>,
-    ) -> Result<Scanned, Error> {
-        let (host, request) = (self.rpc.host(), Scan { shard, from });
+    ) -> Result<T, Error> {
+        let host = self.rpc.host();
         let deadline = host.now() + PATIENCE;
         while host.now() < deadline {
             if let Some(node) = *leader
-                && let Ok(Ok(page)) = self.rpc.call(node, &request, PAGE_TIMEOUT).await
+                && let Ok(Ok(reply)) = self.rpc.call(node, request, PAGE_TIMEOUT).await
             {
-                return Ok(page);
+                return Ok(reply);
             }
             host.sleep(PAUSE).await;
             *leader = self.map().await?.shards.get(&shard).and_then(|info| info.leader);

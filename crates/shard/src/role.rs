@@ -1,6 +1,11 @@
 //! Hosts the replicas that the map names for this node, and routes each request to its shard.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_consensus::Groups;
 use baton_host::{Either, Host, Signal, race};
@@ -10,6 +15,7 @@ use baton_wire::{
     audit::{Digest, Explain, GetBusy, Locate, Scan, VerifyMetadata},
     council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
+    recovery::{ListRemains, Mend},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
     timing::{HOLD, PULSE_EVERY},
     token::{Push, Recall, RecallWrite, Refresh, YieldPages},
@@ -62,12 +68,13 @@ async fn host_replicas(rpc: Rpc, config: Config) -> Error {
     let host = around.rpc.host().clone();
     let _watcher = host.spawn_owned(room.watch_disk(groups.clone()));
     let _pulse = host.spawn_owned(show_progress(around.rpc.clone(), groups.clone()));
-    let (replicas, started) = Default::default();
-    let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas, started });
+    let (replicas, started, followed) = Default::default();
+    let role = Rc::new(ShardRole { around, groups: groups.clone(), replicas, started, followed });
     let _reporter = host.spawn_owned(role.clone().report_probation());
     role.serve_leaders();
     role.serve_members();
     loop {
+        while role.refound_one().await.is_some() {}
         let changed = map.changed().wait();
         role.follow_map();
         if let Either::Left(error) = race(groups.failed(), changed).await {
@@ -95,16 +102,37 @@ struct ShardRole {
     replicas: RefCell<BTreeMap<ShardId, Replica>>,
     /// Notified when a replica has been started.
     started: Signal,
+    /// The version of the map that the replicas are in line with.
+    followed: Cell<u64>,
 }
 
 impl ShardRole {
+    /// Stores this node's founder of some refounded shard, if one is due. That comes before following
+    /// the map, which would erase the replica that it is founded on.
+    async fn refound_one(&self) -> Option<()> {
+        let (shard, id, founders, origin) = {
+            let (map, node) = (self.around.map.get(), self.around.rpc.host().node());
+            map.shards.iter().find_map(|(&shard, info)| {
+                let (origin, founders) = (info.seats.origin.as_ref()?, &info.seats.founders);
+                let id = seat_of(node, info, &map).filter(|id| founders.contains(id))?;
+                let is_due = self.groups.awaits_founding(shard.0, id);
+                is_due.then(|| (shard, id, founders.clone(), origin.clone()))
+            })?
+        };
+        self.groups.refound(shard.0, id, &founders, &origin, &ShardMachine(shard)).await;
+        Some(())
+    }
+
     fn follow_map(&self) {
         let (map, node) = (self.around.map.get(), self.around.rpc.host().node());
         let seat = |shard| map.shards.get(&shard).and_then(|info| seat_of(node, info, &map));
         let mut replicas = self.replicas.borrow_mut();
+        self.followed.set(map.version);
         replicas.retain(|shard, replica| seat(*shard) == Some(replica.id));
         for (group, stored) in self.groups.stored() {
-            if seat(ShardId(group)) != Some(stored) {
+            if map.shards.get(&ShardId(group)).is_some_and(|info| info.seats.are_unknown()) {
+                self.groups.stop(group);
+            } else if seat(ShardId(group)) != Some(stored) {
                 tracing::info!(shard = group, "erasing a replica that has lost its seat");
                 self.groups.erase(group);
             }
@@ -115,7 +143,8 @@ impl ShardRole {
                 let group = self.groups.start(shard.0, id, &info.seats.founders, machine);
                 let watch = self.around.map.clone();
                 group.excuse(move |voter| has_nothing(&watch.get(), shard, voter));
-                if self.around.map.is_new(shard) && info.seats.founders.contains(&id) {
+                let is_new = self.around.map.is_new(shard) && info.seats.origin.is_none();
+                if is_new && info.seats.founders.contains(&id) {
                     group.waive_probation();
                 }
                 replicas.insert(shard, Replica::start(self.around.clone(), shard, id, group));
@@ -143,6 +172,7 @@ impl ShardRole {
         self.route(move |from, c: &Condemn| is(Role::Store, from, c.shard), Leader::condemn);
         self.route(move |f, l: &ListNamed| is(Role::Store, f, l.shard), Leader::list_named);
         self.route(move |from, scan: &Scan| is(Role::Admin, from, scan.shard), Leader::scan);
+        self.route(move |from, Mend(fix): &_| is(Role::Admin, from, fix.shard()), Leader::mend);
         self.route(move |from, s: &Sight| is(Role::Shard, from, s.ino.shard()), Leader::sight);
         self.route(move |from, p: &Propose| is(Role::Shard, from, p.shard), Leader::prepare);
         self.route(move |from, f: &Finish| is(Role::Shard, from, f.shard), Leader::finish);
@@ -202,6 +232,12 @@ impl ShardRole {
             async move { groups.verify(from).await.ok_or(Refusal::Unavailable) }
         });
         self.around.rpc.restrict(VerifyMetadata::METHOD, &[Role::Admin]);
+        let role = self.clone();
+        self.around.rpc.serve(move |_, ListRemains { map_version }| {
+            let remains = role.groups.remains().into_iter().map(|(group, it)| (ShardId(group), it));
+            std::future::ready((role.followed.get() >= map_version).then(|| remains.collect()))
+        });
+        self.around.rpc.restrict(ListRemains::METHOD, &[Role::Admin]);
 
         let role = self.clone();
         self.around.rpc.serve(move |from, ResignShards| role.clone().resign(from));

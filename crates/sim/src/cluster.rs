@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, fmt::Display, ops::Deref, rc::Rc, time::Duration};
 
-use baton_council::{Founder, Succession};
+use baton_council::{Founder, Succession, recover::Recovery};
 use baton_host::{Either, Host, race};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
@@ -267,6 +267,19 @@ impl Cluster {
         match race(self.ask(Abandon { nodes: without.into() }), tell_seats).await {
             Either::Left(answer) | Either::Right(answer) => answer,
         }
+    }
+
+    /// What `baton recover` runs.
+    pub fn recovery<'a>(&'a self, lost: &'a [NodeId]) -> Recovery<'a> {
+        Recovery { rpc: &self.operator, council: &self.council, seeds: &self.seeds, lost }
+    }
+
+    /// Does what `baton fsck --repair` does before its check, and gives what that lists.
+    pub async fn repair(&self) -> Result<Vec<baton_fsck::Problem>, baton_fsck::Error> {
+        let mut affected = Vec::new();
+        baton_fsck::repair(&self.operator, &self.council, &|_| {}, &mut |it| affected.push(it))
+            .await?;
+        Ok(affected)
     }
 
     pub async fn map(&self) -> ClusterMap {

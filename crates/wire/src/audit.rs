@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Asks a shard's leader for the next page of all that it holds: inodes by number, then names, then
-/// chunks. Each page is read at one moment, but the shard goes on changing between pages.
+/// chunks, then transactions. Each page is read at one moment, but the shard goes on changing between pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub shard: ShardId,
@@ -44,6 +44,8 @@ pub enum Record {
         skip: u32,
         len: u32,
     },
+    /// A transaction that is prepared here may yet change this inode, or a name of it.
+    Pending(Ino),
 }
 
 /// Asks any replica for the index that it has applied, and a hash of its state at that index.

@@ -16,6 +16,7 @@ pub mod fs;
 mod ids;
 mod level;
 pub mod map;
+pub mod recovery;
 pub mod shard;
 pub mod store;
 pub mod times;

@@ -35,8 +35,8 @@ pub struct ClusterMap {
     pub rebuild_cap: Option<u64>,
     /// Every node that may take part speaks this level.
     pub level: Level,
-    // This release keeps and passes on the rest, but neither sets them nor acts on them.
     pub life: Life,
+    // This release keeps and passes on the rest, but neither sets them nor acts on them.
     /// Each under an expiry number that expires nobody.
     pub snapshots: BTreeMap<u64, Snapshot>,
     pub quotas: BTreeMap<ProjectId, Quota>,
@@ -139,6 +139,19 @@ pub struct Seats {
     pub wanted: Vec<ReplicaId>,
     /// Rises whenever `wanted` changes.
     pub generation: u64,
+    /// Present if an operator has refounded the group. Its founders then start from here.
+    #[serde(with = "Since::<6>")]
+    pub origin: Option<Origin>,
+}
+
+/// Where a refounded group's log begins, far beyond the old one's end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub term: u64,
+    pub index: u64,
+    /// The old replicas whose tables the founders on their nodes take over, best first. With none, the
+    /// group starts empty.
+    pub survivors: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +217,14 @@ pub struct MapUpdate {
 pub struct News {
     pub base: Option<ClusterMap>,
     pub changes: Vec<MapChange>,
+}
+
+impl Seats {
+    /// The council was refounded on an old map. Until the group has been too, none of its replicas runs,
+    /// and none is erased.
+    pub fn are_unknown(&self) -> bool {
+        self.wanted.is_empty()
+    }
 }
 
 impl NodeInfo {

@@ -7,7 +7,7 @@ use baton_wire::{
     council, encode,
     fs::ChunkRef,
     map::{ClusterMap, MapChange, MapUpdate},
-    shard, store, token,
+    recovery, shard, store, token,
 };
 
 #[test]
@@ -19,7 +19,7 @@ fn fuzz_messages() {
         values!(bytes => council::OnProbation);
         calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
-        calls!(bytes => audit::VerifyMetadata);
+        calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend);
         calls!(bytes => shard::ListNamed, council::RenewWithWindow);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,

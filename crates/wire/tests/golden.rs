@@ -1,7 +1,7 @@
 //! The layout of every public message and reply.
 
 use baton_golden::{calls, check_messages, types};
-use baton_wire::{activity, admin, audit, council, map, shard, store, token};
+use baton_wire::{activity, admin, audit, council, map, recovery, shard, store, token};
 
 #[test]
 fn golden_public_messages() {
@@ -39,6 +39,8 @@ fn golden_public_messages() {
         council::Relay,
         council::Leave,
         council::ResignCouncil,
+        recovery::ListRemains,
+        recovery::Mend,
         shard::Ask,
         shard::Submit,
         shard::Condemn,

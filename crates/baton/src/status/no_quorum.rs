@@ -38,7 +38,8 @@ pub async fn diagnose(admin: &Admin) -> String {
         awaited => carry_on::advice(awaited),
     };
     format!(
-        "The cluster's state is NOT KNOWN: the council did not answer.\n{}{advice}",
-        lines.concat()
+        "The cluster's state is NOT KNOWN: the council did not answer.\n{}{advice}\n{}",
+        lines.concat(),
+        crate::recover::ADVICE
     )
 }

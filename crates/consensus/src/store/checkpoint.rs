@@ -78,7 +78,7 @@ impl Store {
         (self.log_bytes.get() + self.pending_bytes.get()).max(recent)
     }
 
-    async fn checkpoint(self: Rc<Self>) {
+    pub(super) async fn checkpoint(self: Rc<Self>) {
         let _turn = self.state_writer.enter(1).await;
         if self.health.has_failed() {
             // A table may hold half of a command.

@@ -19,6 +19,7 @@ use super::{
 use crate::{
     Config, Error,
     messages::{CheckIn, Disclaim, Register, Stamp, Unwelcome},
+    state::Horizon,
 };
 
 /// A rollback by less than the time between stamps goes unnoticed here. That time starts short,
@@ -123,7 +124,10 @@ impl Agent {
     }
 
     async fn recorded_stamp(&self) -> Option<Stamp> {
-        let answer = self.link.call(&CheckIn { endpoint: self.config.endpoint.clone() }).await;
+        let answer = self
+            .link
+            .call(&CheckIn { life: self.life(), endpoint: self.config.endpoint.clone() })
+            .await;
         self.first_new_shard.get_or_init(|| answer.next_shard);
         answer.recorded
     }
@@ -216,7 +220,7 @@ impl Agent {
         let mut pause = STAMP_FIRST;
         loop {
             let seats_moved = || peers(self.history.borrow().map()) != self.identity.borrow().peers;
-            let cannot_wait = || self.is_rolled_back() || self.version() > 0 && seats_moved();
+            let cannot_wait = || self.is_rolled_back() || self.knows_seats() && seats_moved();
             let _either_way = self.host().timeout(pause, self.changed.until(cannot_wait)).await;
             if self.is_rolled_back() {
                 self.start_afresh().await?;
@@ -224,6 +228,7 @@ impl Agent {
                 self.check_in().await?;
             }
             self.stamp().await?;
+            self.drop_spent_charter().await?;
             self.vitals.expect_nothing(Role::Council);
             let is_seated = self.seat.borrow().is_some();
             let nodes = if is_seated { 0 } else { self.history.borrow().map().nodes.len() };
@@ -271,9 +276,10 @@ impl Agent {
         let mut identity = self.identity.borrow().clone();
         change(&mut identity);
         identity.seat_counts.clone_from(&self.seat_counts.borrow());
-        if self.version() > 0 {
+        identity.horizon = identity.horizon.join(Horizon::of(self.history.borrow().map()));
+        identity.life = identity.life.max(self.life());
+        if self.knows_seats() {
             identity.peers = peers(self.history.borrow().map());
-            identity.life = self.history.borrow().map().life;
         }
         let mut file = slot.take().ok_or_else(|| io::Error::other("an earlier write failed"))?;
         file.raise(self.host().level().get());
@@ -290,7 +296,7 @@ impl Agent {
     }
 }
 
-fn peers(map: &ClusterMap) -> Vec<Seed> {
+pub fn peers(map: &ClusterMap) -> Vec<Seed> {
     let mut nodes: Vec<_> =
         map.council.members.iter().chain(&map.council.wanted).map(|it| it.node).collect();
     nodes.sort();

@@ -13,7 +13,7 @@ use baton_rpc::Seed;
 use baton_wire::{Level, Life, NodeId, ReplicaId, Since, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, messages::Stamp};
+use crate::{Error, messages::Stamp, state::Horizon};
 
 const PATH: &str = "identity";
 const SLOT_BYTES: usize = 4096;
@@ -37,12 +37,15 @@ pub struct Identity {
     pub peers: Vec<Seed>,
     /// The latest stamp counts that this seat has heard of for the others.
     pub seat_counts: Vec<(NodeId, u64)>,
-    /// The cluster's, as last known.
+    /// The cluster's, as last known or promised.
     #[serde(with = "Since::<6>")]
     pub life: Life,
     /// The seats that this one does not wait for when it starts: see `excuses`.
     #[serde(with = "Since::<6>")]
     pub excused: Vec<ReplicaId>,
+    /// Of the latest map that the node has had.
+    #[serde(with = "Since::<6>")]
+    pub horizon: Horizon,
 }
 
 impl Identity {

@@ -3,6 +3,7 @@
 mod disk;
 mod excuses;
 pub mod identity;
+mod lives;
 mod reports;
 mod routes;
 mod salvage;
@@ -17,6 +18,7 @@ use std::{
     rc::Rc,
 };
 
+use baton_consensus::Groups;
 use baton_host::{Gate, Host, Signal, Space, Time};
 use baton_rpc::{CouncilLink, Rpc, Seed};
 use baton_wire::{
@@ -28,6 +30,7 @@ use disk::{blank_identity, role_dirs};
 use excuses::Excused;
 use futures::{FutureExt, future::try_join_all};
 use identity::{Identity, IdentityFile};
+use lives::read_charter;
 pub use salvage::{salvage, stand_aside};
 use seat::Seat;
 use vitals::Vitals;
@@ -38,6 +41,7 @@ use crate::{
     history::History,
     leases::Overdue,
     roster::Absences,
+    state::{Charter, Council},
 };
 
 /// The node's other roles follow closely, so few changes need keeping for them.
@@ -61,6 +65,10 @@ struct Agent {
     config: Config,
     link: CouncilLink,
     founders: Vec<Founder>,
+    /// As it is on the disk, from a recovery until its council has answered.
+    charter: RefCell<Option<Rc<Charter>>>,
+    /// Takes a recovery's steps one at a time.
+    refounding: Gate,
     /// As it is on the disk.
     identity: RefCell<Identity>,
     /// Whoever holds the gate may take the file.
@@ -83,13 +91,15 @@ struct Agent {
     /// The seats that have asked this one to vouch for them.
     askers: RefCell<BTreeSet<NodeId>>,
     excused: Rc<RefCell<Excused>>,
+    /// The council's log, once the node has had a seat.
+    groups: OnceCell<Groups<Council>>,
     seat: RefCell<Option<Seat>>,
     /// What the shard role last said.
     on_probation: RefCell<Option<OnProbation>>,
     space: Cell<Space>,
     load: RefCell<Option<(StoreLoad, Time)>>,
     vitals: Vitals,
-    failure: RefCell<Option<String>>,
+    failure: RefCell<Option<Error>>,
     /// Notified when the map, the seat or what is known of the disk changes.
     changed: Signal,
 }
@@ -101,10 +111,11 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         return Err(Error::LongLabel);
     }
     let agent = Rc::new(Agent::open(host, config).await?);
-    let groups = agent.open_stored_seat().await?;
+    agent.open_stored_seat().await?;
     agent.serve_council_calls();
     agent.serve_own_roles();
     agent.serve_testimony();
+    agent.serve_recovery();
     let nudges = agent.listen_for_nudges();
     agent.listen_for_probation(&nudges);
     let member = async {
@@ -120,9 +131,9 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
         member.boxed_local(),
         agent.seek_vouchers().boxed_local(),
         agent.record_excuses().boxed_local(),
-        agent.keep_seat(groups).boxed_local(),
+        agent.keep_seat().boxed_local(),
         agent.watch_vitals().boxed_local(),
-        agent.await_disk_failure().boxed_local(),
+        agent.await_failure().boxed_local(),
         agent.host().level().outdated().map(|it| Err(Error::Outdated(it))).boxed_local(),
     ];
     let outcome = try_join_all(tasks).await.map(drop);
@@ -140,9 +151,15 @@ impl Agent {
                 identity.check_owner(cluster, node)?;
                 file.upgrade(identity)?;
             }
-            Ok::<_, Error>((file, identity, read_founders(disk)?, role_dirs(disk)?, space))
+            Ok::<_, Error>((
+                file,
+                identity,
+                (read_founders(disk)?, read_charter(disk)?),
+                role_dirs(disk)?,
+                space,
+            ))
         };
-        let (file, identity, founders, role_dirs, space) = host.blocking(read).await?;
+        let (file, identity, (founders, charter), role_dirs, space) = host.blocking(read).await?;
         host.level().learn(file.level());
         let identity = match identity {
             Some(Identity { node: None, cluster, stamp, .. }) => {
@@ -162,6 +179,9 @@ impl Agent {
             rpc,
             config,
             founders,
+            charter: RefCell::new(charter.map(Rc::new)),
+            refounding: Gate::new(1),
+            groups: OnceCell::new(),
             seat_counts: RefCell::new(identity.seat_counts.clone()),
             identity: RefCell::new(identity),
             file: (Gate::new(1), Cell::new(Some(file))),
@@ -199,14 +219,18 @@ impl Agent {
     }
 
     fn note_disk_failure(&self, DiskFailed { cause }: DiskFailed) {
-        self.failure.borrow_mut().get_or_insert(cause);
+        self.fail(Error::Disk(cause));
+    }
+
+    fn fail(&self, error: Error) {
+        self.failure.borrow_mut().get_or_insert(error);
         self.changed.notify();
     }
 
-    async fn await_disk_failure(&self) -> Forever {
+    async fn await_failure(&self) -> Forever {
         loop {
-            if let Some(cause) = self.failure.take() {
-                return Err(Error::Disk(cause));
+            if let Some(error) = self.failure.take() {
+                return Err(error);
             }
             self.changed.wait().await;
         }

@@ -90,6 +90,9 @@ impl Agent {
             nudges.has_news.set(false);
             let report = self.compose_report(known_trios.as_deref());
             let Some(briefing) = self.link.attempt(&report).await else { continue };
+            if report.life < self.life() {
+                continue;
+            }
             let is_outdated = was_registering
                 || self.is_registering.get()
                 || report.stamp.disk != self.identity.borrow().stamp.disk;
@@ -109,12 +112,14 @@ impl Agent {
         }
     }
 
-    pub(super) fn listen_for_nudges(&self) -> Rc<Nudges> {
+    pub(super) fn listen_for_nudges(self: &Rc<Self>) -> Rc<Nudges> {
         let nudges = Rc::new(Nudges::default());
-        let (heard, link) = (nudges.clone(), self.link.clone());
+        let (heard, agent) = (nudges.clone(), self.clone());
         self.rpc.listen(move |from, Nudge { version }| {
-            if from.role == Role::Council {
-                link.suggest(from.node);
+            if agent.has_removed(from.node) {
+                agent.dismiss(from);
+            } else if from.role == Role::Council {
+                agent.link.suggest(from.node);
                 heard.version.set(heard.version.get().max(version));
                 heard.arrived.notify();
             }
@@ -149,6 +154,7 @@ impl Agent {
         let load = load.as_ref().map(|(load, _)| load);
         let trios = load.map(|load| load.trios.as_slice());
         Report {
+            life: self.life(),
             stamp: self.identity.borrow().stamp,
             have: self.version(),
             capacity: space.total,

@@ -5,8 +5,8 @@ use std::{rc::Rc, time::Duration};
 use baton_host::{Either, Map, race};
 use baton_rpc::{Ration, Seed};
 use baton_wire::{
-    Address, Call, Level, NodeId, Role,
-    council::{Join, Led, Redirect, Relay, Renew, ResignCouncil},
+    Address, Call, Cast, Level, NodeId, Role,
+    council::{Join, Led, Nudge, Redirect, Relay, Renew, ResignCouncil},
     map::{ClusterMap, Standing},
     timing::{HOLD, RESIGN_DELAY_MAX},
 };
@@ -31,7 +31,8 @@ const HINT_AGE_MAX: Duration = Duration::from_secs(1);
 /// An honest mount has a few small requests in hand. Any more could queue in front of renewals.
 const RATION: Ration = Ration { requests: 32, bytes: 64 * 1024, largest: 16 * 1024 };
 /// The calls whose answers tell a node that it was removed. It may make no others.
-const FOR_THE_REMOVED: [u16; 6] = [
+const FOR_THE_REMOVED: [u16; 7] = [
+    Nudge::METHOD,
     Join::METHOD,
     Renew::METHOD,
     CheckIn::METHOD,
@@ -77,6 +78,8 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::write_off);
         routes.add(&[Role::Admin], Leader::write_off_disks);
         routes.add(&[Role::Admin], Leader::abandon);
+        routes.add(&[Role::Admin], Leader::give_up);
+        routes.add(&[Role::Admin], Leader::refound_shards);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);
 
         let routes = Rc::new(routes);
@@ -93,7 +96,7 @@ impl Agent {
         self.rpc.ration(RATION);
     }
 
-    fn has_removed(&self, node: NodeId) -> bool {
+    pub(super) fn has_removed(&self, node: NodeId) -> bool {
         let history = self.history.borrow();
         history.map().nodes.get(&node).is_some_and(|info| info.standing == Standing::Removed)
     }
@@ -127,7 +130,8 @@ impl Agent {
     }
 
     fn leader(&self) -> Option<Rc<Leader>> {
-        self.seat.borrow().as_ref()?.leader.clone()
+        let seat = self.seat.borrow();
+        seat.as_ref().filter(|it| it.council.state().map().life >= self.life())?.leader.clone()
     }
 
     /// The leader according to this node's own replica.

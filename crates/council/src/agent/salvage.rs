@@ -82,7 +82,8 @@ async fn disclaim(host: &Host, config: &Config, seeds: Vec<Seed>) -> CouncilLink
     let rpc = Rpc::new(host.clone());
     let link = CouncilLink::new(rpc.clone(), &seeds);
     testify_to_nothing(&rpc, seeds);
-    let checked_in = link.call(&CheckIn { endpoint: config.endpoint.clone() }).await;
+    let checked_in =
+        link.call(&CheckIn { life: Default::default(), endpoint: config.endpoint.clone() }).await;
     if let Some(recorded) = checked_in.recorded {
         link.call(&Disclaim { recorded }).await;
     }

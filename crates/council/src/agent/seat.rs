@@ -4,14 +4,19 @@ use std::{rc::Rc, time::Duration};
 
 use baton_consensus::{Group, Groups};
 use baton_host::{Either, race};
-use baton_wire::ReplicaId;
+use baton_wire::{Life, ReplicaId};
 use futures::future::join;
 
 use super::{Agent, Forever, Trust, disk::blank_identity};
-use crate::{Error, founding::first_seats, leader::Leader, state::Council};
+use crate::{
+    Error,
+    founding::first_seats,
+    leader::Leader,
+    state::{Charter, Council},
+};
 
 pub const DIR: &str = "council/log";
-const GROUP: u32 = 0;
+pub const GROUP: u32 = 0;
 /// The first founder stands for election this often and this many times, so that a new cluster
 /// need not wait for an election timeout.
 const CAMPAIGN_EVERY: Duration = Duration::from_millis(100);
@@ -34,32 +39,32 @@ impl Seat {
 
 impl Agent {
     /// Opens the council's log if the disk has a seat. Most nodes never pay for one.
-    pub(super) async fn open_stored_seat(&self) -> Result<Option<Groups<Council>>, Error> {
+    pub(super) async fn open_stored_seat(&self) -> Result<(), Error> {
         let identity = self.identity.borrow().clone();
-        let Some(replica) = identity.seat else { return Ok(None) };
+        let Some(replica) = identity.seat else { return Ok(()) };
         let groups = self.open_groups().await?;
         if identity.seat_has_log && !groups.stored().contains(&(GROUP, replica)) {
             tracing::warn!("the council's log is gone from this disk, so the rest is not trusted");
             self.identity.replace(blank_identity(self.host(), &self.config, identity.peers));
         }
-        Ok(Some(groups))
+        Ok(())
     }
 
-    pub(super) async fn keep_seat(&self, groups: Option<Groups<Council>>) -> Forever {
-        let groups = match groups {
+    pub(super) async fn keep_seat(&self) -> Forever {
+        let groups = match self.groups.get() {
             Some(groups) => groups,
             None => {
                 self.changed.until(|| self.due_seat().is_some()).await;
                 self.open_groups().await?
             }
         };
-        match race(groups.failed(), self.take_seats(&groups)).await {
+        match race(groups.failed(), self.take_seats(groups)).await {
             Either::Left(error) => Err(error.into()),
             Either::Right(outcome) => outcome,
         }
     }
 
-    async fn open_groups(&self) -> Result<Groups<Council>, Error> {
+    async fn open_groups(&self) -> Result<&Groups<Council>, Error> {
         // The more seats that have a stamp, the fewer failures can hide an older copy of its disk.
         // So spares stay off here, though they save the shards about a fifth of their CPU
         // (journal/three-syncs-a-commit.md). What they would save the council was not measured.
@@ -69,7 +74,8 @@ impl Agent {
             succession: self.config.succession.clone(),
             ..Default::default()
         };
-        Ok(Groups::open(self.rpc.clone(), DIR, config).await?)
+        let groups = Groups::open(self.rpc.clone(), DIR, config).await?;
+        Ok(self.groups.get_or_init(|| groups))
     }
 
     async fn take_seats(&self, groups: &Groups<Council>) -> Forever {
@@ -103,16 +109,24 @@ impl Agent {
     fn due_seat(&self) -> Option<ReplicaId> {
         let history = self.history.borrow();
         let (map, node) = (history.map(), self.host().node());
-        let Some(info) = map.nodes.get(&node) else { return self.identity.borrow().seat };
+        let Some(info) = map.nodes.get(&node).filter(|_| self.knows_seats()) else {
+            return self.identity.borrow().seat;
+        };
         let mut named = map.council.members.iter().chain(&map.council.wanted).copied();
         named.find(|replica| replica.node == node && replica.serial >= info.first_serial)
     }
 
     async fn sit(&self, groups: &Groups<Council>, replica: ReplicaId) {
-        let (council, founders) = (Rc::new(Council::default()), first_seats(&self.founders));
+        let (council, charter) = (Rc::new(Council::default()), self.charter_of(replica));
+        let founders =
+            charter.as_ref().map_or_else(|| first_seats(&self.founders), |it| it.founders());
         let group = groups.start(GROUP, replica, &founders, council.clone());
         let (excused, log) = (self.excused.clone(), council.clone());
-        group.excuse(move |voter| excused.borrow().covers(voter) || log.state().is_void(voter));
+        let mut gone = founders.clone();
+        gone.retain(|seat| charter.as_ref().is_some_and(|it| it.is_gone(seat.node)));
+        group.excuse(move |voter| {
+            excused.borrow().covers(voter) || log.state().is_void(voter) || gone.contains(&voter)
+        });
         let excused = self.excused.clone();
         group.keep_waiting(move |voter| excused.borrow().on_disk.contains(&voter));
         self.seat.replace(Some(Seat {
@@ -138,7 +152,7 @@ impl Agent {
             }
         };
         self.introduce_seats(&council);
-        join(join(campaign, pass_on_news), self.lead_when_elected(&group, &council)).await;
+        join(join(campaign, pass_on_news), self.lead_when_elected(&group, &council, charter)).await;
     }
 
     /// The log may name seats that the identity does not, and they are needed for an election.
@@ -157,7 +171,12 @@ impl Agent {
         }
     }
 
-    async fn lead_when_elected(&self, group: &Group<Council>, council: &Rc<Council>) {
+    async fn lead_when_elected(
+        &self,
+        group: &Group<Council>,
+        council: &Rc<Council>,
+        charter: Option<Rc<Charter>>,
+    ) {
         loop {
             group.changed().until(|| group.leading().is_some()).await;
             let Some(term) = group.leading() else { continue };
@@ -169,7 +188,10 @@ impl Agent {
                 leader.inherit(&self.overdue.borrow(), &self.absences.borrow());
             }
             let lead = async {
-                leader.found(&self.founders).await;
+                // The first founders would make an empty cluster of a later life.
+                let founders =
+                    if self.life() == Life::default() { &self.founders[..] } else { &[] };
+                leader.found(founders, charter.as_deref()).await;
                 self.set_leader(Some(leader.clone()));
                 leader.carry_out_duties().await;
             };

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, future::ready, rc::Rc, time::Duration};
 use baton_host::race;
 use baton_rpc::{Rpc, Seed};
 use baton_wire::{
-    Address, Call, NodeId, ReplicaId, Role,
+    Address, Call, Life, NodeId, ReplicaId, Role,
     admin::{Awaited, CarryOn, GetAwaited},
 };
 use futures::future::join_all;
@@ -36,7 +36,12 @@ pub fn testify_to_nothing(rpc: &Rpc, seats: Vec<Seed>) {
     let host = rpc.host().clone();
     rpc.serve(move |from, vouch: Vouch| {
         host.introduce(from.node, &vouch.endpoint);
-        ready(Witness { testimony: Testimony::NotSeated, seat: None, seats: Vec::new() })
+        ready(Witness {
+            life: Life::default(),
+            testimony: Testimony::NotSeated,
+            seat: None,
+            seats: Vec::new(),
+        })
     });
     rpc.serve(move |_, GetAwaited| ready(Awaited { nodes: Vec::new(), seats: seats.clone() }));
     rpc.restrict(Vouch::METHOD, &[Role::Council]);
@@ -49,7 +54,7 @@ impl Agent {
         self.rpc.serve(move |from, vouch: Vouch| {
             let testimony = agent.testify(from, &vouch);
             let seats = if from.role == Role::Council { agent.known_seats() } else { Vec::new() };
-            ready(Witness { testimony, seat: agent.sound_seat(), seats })
+            ready(Witness { life: agent.life(), testimony, seat: agent.sound_seat(), seats })
         });
         let agent = self.clone();
         self.rpc.serve(move |_, GetAwaited| {
@@ -141,7 +146,9 @@ impl Agent {
         let count = self.identity.borrow().stamp.count;
         let vouch = Vouch { count, endpoint: self.config.endpoint.clone() };
         let ask = async |node| {
-            let witness = self.rpc.call(node, &vouch, wait).await.ok()?;
+            // That a later council has taken the witness's seat must not let an outlived one form again.
+            let witness =
+                self.rpc.call(node, &vouch, wait).await.ok().filter(|it| it.life <= self.life())?;
             self.excused.borrow_mut().note_witness(node, witness.seat);
             let known = self.known_seats();
             for (seat, endpoint) in &witness.seats {

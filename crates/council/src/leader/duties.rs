@@ -19,7 +19,7 @@ use crate::{
     Founder,
     leases::live_sessions,
     plan::{self, Planner},
-    state::{Command, GroupId, Seated},
+    state::{Charter, Command, GroupId, Seated},
 };
 
 const TICK: Duration = Duration::from_millis(100);
@@ -44,9 +44,13 @@ const TENURE_MIN: Duration = LEASE.saturating_mul(2);
 
 impl Leader {
     /// Starts the cluster, if no earlier leader has. No call is answered before that.
-    pub async fn found(&self, founders: &[Founder]) {
+    pub async fn found(&self, founders: &[Founder], charter: Option<&Charter>) {
         while self.council.state().map().version == 0 {
-            if founders.is_empty() {
+            if let Some(charter) = charter {
+                if self.commit(Command::Refound(Box::new(charter.clone()))).await.is_ok() {
+                    return tracing::warn!(life = %charter.life, "refounded the council");
+                }
+            } else if founders.is_empty() {
                 tracing::warn!("this node's list of founders is damaged; another must lead");
                 self.group.transfer(None);
             } else if self.commit(self.plan_founding(founders.to_vec()).await).await.is_ok() {

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use baton_consensus::NotLeader;
 use baton_wire::{
-    NodeId, ShardId,
+    Life, NodeId, ShardId,
     council::{NeedTrio, ReportComplete, ReportSeats},
     map::MapUpdate,
 };
@@ -19,7 +19,8 @@ use crate::{
 const VOUCH_POLL: Duration = Duration::from_millis(50);
 
 impl Leader {
-    pub async fn check_in(self: Rc<Self>, node: NodeId, _: CheckIn) -> Answer<CheckedIn> {
+    pub async fn check_in(self: Rc<Self>, node: NodeId, asked: CheckIn) -> Answer<CheckedIn> {
+        self.check_life(asked.life)?;
         self.confirm().await?;
         let next_shard = ShardId(self.council.state().map().shards.len() as u32);
         Ok(CheckedIn { recorded: self.latest_stamp(node), next_shard })
@@ -53,6 +54,11 @@ impl Leader {
         self.council.state().answer_register(node, &register).ok_or(NotLeader)
     }
 
+    /// An agent that knows of a later council must not be given this one's map.
+    fn check_life(&self, life: Life) -> Answer<()> {
+        (life <= self.council.state().map().life).then_some(()).ok_or(NotLeader)
+    }
+
     fn may_need_disk(&self, node: NodeId) -> bool {
         let mut roster = self.roster.borrow_mut();
         roster.note_asking(node);
@@ -66,6 +72,7 @@ impl Leader {
         node: NodeId,
         report: Report,
     ) -> Answer<Result<Briefing, Unwelcome>> {
+        self.check_life(report.life)?;
         let (have, disk) = (report.have, report.stamp.disk);
         if self.council.state().admits(node, disk).is_ok() {
             self.roster.borrow_mut().hear(node, report);

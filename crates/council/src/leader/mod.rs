@@ -8,6 +8,7 @@ mod crash_loops;
 mod duties;
 mod levels;
 mod members;
+mod recovery;
 mod sessions;
 mod status;
 

@@ -49,7 +49,7 @@ impl Layout<'_> {
                 let from = wanted[place];
                 let site = &self.sites[from];
                 if (site.is_dead() || site.is_draining())
-                    && state.working_voters(group).count() >= QUORUM
+                    && state.working_voters(group).count() >= QUORUM.min(seats.founders.len())
                     && let Some(to) = self.pick_voter(seats, &without(&wanted, from))
                 {
                     self.move_seat(group, from, to);

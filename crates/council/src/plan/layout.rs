@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use baton_host::Set;
 use baton_wire::{
     NodeId, ShardId, TrioId,
-    map::{NodeInfo, Standing, VOTERS},
+    map::{DiskState, NodeInfo, Standing, VOTERS},
 };
 
 use super::REPLACE_AFTER;
@@ -74,7 +74,7 @@ impl Site<'_> {
 
     /// Silent for this long, and not expected back.
     pub fn is_missing_for(&self, time: Duration) -> bool {
-        self.info.silent && self.absence >= time
+        self.info.silent && self.absence >= time || self.info.standing == Standing::Removed
     }
 
     pub fn is_dead(&self) -> bool {
@@ -254,7 +254,12 @@ fn voters_per_rack(sites: &[Site]) -> usize {
 
 fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
     let nodes = state.map().nodes.iter();
-    let nodes = nodes.filter(|(_, info)| info.stores && info.standing != Standing::Removed);
+    // A node that was declared lost is removed first, and replaced afterwards.
+    let is_unreplaced =
+        |node, info: &NodeInfo| info.disk == DiskState::WrittenOff && state.holds_anything(node);
+    let nodes = nodes.filter(|(node, info)| {
+        info.stores && (info.standing != Standing::Removed || is_unreplaced(**node, info))
+    });
     let known = nodes.clone().map(|(_, info)| info.capacity as f64).filter(|&bytes| bytes > 0.0);
     let mean_capacity = known.clone().sum::<f64>() / known.count() as f64;
     let mut racks = BTreeMap::new();

@@ -231,6 +231,10 @@ impl<'a> Writer<'a> {
         self.write(Row::WrittenOff(trio));
     }
 
+    pub fn set_counters(&mut self, version: u64, last_serial: u32) {
+        self.write(Row::Counters { version, last_serial });
+    }
+
     /// The replica must go into the map within the same command.
     pub fn new_replica(&mut self, node: NodeId) -> ReplicaId {
         self.state.last_serial += 1;

@@ -6,6 +6,7 @@
 mod ledger;
 mod nodes;
 mod placement;
+mod recovery;
 mod requests;
 mod sessions;
 #[cfg(test)]
@@ -26,6 +27,7 @@ pub use ledger::State;
 use ledger::Writer;
 pub use nodes::may_take_standing;
 pub use placement::holders;
+pub use recovery::{Charter, Estate, Horizon, Refounding};
 pub use requests::{Announcement, Arrival, Completion, Registration};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +64,11 @@ pub enum Command {
     MarkWrittenOff(Vec<TrioId>),
     /// The node has gone over to a release whose newest level is this one.
     DeclareLevel(NodeId, Level),
+    /// Removes these nodes, whatever they hold.
+    GiveUp(Vec<NodeId>),
+    RefoundShards(Vec<Refounding>),
+    /// In place of `Found`, in a later life.
+    Refound(Box<Charter>),
 }
 
 /// One decision of the planner.
@@ -175,6 +182,9 @@ impl Writer<'_> {
             Command::Disclaim(node, recorded) => self.disclaim(node, recorded),
             Command::RaiseLevel(level) => self.raise_level(level),
             Command::DeclareLevel(node, level) => self.declare_level(node, level),
+            Command::GiveUp(nodes) => self.give_up(&nodes),
+            Command::RefoundShards(orders) => self.refound_shards(orders),
+            Command::Refound(charter) => self.refound(*charter),
             Command::Abandon(nodes) => self.abandon(&nodes),
             Command::MarkWrittenOff(trios) => {
                 trios.into_iter().for_each(|trio| self.mark_written_off(trio));

@@ -101,7 +101,7 @@ impl State {
         })
     }
 
-    fn holds_anything(&self, node: NodeId) -> bool {
+    pub fn holds_anything(&self, node: NodeId) -> bool {
         let mut replicas = self.groups().flat_map(|(_, it)| it.members.iter().chain(&it.wanted));
         replicas.any(|replica| replica.node == node)
             || self.map().trios.values().any(|trio| {

@@ -39,7 +39,12 @@ impl Writer<'_> {
     pub(super) fn found_group(&mut self, group: GroupId, nodes: &[NodeId]) -> Seats {
         let voters: Vec<_> = nodes.iter().map(|&node| self.new_replica(node)).collect();
         self.set_seated(group, Seated { voters: voters.clone(), ..Seated::default() });
-        Seats { founders: voters.clone(), members: voters.clone(), wanted: voters, generation: 0 }
+        Seats {
+            founders: voters.clone(),
+            members: voters.clone(),
+            wanted: voters,
+            ..Seats::default()
+        }
     }
 
     /// A replica that leaves the map is erased. So none leaves until the group has logged the
@@ -80,6 +85,10 @@ impl Writer<'_> {
             seats.generation += 1;
             self.set_seats(group, seats);
         }
+        self.void_copies(node);
+    }
+
+    pub(super) fn void_copies(&mut self, node: NodeId) {
         let trios = self.map().trios.iter().filter(|(_, info)| {
             info.leaving.contains(&node) || info.members.iter().any(|it| it.node == node)
         });

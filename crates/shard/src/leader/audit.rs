@@ -16,6 +16,7 @@ use super::Leader;
 use crate::state::{
     Command,
     inode::{Inode, Writer},
+    intents::Intent,
     locks::Waiter,
     records::{Key, Space},
 };
@@ -24,7 +25,7 @@ use crate::state::{
 const PAGE_RECORDS: usize = 1024;
 
 impl Leader {
-    /// Goes through the inodes, then the names, then the extents. The cursor is the last key read.
+    /// Goes through the inodes, then the names, then the extents, then the intents. The cursor is the last key read.
     pub async fn scan(self: Rc<Self>, scan: Scan) -> Result<Scanned, Refusal> {
         self.confirm().await?;
         let after = if scan.from.is_empty() { Space::Inode.key() } else { Key::stored(&scan.from) };
@@ -37,9 +38,13 @@ impl Leader {
                 Some(Record::Name { dir, name: named.0, entry: named.1 })
             })
         } else if Space::Extent.contains(after) {
-            self.page(Space::Extent, after, None, |ino, data: Data| match data {
+            self.page(Space::Extent, after, Some(Space::Intent), |ino, data: Data| match data {
                 Data::Chunk { chunk, skip, len } => Some(Record::Chunk { ino, chunk, skip, len }),
                 Data::Inline(_) => None,
+            })
+        } else if Space::Intent.contains(after) {
+            self.page(Space::Intent, after, None, |_, intent: Intent| {
+                Vec::from_iter(intent.inodes().map(Record::Pending))
             })
         } else {
             Scanned::default()
@@ -111,19 +116,19 @@ impl Leader {
         Ok(self.activity.report(self.host().now()))
     }
 
-    fn page<T: DeserializeOwned>(
+    fn page<T: DeserializeOwned, R: IntoIterator<Item = Record>>(
         &self,
         space: Space,
         after: Key,
         following: Option<Space>,
-        describe: impl Fn(Ino, T) -> Option<Record>,
+        describe: impl Fn(Ino, T) -> R,
     ) -> Scanned {
         let found = self.records().scan(after.next(), space.key().end(), PAGE_RECORDS);
         let next = match found.last() {
             Some((last, _)) if found.len() == PAGE_RECORDS => Some(*last),
             _ => following.map(Space::key),
         };
-        let records = found.into_iter().filter_map(|(key, it)| describe(Ino(key.number(0)), it));
+        let records = found.into_iter().flat_map(|(key, it)| describe(Ino(key.number(0)), it));
         let next = next.map(|key| Bytes::copy_from_slice(key.as_slice()));
         Scanned { records: records.collect(), next }
     }

@@ -8,6 +8,7 @@ mod coordinator;
 mod facts;
 mod heat;
 mod lock_queues;
+mod mending;
 mod orphans;
 mod pages;
 mod participant;

@@ -6,7 +6,7 @@
 //! that its leader is not running and has not committed is aborted.
 
 use baton_wire::{
-    Errno, SessionId, ShardId,
+    Errno, Ino, SessionId, ShardId,
     fs::{Attr, Timestamp},
 };
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,19 @@ pub struct Intent {
     pub vote: Vote,
     now: Timestamp,
     steps: Vec<Step>,
+}
+
+impl Intent {
+    /// The inodes that it has made or will change, and those that it will name or unname.
+    pub fn inodes(&self) -> impl Iterator<Item = Ino> {
+        let named = self.steps.iter().flat_map(|step| match step {
+            Step::Bind { was, to, .. } => [*was, *to],
+            _ => [None; 2],
+        });
+        let claimed = self.steps.iter().filter_map(Step::claim).map(|(ino, _)| ino);
+        let made = self.vote.outcome.ok().flatten().map(|attr| attr.ino);
+        named.flatten().map(|entry| entry.ino).chain(claimed).chain(made)
+    }
 }
 
 /// The participants of a committed transaction, and the index of each one's intent.

@@ -11,6 +11,7 @@ mod content;
 mod cuts;
 pub mod draft;
 pub mod extents;
+pub mod fixes;
 pub mod inode;
 pub mod intents;
 pub mod locks;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     change::{Order, Receipt},
     draft::Draft,
+    fixes::Mending,
     inode::Inode,
     intents::{Prepare, TxnId},
     owners::Owner,
@@ -100,6 +102,8 @@ pub enum Command {
     Own { ino: Ino, session: SessionId, number: u64, yielded: Option<Owner> },
     /// The session has no pages left of its claims up to this number.
     Disown { ino: Ino, session: SessionId, number: u64 },
+    /// An operator's repair of a name or a link count.
+    Mend(Box<Mending>),
 }
 
 impl Command {
@@ -155,6 +159,7 @@ impl Machine for ShardMachine {
             Command::Disown { ino, session, number } => {
                 owners::disown(&mut draft, ino, session, number)
             }
+            Command::Mend(mending) => fixes::apply(&mut draft, &mending),
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
         }
         draft.commit()

@@ -57,11 +57,17 @@ impl Records<'_> {
 /// Starts, or restarts, the grace period of an inode without links.
 pub fn enqueue_orphan(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {
     let index = draft.index;
-    let before = std::mem::replace(&mut draft.amend(ino)?.orphaned, index);
+    dequeue_orphan(draft, ino)?;
+    draft.amend(ino)?.orphaned = index;
+    draft.put(orphan_key(index, ino), &());
+    Ok(())
+}
+
+pub fn dequeue_orphan(draft: &mut Draft, ino: Ino) -> Result<(), Errno> {
+    let before = std::mem::take(&mut draft.amend(ino)?.orphaned);
     if before != 0 {
         draft.delete(orphan_key(before, ino));
     }
-    draft.put(orphan_key(index, ino), &());
     Ok(())
 }
 

@@ -18,6 +18,7 @@ mod metadata;
 mod pieces;
 mod pushes;
 mod reads;
+mod recoveries;
 mod releases;
 mod restarts;
 mod rollbacks;

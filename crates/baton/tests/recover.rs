@@ -1,0 +1,101 @@
+//! The runbook's way back from destroyed disks, run as it is written.
+
+mod common;
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use common::Cluster;
+
+const RUNBOOK: &str = include_str!("../../../docs/runbook.md");
+const NODES: usize = 12;
+const SHOTS: u8 = 24;
+
+/// The section's commands, but for the first, which sets the variables.
+fn runbook_steps() -> Vec<&'static str> {
+    let (_, section) = RUNBOOK.split_once("## Three or more disks are destroyed").unwrap();
+    let lines = section.lines().take_while(|line| !line.starts_with("## "));
+    lines.filter_map(|line| line.strip_prefix("    ")).skip(1).collect()
+}
+
+/// A cluster that holds a copy of `backup` in its directory.
+fn studio() -> Cluster {
+    let cluster = Cluster::up_with(&["--nodes", &NODES.to_string()]);
+    for shot in 0..SHOTS {
+        let dir = cluster.dir().join(format!("backup/show/{shot}"));
+        fs::create_dir_all(dir.join("out")).unwrap();
+        fs::write(dir.join("notes"), [shot; 100]).unwrap();
+        fs::write(dir.join("out/log"), [shot; 100]).unwrap();
+        fs::write(dir.join("out/frame"), vec![shot; 100_000]).unwrap();
+    }
+    cluster.sh("baton import backup/show mnt/0/show");
+    cluster
+}
+
+fn numbers(text: &str) -> Vec<usize> {
+    text.split(|it: char| !it.is_ascii_digit()).filter_map(|it| it.parse().ok()).collect()
+}
+
+/// Destroys the nodes' disks, follows the runbook, and expects the show to be whole again. Gives what
+/// the steps printed, and the paths that they restored.
+fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String>) {
+    let names = Vec::from_iter(lost.iter().map(usize::to_string)).join(" ");
+    let refusal = cluster.sh(&format!("! baton recover --lost {names} --yes 2>&1"));
+    assert!(refusal.contains("still answer"), "{refusal}");
+    // Replicas that were a moment behind have caught up once they have been compared.
+    cluster.sh(&format!("baton fsck --quick; baton dev kill . {names}; baton dev wipe . {names}"));
+
+    let mut mounts = (0..NODES).filter(|node| !lost.contains(node)).map(|it| cluster.mount(it));
+    let (tree, other) = (mounts.next().unwrap(), mounts.next().unwrap());
+    let printed = cluster.sh(&format!(
+        "exec 2>&1; set +e; LOST='{names}' TREE={} BACKUP=$PWD/backup\n{}",
+        tree.display(),
+        runbook_steps().join("\n")
+    ));
+    let (preview, rest) = printed.split_once("nothing has been changed").expect(&printed);
+    assert!(preview.contains("What may be lost") && rest.contains("serves again"), "{printed}");
+    cluster.sh(&format!("diff -r backup/show {}/show", other.display()));
+    let again = cluster.sh(&format!("baton recover --lost {names} --yes"));
+    assert!(again.contains("Nothing needs recovering"), "{again}");
+    (printed, cluster.sh("cat restore.txt").lines().map(Into::into).collect())
+}
+
+#[test]
+fn the_runbooks_steps_recover_from_three_destroyed_council_disks() {
+    let cluster = studio();
+    let seats = numbers(&cluster.sh(r#"baton status --all | awk '$NF == "seat" {print $1}'"#));
+    let (printed, restored) = destroy_and_recover(&cluster, &seats[..3]);
+    assert!(printed.contains("The council is refounded"), "{printed}");
+    // Only a file whose chunk had all three copies there may have needed the backup.
+    let affected = cluster.sh("cat affected.txt");
+    assert_eq!(restored.len(), affected.matches("DATA LOST").count(), "{affected}");
+    assert!(restored.is_empty() || printed.contains("trios have no copy left"), "{affected}");
+    assert!(!affected.contains("lost+found"), "{affected}");
+}
+
+#[test]
+fn the_runbooks_steps_restore_a_shard_whose_five_disks_are_destroyed() {
+    let cluster = studio();
+    let voters = |path: &str| {
+        let line =
+            format!(r"baton explain mnt/0/{path} | sed -n 's/^shard.*on nodes \(.*\);.*/\1/p'");
+        BTreeSet::from_iter(numbers(&cluster.sh(&line)))
+    };
+    let above = [voters(""), voters("show")];
+    let mut shots = (0..SHOTS).map(|shot| format!("./show/{shot}"));
+    let is_apart = |shot: &String| {
+        let nodes = voters(shot);
+        !above.contains(&nodes) && nodes != voters(&format!("{shot}/out"))
+    };
+    let shot = shots.find(is_apart).unwrap();
+    let (lost, out) = (voters(&shot), cluster.sh(&format!("stat -c %i mnt/0/{shot}/out")));
+
+    let (printed, restored) = destroy_and_recover(&cluster, &Vec::from_iter(lost.clone()));
+    assert!(
+        printed.contains("have no replica left") && restored.contains(&shot),
+        "{printed}{restored:?}"
+    );
+    let mount = cluster.mount((0..NODES).find(|node| !lost.contains(node)).unwrap());
+    let log = |dir: &Path| fs::read(dir.join("log")).unwrap();
+    let original = cluster.dir().join(format!("backup/{shot}/out"));
+    assert_eq!(log(&mount.join("lost+found").join(out.trim())), log(&original));
+}

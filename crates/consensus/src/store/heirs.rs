@@ -1,0 +1,24 @@
+//! Storing the founders of a group that is [founded anew](crate::Groups::refound).
+
+use std::rc::Rc;
+
+use super::{Store, Stored, state::TableId};
+use crate::log::Log;
+
+impl Store {
+    pub fn get(&self, group: u32) -> Option<Rc<Stored>> {
+        self.groups.borrow().get(&group).cloned()
+    }
+
+    pub fn begin_hollow(&self, group: u32, log: Log) {
+        self.begin_on(group, TableId::NONE, log);
+    }
+
+    /// Gives a stopped replica's table to the replica whose log this is. A checkpoint saves both at
+    /// once, and no record may be made for the group before it has.
+    pub async fn bequeath(self: &Rc<Self>, stored: &Stored, log: Log) {
+        let former = stored.log.replace(log);
+        self.erased.borrow_mut().insert(stored.group, former.replica.serial);
+        self.clone().checkpoint().await;
+    }
+}

@@ -1,0 +1,136 @@
+//! The agent's part in [refounding the council](crate::recover), and in shutting out the old one.
+
+use std::{io, rc::Rc};
+
+use baton_host::Disk;
+use baton_wire::{Address, Call, Cast, Life, ReplicaId, Role};
+
+use super::{Agent, Trust, disk::peers, seat::GROUP};
+use crate::{
+    Error,
+    founding::{DIR, read_sealed, write_sealed},
+    recover::messages::{AdoptCharter, Deposition, Inquest, Outlived},
+    state::{Charter, Council, Horizon},
+};
+
+const CHARTER: &str = "council/charter";
+const UNFINISHED_CHARTER: &str = "council/charter.new";
+
+pub fn read_charter(disk: &dyn Disk) -> io::Result<Option<Charter>> {
+    read_sealed(disk, CHARTER)
+}
+
+impl Agent {
+    pub(super) fn serve_recovery(self: &Rc<Self>) {
+        let agent = self.clone();
+        self.rpc.serve(move |_, inquest: Inquest| agent.clone().depose(inquest));
+        let agent = self.clone();
+        self.rpc.serve(move |_, AdoptCharter(charter)| agent.clone().adopt(charter));
+        let agent = self.clone();
+        self.rpc.listen(move |_, Outlived(life)| {
+            if life > agent.life() {
+                agent.fail(Error::Removed);
+            }
+        });
+        self.rpc.restrict(Inquest::METHOD, &[Role::Admin]);
+        self.rpc.restrict(AdoptCharter::METHOD, &[Role::Admin]);
+        self.rpc.restrict(Outlived::METHOD, &[Role::Council]);
+    }
+
+    /// No council of an earlier life than this may be served or believed.
+    pub(super) fn life(&self) -> Life {
+        self.identity.borrow().life.max(self.history.borrow().map().life)
+    }
+
+    /// Whether there is a map, and the seats in it have not been outlived.
+    pub(super) fn knows_seats(&self) -> bool {
+        self.version() > 0 && self.history.borrow().map().life == self.life()
+    }
+
+    /// Lost seats that were only cut off are still a majority of their own council, until they hear this.
+    pub(super) fn dismiss(&self, leader: Address) {
+        self.rpc.cast(leader, &Outlived(self.life()));
+    }
+
+    /// The charter that makes this replica a founder, if there is one.
+    pub(super) fn charter_of(&self, replica: ReplicaId) -> Option<Rc<Charter>> {
+        self.charter.borrow().clone().filter(|charter| charter.founders().contains(&replica))
+    }
+
+    /// A charter whose council has spoken is in its log. Kept, it might one day pass for the latest map.
+    pub(super) async fn drop_spent_charter(&self) -> io::Result<()> {
+        let life = self.history.borrow().map().life;
+        let _turn = self.refounding.enter(1).await;
+        if self.charter.borrow_mut().take_if(|charter| charter.life <= life).is_none() {
+            return Ok(());
+        }
+        let disk = self.host().disk();
+        self.host().blocking(move || disk.remove(CHARTER).and_then(|()| disk.sync_dir(DIR))).await
+    }
+
+    async fn depose(self: Rc<Self>, Inquest { promise, have }: Inquest) -> Option<Box<Deposition>> {
+        let _turn = self.refounding.enter(1).await;
+        if let Some(life) = promise {
+            if life <= self.life() {
+                return None;
+            }
+            tracing::warn!(%life, "an operator is refounding the council");
+            self.amend(|identity| identity.life = life)
+                .await
+                .map_err(|error| self.fail(error))
+                .ok()?;
+        }
+        let seat = self.groups.get().and_then(|groups| {
+            let (_, remains) = groups.remains().pop()?;
+            let council = Council::default();
+            groups.foresee(GROUP, &council);
+            Some((remains, council.state().estate()))
+        });
+        let (identity, history) = (self.identity.borrow(), self.history.borrow());
+        let (map, is_trusted) = (history.map(), self.trust.get() != Trust::Distrusted);
+        Some(Box::new(Deposition {
+            life: self.life(),
+            horizon: identity.horizon.join(Horizon::of(map)),
+            stamp: is_trusted.then_some(identity.stamp),
+            is_checked: map.version > 0,
+            peers: identity.peers.clone(),
+            map: (map.version > have).then(|| map.clone()),
+            seat: seat.filter(|it| is_trusted && identity.seat == Some(it.0.replica)),
+            charter: self.charter.borrow().as_deref().cloned(),
+        }))
+    }
+
+    async fn adopt(self: Rc<Self>, charter: Charter) -> bool {
+        let _turn = self.refounding.enter(1).await;
+        charter.life == self.life()
+            && (self.knows_seats()
+                || self.store(charter).await.map_err(|error| self.fail(error)).is_ok())
+    }
+
+    /// The charter goes first, since the new identity has the old seat's log erased.
+    async fn store(&self, charter: Charter) -> Result<(), Error> {
+        let (disk, bytes) = (self.host().disk(), baton_wire::Level::NEWEST.encode(&charter));
+        let write = move || {
+            write_sealed(&*disk, UNFINISHED_CHARTER, bytes)?;
+            disk.rename(UNFINISHED_CHARTER, CHARTER)?;
+            disk.sync_dir(DIR)
+        };
+        self.host().blocking(write).await?;
+        let map = charter.outcome().map;
+        let seat = charter.founders().into_iter().find(|seat| seat.node == self.host().node());
+        self.charter.replace(Some(Rc::new(charter)));
+        self.link.learn(&map);
+        self.amend(|identity| {
+            // The other founders may have been quicker, and their map has then seated this node already.
+            if !self.knows_seats() && identity.seat != seat {
+                (identity.seat, identity.seat_has_log) = (seat, false);
+            }
+            identity.peers = peers(&map);
+        })
+        .await?;
+        if seat.is_some() && self.trust.get() == Trust::Unknown {
+            self.set_trust(Trust::Trusted);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,167 @@
+//! Refounds the council, on the latest map that any survivor has.
+//!
+//! Every storage node that is not lost takes part. Each first promises a new *life*, and from then on deals
+//! with no council of an earlier one. So the lost seats, should they be running after all, are left
+//! with nobody but each other. Then each stores the same *charter*, which the new seats log first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_wire::{
+    Life, NodeId,
+    admin::CarryOn,
+    map::{ClusterMap, DiskState, Standing},
+};
+
+use super::{
+    CouncilDamage, Recovery, Refused, can_go_on, fill_seats,
+    messages::{AdoptCharter, Deposition, Inquest},
+    removed_nodes,
+};
+use crate::{
+    messages::Stamp,
+    state::{Charter, Estate, Horizon},
+};
+
+#[derive(Default)]
+struct Findings {
+    depositions: BTreeMap<NodeId, Box<Deposition>>,
+    estate: Estate,
+}
+
+impl Findings {
+    fn add(&mut self, answers: BTreeMap<NodeId, Option<Box<Deposition>>>) {
+        self.depositions.extend(answers.into_iter().filter_map(|(node, it)| Some((node, it?))));
+        let all = || self.depositions.values();
+        let seats = all().filter_map(|it| it.seat.as_ref());
+        let logged = seats.max_by_key(|(remains, estate)| {
+            (estate.map.life, estate.map.version > 0, remains.last)
+        });
+        let chartered = all().filter_map(|it| it.charter.as_ref()).max_by_key(|it| it.life);
+        let estates =
+            logged.map(|it| it.1.clone()).into_iter().chain(chartered.map(Charter::outcome));
+        let order = |map: &ClusterMap| (map.life, map.version);
+        let estate = estates.max_by_key(|it| order(&it.map)).unwrap_or_default();
+        let maps = all().filter_map(|it| it.map.as_ref()).chain([&estate.map, &self.estate.map]);
+        let map = maps.max_by_key(|it| order(it)).cloned().unwrap_or_default();
+        self.estate = Estate { map, ..estate };
+    }
+
+    fn life(&self) -> Life {
+        self.depositions.values().map(|it| it.life).fold(self.estate.map.life, Life::max)
+    }
+
+    fn horizon(&self) -> Horizon {
+        self.depositions
+            .values()
+            .map(|it| it.horizon)
+            .fold(Horizon::of(&self.estate.map), Horizon::join)
+    }
+
+    /// The stamp that the new council is to hold a node's disk to.
+    fn stamp_of(&self, node: NodeId, said: &Deposition, is_behind: bool) -> Stamp {
+        let (own, logged) =
+            (said.stamp.filter(|it| it.count > 0), self.estate.disks.get(&node).copied());
+        // The seats may have missed a change of disks. No disk continues the default.
+        if said.is_checked || is_behind { own.or(logged) } else { logged.or(own) }
+            .unwrap_or_default()
+    }
+}
+
+impl Recovery<'_> {
+    pub(super) async fn assess_council(&self) -> Result<(CouncilDamage, ClusterMap), Refused> {
+        let findings = self.inquire().await?;
+        let map = &findings.estate.map;
+        let seats = findings.depositions.values().filter_map(|it| it.seat.as_ref());
+        let seats = seats.filter(|(_, estate)| estate.map.life == findings.life());
+        let damage = if can_go_on(&Vec::from_iter(seats.map(|it| it.0.clone()))) {
+            CouncilDamage::Waiting
+        } else {
+            self.require_all(map, |node| findings.depositions.contains_key(node))?;
+            CouncilDamage::Lost { behind: findings.horizon().version - map.version }
+        };
+        Ok((damage, findings.estate.map))
+    }
+
+    pub(super) async fn excuse_lost_seats(&self) -> Result<(), Refused> {
+        let nodes = self.inquire().await?.depositions.into_keys();
+        self.ask_each(nodes, &CarryOn { without: self.lost.into() }).await;
+        Ok(())
+    }
+
+    pub(super) async fn refound_council(&self) -> Result<(), Refused> {
+        let mut findings = self.inquire().await?;
+        self.require_all(&findings.estate.map, |node| findings.depositions.contains_key(node))?;
+        let life = Life(findings.life().0 + 1);
+        let inquest = Inquest { promise: Some(life), have: findings.estate.map.version };
+        let nodes = std::mem::take(&mut findings.depositions).into_keys();
+        findings.add(self.ask_each(nodes, &inquest).await);
+        self.require_all(&findings.estate.map, |node| findings.depositions.contains_key(node))?;
+
+        let adopt = AdoptCharter(self.draw_up(&findings, life)?);
+        let adopted = self.ask_each(findings.depositions.into_keys(), &adopt).await;
+        self.council.learn(&adopt.0.outcome().map);
+        self.require_all(&findings.estate.map, |node| adopted.get(node) == Some(&true))
+    }
+
+    fn draw_up(&self, findings: &Findings, life: Life) -> Result<Charter, Refused> {
+        let (mut estate, horizon, mut fit) =
+            (findings.estate.clone(), findings.horizon(), Vec::new());
+        let map = &findings.estate.map;
+        for node in self.survivors(map) {
+            let said = &findings.depositions[&node];
+            let recorded = findings.stamp_of(node, said, horizon.version > map.version);
+            estate.disks.insert(node, recorded);
+            if said.stamp.is_some_and(|it| it.continues(recorded)) {
+                fit.push(node);
+            }
+        }
+        if fit.len() < 2 {
+            return Err(Refused::Alone);
+        }
+        fit.sort_by_key(|node| {
+            let info = &map.nodes[node];
+            (info.disk != DiskState::Present, info.standing != Standing::Active, info.full)
+        });
+        let nodes = fill_seats(map, Vec::new(), &fit, &[self.lost, &removed_nodes(map)].concat());
+        Ok(Charter::new(estate, horizon, life, self.lost.into(), &nodes))
+    }
+
+    /// Asks the seeds, and every storage node that any of those asked knows of.
+    async fn inquire(&self) -> Result<Findings, Refused> {
+        let (mut findings, mut asked) = (Findings::default(), BTreeSet::new());
+        let mut due = BTreeSet::from_iter(self.seeds.iter().map(|seed| seed.0));
+        while !due.is_empty() {
+            asked.extend(due.iter().copied());
+            let inquest = Inquest { promise: None, have: findings.estate.map.version };
+            findings.add(self.ask_each(std::mem::take(&mut due), &inquest).await);
+            for (node, endpoint) in findings.depositions.values().flat_map(|it| &it.peers) {
+                if !asked.contains(node) && due.insert(*node) {
+                    self.rpc.host().introduce(*node, endpoint);
+                }
+            }
+            self.council.learn(&findings.estate.map);
+            due.extend(self.survivors(&findings.estate.map).filter(|node| !asked.contains(node)));
+        }
+        let map = &findings.estate.map;
+        if map.version == 0 {
+            return Err(Refused::NoMap);
+        }
+        self.check_lost(map, findings.horizon()).await?;
+        let removed = removed_nodes(map);
+        findings.depositions.retain(|node, _| !removed.contains(node) && !self.lost.contains(node));
+        Ok(findings)
+    }
+
+    /// How far the map had got before the council was refounded, if that was on an old one.
+    pub(super) async fn horizon(&self, map: &ClusterMap) -> Horizon {
+        let is_old = map.shards.values().any(|info| info.seats.are_unknown());
+        let inquest = Inquest { promise: None, have: u64::MAX };
+        let answers = self.ask_each(self.survivors(map).filter(|_| is_old), &inquest).await;
+        answers.into_values().flatten().map(|it| it.horizon).fold(Horizon::of(map), Horizon::join)
+    }
+
+    fn require_all(&self, map: &ClusterMap, has: impl Fn(&NodeId) -> bool) -> Result<(), Refused> {
+        let absent = Vec::from_iter(self.survivors(map).filter(|node| !has(node)));
+        if absent.is_empty() { Ok(()) } else { Err(Refused::Absent(absent)) }
+    }
+}

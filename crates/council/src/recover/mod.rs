@@ -1,0 +1,267 @@
+//! `baton recover`: going on after the loss of most of a group's disks.
+//!
+//! It refounds the council if need be, removes the lost nodes, and refounds the shards that can elect
+//! nobody without them. It keeps no record of its own: each step is decided from what the nodes have, so
+//! a run that is cut short is finished by the next.
+
+mod council;
+pub(crate) mod messages;
+mod shards;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use baton_rpc::{CouncilLink, Rpc, Seed};
+use baton_wire::{
+    Call, NodeId, ReplicaId, ShardId, TrioId,
+    admin::{Denied, GetAwaited, GetMap, WriteOff},
+    council::Led,
+    map::{ClusterMap, Standing, VOTERS},
+    recovery::Remains,
+};
+use futures::future::join_all;
+
+use self::messages::{GiveUp, RefoundShards};
+use crate::state::{Horizon, holders};
+
+const NODE_PATIENCE: Duration = Duration::from_secs(3);
+/// Long enough for an election.
+const COUNCIL_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a step waits for nodes to act on the one before.
+const STEP_PATIENCE: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// An operator's end of a recovery.
+pub struct Recovery<'a> {
+    pub rpc: &'a Rpc,
+    pub council: &'a CouncilLink,
+    pub seeds: &'a [Seed],
+    pub lost: &'a [NodeId],
+}
+
+/// What giving up on the lost nodes costs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    pub council: CouncilDamage,
+    /// The shards that have lost their majority, each with the number of its replicas that are left.
+    pub shards: BTreeMap<ShardId, usize>,
+    /// The trios that have no holder left, and how many there are in all.
+    pub trios: (usize, usize),
+}
+
+impl Damage {
+    /// Whether the cluster heals by itself.
+    pub fn is_none(&self) -> bool {
+        self.council == CouncilDamage::None && self.shards.is_empty() && self.trios.0 == 0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CouncilDamage {
+    #[default]
+    None,
+    /// A majority is left, but has restarted and waits for the lost seats.
+    Waiting,
+    /// It must be refounded, on a map that is known to lack this many changes.
+    Lost { behind: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    #[error("node {0} is not a storage node of this cluster")]
+    Unknown(NodeId),
+    #[error("nodes {} still answer; if their disks are gone for good, stop them first", names(.0))]
+    Answering(Vec<NodeId>),
+    #[error(
+        "nodes {} may hold what is needed, but do not answer with their own disks; start them so, or \
+         stop them and name them as lost too", names(.0)
+    )]
+    Absent(Vec<NodeId>),
+    #[error(
+        "{0} storage nodes joined after the map that was saved, and have not been heard from; start them, or name them as lost too"
+    )]
+    Unlisted(u32),
+    #[error("no node in reach has the cluster's map, in memory or in a council seat's log")]
+    NoMap,
+    #[error("only one storage node is left, and it takes two to found a council")]
+    Alone,
+    #[error(
+        "it takes three storage nodes to save anything; add machines with `baton invite`, and run this again"
+    )]
+    TooFewNodes,
+    #[error("shard {0} has been refounded so often that its inode numbers have run out")]
+    Exhausted(ShardId),
+    #[error("the council does not answer; run this again")]
+    NoCouncil,
+    #[error("the shards' replicas keep changing; run this again")]
+    Unsettled,
+    #[error("the council will not remove them: {0}")]
+    Denied(#[from] Denied),
+}
+
+fn names(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ")
+}
+
+impl Recovery<'_> {
+    /// Finds out what [`Self::carry_out`] would cost, and changes nothing.
+    pub async fn assess(&self) -> Result<Damage, Refused> {
+        let (council, map) = match self.map().await {
+            Ok(map) => {
+                self.check_lost(&map, self.horizon(&map).await).await?;
+                (CouncilDamage::None, map)
+            }
+            Err(_) => self.assess_council().await?,
+        };
+        let shards = match council {
+            CouncilDamage::None => {
+                let stricken = self.persist(|| self.stricken_shards()).await?.1;
+                stricken.into_iter().map(|(shard, left)| (shard, left.len())).collect()
+            }
+            // Without a council, a node that has restarted does not even open its shards.
+            _ => self.stricken_by_map(&map),
+        };
+        Ok(Damage { council, shards, trios: (self.lost_trios(&map).len(), map.trios.len()) })
+    }
+
+    /// Gives the shards that it has refounded. They serve once their tables have been copied.
+    pub async fn carry_out(&self, damage: &Damage) -> Result<Vec<ShardId>, Refused> {
+        match damage.council {
+            CouncilDamage::None => {}
+            CouncilDamage::Waiting => self.excuse_lost_seats().await?,
+            CouncilDamage::Lost { .. } => self.persist(|| self.refound_council()).await?,
+        }
+        // The lost are shut out first, so that no survivor's log grows after it has been ranked.
+        let give_up = GiveUp { nodes: self.lost.into() };
+        self.persist(|| async { Ok(self.ask(&give_up).await??) }).await?;
+        let (mut refounded, deadline) = (Vec::new(), self.rpc.host().now() + 2 * STEP_PATIENCE);
+        loop {
+            let (map, stricken) = self.persist(|| self.stricken_shards()).await?;
+            let trios = self.lost_trios(&map);
+            if stricken.is_empty() && trios.is_empty() {
+                refounded.sort();
+                refounded.dedup();
+                return Ok(refounded);
+            }
+            let orders = shards::orders(&map, &stricken);
+            if self.rpc.host().now() > deadline {
+                return Err(orders.err().unwrap_or(Refused::Unsettled));
+            }
+            self.ask(&RefoundShards(orders?)).await?;
+            self.ask(&WriteOff { trios }).await?;
+            refounded.extend(stricken.into_keys());
+            self.rpc.host().sleep(PAUSE).await;
+        }
+    }
+
+    async fn check_lost(&self, map: &ClusterMap, horizon: Horizon) -> Result<(), Refused> {
+        let is_unknown = |node: &&NodeId| !map.nodes.get(node).is_some_and(|info| info.stores);
+        let unlisted = horizon.nodes - Horizon::of(map).nodes;
+        if let Some(node) = self.lost.iter().filter(is_unknown).nth(unlisted as usize) {
+            return Err(Refused::Unknown(*node));
+        }
+        let members = self
+            .lost
+            .iter()
+            .filter(|it| map.nodes.get(it).is_some_and(|it| it.standing != Standing::Removed));
+        let answering =
+            Vec::from_iter(self.ask_each(members.copied(), &GetAwaited).await.into_keys());
+        if answering.is_empty() { Ok(()) } else { Err(Refused::Answering(answering)) }
+    }
+
+    /// The storage nodes that are not lost.
+    fn survivors<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = NodeId> + 'a {
+        let nodes =
+            map.nodes.iter().filter(|(_, it)| it.stores && it.standing != Standing::Removed);
+        nodes.map(|(node, _)| *node).filter(|node| !self.lost.contains(node))
+    }
+
+    fn lost_trios(&self, map: &ClusterMap) -> Vec<TrioId> {
+        let trios = map.trios.iter();
+        let lost = trios.filter(|(_, info)| holders(info).all(|node| self.lost.contains(&node)));
+        lost.map(|(trio, _)| *trio).collect()
+    }
+
+    /// Repeats a step for a while, if waiting can help.
+    async fn persist<T, F>(&self, step: impl Fn() -> F) -> Result<T, Refused>
+    where
+        F: Future<Output = Result<T, Refused>>,
+    {
+        let deadline = self.rpc.host().now() + STEP_PATIENCE;
+        loop {
+            match step().await {
+                Err(
+                    Refused::Absent(_)
+                    | Refused::Unlisted(_)
+                    | Refused::NoCouncil
+                    | Refused::Denied(Denied::InTouch),
+                ) if self.rpc.host().now() < deadline => {}
+                outcome => return outcome,
+            }
+            // Two operators must not keep undoing each other's promises.
+            self.rpc.host().sleep(PAUSE * (1 + self.rpc.host().random_below(4) as u32)).await;
+        }
+    }
+
+    async fn map(&self) -> Result<ClusterMap, Refused> {
+        let map = *self.ask(&GetMap).await?;
+        self.council.learn(&map);
+        Ok(map)
+    }
+
+    async fn ask<C: Call<Reply = Led<T>>, T>(&self, request: &C) -> Result<T, Refused> {
+        let reply = self.rpc.host().timeout(COUNCIL_PATIENCE, self.council.call(request)).await;
+        reply.map_err(|_| Refused::NoCouncil)
+    }
+
+    /// Gives the replies of those that answer.
+    async fn ask_each<C: Call>(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        request: &C,
+    ) -> BTreeMap<NodeId, C::Reply> {
+        let ask =
+            async |node| Some((node, self.rpc.call(node, request, NODE_PATIENCE).await.ok()?));
+        join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+}
+
+/// Whether these replicas of a group can elect a leader among themselves, and commit.
+fn can_go_on(remains: &[Remains]) -> bool {
+    let best = remains.iter().filter(|it| !it.is_hollow).max_by_key(|it| it.last);
+    best.is_some_and(|best| {
+        let backs = |voter: &&ReplicaId| {
+            remains.iter().any(|it| it.replica == **voter && it.last <= best.last)
+        };
+        best.electorates.iter().all(|voters| voters.iter().filter(backs).count() * 2 > voters.len())
+    })
+}
+
+/// Makes `nodes` up to a group's voters: from `spare`, best first, a rack at a time. If those run out,
+/// removed nodes keep the other places until machines are added. So a majority is still three disks (I1).
+fn fill_seats(
+    map: &ClusterMap,
+    mut nodes: Vec<NodeId>,
+    spare: &[NodeId],
+    gone: &[NodeId],
+) -> Vec<NodeId> {
+    let rack = |node: &NodeId| map.nodes.get(node).map(|it| &it.rack).filter(|it| !it.is_empty());
+    for candidates in [spare, gone] {
+        while nodes.len() < VOTERS {
+            let crowding = |new: &&NodeId| {
+                nodes.iter().filter(|it| rack(it).is_some() && rack(it) == rack(new)).count()
+            };
+            let Some(next) =
+                candidates.iter().filter(|it| !nodes.contains(it)).min_by_key(crowding)
+            else {
+                break;
+            };
+            nodes.push(*next);
+        }
+    }
+    nodes
+}
+
+fn removed_nodes(map: &ClusterMap) -> Vec<NodeId> {
+    let removed = map.nodes.iter().filter(|(_, it)| it.stores && it.standing == Standing::Removed);
+    removed.map(|(node, _)| *node).collect()
+}

@@ -1,0 +1,155 @@
+//! Mends names and link counts, which go wrong when a shard is refounded without its last changes.
+//!
+//! No inode is ever deleted. A name whose inode is gone is dropped, an inode with no name gets one in
+//! `lost+found`, and counts follow the names. Every fix is one shard's and may be repeated, so a repair
+//! that is cut short leaves only flaws that the next one mends.
+
+use std::collections::BTreeSet;
+
+use baton_rpc::{CouncilLink, Rpc};
+use baton_wire::{
+    Ino,
+    fs::{Entry, Kind, Name},
+    map::ClusterMap,
+    recovery::{Fix, Mend},
+};
+
+use crate::{
+    Checker, Error, Options, Problem, Progress,
+    namespace::{Flaw, Link, Namespace},
+};
+
+/// One round puts directories back, and the next does the rest. More are for a tree that is in use.
+const ROUNDS_MAX: usize = 8;
+const SHELTER: &str = "lost+found";
+/// If a user has taken that name, it gets a number below this.
+const SHELTERS_MAX: usize = 100;
+
+/// Mends what it can, and leaves it to [`check`](crate::check) to say what is left. Each path is told
+/// to `affected` before it is touched, so that none goes unlisted if this is cut short.
+pub async fn repair(
+    rpc: &Rpc,
+    council: &CouncilLink,
+    progress: &dyn Fn(Progress),
+    affected: &mut dyn FnMut(Problem),
+) -> Result<(), Error> {
+    let options = &Options { quick: true, ..Options::default() };
+    let (checker, mut told) = (&Checker { rpc, council, options, progress }, BTreeSet::new());
+    let mut tell = |problem: Problem| {
+        if told.insert(problem.to_string()) {
+            affected(problem);
+        }
+    };
+    for _ in 0..ROUNDS_MAX {
+        let mut survey = checker.survey().await?;
+        survey.flaws.retain(|flaw| !matches!(flaw, Flaw::StrayExtents { .. }));
+        if survey.flaws.is_empty() {
+            break;
+        }
+        // A transaction that is held up looks like one whose other half was lost.
+        survey.flaws.retain(|flaw| !survey.namespace.pending.contains(&flaw.ino()));
+        let is_detached = |flaw: &Flaw| matches!(flaw, Flaw::Detached { .. });
+        if survey.flaws.iter().any(is_detached) {
+            // Until then, what is below those has no path to be listed by.
+            survey.flaws.retain(is_detached);
+        }
+        let (map, tree) = (checker.map().await?, &survey.namespace);
+        let mut round = Round { checker, map, tree, tell: &mut tell, shelter: None };
+        for flaw in &survey.flaws {
+            round.mend(flaw).await?;
+        }
+    }
+    Ok(())
+}
+
+struct Round<'a> {
+    checker: &'a Checker<'a>,
+    map: ClusterMap,
+    tree: &'a Namespace,
+    tell: &'a mut dyn FnMut(Problem),
+    shelter: Option<(Ino, String)>,
+}
+
+impl Round<'_> {
+    async fn mend(&mut self, flaw: &Flaw) -> Result<(), Error> {
+        let (tree, ino) = (self.tree, flaw.ino());
+        match flaw {
+            Flaw::DanglingName { dir, name, .. } => {
+                for link in
+                    tree.links_to(ino).iter().filter(|it| (&it.dir, &it.name) == (dir, name))
+                {
+                    let (path, is_directory) = (tree.path_in(*dir, name), link.kind == Kind::Dir);
+                    (self.tell)(Problem::LostInode { path, ino, is_directory });
+                    self.unbind(ino, link).await?;
+                }
+                Ok(())
+            }
+            Flaw::LinkCount { version, .. } | Flaw::Detached { version, .. } => {
+                self.recount(ino, *version).await
+            }
+            Flaw::StrayExtents { .. } => Ok(()),
+        }
+    }
+
+    /// Leaves a file with at least one name, and a directory with exactly one, outside itself.
+    async fn recount(&mut self, ino: Ino, version: u64) -> Result<(), Error> {
+        let tree = self.tree;
+        let Some((kind, parent)) = tree.kind_and_parent(ino) else { return Ok(()) };
+        let mut links =
+            Vec::from_iter(tree.links_to(ino).iter().filter(|it| tree.is_sound(ino, it)));
+        links.sort_by_key(|link| link.dir == parent);
+        let names = links.len().max(1) as u32;
+        let place = match links.pop_if(|link| link.dir != parent || !tree.heads_cycle(ino)) {
+            Some(link) => {
+                (self.tell)(Problem::Recounted { path: tree.path_in(link.dir, &link.name), ino });
+                (link.dir, link.name.cookie())
+            }
+            None if ino == Ino::ROOT => return Ok(()),
+            None => self.rescue(Entry { ino, kind }).await?,
+        };
+        for link in links {
+            let path = tree.path_in(link.dir, &link.name);
+            if kind == Kind::Dir {
+                (self.tell)(Problem::SecondName { path, ino });
+                self.unbind(ino, link).await?;
+            } else {
+                (self.tell)(Problem::Recounted { path, ino });
+            }
+        }
+        let nlink = if kind == Kind::Dir { 2 + tree.subdirectories(ino) } else { names };
+        self.log(Fix::Recount { ino, version, nlink, place }).await.map(drop)
+    }
+
+    async fn unbind(&mut self, ino: Ino, link: &Link) -> Result<(), Error> {
+        let (name, was) = (link.name.clone(), Some(Entry { ino, kind: link.kind }));
+        self.log(Fix::Bind { dir: link.dir, name, was, to: None }).await.map(drop)
+    }
+
+    /// Names the inode in the shelter, and gives that place.
+    async fn rescue(&mut self, entry: Entry) -> Result<(Ino, u64), Error> {
+        let ((dir, shelter), ino) = (self.shelter().await?, entry.ino);
+        (self.tell)(Problem::Rescued { path: format!("./{shelter}/{ino}"), ino });
+        let name = Name(ino.to_string().into());
+        let place = (dir, name.cookie());
+        self.log(Fix::Bind { dir, name, was: None, to: Some(entry) }).await.map(|_| place)
+    }
+
+    async fn shelter(&mut self) -> Result<(Ino, String), Error> {
+        let numbered = (1..SHELTERS_MAX).map(|number| format!("{SHELTER}.{number}"));
+        let mut names = [SHELTER.to_owned()].into_iter().chain(numbered);
+        loop {
+            if let Some(shelter) = &self.shelter {
+                return Ok(shelter.clone());
+            }
+            let name = names.next().ok_or(Error::NoShelter)?;
+            let made = self.log(Fix::MakeShelter { name: Name(name.clone().into()) }).await?;
+            self.shelter = made.map(|dir| (dir, name));
+        }
+    }
+
+    async fn log(&mut self, fix: Fix) -> Result<Option<Ino>, Error> {
+        let shard = fix.shard();
+        let leader = &mut self.map.shards.entry(shard).or_default().leader;
+        self.checker.ask_leader(shard, &Mend(fix), leader).await
+    }
+}

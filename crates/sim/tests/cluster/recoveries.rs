@@ -1,0 +1,491 @@
+//! `baton recover` and `fsck --repair`, after more disks are destroyed than a group can bear.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use baton_council::recover::{CouncilDamage, Damage, Refused};
+use baton_fsck::Problem;
+use baton_host::race;
+use baton_sim::{Cluster, Mount, name};
+use baton_wire::{
+    Ino, NodeId, Role, ShardId,
+    admin::{GetMap, SetStanding},
+    fs::{Kind, Name, RenameMode},
+    map::{ClusterMap, Seats, Standing},
+};
+use baton_world::Verdict;
+
+use crate::{
+    disk_changes::{fill, tell},
+    script::{MILLI, MINUTE, ROOT, SECOND, big},
+};
+
+const FILES: u8 = 36;
+
+/// Each path, with its directory, its last name, and what that means.
+type Tree = BTreeMap<String, (Ino, Name, Ino)>;
+
+fn nodes_of(seats: &Seats) -> Vec<NodeId> {
+    seats.members.iter().map(|it| it.node).collect()
+}
+
+fn keeps_majority(seats: &Seats, lost: &[NodeId]) -> bool {
+    nodes_of(seats).iter().filter(|node| lost.contains(node)).count() < 3
+}
+
+fn destroy(cluster: &Cluster, lost: &[NodeId]) {
+    for &node in lost {
+        cluster.world.power_cut(node);
+        cluster.retire(node);
+    }
+}
+
+fn black_out(cluster: &Cluster) {
+    cluster.nodes().into_iter().for_each(|node| cluster.world.power_cut(node));
+    cluster.nodes().into_iter().for_each(|node| cluster.start(node));
+}
+
+async fn try_recover(cluster: &Cluster, lost: &[NodeId]) -> Result<Damage, Refused> {
+    let damage = cluster.recovery(lost).assess().await?;
+    cluster.recovery(lost).carry_out(&damage).await.map(|_| damage)
+}
+
+async fn recover(cluster: &Cluster, lost: &[NodeId]) -> Damage {
+    let damage = try_recover(cluster, lost).await.unwrap();
+    let serving = cluster.world.timeout(30 * SECOND, cluster.until(|status| status.ready));
+    assert!(serving.await.is_some(), "{:?}", cluster.status().await);
+    damage
+}
+
+async fn walk(mount: &Mount) -> Tree {
+    let (mut tree, mut dirs) = (Tree::new(), vec![(".".to_owned(), ROOT)]);
+    while let Some((above, dir)) = dirs.pop() {
+        for (name, entry) in mount.list(dir).await.unwrap() {
+            let path = format!("{above}/{}", String::from_utf8_lossy(&name.0));
+            dirs.extend((entry.kind == Kind::Dir).then(|| (path.clone(), entry.ino)));
+            tree.insert(path, (dir, name, entry.ino));
+        }
+    }
+    tree
+}
+
+/// Those of `fill`'s files whose chunk and whose shard have a copy on some node that is not lost.
+async fn survivors(cluster: &Cluster, files: &[Ino], lost: &[NodeId]) -> BTreeMap<Ino, u8> {
+    let (map, mut survivors) = (cluster.map().await, BTreeMap::new());
+    for (&ino, number) in files.iter().zip(0..) {
+        let (shard, explain) = (&map.shards[&ino.shard()], baton_wire::audit::Explain { ino });
+        let reply = cluster.operator().call(shard.leader.unwrap(), &explain, SECOND).await;
+        let trio = &map.trios[&reply.unwrap().unwrap().unwrap().trios[0].0];
+        if trio.members.iter().any(|it| !lost.contains(&it.node))
+            && nodes_of(&shard.seats).iter().any(|node| !lost.contains(node))
+        {
+            survivors.insert(ino, number);
+        }
+    }
+    survivors
+}
+
+/// Repairs, deletes what is listed as lost, and expects a healthy cluster in which exactly these files
+/// have names. Gives what the repair listed.
+async fn expect_only(cluster: &Cluster, expected: &BTreeMap<Ino, u8>) -> Vec<Problem> {
+    let affected = cluster.repair().await.unwrap();
+    let mount = cluster.mount(cluster.nodes()[0]);
+    let mut tree = walk(&mount).await;
+    for problem in cluster.fsck(&Default::default()).await.unwrap().problems {
+        if let Problem::LostData { path, .. } = problem {
+            let (dir, name, _) = tree.remove(&path).unwrap();
+            mount.remove(dir, &name, false).await.unwrap();
+        }
+    }
+    cluster.heal_and_check(3 * MINUTE).await.unwrap();
+    let named = tree.values().filter(|it| it.1 == name("frame")).map(|it| it.2);
+    assert_eq!(BTreeSet::from_iter(named), expected.keys().copied().collect());
+
+    // The cluster must be as sound as a new one, and must not give a lost inode's number out again.
+    let mut files = expected.clone();
+    for number in 100..124 {
+        let dir = mount.make(ROOT, &name(&number.to_string()), Kind::Dir, 0).await.unwrap();
+        let file = mount.put(dir, &name("new"), 0, big(number)).await.unwrap();
+        assert_eq!(files.insert(file, number), None);
+    }
+    black_out(cluster);
+    cluster.heal_and_check(3 * MINUTE).await.unwrap();
+    let fresh = cluster.mount(cluster.add(None));
+    for (ino, number) in files {
+        assert!(fresh.get(ino).await.unwrap() == big(number), "file {number}");
+    }
+    affected
+}
+
+/// Fills a cluster, and gives the nodes that `choose` picks, with the files that should survive them.
+async fn prepare(
+    cluster: &Cluster,
+    choose: impl FnOnce(&ClusterMap) -> Vec<NodeId>,
+) -> (Vec<NodeId>, BTreeMap<Ino, u8>) {
+    let (files, lost) = (fill(cluster, FILES).await, choose(&cluster.map().await));
+    let expected = survivors(cluster, &files, &lost).await;
+    (lost, expected)
+}
+
+fn three_seats(map: &ClusterMap) -> Vec<NodeId> {
+    nodes_of(&map.council)[..3].into()
+}
+
+/// So many nodes of a shard other than the root's that the council and the root can do without.
+fn nodes_of_a_shard(map: &ClusterMap, count: usize) -> Vec<NodeId> {
+    let sets = map.shards.values().skip(1).map(|info| nodes_of(&info.seats)[..count].to_vec());
+    let root = &map.shards[&ROOT.shard()].seats;
+    sets.rev().find(|it| keeps_majority(&map.council, it) && keeps_majority(root, it)).unwrap()
+}
+
+#[test]
+fn recovery_refounds_a_shard_on_its_one_or_two_survivors() {
+    for count in [3, 4] {
+        tell(count as u64, 12, async |cluster| {
+            let (lost, expected) = prepare(cluster, |map| nodes_of_a_shard(map, count)).await;
+            destroy(cluster, &lost);
+            let damage = recover(cluster, &lost).await;
+            assert_eq!(damage.council, CouncilDamage::None);
+            assert_eq!(damage.shards.values().min(), Some(&(5 - count)));
+            assert_eq!(expect_only(cluster, &expected).await, []);
+        });
+    }
+}
+
+#[test]
+fn recovery_from_three_destroyed_council_disks_costs_no_file_whose_chunks_survive() {
+    for (seed, has_blackout) in [(0, false), (1, true)] {
+        tell(seed, 12, async |cluster| {
+            let (lost, expected) = prepare(cluster, three_seats).await;
+            destroy(cluster, &lost);
+            if has_blackout {
+                black_out(cluster);
+            }
+            assert_eq!(recover(cluster, &lost).await.council, CouncilDamage::Lost { behind: 0 });
+            assert!(cluster.recovery(&lost).assess().await.unwrap().is_none());
+            assert_eq!(expect_only(cluster, &expected).await, []);
+        });
+    }
+}
+
+#[test]
+fn recovery_needs_no_council_disk_while_some_node_still_has_the_map() {
+    tell(0, 12, async |cluster| {
+        let (lost, expected) = prepare(cluster, |map| nodes_of(&map.council)).await;
+        destroy(cluster, &lost);
+        recover(cluster, &lost).await;
+        expect_only(cluster, &expected).await;
+    });
+}
+
+#[test]
+fn recovery_from_a_wholly_lost_shard_lists_its_directories_and_frees_their_names() {
+    tell(0, 12, async |cluster| {
+        let (lost, expected) = prepare(cluster, |map| nodes_of_a_shard(map, 5)).await;
+        let before = walk(&cluster.mount(NodeId(0))).await;
+        destroy(cluster, &lost);
+        let damage = recover(cluster, &lost).await;
+        let gone = before.into_iter().filter_map(|(path, (dir, _, ino))| {
+            let is_gone = dir == ROOT && damage.shards.get(&ino.shard()) == Some(&0);
+            is_gone.then_some(Problem::LostInode { path, ino, is_directory: true })
+        });
+        let gone = Vec::from_iter(gone);
+        assert_ne!(gone, []);
+        assert_eq!(expect_only(cluster, &expected).await, gone);
+    });
+}
+
+#[test]
+fn recovery_from_a_wholly_lost_root_puts_the_rest_in_lost_and_found() {
+    tell(0, 12, async |cluster| {
+        let (lost, expected) =
+            prepare(cluster, |map| nodes_of(&map.shards[&ROOT.shard()].seats)).await;
+        destroy(cluster, &lost);
+        recover(cluster, &lost).await;
+        let affected = expect_only(cluster, &expected).await;
+        assert!(affected.len() >= expected.len() && !expected.is_empty());
+        let is_rescued = |it: &Problem| matches!(it, Problem::Rescued { path, .. } if path.starts_with("./lost+found/"));
+        assert!(affected.iter().all(is_rescued), "{affected:?}");
+    });
+}
+
+/// The survivors miss the shard's half of each of these changes, and the root's shard has its own.
+#[test]
+fn repair_mends_the_halves_of_changes_that_a_refounded_shard_has_lost() {
+    tell(0, 12, async |cluster| {
+        let (map, mount) = (cluster.map().await, cluster.mount(cluster.add(None)));
+        let lost = nodes_of_a_shard(&map, 3);
+        let (&shard, info) =
+            map.shards.iter().rfind(|it| nodes_of(&it.1.seats)[..3] == lost).unwrap();
+        let make_on = async |shard, dir, text| loop {
+            match mount.make(dir, &name(text), Kind::Dir, 0).await.unwrap() {
+                made if made.shard() == shard => break made,
+                _ => mount.remove(dir, &name(text), true).await.unwrap(),
+            }
+        };
+        let rename = async |from, text, to| {
+            mount
+                .rename((from, &name(text)), (to, &name(text)), RenameMode::NoReplace)
+                .await
+                .unwrap()
+        };
+        let far = make_on(shard, ROOT, "far").await;
+        mount.put(far, &name("out"), 0, "out".into()).await.unwrap();
+        mount.put(ROOT, &name("in"), 0, "in".into()).await.unwrap();
+        mount.put(ROOT, &name("removed"), 0, "removed".into()).await.unwrap();
+        mount.put(ROOT, &name("lost+found"), 0, "a user's".into()).await.unwrap();
+        rename(ROOT, "removed", far).await;
+        make_on(ROOT.shard(), far, "moved").await;
+        let before = walk(&mount).await;
+        let _keeps_the_orphan = mount.open(before["./far/removed"].2, false).await.unwrap();
+        cluster.world.sleep(SECOND).await;
+
+        let behind = nodes_of(&info.seats)[3..].to_vec();
+        cluster.world.set_filter(move |it| {
+            match it.to.role == Role::Shard && behind.contains(&it.to.node) {
+                true => Verdict::Drop,
+                false => Verdict::Pass,
+            }
+        });
+        rename(far, "out", ROOT).await;
+        rename(ROOT, "in", far).await;
+        rename(far, "moved", ROOT).await;
+        mount.remove(far, &name("removed"), false).await.unwrap();
+        mount.put(far, &name("young"), 0, "young".into()).await.unwrap();
+        rename(far, "young", ROOT).await;
+        cluster.world.sleep(SECOND).await;
+        destroy(cluster, &lost);
+        cluster.world.sleep(SECOND).await;
+        cluster.world.clear_filter();
+
+        recover(cluster, &lost).await;
+        let rescued = format!("./lost+found.1/{}", before["./in"].2);
+        let affected = cluster.repair().await.unwrap();
+        let listed = BTreeSet::from_iter(
+            affected.iter().map(|it| it.to_string().split(':').next().unwrap().to_owned()),
+        );
+        let halves =
+            ["./far/moved", "./far/out", "./far/removed", &rescued, "./moved", "./out", "./young"];
+        assert_eq!(Vec::from_iter(listed), halves);
+
+        // One name of two can go, and no grace period ends what has a name again.
+        mount.remove(far, &name("out"), false).await.unwrap();
+        cluster.world.sleep(baton_wire::timing::ORPHAN_GRACE + MINUTE).await;
+        cluster.heal_and_check(MINUTE).await.unwrap();
+        let after = walk(&mount).await;
+        let kept = [
+            "./far",
+            "./far/removed",
+            "./lost+found",
+            "./lost+found.1",
+            &rescued,
+            "./moved",
+            "./out",
+        ];
+        assert_eq!(Vec::from_iter(after.keys()), kept);
+        for (path, text) in [("./out", "out"), ("./far/removed", "removed"), (&rescued, "in")] {
+            assert_eq!(mount.get(after[path].2).await.unwrap(), text.as_bytes());
+        }
+    });
+}
+
+/// The nodes die in the instant after a `close`, which one survivor has synced and not yet applied.
+#[test]
+fn recovery_keeps_a_write_that_only_one_survivor_has() {
+    for behind in [3, 4] {
+        tell(0, 12, async |cluster| {
+            let (map, mount) = (cluster.map().await, cluster.mount(cluster.add(None)));
+            let nodes = nodes_of(&map.shards[&ROOT.shard()].seats);
+            [nodes[2], nodes[behind]].into_iter().for_each(|node| cluster.world.power_cut(node));
+            let file = mount.put(ROOT, &name("last"), 0, "words".into()).await.unwrap();
+            destroy(cluster, &nodes[..3]);
+            cluster.start(nodes[behind]);
+            recover(cluster, &nodes[..3]).await;
+            assert_eq!(cluster.mount(cluster.add(None)).get(file).await.unwrap(), b"words");
+            cluster.heal_and_check(3 * MINUTE).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn recovery_is_refused_while_a_lost_node_answers_or_a_survivor_does_not() {
+    for of_council in [false, true] {
+        tell(0, 12, async |cluster| {
+            let map = cluster.map().await;
+            let group = if of_council { nodes_of(&map.council) } else { nodes_of_a_shard(&map, 5) };
+            let (files, lost) = (fill(cluster, 5).await, &group[..3]);
+            let stranger = NodeId(99);
+            assert_eq!(try_recover(cluster, &[stranger]).await, Err(Refused::Unknown(stranger)));
+            group[1..4].iter().for_each(|node| cluster.world.power_cut(*node));
+            assert_eq!(try_recover(cluster, lost).await, Err(Refused::Answering(vec![group[0]])));
+            cluster.world.power_cut(group[0]);
+            assert_eq!(try_recover(cluster, lost).await, Err(Refused::Absent(vec![group[3]])));
+            group[..4].iter().for_each(|node| cluster.start(*node));
+            crate::disk_changes::expect_all_well(cluster, &files).await;
+        });
+    }
+}
+
+#[test]
+fn council_seats_that_were_declared_lost_never_return_as_a_rival() {
+    for were_running in [false, true] {
+        tell(0, 12, async |cluster| {
+            let (world, (lost, expected)) = (&cluster.world, prepare(cluster, three_seats).await);
+            match were_running {
+                true => world.isolate(&lost),
+                false => destroy(cluster, &lost),
+            }
+            recover(cluster, &lost).await;
+            world.heal();
+            for &node in &lost {
+                cluster.retire(node);
+                if !were_running {
+                    cluster.start(node);
+                }
+            }
+            // Nodes that start have only their disks to tell them which council to believe.
+            black_out(cluster);
+            world.sleep(20 * SECOND).await;
+            for &node in &lost {
+                assert!(cluster.has_stopped(node), "node {node}");
+                assert!(cluster.operator().call(node, &GetMap, SECOND).await.is_err());
+                let (mount, frame) = (cluster.mount(node), name("frame"));
+                let saved = world.timeout(MINUTE, mount.put(ROOT, &frame, 0, big(0))).await;
+                assert!(saved.is_none_or(|it| it.is_err()));
+            }
+            assert_eq!(expect_only(cluster, &expected).await, []);
+        });
+    }
+}
+
+/// The surviving seats are off while nodes are added and drained, and then every map in memory is lost.
+#[test]
+fn recovery_on_an_old_council_log_finds_replicas_and_chunks_that_have_moved() {
+    tell(0, 12, async |cluster| {
+        let seats = nodes_of(&cluster.map().await.council);
+        let (lost, behind) = (&seats[..3], &seats[3..]);
+        behind.iter().for_each(|node| cluster.world.power_cut(*node));
+        for node in [9, 10].map(NodeId) {
+            cluster.ask(SetStanding { node, standing: Standing::Draining }).await.unwrap();
+        }
+        (12..17).for_each(|rack| _ = cluster.add(Some(format!("rack-{rack}"))));
+        cluster.world.sleep(35 * SECOND).await;
+        let expected = survivors(cluster, &fill(cluster, FILES).await, lost).await;
+        destroy(cluster, lost);
+        black_out(cluster);
+        let damage = recover(cluster, lost).await;
+        assert!(matches!(damage.council, CouncilDamage::Lost { behind: 1.. }), "{damage:?}");
+        cluster.world.sleep(MINUTE).await;
+        assert_eq!(expect_only(cluster, &expected).await, []);
+    });
+}
+
+#[test]
+fn recovery_of_five_nodes_from_two_goes_on_once_machines_are_added() {
+    tell(0, 5, async |cluster| {
+        let (lost, expected) = prepare(cluster, three_seats).await;
+        destroy(cluster, &lost);
+        assert_eq!(try_recover(cluster, &lost).await, Err(Refused::TooFewNodes));
+        cluster.add(Some("rack-5".into()));
+        cluster.world.sleep(5 * SECOND).await;
+        recover(cluster, &lost).await;
+        (6..8).for_each(|rack| _ = cluster.add(Some(format!("rack-{rack}"))));
+        assert_eq!(expect_only(cluster, &expected).await, []);
+    });
+}
+
+/// Two operators at once, on a network that loses packets, are stopped at some moment by a power cut.
+#[test]
+fn recovery_that_is_cut_short_by_crashes_is_finished_by_the_next_run() {
+    for seed in
+        std::env::var("FROM").map_or(0..6, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 1)
+    {
+        tell(seed, 9, async |cluster| {
+            let (world, host) = (&cluster.world, cluster.operator().host());
+            let mut nodes = cluster.nodes();
+            nodes.truncate(if seed % 2 == 0 { 5 } else { 9 });
+            nodes.sort_by_cached_key(|_| host.random());
+            let (lost, expected) =
+                prepare(cluster, |_| nodes[..3 + host.random_below(2) as usize].into()).await;
+            destroy(cluster, &lost);
+            for _ in 0..3 {
+                let (recovery, dice) = (cluster.recovery(&lost), host.clone());
+                let damage = recovery.assess().await.unwrap();
+                let loss = host.random_below(3) * 2;
+                world.set_filter(move |_| {
+                    if dice.random_below(100) < loss { Verdict::Drop } else { Verdict::Pass }
+                });
+                let (mut victims, share) = (cluster.nodes(), 1 + host.random_below(3));
+                victims.retain(|_| host.random_below(share) == 0);
+                for &node in victims.iter().filter(|_| host.random_below(4) == 0) {
+                    world.power_cut_after(node, host.random_below(40));
+                }
+                let both =
+                    futures::future::join(recovery.carry_out(&damage), recovery.carry_out(&damage));
+                race(both, world.sleep(MILLI * (1 << host.random_below(14)))).await;
+                world.clear_filter();
+                victims.iter().for_each(|node| world.power_cut(*node));
+                victims.iter().for_each(|node| cluster.start(*node));
+            }
+            recover(cluster, &lost).await;
+            world.sleep(MINUTE).await;
+            assert_eq!(expect_only(cluster, &expected).await, []);
+        });
+    }
+}
+
+/// Mounts make, link, move and remove at random, while two replicas of a shard fall ever further behind.
+#[test]
+fn repair_leaves_a_sound_tree_whatever_a_shard_under_load_has_forgotten() {
+    for seed in
+        std::env::var("FROM").map_or(0..6, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 1)
+    {
+        tell(seed, 8, async |cluster| {
+            let (world, host) = (&cluster.world, cluster.operator().host());
+            let mounts = [(); 3].map(|()| cluster.mount(cluster.add(None)));
+            let dirs = std::cell::RefCell::new(vec![ROOT]);
+            let place = || {
+                let dirs = dirs.borrow();
+                (
+                    dirs[host.random_below(dirs.len() as u64) as usize],
+                    name(&host.random_below(3).to_string()),
+                )
+            };
+            let work = async |mount: &Mount| loop {
+                let ((dir, name), (to_dir, to_name)) = (place(), place());
+                match (host.random_below(8), mount.lookup(dir, &name).await) {
+                    (0..4, Ok(None)) if dirs.borrow().len() < 16 => {
+                        let made = mount.make(dir, &name, Kind::Dir, 0).await;
+                        dirs.borrow_mut().extend(made);
+                    }
+                    (0..2, Ok(None)) => drop(mount.put(dir, &name, 0, "text".into()).await),
+                    (0, Ok(Some(ino))) => drop(mount.link(ino, to_dir, &to_name).await),
+                    (1 | 2, _) => drop(mount.remove(dir, &name, false).await),
+                    _ => drop(
+                        mount.rename((dir, &name), (to_dir, &to_name), RenameMode::Replace).await,
+                    ),
+                }
+                world.sleep(2 * MILLI).await;
+            };
+            let nodes =
+                nodes_of(&cluster.map().await.shards[&ShardId(host.random_below(8) as u32)].seats);
+            let disaster = async {
+                world.sleep(3 * SECOND).await;
+                nodes[3..].iter().for_each(|node| world.kill(*node));
+                world.sleep(MILLI * host.random_below(6000) as u32).await;
+                destroy(cluster, &nodes[..3]);
+                nodes[3..].iter().for_each(|node| cluster.start(*node));
+                recover(cluster, &nodes[..3]).await;
+                // Nobody has stopped the jobs.
+                world.sleep(SECOND).await;
+                cluster.repair().await.unwrap();
+            };
+            race(futures::future::join_all(mounts.iter().map(work)), disaster).await;
+            world.sleep(5 * SECOND).await;
+            cluster.repair().await.unwrap();
+            let report = cluster.heal_and_check(3 * MINUTE).await.unwrap();
+            let tree = walk(&cluster.mount(cluster.add(None))).await;
+            let reached = BTreeSet::from_iter(tree.values().map(|it| it.2));
+            assert_eq!(reached.len() as u64 + 1, report.files + report.directories);
+        });
+    }
+}
