@@ -171,9 +171,12 @@ impl Store {
         self.groups.borrow().iter().map(|(group, stored)| (*group, stored.replica())).collect()
     }
 
-    /// A founder that is waiting for its first table does not count: nothing is wrong with its disk.
+    /// A founder that has applied nothing yet does not count: nothing is wrong with its disk.
     pub fn has_hollow(&self) -> bool {
-        self.groups.borrow().values().any(|it| it.is_hollow() && it.log.borrow().last_index() > 1)
+        self.groups
+            .borrow()
+            .values()
+            .any(|it| it.is_hollow() && it.log.borrow().applied.checksum != 0)
     }
 
     /// Whether this replica, or a successor, has been erased here.

@@ -2,9 +2,9 @@
 //!
 //! The new group has five new replicas, so no message of the old one reaches it. Each survivor's
 //! successor, an *heir*, takes over its table, at a place in the log that ranks it among the heirs. The
-//! other founders start hollow: they vote, but cannot lead, and ask for a snapshot. So no leader is
-//! forced, no survivor's table is dropped before a better one has arrived, and the first commit is on
-//! three disks like any other (I1).
+//! other founders start hollow: they vote, but cannot lead, and ask for a snapshot. Their place is just
+//! below the best heir's, so they vote for no other. Thus no leader is forced, no survivor's table is
+//! dropped before a better one has arrived, and the first commit is on three disks like any other (I1).
 
 use baton_wire::{ReplicaId, map::Origin, recovery::Remains};
 
@@ -37,7 +37,9 @@ impl<M: Machine> Groups<M> {
 
     /// Whether `me` has yet to be [refounded](Self::refound), before it is started.
     pub fn awaits_founding(&self, group: u32, me: ReplicaId) -> bool {
-        self.0.may_run(group, me) && self.0.store.get(group).is_none_or(|it| it.replica() != me)
+        !self.0.store.config.succession.is_sealed()
+            && self.0.may_run(group, me)
+            && self.0.store.get(group).is_none_or(|it| it.replica() != me)
     }
 
     /// Stores a founder of a group that begins at `origin`, in place of any replica of the old group.
@@ -52,8 +54,8 @@ impl<M: Machine> Groups<M> {
     ) {
         let store = &self.0.store;
         self.0.stop(group);
-        let log_at = |rank: usize| {
-            let last = Point { term: origin.term, index: origin.index + rank as u64 };
+        let log_at = |place: usize| {
+            let last = Point { term: origin.term, index: origin.index + place as u64 };
             let membership = Membership { index: origin.index, ..Membership::founding(founders) };
             let mut log = Log::new(me, &[]);
             log.hard.term = last.term;
@@ -67,10 +69,10 @@ impl<M: Machine> Groups<M> {
             Some((rank, stored)) => {
                 // Any of these entries may have been acknowledged.
                 apply_rest(&stored.log.borrow(), &stored.table, machine);
-                store.bequeath(&stored, log_at(rank)).await;
+                store.pass_on(&stored, log_at(2 * rank + 1)).await;
             }
             None if origin.survivors.is_empty() => drop(store.begin(group, log_at(0))),
-            None => store.begin_hollow(group, Log::new(me, founders)),
+            None => store.begin_hollow(group, log_at(2 * (origin.survivors.len() - 1))),
         }
     }
 }

@@ -16,7 +16,7 @@ impl Store {
 
     /// Gives a stopped replica's table to the replica whose log this is. A checkpoint saves both at
     /// once, and no record may be made for the group before it has.
-    pub async fn bequeath(self: &Rc<Self>, stored: &Stored, log: Log) {
+    pub async fn pass_on(self: &Rc<Self>, stored: &Stored, log: Log) {
         let former = stored.log.replace(log);
         self.erased.borrow_mut().insert(stored.group, former.replica.serial);
         self.clone().checkpoint().await;

@@ -1,6 +1,9 @@
 //! `baton recover` and `fsck --repair`, after more disks are destroyed than a group can bear.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+};
 
 use baton_council::recover::{CouncilDamage, Damage, Refused};
 use baton_fsck::Problem;
@@ -20,6 +23,8 @@ use crate::{
 };
 
 const FILES: u8 = 36;
+/// The method of the call that has the council refound shards.
+const REFOUND_SHARDS: u16 = 741;
 
 /// Each path, with its directory, its last name, and what that means.
 type Tree = BTreeMap<String, (Ino, Name, Ino)>;
@@ -288,7 +293,8 @@ fn repair_mends_the_halves_of_changes_that_a_refounded_shard_has_lost() {
     });
 }
 
-/// The nodes die in the instant after a `close`, which one survivor has synced and not yet applied.
+/// The nodes die in the instant after a `close`, which one survivor has synced and not yet applied. That
+/// survivor is then cut off for minutes, just as the shard is refounded.
 #[test]
 fn recovery_keeps_a_write_that_only_one_survivor_has() {
     for behind in [3, 4] {
@@ -299,6 +305,14 @@ fn recovery_keeps_a_write_that_only_one_survivor_has() {
             let file = mount.put(ROOT, &name("last"), 0, "words".into()).await.unwrap();
             destroy(cluster, &nodes[..3]);
             cluster.start(nodes[behind]);
+            let (best, is_cut_off) = (nodes[7 - behind], Cell::new(false));
+            cluster.world.set_filter(move |it| {
+                is_cut_off.update(|was| was || it.method() == REFOUND_SHARDS);
+                if is_cut_off.get() && it.to.node == best { Verdict::Drop } else { Verdict::Pass }
+            });
+            let _cut_short = try_recover(cluster, &nodes[..3]).await;
+            cluster.world.sleep(3 * MINUTE).await;
+            cluster.world.clear_filter();
             recover(cluster, &nodes[..3]).await;
             assert_eq!(cluster.mount(cluster.add(None)).get(file).await.unwrap(), b"words");
             cluster.heal_and_check(3 * MINUTE).await.unwrap();
@@ -442,7 +456,7 @@ fn repair_leaves_a_sound_tree_whatever_a_shard_under_load_has_forgotten() {
         tell(seed, 8, async |cluster| {
             let (world, host) = (&cluster.world, cluster.operator().host());
             let mounts = [(); 3].map(|()| cluster.mount(cluster.add(None)));
-            let dirs = std::cell::RefCell::new(vec![ROOT]);
+            let dirs = RefCell::new(vec![ROOT]);
             let place = || {
                 let dirs = dirs.borrow();
                 (
