@@ -1,0 +1,58 @@
+# O11: three destroyed disks ended part of the tree, or all of it
+
+**How it showed.** Twelve nodes lost three disks of one shard. Its paths could be neither read nor removed, so no backup could be put in their place, and `fsck` would not run.
+Twenty nodes that lost three council disks lost everything, with 17 disks whole. Yet in both cases nearly all the state was on two other disks. Only a tool was missing.
+
+**The fix** is `baton recover` (`council/src/recover`) and `baton fsck --repair` (`fsck/src/repair.rs`). [The runbook](../docs/runbook.md#three-or-more-disks-are-destroyed) has the steps.
+
+## Refounding a shard
+
+| Option | Verdict |
+|---|---|
+| Force the survivors' membership down to themselves | Not built. Commits would be on one or two disks for a while (I1), and raft-rs cannot run our lone voter. |
+| The command copies the best table to five nodes | Not built. It needs a second way to send a table, and a record of how far it got. |
+| Each survivor takes its table into a new replica, ranked by its place in the log. The other founders start hollow at index 1 | Built, and changed in "Let only the best survivor lead a refounded shard". |
+| The same, with the hollow founders just below the best survivor | Chosen. Ordinary elections and snapshots do the rest. |
+
+We guessed that the probation would hold the election until the best survivor had answered. But a group now goes on without one voter after a minute. So when that survivor was cut off
+just then, the second led, and a saved file was gone although a disk still had it. `recovery_keeps_a_write_that_only_one_survivor_has` failed so.
+
+- Survivors apply their whole logs, since a follower learns of a commit only with the next entry.
+- Whether a shard can go on is judged from its replicas' logs, since the map may be a swap behind. Every survivor of such a shard must answer.
+- The index leaps by 2^40. The first design said 2^32, which is one day of a shard at full speed: too little when no replica is left to say how far it had got. The price is seven refoundings a shard.
+- Every session expires. That also fences every chunk that a forgotten trio floor would have refused.
+- A shard with no replica left is refounded empty. Nothing else needs a special case for it.
+
+## Refounding the council
+
+Its state is little more than the map, and every running node has that. So the new council starts from a *charter*: the latest map that any node or seat has, with its counters moved on by 2^16.
+That works even with all five seats gone. As in Paxos, every storage node first promises the new life and only then stores the charter, so two operators cannot found two councils.
+
+A surviving seat may have been off for a while, and a blackout may have emptied every memory. **The first version then lost 8 of 36 files** in the simulator: five nodes had joined since,
+the old map did not list them, and two shards that lived on them were refounded empty. Each identity now records how many versions, nodes, shards and trios its last map had.
+On a map that is known to be old, no replica is erased, the missing nodes are waited for, and every shard is refounded on whatever is found. Stores hand stray chunks over, as after a write-off.
+
+## The lost machines
+
+| Option | Verdict |
+|---|---|
+| Void their disks, and let them return as empty nodes | Not built. Their chunks could come back, but an old leader that is still running could order stores to delete. |
+| Refuse another life in the handshake | Not built. Mounts and commands have no disk to learn the life from, and a rival could not be told to stop. The field stays 0. |
+| Remove them, and carry the life in agents' calls | Chosen. A council answers no agent of a later life, its seats get no witness from one, and its leader stops when one tells it so. |
+
+## Repair
+
+It deletes no inode: names follow inodes, and counts follow names. It leaves alone whatever a prepared transaction touches, since one that is held up looks just like one that was half lost.
+The design held garbage collection and `ListNamed` until a repair. We did not: a chunk's name does not say where in its file it went, so no repair could use it, and the hold would stall every rebuild.
+
+## Tests and cost
+
+`sim/tests/cluster/recoveries.rs` has the scripts, two operators at once under power cuts and packet loss, and a random load. `baton/tests/recover.rs` runs the runbook's lines on twelve real nodes,
+in 14 to 26 s for each test. Twenty of those seconds are two waits for a council that does not answer. No common call has changed.
+
+## What is left
+
+- A change that only the lost nodes had, and that touched no other shard and freed no chunk, leaves no trace, and is not listed. Nor are the names inside a lost directory.
+- Until the repair, a half-moved file has two names and one link. Removing either name then deletes it.
+- Lost nodes that are in fact running, and cut off from every survivor, serve their own mounts until they meet one.
+- An identity is written every 2 to 10 s. If the surviving seats are behind by less than that and every node has restarted, the map passes for the latest. A replica that was added in that time is then erased.
