@@ -48,11 +48,11 @@ The design held garbage collection and `ListNamed` until a repair. We did not: a
 ## Tests and cost
 
 `sim/tests/cluster/recoveries.rs` has the scripts, two operators at once under power cuts and packet loss, and a random load. `baton/tests/recover.rs` runs the runbook's lines on twelve real nodes,
-in 14 to 26 s for each test. Twenty of those seconds are two waits for a council that does not answer. No common call has changed.
+in 14 s and 26 s. With the council lost, each run of the command first waits 10 s for it. No common call has changed.
 
 ## What is left
 
 - A change that only the lost nodes had, and that touched no other shard and freed no chunk, leaves no trace, and is not listed. Nor are the names inside a lost directory.
 - Until the repair, a half-moved file has two names and one link. Removing either name then deletes it.
 - Lost nodes that are in fact running, and cut off from every survivor, serve their own mounts until they meet one.
-- An identity is written every 2 to 10 s. If the surviving seats are behind by less than that and every node has restarted, the map passes for the latest. A replica that was added in that time is then erased.
+- An identity is written every 2 to 10 s, and at once only for a new shard or trio. If the surviving seats are behind by less than that and every node has restarted, the map passes for the latest. A replica that was added in that time is then erased.

@@ -220,7 +220,10 @@ impl Agent {
         let mut pause = STAMP_FIRST;
         loop {
             let seats_moved = || peers(self.history.borrow().map()) != self.identity.borrow().peers;
-            let cannot_wait = || self.is_rolled_back() || self.knows_seats() && seats_moved();
+            let has_grown =
+                || self.identity.borrow().horizon.lacks_parts_of(self.history.borrow().map());
+            let cannot_wait =
+                || self.is_rolled_back() || has_grown() || self.knows_seats() && seats_moved();
             let _either_way = self.host().timeout(pause, self.changed.until(cannot_wait)).await;
             if self.is_rolled_back() {
                 self.start_afresh().await?;

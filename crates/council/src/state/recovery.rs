@@ -71,6 +71,11 @@ impl Horizon {
         }
     }
 
+    /// Whether the map has a shard or a trio that is beyond it, and so could be forgotten with its files.
+    pub fn lacks_parts_of(self, map: &ClusterMap) -> bool {
+        map.shards.len() > self.shards as usize || map.trios.len() > self.trios as usize
+    }
+
     pub fn join(self, other: Self) -> Self {
         Self {
             version: self.version.max(other.version),

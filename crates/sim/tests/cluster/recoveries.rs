@@ -410,9 +410,7 @@ fn recovery_of_five_nodes_from_two_goes_on_once_machines_are_added() {
 /// Two operators at once, on a network that loses packets, are stopped at some moment by a power cut.
 #[test]
 fn recovery_that_is_cut_short_by_crashes_is_finished_by_the_next_run() {
-    for seed in
-        std::env::var("FROM").map_or(0..6, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 1)
-    {
+    for seed in 0..6 {
         tell(seed, 9, async |cluster| {
             let (world, host) = (&cluster.world, cluster.operator().host());
             let mut nodes = cluster.nodes();
@@ -450,9 +448,7 @@ fn recovery_that_is_cut_short_by_crashes_is_finished_by_the_next_run() {
 /// Mounts make, link, move and remove at random, while two replicas of a shard fall ever further behind.
 #[test]
 fn repair_leaves_a_sound_tree_whatever_a_shard_under_load_has_forgotten() {
-    for seed in
-        std::env::var("FROM").map_or(0..6, |it| it.parse().unwrap()..it.parse::<u64>().unwrap() + 1)
-    {
+    for seed in 0..6 {
         tell(seed, 8, async |cluster| {
             let (world, host) = (&cluster.world, cluster.operator().host());
             let mounts = [(); 3].map(|()| cluster.mount(cluster.add(None)));
