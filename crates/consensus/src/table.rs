@@ -166,7 +166,7 @@ impl Table {
 
     /// One with the same contents, whose changes go nowhere.
     pub(crate) fn scratch_copy(&self) -> Self {
-        let copy = Self::new(None, self.0.health.clone());
+        let copy = Self::new(None, self.0.health.clone(), &self.0.cluster);
         copy.0.view.replace(self.view());
         copy.0.recent_bytes.set(self.0.recent_bytes.get());
         copy

@@ -109,7 +109,7 @@ impl Agent {
 
     /// The charter goes first, since the new identity has the old seat's log erased.
     async fn store(&self, charter: Charter) -> Result<(), Error> {
-        let (disk, bytes) = (self.host().disk(), baton_wire::Level::NEWEST.encode(&charter));
+        let (disk, bytes) = (self.host().disk(), self.host().level().get().encode(&charter));
         let write = move || {
             write_sealed(&*disk, UNFINISHED_CHARTER, bytes)?;
             disk.rename(UNFINISHED_CHARTER, CHARTER)?;
