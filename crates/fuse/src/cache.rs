@@ -12,6 +12,7 @@ mod clearing;
 mod door;
 mod ends;
 mod eviction;
+mod falls;
 mod freeze;
 mod handover;
 mod identity;
@@ -23,6 +24,7 @@ mod lifetime;
 mod links;
 mod names;
 mod nodes;
+mod overshoots;
 mod pages;
 mod parents;
 mod permissions;
@@ -110,8 +112,6 @@ pub struct Caches {
     /// It is there if a purge does not wait for every write-back of its pages.
     pub write_backs: OnceCell<WriteBacks>,
     readers: RefCell<readers::Readers>,
-    /// Notified when a cached read may begin or has ended, and when a write's turn has.
-    turns_changed: Signal,
     doubts: RefCell<lapse::Doubts>,
     /// Notified when a file is doubted, and when one no longer is.
     pub doubts_changed: Signal,
@@ -168,7 +168,6 @@ impl Caches {
             twins: RefCell::default(),
             write_backs: OnceCell::new(),
             readers: RefCell::default(),
-            turns_changed: Signal::default(),
             doubts: RefCell::default(),
             doubts_changed: Signal::default(),
             victims: RefCell::default(),
@@ -209,7 +208,7 @@ impl Caches {
 
     pub fn tidy(&self) {
         self.look_at_quiet_callers();
-        self.forget_ended_readers();
+        self.forget_unused_tails();
         self.suspends.stretch();
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());

@@ -9,6 +9,7 @@ mod busy;
 mod common;
 mod creates;
 mod evictions;
+mod falls;
 mod ids;
 mod instants;
 mod jams;

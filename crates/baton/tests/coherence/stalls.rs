@@ -1,8 +1,8 @@
-//! A cached `read` that stalls between taking its page and reading the file's size (K22).
+//! A `read` or `sendfile` that stalls between taking its page and reading the file's size (K22).
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Read, Write},
     os::{
         fd::{FromRawFd, OwnedFd},
         unix::fs::FileExt,
@@ -26,7 +26,10 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity},
 };
 
-use crate::{common::Cluster, pages::writer};
+use crate::{
+    common::Cluster,
+    pages::{checked_length, pattern, write_durably, writer},
+};
 
 const STEP: Duration = Duration::from_millis(30);
 
@@ -52,7 +55,7 @@ fn stall_at(tracepoint: u64) -> (Vec<OwnedFd>, &'static AtomicU64) {
     // SAFETY: the kernel only reads the attributes, the descriptor is new, and the mapping stays for good.
     let (event, head) = unsafe {
         let fd = libc::syscall(libc::SYS_perf_event_open, &attr, 0, -1, -1, CLOSE_ON_EXEC);
-        assert!(fd >= 0, "perf_event_open: {}", std::io::Error::last_os_error());
+        assert!(fd >= 0, "perf_event_open: {}", io::Error::last_os_error());
         let event = OwnedFd::from_raw_fd(fd as i32);
         let len = 2 * rustix::param::page_size();
         let both = ProtFlags::READ | ProtFlags::WRITE;
@@ -192,8 +195,24 @@ fn a_reader_that_stalls_with_the_last_page_gets_no_zeros_from_another_nodes_appe
     append_under_stalled_readers(Call::Read, false);
 }
 
-/// An open bug: nothing tells the daemon of this call.
+/// Nothing tells the daemon of this call.
 #[test]
 fn a_sendfile_that_stalls_with_the_last_page_gets_no_zeros() {
     append_under_stalled_readers(Call::Sendfile, false);
+}
+
+#[test]
+fn a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("log"));
+    fs::write(&there, pattern(0, 100)).unwrap();
+    let (reader, (mut outlet, inlet)) = (File::open(&here).unwrap(), io::pipe().unwrap());
+    for (size, path) in [(100, &there), (200, &here), (300, &there), (400, &here)] {
+        assert_eq!(sendfile(&inlet, &reader, Some(&mut 0), 4096), Ok(size as usize));
+        write_durably(&writer(path), size, &pattern(size, size + 100));
+        assert_eq!(checked_length(&reader), size + 100);
+        let mut piped = vec![0; size as usize];
+        outlet.read_exact(&mut piped).unwrap();
+        assert_eq!(piped, pattern(0, size));
+    }
 }

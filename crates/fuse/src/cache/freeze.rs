@@ -131,6 +131,7 @@ impl Freeze<'_> {
                 return Ok((attr, None));
             }
             caches.may_grow(ino, attr.size).await;
+            caches.outwait_readers(ino, attr.size).await;
             if look().is_some_and(|(_, now)| now == resizes) {
                 return Ok((attr, Some(attr.size)));
             }
@@ -146,6 +147,8 @@ impl Freeze<'_> {
         if is_cleared && !size.is_multiple_of(rustix::param::page_size() as u64) {
             self.0.purge_around_reads(self.1, size..size + 1, LAST_PAGE_PATIENCE).await;
         }
+        // The reply may just as well raise the size, over bytes that another node has written.
+        self.0.outwait_readers(self.1, size).await;
     }
 
     /// Raises the kernel's size ahead of a truncation's reply, for which the kernel would drop every page.
@@ -253,7 +256,7 @@ impl Caches {
         self.with_inode(ino, |inode| inode.tell(attr, since));
         let Some((resizes, is_short)) = look() else { return false };
         self.clone().purge_unowned(ino).await;
-        self.outwait_slow_readers(ino, attr.size).await;
+        self.outwait_readers(ino, attr.size).await;
         if self.with_inode(ino, |inode| inode.is_late_short()) == Some(true) {
             self.await_set_back(ino).await;
         }
@@ -274,6 +277,11 @@ impl Caches {
     pub(super) fn has_held_read(&self, ino: Ino, bytes: Range<u64>) -> bool {
         let meets = |pages: &Range<u64>| pages.start.max(bytes.start) < pages.end.min(bytes.end);
         self.with_refreshes(ino, |it| it.held.iter().any(|(pages, _)| meets(pages))) == Some(true)
+    }
+
+    /// Where the highest of the held reads begins.
+    pub(super) fn last_held_read(&self, ino: Ino) -> Option<u64> {
+        self.with_refreshes(ino, |it| it.held.iter().map(|(pages, _)| pages.start).max())?
     }
 
     pub fn hold_read(&self, ino: Ino, pages: Range<u64>) -> HeldRead<'_> {
@@ -333,7 +341,7 @@ impl Caches {
         }
     }
 
-    fn purge_stretches(
+    pub(super) fn purge_stretches(
         self: &Rc<Self>,
         ino: Ino,
         stretches: Vec<(u64, u64)>,

@@ -17,7 +17,7 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{aliases::Aliases, ends::Ends, freeze::Refreshes};
+use super::{aliases::Aliases, ends::Ends, falls::Falls, freeze::Refreshes};
 use crate::kernel::request::UNKNOWN_THREAD;
 
 /// A place in the order of this mount's own changes.
@@ -194,6 +194,17 @@ pub struct Inode {
     pub claimed_knocks: u32,
     /// Its readers use the page cache.
     pub is_paged: bool,
+    /// One of them will, though it may not have begun.
+    #[serde(skip)]
+    pub has_cached_handle: bool,
+    /// How many reads into its pages have arrived.
+    #[serde(skip)]
+    pub page_reads: u64,
+    #[serde(skip)]
+    pub falls: Falls,
+    /// Writers that are about to take the kernel's size beyond the file's.
+    #[serde(skip)]
+    pub overshoots: u32,
     /// The lowest offset from which a cached page may have been padded with zeros.
     padded_from: Option<u64>,
     /// A size that is to be told once a purge has finished.
@@ -259,6 +270,10 @@ impl Inode {
             barred_from: None,
             claimed_knocks: 0,
             is_paged: false,
+            has_cached_handle: false,
+            page_reads: 0,
+            falls: Falls::default(),
+            overshoots: 0,
             padded_from: None,
             incoming: 0,
             newest: Content::of(&attr),
@@ -378,6 +393,7 @@ impl Inode {
     pub fn read_pages(&mut self) {
         self.pages.get_or_insert(self.newest);
         self.is_paged = true;
+        self.page_reads += 1;
     }
 
     /// Whether pages of the file that has these attributes can be stored with nobody asking.
@@ -433,9 +449,14 @@ impl Inode {
 
     /// The size with which to answer a knock. The bytes that an earlier one may still clear must
     /// stay beyond the end.
-    pub fn size_for_knock(&mut self) -> u64 {
+    pub fn next_knock(&self) -> u64 {
         let size = self.knocked_down_to.map_or(self.told.size, |cap| cap.min(self.told.size));
-        let size = size.max(self.rising_to);
+        size.max(self.rising_to)
+    }
+
+    /// The same, for a knock that is being answered.
+    pub fn size_for_knock(&mut self) -> u64 {
+        let size = self.next_knock();
         self.floor = self.floor.min(size);
         self.ends.told(size);
         if self.knocks > 0 && (self.is_paged || self.claimed_knocks > 0) {

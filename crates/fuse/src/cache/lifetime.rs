@@ -30,7 +30,6 @@ impl Caches {
     /// The thread has finished with all earlier replies.
     pub fn heard_from(&self, request: &Request) {
         self.has_landed(request.pid);
-        self.end_read(request.pid);
         self.with_inode(request.ino, |inode| inode.heard_from(request.pid));
     }
 

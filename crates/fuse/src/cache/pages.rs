@@ -26,8 +26,6 @@ use crate::{
 const INLINE_PURGE_MAX: u64 = 4 << 20;
 /// How long a knock may take before we peek at what it has done. This doubles each time.
 pub(super) const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
-/// A thread that has spent this many clock ticks outside the kernel has left its call.
-const TICKS_OUTSIDE: u64 = 2;
 
 /// How often padding is dropped before a write is answered. Only a mapping keeps bringing it back.
 const PADDING_TRIES: usize = 64;
@@ -99,7 +97,7 @@ impl Caches {
             self.start_purge(ino);
         }
         self.purged(ino).await;
-        self.outwait_slow_readers(ino, attr.size).await;
+        self.outwait_readers(ino, attr.size).await;
         if superseded() {
             return Ok(false);
         }
@@ -115,21 +113,6 @@ impl Caches {
             self.withhold_size(ino);
         }
         Ok(!superseded())
-    }
-
-    /// The kernel clears the rest of the last page in place as the size falls, perhaps under the
-    /// eyes of a reader. So that page goes first, unless the caller's read from `below` on has it.
-    pub async fn purge_last_page(self: &Rc<Self>, attr: &Attr, below: u64) {
-        if attr.size < below {
-            // A held read of that page may be waiting for a writer, and that for the caller's pages. It
-            // has no bytes yet, so there is nothing to purge.
-            let is_held = async {
-                while !self.has_held_read(attr.ino, attr.size..attr.size + 1) {
-                    self.host.sleep(KNOCK_PATIENCE).await;
-                }
-            };
-            race(is_held, self.purge_written(attr.ino, attr.size, 1)).await;
-        }
     }
 
     /// A read of these pages has ended early, at `end`, and the file has these attributes. True if
@@ -317,7 +300,7 @@ impl Caches {
                 busy_at = self.host.now();
             }
             if self.host.now() - busy_at > STEP_LIMIT
-                || ticks >= *first_seen.get_or_insert(ticks) + TICKS_OUTSIDE
+                || ticks >= *first_seen.get_or_insert(ticks) + caller::TICKS_OUTSIDE
             {
                 self.with_inode(ino, |inode| inode.landed(late));
             }
@@ -346,13 +329,14 @@ impl Caches {
     /// Gives the kernel the attributes that were told last. The knock is counted until it returns, whether
     /// or not anyone still waits for it.
     pub(super) async fn knock(self: &Rc<Self>, ino: Ino) -> Option<Seen> {
+        let fall = self.prepare_fall(ino).await;
         let cut = self.claim_for_knock(ino).await.ok()?;
         let (caches, (sender, seen)) = (self.clone(), oneshot::channel());
         self.with_inode(ino, Inode::begin_knock);
         let (disturbance, knock) = (self.disturb(ino), self.door.knock(ino));
         self.host.spawn(async move {
             let _ = sender.send(knock.await);
-            drop((disturbance, cut));
+            drop((disturbance, cut, fall));
             caches.with_inode(ino, Inode::end_knock);
             caches.progress.notify();
         });
@@ -442,7 +426,12 @@ impl Caches {
         let mut turn = None;
         for _ in 0..PADDING_TRIES {
             self.may_grow(ino, end).await;
-            let Some(from) = padding() else { return };
+            let mut padded = padding();
+            if padded.is_none() {
+                self.outwait_readers(ino, end).await;
+                padded = padding();
+            }
+            let Some(from) = padded else { return };
             // New reads now stop at their attributes. They do so too if another task has the turn, and
             // that may be waiting for an `fallocate` to let a size land.
             let is_awaited = self.with_inode(ino, |it| it.is_allocating && it.settling);
@@ -489,6 +478,8 @@ impl Caches {
             inode.storers += u32::from(flags.may_store());
             inode.handles += 1;
             inode.readers += u32::from(flags.reads());
+            // It can use the pages that are there with no request.
+            inode.is_paged |= flags.reads() && !flags.may_store() && inode.has_pages();
         });
         self.note_use(attr.ino, flags.has(libc::O_APPEND));
     }
@@ -502,7 +493,10 @@ impl Caches {
                 self.twins.borrow_mut().remove(ino);
                 inode.has_closed_storer = false;
             }
-            inode.is_paged &= inode.readers > 0;
+            if inode.readers == 0 {
+                (inode.is_paged, inode.has_cached_handle) = (false, false);
+                inode.falls.purged_for = None;
+            }
         });
         self.note_use(ino, false);
         if self.with_inode(ino, |inode| inode.handles > 0) != Some(true) {

@@ -1,189 +1,225 @@
-//! Keeping a file's size from rising under a cached `read` that has a padded page in hand.
+//! Keeping a file's size from rising under a reader that has a padded page in hand.
 //!
-//! The kernel takes a page, then reads the size, and then copies, all with no lock. A purge does not
-//! take the page away from such a reader. So if it is slow and the size rises, it gets the padding.
-//! But each cached `read` begins with a `GETATTR`, so we know its thread, and `/proc` shows its end.
+//! `read`, `sendfile` and `splice` take a page, then look at the size, and then copy, with no lock and no
+//! request. A purge does not take the page away from them, so if the size rose they would get the padding.
 //!
-//! - We raise a size only once each such thread has finished, or is asleep.
-//! - A writer raises it by itself as it wakes, and may first wait for a page, which we would have to
-//!   give padded if the file had been cut meanwhile. So writers and readers take turns: a write is
-//!   answered once the reads have ended, and no read begins until the writer has acted on that.
-//!
-//! Each wait is bounded, since a reader that is asleep may be waiting for whoever waits for it.
+//! So **between a purge and a rise, each [`Tail`] must have been let go of.** Its count of references nearly
+//! always shows that at once. But a pipe or a socket can keep a page for good, having settled on its length
+//! long ago. So a [`census`] of threads runs meanwhile, and the wait also ends once that has cleared them all.
 
-use std::{rc::Rc, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
-use baton_host::{Map, Set, Time, race};
-use baton_wire::Ino;
+use baton_host::{Map, race};
+use baton_wire::{Errno, Ino};
+use futures::future::join_all;
 
-use super::{Caches, Inode, STEP_LIMIT};
+use super::{Caches, Tick};
 use crate::kernel::{
-    request::UNKNOWN_THREAD,
-    stack::{self, Reading},
+    caller::{self, State},
+    census::{self, Sight, Suspect},
+    tails::{Tail, Tails},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-/// How many looks may find a reader asleep in its call, or on a CPU, where it may be anywhere.
-const LOOKS_MAX: u32 = 100;
-/// Once a write has waited for readers, they stand back for this many times as long. Otherwise a stream
-/// of writes would go at the pace of whoever follows it. A shorter wait was only the look at them.
-const WRITERS_SHARE: u32 = 16;
-const WRITERS_SLICE_MAX: Duration = Duration::from_millis(10);
-const WAIT_MIN: Duration = Duration::from_micros(100);
-/// Beyond this many threads, those that have ended are forgotten.
-const THREADS_KEPT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Readers {
-    /// Those whose last request began a cached read, but for the requests for its pages.
-    threads: Map<u32, Reader>,
-    /// The files with a write whose turn it is.
-    written: Set<Ino>,
-    /// Until when readers stand back.
-    slices: Map<Ino, Time>,
+    is_wanted: bool,
+    /// Without it, every rise takes a census.
+    tails: Option<Tails>,
+    missed: u64,
+    /// The tails that may be in use, and when we learnt of each. `None` stands for any that went unlisted.
+    lent: Map<Ino, Vec<(Option<Tail>, Tick)>>,
 }
 
+/// Which of the threads that are waiting for a page of the file a census waits for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Reader {
-    ino: Ino,
-    has_begun: bool,
-    /// How many reads the thread had finished before this one, if the file seemed likely to change.
-    finished: Option<u64>,
-}
-
-/// Keep it until the write has been recorded as late, and answered.
-pub struct WritersTurn<'a>(&'a Caches, Ino);
-
-impl Drop for WritersTurn<'_> {
-    fn drop(&mut self) {
-        self.0.readers.borrow_mut().written.remove(&self.1);
-        self.0.turns_changed.notify();
-    }
+pub(super) enum Sleepers {
+    /// Those that need nothing from us. The others are behind a read that may be waiting for the caller.
+    Unheld,
+    /// Also those behind a read that begins beyond this, the kernel's size. A reader takes its pages upwards,
+    /// so only they can have a tail. That takes a read which began before a truncation.
+    Beyond(u64),
+    /// None: any of them fails the census.
+    Refused,
 }
 
 impl Caches {
-    /// The thread has made a request that no read would make half way.
-    pub(super) fn end_read(&self, thread: u32) {
-        if self.readers.borrow_mut().threads.remove(&thread).is_some() {
-            self.turns_changed.notify();
-        }
-    }
-
-    /// Call it for the `GETATTR` of a handle that uses the page cache.
-    pub async fn begin_read(self: &Rc<Self>, ino: Ino, thread: u32) {
-        if thread == UNKNOWN_THREAD {
+    /// Call it when a page is read.
+    pub fn watch_tails(self: &Rc<Self>) {
+        if std::mem::replace(&mut self.readers.borrow_mut().is_wanted, true) {
             return;
         }
-        let may_change =
-            |it: &mut Inode| it.handles > it.readers || it.storers > 0 || it.recalled_at.is_some();
-        let finished = (self.with_inode(ino, may_change) == Some(true))
-            .then(|| stack::finished_reads(thread))
-            .flatten();
-        let reader = Reader { ino, has_begun: false, finished };
-        if self.has_writer(ino) {
-            let slice_ends = self.readers.borrow().slices.get(&ino).copied();
-            if let Some(ends) = slice_ends.filter(|ends| *ends > self.host.now()) {
-                self.host.sleep(ends - self.host.now()).await;
+        let (caches, device) = (Rc::downgrade(self), self.watch.borrow().connection());
+        let watched = self.survey_threads.run(move |_| Tails::watch(device));
+        self.host.spawn(async move {
+            match (watched.await, caches.upgrade()) {
+                (Some(Ok(tails)), Some(caches)) => {
+                    let readers = &mut *caches.readers.borrow_mut();
+                    readers.tails = Some(tails);
+                    caches.doubt_all_tails(&mut readers.lent);
+                }
+                (Some(Err(error)), _) => {
+                    tracing::info!(%error, "no eBPF, so files will be slow to grow while they are read");
+                }
+                _ => {}
             }
-            self.readers.borrow_mut().threads.insert(thread, reader);
-            let is_let_in = || self.readers.borrow().threads.get(&thread) != Some(&reader);
-            Box::pin(race(self.turns_changed.until(is_let_in), self.outwait_writer(ino))).await;
-        }
-        self.readers.borrow_mut().threads.insert(thread, Reader { has_begun: true, ..reader });
+        });
     }
 
-    /// `None` if nobody reads the file through the page cache.
-    pub async fn take_turn_to_write(&self, ino: Ino) -> Option<WritersTurn<'_>> {
-        self.with_inode(ino, |it| it.readers > it.storers).filter(|is_read| *is_read)?;
-        {
-            let mut readers = self.readers.borrow_mut();
-            readers.written.insert(ino);
-            // Those that have waited for the last write go first, or a stream of writes would starve them.
-            let waiting = readers.threads.values_mut().filter(|it| it.ino == ino);
-            waiting.for_each(|reader| reader.has_begun = true);
+    /// Call it once no page is left that is padded below `size`, and before the kernel gets that size.
+    pub(super) async fn outwait_readers(&self, ino: Ino, size: u64) {
+        if !self.may_rise_over_tail(ino, size) {
+            return;
         }
-        self.turns_changed.notify();
-        let (turn, began) = (WritersTurn(self, ino), self.host.now());
-        Box::pin(self.outwait_readers(ino, LOOKS_MAX)).await;
-        let (mut readers, now) = (self.readers.borrow_mut(), self.host.now());
-        readers.threads.retain(|_, it| it.ino != ino || !it.has_begun);
-        if now - began > WAIT_MIN {
-            readers.slices.insert(ino, now + WRITERS_SLICE_MAX.min((now - began) * WRITERS_SHARE));
-        }
-        Some(turn)
+        Box::pin(self.outwait_tails(ino, async {
+            // A read of pages that can be stored into may be waiting for the node that waits for this rise.
+            if self.needs_twins(ino) {
+                return Sleepers::Unheld;
+            }
+            self.door.peek(ino).await.map_or(Sleepers::Unheld, |seen| Sleepers::Beyond(seen.size))
+        }))
+        .await;
     }
 
-    /// Call it between a purge and a rise. It waits for no sleeper, and so is part of no circle.
-    pub(super) async fn outwait_slow_readers(&self, ino: Ino, size: u64) {
-        let is_rising = |it: &mut Inode| it.readers > it.storers && it.least_size() < size;
-        if self.with_inode(ino, is_rising) == Some(true) {
-            Box::pin(self.outwait_readers(ino, 0)).await;
+    /// The same for a read from `offset` to `end` that raises the size before it is answered.
+    pub async fn outwait_other_readers(
+        &self,
+        ino: Ino,
+        offset: u64,
+        end: u64,
+    ) -> Result<(), Errno> {
+        let sleepers = async {
+            match self.door.peek(ino).await {
+                Some(seen) if seen.size <= offset => Sleepers::Refused,
+                _ => Sleepers::Unheld,
+            }
+        };
+        if self.may_rise_over_tail(ino, end) && !self.outwait_tails(ino, sleepers).await {
+            tracing::warn!(%ino, "a read fails: the file is being truncated and lengthened at once");
+            return Err(Errno::IO);
         }
+        Ok(())
     }
 
     /// Call it regularly.
-    pub(super) fn forget_ended_readers(&self) {
-        let Readers { threads, slices, .. } = &mut *self.readers.borrow_mut();
-        slices.retain(|_, ends| *ends > self.host.now());
-        if threads.len() > THREADS_KEPT {
-            threads.retain(|thread, _| !stack::has_ended(*thread));
-        }
-    }
-
-    fn has_writer(&self, ino: Ino) -> bool {
-        self.readers.borrow().written.contains(&ino)
-            || self.with_inode(ino, |it| it.writer_of(&(0..u64::MAX))).flatten().is_some()
-    }
-
-    async fn outwait_writer(self: &Rc<Self>, ino: Ino) {
-        let is_written = || self.readers.borrow().written.contains(&ino);
-        loop {
-            self.turns_changed.until(|| !is_written()).await;
-            if self.has_writer(ino) {
-                self.await_caller(ino).await;
-            }
-            if !is_written() {
-                return;
+    pub(super) fn forget_unused_tails(&self) {
+        self.list_tails();
+        let files = Vec::from_iter(self.readers.borrow().lent.keys().copied());
+        for ino in files {
+            if !self.is_paged(ino) || !self.has_lent_tail(ino, self.now()) {
+                self.readers.borrow_mut().lent.remove(&ino);
             }
         }
     }
 
-    async fn outwait_readers(&self, ino: Ino, asleep_looks_max: u32) {
-        let is_there = |(thread, reader): &(u32, Reader)| {
-            self.readers.borrow().threads.get(thread) == Some(reader)
+    pub(super) fn may_rise_over_tail(&self, ino: Ino, size: u64) -> bool {
+        if self.with_inode(ino, |it| it.is_paged && it.least_size() < size) != Some(true) {
+            return false;
+        }
+        self.list_tails();
+        self.has_lent_tail(ino, self.now())
+    }
+
+    /// False if the census has failed.
+    async fn outwait_tails(&self, ino: Ino, sleepers: impl Future<Output = Sleepers>) -> bool {
+        let began = self.tick();
+        let let_go = async {
+            while self.has_lent_tail(ino, began) {
+                self.host.sleep(LOOK_EVERY).await;
+            }
+            true
         };
-        let mut awaited = Vec::new();
-        for (thread, reader) in &self.readers.borrow().threads {
-            awaited.extend((reader.ino == ino && reader.has_begun).then_some((*thread, *reader)));
+        let cleared = async {
+            // A reader that has a CPU lets go in microseconds.
+            self.host.sleep(2 * LOOK_EVERY).await;
+            self.take_census(ino, sleepers.await).await
+        };
+        let is_safe = race(let_go, cleared).await.into_inner();
+        if is_safe && let Some(lent) = self.readers.borrow_mut().lent.get_mut(&ino) {
+            lent.retain(|(_, listed)| *listed > began);
         }
-        let waiting = async {
-            let (mut asleep_looks, mut running_looks) = (0, 0);
-            while !awaited.is_empty() {
-                // Reading these files waits for an `execve`, which may be waiting for us.
-                let looks = self.survey_threads.run(move |_| {
-                    let look = |it: (u32, Reader)| (it, stack::reading(it.0, it.1.finished));
-                    Vec::from_iter(awaited.into_iter().map(look))
-                });
-                let looks = looks.await.unwrap_or_default();
-                let sees = |sight| u32::from(looks.iter().any(|(_, it)| *it == sight));
-                asleep_looks += sees(Reading::Asleep);
-                running_looks += sees(Reading::Running);
-                let is_awaited = |(it, sight): &((u32, Reader), Reading)| match sight {
-                    _ if !is_there(it) => false,
-                    Reading::Over => {
-                        self.end_read(it.0);
-                        false
-                    }
-                    Reading::Preempted => true,
-                    Reading::Asleep => asleep_looks <= asleep_looks_max,
-                    Reading::Running => running_looks <= LOOKS_MAX,
-                };
-                awaited = looks.into_iter().filter(is_awaited).map(|(it, _)| it).collect();
-                let have_ended = self.turns_changed.until(|| !awaited.iter().any(is_there));
-                let _ = self.host.timeout(LOOK_EVERY, have_ended).await;
-                awaited.retain(is_there);
+        is_safe
+    }
+
+    /// Ends once every cached read that is under way has settled on its length, but for sleepers.
+    pub(super) async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
+        let with_idle = sleepers == Sleepers::Refused || self.is_read_beyond(ino, sleepers);
+        let suspects = loop {
+            match self.survey_threads.run(move |_| census::suspects(with_idle)).await {
+                Some(Ok(suspects)) => break suspects,
+                // It is short of memory or of descriptors.
+                _ => self.host.sleep(LOOK_EVERY).await,
             }
         };
-        let _ = self.host.timeout(STEP_LIMIT, waiting).await;
+        let has_failed = &Cell::new(false);
+        let follow = async |mut suspect: Suspect| {
+            while !has_failed.get() {
+                let may_be_held =
+                    || self.last_held_read(ino).is_some() && !self.is_read_beyond(ino, sleepers);
+                match self.look_at(&mut suspect, ino, with_idle).await {
+                    Sight::Cleared => return,
+                    Sight::Asleep if sleepers == Sleepers::Refused => has_failed.set(true),
+                    Sight::Asleep if may_be_held() => return,
+                    Sight::Asleep | Sight::Awake => self.host.sleep(LOOK_EVERY).await,
+                }
+            }
+        };
+        join_all(suspects.into_iter().map(follow)).await;
+        !has_failed.get()
+    }
+
+    async fn look_at(&self, suspect: &mut Suspect, ino: Ino, with_idle: bool) -> Sight {
+        let (mut copy, thread) = (*suspect, suspect.thread);
+        let look = self.survey_threads.run(move |_| (copy.look(ino), copy));
+        // The look may be behind the thread's `execve`, and that be waiting for us.
+        let has_gone_idle = async {
+            loop {
+                self.host.sleep(10 * LOOK_EVERY).await;
+                let may_wait_for_read = with_idle && self.last_held_read(ino).is_some();
+                if !may_wait_for_read && caller::state(thread) == Some(State::Idle) {
+                    return None;
+                }
+            }
+        };
+        let Some((sight, seen)) = race(look, has_gone_idle).await.into_inner() else {
+            return Sight::Cleared;
+        };
+        *suspect = seen;
+        sight
+    }
+
+    fn is_read_beyond(&self, ino: Ino, sleepers: Sleepers) -> bool {
+        matches!(sleepers, Sleepers::Beyond(size) if self.last_held_read(ino) >= Some(size))
+    }
+
+    fn is_paged(&self, ino: Ino) -> bool {
+        self.with_inode(ino, |inode| inode.is_paged) == Some(true)
+    }
+
+    /// Whether a tail that we knew of at that time may still be in use.
+    fn has_lent_tail(&self, ino: Ino, known_at: Tick) -> bool {
+        let Readers { tails, lent, .. } = &mut *self.readers.borrow_mut();
+        let Some(tails) = tails else { return true };
+        let Some(lent) = lent.get_mut(&ino) else { return false };
+        lent.retain(|(tail, _)| tail.is_none_or(|tail| tails.may_be_in_use(tail)));
+        lent.iter().any(|(tail, listed)| tail.is_none() || *listed <= known_at)
+    }
+
+    fn list_tails(&self) {
+        let Readers { tails, missed, lent, .. } = &mut *self.readers.borrow_mut();
+        let Some(tails) = tails else { return };
+        for tail in tails.take().filter(|tail| self.is_paged(tail.ino())) {
+            lent.entry(tail.ino()).or_default().push((Some(tail), self.tick()));
+        }
+        if std::mem::replace(missed, tails.missed()) != *missed {
+            self.doubt_all_tails(lent);
+        }
+    }
+
+    fn doubt_all_tails(&self, lent: &mut Map<Ino, Vec<(Option<Tail>, Tick)>>) {
+        for (ino, _) in self.inodes.borrow().iter().filter(|(_, inode)| inode.is_paged) {
+            lent.insert(*ino, vec![(None, self.tick())]);
+        }
     }
 }

@@ -171,6 +171,11 @@ impl Program {
         })
     }
 
+    /// For a tracepoint. The kernel lets only a program under a licence like its own read its memory.
+    pub fn tracing(code: Assembler) -> io::Result<Self> {
+        Self::load(ProgramKind::RawTracepoint, code, c"Dual MIT/GPL")
+    }
+
     /// It runs at that tracepoint until the last copy of the descriptor is closed.
     pub fn attach(&self, tracepoint: &CStr) -> io::Result<OwnedFd> {
         let mut request = [tracepoint.as_ptr() as u64, pair(number(self), 0)];

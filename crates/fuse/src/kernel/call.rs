@@ -134,6 +134,21 @@ impl Call {
         }
     }
 
+    /// The descriptor from which the call reads.
+    pub fn read_descriptor(self) -> Option<RawFd> {
+        let Self(number, [first, second, ..]) = self;
+        let fd = match number {
+            libc::SYS_read | libc::SYS_pread64 | libc::SYS_splice | libc::SYS_copy_file_range => {
+                first
+            }
+            libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => first,
+            // That leaves `sendfile`.
+            _ if self.as_write()?.length == Length::Unknown => second,
+            _ => return None,
+        };
+        Some(fd as RawFd)
+    }
+
     pub fn is_truncation_to(self, size: u64) -> bool {
         self.0 == libc::SYS_ftruncate && self.1[1] == size
     }

@@ -12,6 +12,8 @@ use super::request::{Request, UNKNOWN_THREAD};
 
 /// Room for the deepest stack that the kernel shows.
 const HEAD_LEN: usize = 4096;
+/// A thread that has spent this many clock ticks outside the kernel has left its call.
+pub const TICKS_OUTSIDE: u64 = 2;
 
 /// Whether `/proc` numbers threads as our requests do.
 pub(super) static IS_OUR_PROC: LazyLock<bool> = LazyLock::new(|| {

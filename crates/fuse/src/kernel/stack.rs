@@ -123,42 +123,6 @@ pub fn progress(thread: u32) -> Progress {
     }
 }
 
-/// Where a thread is, that has begun a read through the page cache.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Reading {
-    Asleep,
-    /// It is in a read, and waiting for a CPU.
-    Preempted,
-    /// It has a CPU, and so shows no stack.
-    Running,
-    /// Or else we cannot see it.
-    Over,
-}
-
-/// `finished` is what [`finished_reads`] gave as that read began.
-pub fn reading(thread: u32, finished: Option<u64>) -> Reading {
-    // The kernel calls the first through a table, but may leave it by a jump.
-    const FUNCTIONS: [&str; 3] = ["_read_iter+", " filemap_read+", " filemap_get_pages+"];
-    if finished.is_some() && finished_reads(thread) != finished {
-        return Reading::Over;
-    }
-    let (before, stack) = (state(thread), caller::read(thread, "stack"));
-    let is_runnable = before == Some('R') || state(thread) == Some('R');
-    match stack {
-        Some(stack) if FUNCTIONS.iter().any(|it| stack.contains(it)) => match is_runnable {
-            true => Reading::Preempted,
-            false => Reading::Asleep,
-        },
-        Some(stack) if stack.is_empty() && is_runnable => Reading::Running,
-        _ => Reading::Over,
-    }
-}
-
-/// How many calls like `read` the thread has returned from. Those of an `io_uring` do not count.
-pub fn finished_reads(thread: u32) -> Option<u64> {
-    caller::read(thread, "io")?.lines().find_map(|it| it.strip_prefix("syscr: "))?.parse().ok()
-}
-
 /// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.
 pub fn allocation_waits_for_page(thread: u32) -> bool {
     let is_there =
@@ -206,6 +170,6 @@ pub fn has_ended(thread: u32) -> bool {
 }
 
 /// Not from `stat`, which waits for an `execve` that may be waiting for us.
-fn state(thread: u32) -> Option<char> {
+pub(super) fn state(thread: u32) -> Option<char> {
     caller::read(thread, "status")?.split_once("\nState:\t")?.1.chars().next()
 }

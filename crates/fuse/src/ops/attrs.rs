@@ -60,9 +60,20 @@ impl Filesystem {
             }
             _ => Need::Pages,
         };
-        if need == Need::Pages {
-            self.caches.begin_read(request.ino, request.pid).await;
+        // A reader's attributes must not date from before a writer that overshoots.
+        let must_wait = || need == Need::Pages && self.caches.is_overshot(request.ino);
+        loop {
+            if must_wait() {
+                self.caches.outwait_overshoot(request.ino).await;
+            }
+            let attr = self.attr_for(request, need).await?;
+            if !must_wait() {
+                return self.answer_with_attr(request, attr);
+            }
         }
+    }
+
+    async fn attr_for(&self, request: &Request, need: Need) -> Result<Attr> {
         let since = self.caches.now();
         let attr = match self.client.cached_attr(request.ino) {
             Some(attr) => attr,
@@ -91,6 +102,10 @@ impl Filesystem {
             self.caches.counted_truly(attr.ino).await;
             attr = self.tellable(attr, since, need).await?;
         }
+        Ok(attr)
+    }
+
+    fn answer_with_attr(&self, request: &Request, attr: Attr) -> Result {
         let mut attr = self.caches.with_newest_permissions(attr);
         attr.allocated = attr.allocated.max(self.caches.storable_bytes(attr.ino).min(attr.size));
         self.caches.telling_attr(request.node, &attr);

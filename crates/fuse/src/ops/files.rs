@@ -215,6 +215,10 @@ impl Filesystem {
         self.files.borrow_mut().insert(handle.0, file);
         self.caches.enter_handle(handle.0, attr.ino, file, true);
         self.caches.add_handle(attr, flags);
+        if !direct {
+            self.caches.watch_tails();
+            self.caches.with_inode(attr.ino, |inode| inode.has_cached_handle = true);
+        }
         self.uses.add(attr.ino, handle.0, flags);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
@@ -269,6 +273,7 @@ impl Filesystem {
 
     async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
         self.caches.with_inode(ino, Inode::read_pages);
+        self.caches.watch_tails();
         let pages = args.offset..args.offset + u64::from(args.size);
         for restarts in 0..READ_TRIES {
             if self.caches.is_in_way_of_knock(ino, &pages) {
@@ -285,10 +290,16 @@ impl Filesystem {
             let read = self.client.read(Handle(args.handle), args.offset, args.size);
             let parts = self.caches.transfer(ino, read).await?;
             let len = parts.iter().map(Bytes::len).sum::<usize>() as u64;
+            let (bytes, mut fallen) = (args.offset..args.offset + len, None);
+            if self.caches.fall_within(ino, &bytes).is_some() {
+                fallen = Box::pin(self.caches.await_fall(ino, &bytes)).await?;
+            }
             let mut held_up = None;
             if self.caches.needs_twins(ino) {
                 Box::pin(self.make_known(ino)).await?;
                 if len > 0 {
+                    Box::pin(self.caches.outwait_other_readers(ino, bytes.start, bytes.end))
+                        .await?;
                     Box::pin(self.cover_fill(ino, args.offset + len)).await?;
                 }
                 let measure = Box::pin(self.caches.measure_for_twins(ino, args.offset + len));
@@ -304,11 +315,13 @@ impl Filesystem {
                 && claim.as_ref().map_or(!self.caches.needs_twins(ino), Claim::lasts)
                 && !held.was_spared()
                 && !self.caches.is_in_way_of_knock(ino, &pages)
+                && self.caches.fall_within(ino, &bytes).is_none_or(|size| Some(size) == fallen)
                 && self.client.has_lasted(contact)
             {
                 if len < u64::from(args.size) {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
                 }
+                self.caches.bringing_bytes(ino, &bytes);
                 self.caches.filling_pages(ino, pages, &parts);
                 return Ok(parts);
             }
@@ -346,7 +359,6 @@ impl Filesystem {
         let attr = self.client.stat(ino).await?;
         let pages = args.offset..args.offset + u64::from(args.size);
         let held = self.caches.hold_read(ino, pages.clone());
-        self.caches.purge_last_page(&attr, pages.start).await;
         let is_that_short = |inode: &mut Inode| {
             !inode.supersedes(&attr, since) && inode.size_for(&attr, since) <= end
         };
@@ -401,9 +413,11 @@ impl Filesystem {
         self.catch_up_with_source(request.pid).await;
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
-        let mut _turn = None;
+        let mut shield = None;
         if file.direct {
-            _turn = self.caches.take_turn_to_write(ino).await;
+            if synced.is_ok() && self.caches.needs_shield(ino) {
+                shield = Some(Box::pin(self.caches.shield_readers(ino, args.offset + len)).await);
+            }
             let ends = (args.offset + len, appended.unwrap_or(args.offset) + len);
             self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends).await?;
         }
@@ -412,6 +426,9 @@ impl Filesystem {
         let now = self.caches.tick();
         self.caches
             .with_inode(ino, |inode| inode.wrote(args.offset..args.offset + len, request.pid, now));
+        if let Some(shield) = shield {
+            shield.keep_for_writer();
+        }
         self.answer(request, &written)
     }
 

@@ -137,6 +137,7 @@ impl Filesystem {
                 self.answer(request, &convert::attr_out(convert::attr(&Door::attr()), DOOR_TTL))
             }
             Op::Lookup(name) => {
+                let may_knock = Door::file_named(&name).is_some_and(|it| self.caches.may_knock(it));
                 let told =
                     |inode: &mut Inode| Attr { size: inode.size_for_knock(), ..*inode.told() };
                 let attr =
@@ -144,7 +145,7 @@ impl Filesystem {
                 let attr = attr
                     .filter(|attr| attr.kind != Kind::Dir && attr.version > 0)
                     .ok_or(Errno::NOENT)?;
-                if Door::is_peek(&name) {
+                if Door::is_peek(&name) || !may_knock {
                     self.caches.device.drop_attr(attr.ino.into());
                 } else {
                     self.caches.knocking_with(attr.ino, attr.size);

@@ -3,6 +3,7 @@
 use std::os::fd::{AsFd, AsRawFd};
 
 use self::Register::*;
+use super::Field;
 
 /// `R1` has the program's argument. A helper takes `R1` to `R5`, spoils them, and answers in `R0`.
 #[derive(Clone, Copy)]
@@ -136,6 +137,18 @@ impl Assembler {
 
     pub fn remove(&mut self, map: impl AsFd, key: i16) -> &mut Self {
         self.set_to_map(R1, map).point(R2, key).call(Helper::MapDelete)
+    }
+
+    /// Reads a field of the kernel's, by way of the pointers before it. What cannot be read is 0. It uses
+    /// the top word of the stack.
+    pub fn fetch(&mut self, to: Register, mut from: Register, path: &[Field]) -> &mut Self {
+        const TOP: i16 = -8;
+        for field in path {
+            self.set(R3, from).add(R3, field.offset).point(R1, TOP).set(R2, field.size as i32);
+            self.call(Helper::ProbeReadKernel).load(to, (Stack, TOP), field.size);
+            from = to;
+        }
+        self
     }
 
     pub fn exit(&mut self, value: i32) -> &mut Self {

@@ -4,14 +4,10 @@ use std::{io, mem::offset_of};
 
 use super::{Count, Excuse, Listing, Maps, Orphan, Pin, Sight};
 use crate::kernel::{
-    bpf::{
-        Assembler, Btf, Field, Helper, Label, Program, ProgramKind, Register, Register::*, Test::*,
-    },
+    bpf::{Assembler, Btf, Field, Helper, Label, Program, Register, Register::*, Test::*},
     init::MAX_PAGES_PER_REQUEST,
 };
 
-/// The kernel lets only a program under a licence like its own read its memory.
-const LICENCE: &std::ffi::CStr = c"Dual MIT/GPL";
 /// The references to a page that is being purged: the cache's, and the purger's.
 const REFERENCES_OF_A_PURGE: i32 = 2;
 /// A pin adds `GUP_PIN_COUNTING_BIAS` to a small folio's references.
@@ -173,7 +169,7 @@ impl Author<'_> {
         self.count(code.here(missed), Count::Orphans, -1);
         self.count(&mut code, Count::Missed, 1);
         code.here(end).exit(0);
-        load(code)
+        Program::tracing(code)
     }
 
     /// Any page is freed. If it is an orphan, its last user has left it dirty or clean.
@@ -192,7 +188,7 @@ impl Author<'_> {
         code.here(forget).remove(&maps.orphans, KEY).jump_if(R0, IsNot, 0, end);
         self.count(&mut code, Count::Orphans, -1);
         code.here(end).exit(0);
-        load(code)
+        Program::tracing(code)
     }
 
     /// Run with a page, it gives the [`Sight`] of that orphan.
@@ -210,7 +206,7 @@ impl Author<'_> {
         code.jump_if(R9, Is, 0, harmless).exit(Sight::Pinned as i32);
         code.here(harmless).exit(Sight::Harmless as i32);
         code.here(lost).exit(Sight::Lost as i32);
-        load(code)
+        Program::tracing(code)
     }
 
     /// Run as [`Self::for_each_page`] says, it queues each page of a buffer that is ours, or in no file.
@@ -277,7 +273,7 @@ impl Author<'_> {
         code.jump(next).here(listed).exit(Listing::Done as i32);
         code.here(other).exit(Listing::Another as i32);
         code.here(none).exit(Listing::NoRequest as i32);
-        load(code)
+        Program::tracing(code)
     }
 
     /// Any block of the kernel's heap is freed. If it is a read's, that has unpinned its pages.
@@ -288,7 +284,7 @@ impl Author<'_> {
         // Unlike a removal, this takes no lock.
         code.look_up(&self.maps.landings, KEY).jump_if(R0, Is, 0, end);
         code.remove(&self.maps.landings, KEY).here(end).exit(0);
-        load(code)
+        Program::tracing(code)
     }
 
     /// Goes on if the page is a clean orphan, with its key on the stack.
@@ -355,24 +351,4 @@ pub fn files_of_thread(btf: &Btf) -> io::Result<[Field; 3]> {
 pub fn fetch_file(code: &mut Assembler, to: Register, place: (Register, i16), files: &[Field]) {
     code.call(Helper::CurrentTask).fetch(to, R0, files);
     code.load(R0, place, WORD).shift_left(R0, WORD.ilog2()).add(to, R0).fetch(to, to, &[POINTER]);
-}
-
-pub trait Fetch {
-    /// Reads a field, by way of the pointers before it. What cannot be read is 0.
-    fn fetch(&mut self, to: Register, from: Register, path: &[Field]) -> &mut Self;
-}
-
-impl Fetch for Assembler {
-    fn fetch(&mut self, to: Register, mut from: Register, path: &[Field]) -> &mut Self {
-        for field in path {
-            self.set(R3, from).add(R3, field.offset).point(R1, SCRATCH).set(R2, field.size as i32);
-            self.call(Helper::ProbeReadKernel).load(to, (Stack, SCRATCH), field.size);
-            from = to;
-        }
-        self
-    }
-}
-
-pub fn load(code: Assembler) -> io::Result<Program> {
-    Program::load(ProgramKind::RawTracepoint, code, LICENCE)
 }

@@ -8,7 +8,7 @@ use std::{
     os::fd::{AsRawFd, BorrowedFd},
 };
 
-use super::programs::{Fetch, fetch_file, files_of_thread, load};
+use super::programs::{fetch_file, files_of_thread};
 use crate::kernel::bpf::{Assembler, Btf, Program, Register::*, Test::*};
 
 pub struct WriteBacks(Program);
@@ -23,7 +23,7 @@ impl WriteBacks {
         fetch_file(code.set(R6, R1), R7, (R6, 0), &files_of_thread(&btf)?);
         code.fetch(R7, R7, &[btf.field("file.f_inode")?]).add(R7, -btf.offset("fuse_inode.inode")?);
         code.fetch(R0, R7, &[copies]).jump_if(R0, Is, 0, none).exit(1).here(none).exit(0);
-        load(code).map(|program| Some(Self(program)))
+        Program::tracing(code).map(|program| Some(Self(program)))
     }
 
     /// Whether any is unanswered. It misses one for the instant in which that takes another's place,

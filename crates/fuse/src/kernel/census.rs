@@ -1,0 +1,121 @@
+//! Finding the threads that are in the middle of a read through the page cache.
+//!
+//! Such a read need send no request, so any thread of the machine is a [`Suspect`] until it has been seen
+//! elsewhere. Looking can wait for an `execve`, which may be waiting for us, so it is for helper threads.
+
+use std::{fs, io};
+
+use baton_wire::Ino;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use super::{
+    call::Call,
+    caller::{self, State, TICKS_OUTSIDE},
+    processes, stack,
+};
+
+/// The kernel calls the first through a table, but may leave it by a jump.
+const READS: [&str; 3] = [" fuse_file_read_iter+", " filemap_read+", " filemap_splice_read+"];
+/// Where a read can sleep with pages in hand, before it has looked at the size.
+const WAITS_FOR_PAGES: [&str; 4] =
+    [" filemap_get_pages", " folio_wait_bit", " fuse_read_folio+", " page_cache_"];
+/// A thread that has been on a CPU at this many looks is put off it for the next.
+const LOOKS_BEFORE_VISIT: u32 = 30;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sight {
+    /// Any read that it was in at the first look has settled on its length. Or we cannot see the thread.
+    Cleared,
+    /// It may be in such a read, of any file, and needs only a CPU.
+    Awake,
+    /// It is waiting for a page of the file.
+    Asleep,
+}
+
+#[derive(Clone, Copy)]
+pub struct Suspect {
+    pub thread: u32,
+    /// Its finished reads and its clock ticks outside the kernel, when it was first found awake.
+    counts: Option<(Option<u64>, u64)>,
+    looks_on_cpu: u32,
+}
+
+/// Only a thread that waits for a request of its own can be in a read and seem idle.
+pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
+    let mut threads = Vec::new();
+    if stack::is_visible() {
+        for process in processes::all()? {
+            let listed = processes::numbers_in(&format!("/proc/{process}/task"));
+            threads.extend(processes::unless_gone(listed)?.unwrap_or_default());
+        }
+    }
+    threads.retain(|it| with_idle || caller::state(*it).is_some_and(|state| state != State::Idle));
+    let suspect = |thread| Suspect { thread, counts: None, looks_on_cpu: 0 };
+    Ok(threads.into_iter().map(suspect).collect())
+}
+
+impl Suspect {
+    pub fn look(&mut self, ino: Ino) -> Sight {
+        self.try_look(ino).unwrap_or(Sight::Cleared)
+    }
+
+    fn try_look(&mut self, ino: Ino) -> Option<Sight> {
+        let thread = self.thread;
+        let _visit = (self.looks_on_cpu >= LOOKS_BEFORE_VISIT).then(|| Visit::to_cpu_of(thread));
+        // A thread on a CPU shows no stack. One that begins to run shows a part, and not the same part twice.
+        let (stack, state) = (caller::read(thread, "stack")?, caller::state(thread)?);
+        let is_in = |functions: &[&str]| functions.iter().any(|it| stack.contains(it));
+        if stack.is_empty() && state == State::Idle && has_exited(thread) {
+            return None;
+        } else if stack.is_empty() || caller::read(thread, "stack")? != stack {
+            self.looks_on_cpu += 1;
+        } else if !is_in(&READS) {
+            return None;
+        } else if state != State::Runnable {
+            return (is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, ino))
+                .then_some(Sight::Asleep);
+        }
+        let (reads, (_, ticks)) = (finished_reads(thread), caller::progress(thread)?);
+        let (reads_at_first, ticks_at_first) = *self.counts.get_or_insert((reads, ticks));
+        (reads == reads_at_first && ticks < ticks_at_first + TICKS_OUTSIDE).then_some(Sight::Awake)
+    }
+}
+
+/// While it lives, the calling thread runs on another's CPU, which makes that one show its stack.
+struct Visit(CpuSet);
+
+impl Visit {
+    fn to_cpu_of(thread: u32) -> Option<Self> {
+        const CPU_FIELD: usize = 36;
+        let stat = caller::read(thread, "stat")?;
+        let number = stat.rsplit_once(") ")?.1.split(' ').nth(CPU_FIELD)?.parse().ok();
+        let (mut cpu, home) = (CpuSet::new(), sched_getaffinity(None).ok()?);
+        cpu.set(number.filter(|it| *it < CpuSet::MAX_CPU)?);
+        sched_setaffinity(None, &cpu).ok().map(|()| Self(home))
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        let _stays_where_it_is = sched_setaffinity(None, &self.0);
+    }
+}
+
+fn has_exited(thread: u32) -> bool {
+    stack::state(thread).is_none_or(|state| matches!(state, 'Z' | 'X'))
+}
+
+/// How many calls like `read` and `sendfile` it has returned from. Those of an `io_uring` do not count.
+fn finished_reads(thread: u32) -> Option<u64> {
+    caller::read(thread, "io")?.lines().find_map(|it| it.strip_prefix("syscr: "))?.parse().ok()
+}
+
+/// False if the sleeping thread's call surely reads a file with another number.
+fn may_be_reading(thread: u32, ino: Ino) -> bool {
+    let number = || {
+        let fd = Call::if_asleep(thread)?.read_descriptor()?;
+        let info = fs::read_to_string(format!("/proc/{thread}/task/{thread}/fdinfo/{fd}")).ok()?;
+        info.lines().find_map(|it| it.strip_prefix("ino:"))?.trim().parse().ok().map(Ino)
+    };
+    number().is_none_or(|number| number == ino)
+}
