@@ -139,6 +139,7 @@ pub struct Caches {
     pub borrowers: Pool,
     prune_threads: Pool,
     survey_threads: Pool,
+    drain_thread: Pool,
 }
 
 impl Caches {
@@ -185,6 +186,7 @@ impl Caches {
             borrowers: Pool::new("fuse-borrow", device.clone()),
             prune_threads: Pool::new("fuse-prune", device.clone()),
             survey_threads: Pool::new("fuse-survey", device.clone()),
+            drain_thread: Pool::at_most(1, "fuse-drain", device.clone()),
             host,
             client,
             device,

@@ -17,10 +17,11 @@ use super::{Caches, Tick};
 use crate::kernel::{
     caller::{self, State},
     census::{self, Sight, Suspect},
-    tails::{Tail, Tails},
+    tails::{self, Tail, Tails},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+const DRAIN_PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Readers {
@@ -132,14 +133,28 @@ impl Caches {
         };
         let cleared = async {
             // A reader that has a CPU lets go in microseconds.
-            self.host.sleep(2 * LOOK_EVERY).await;
-            self.take_census(ino, sleepers.await).await
+            self.host.sleep(LOOK_EVERY / 4).await;
+            if self.has_lent_tail(ino, began) {
+                self.drain_batches().await;
+            }
+            !self.has_lent_tail(ino, began) || self.take_census(ino, sleepers.await).await
         };
         let is_safe = race(let_go, cleared).await.into_inner();
         if is_safe && let Some(lent) = self.readers.borrow_mut().lent.get_mut(&ino) {
             lent.retain(|(_, listed)| *listed > began);
         }
         is_safe
+    }
+
+    /// This only saves a census, so it does not wait long for a CPU that is kept busy.
+    async fn drain_batches(&self) {
+        let drained = async {
+            while self.drain_thread.is_busy() {
+                self.host.sleep(LOOK_EVERY).await;
+            }
+            self.drain_thread.run(|_| tails::drain_batches()).await
+        };
+        let _ = self.host.timeout(DRAIN_PATIENCE, drained).await;
     }
 
     /// Ends once every cached read that is under way has settled on its length, but for sleepers.

@@ -66,6 +66,13 @@ impl Tails {
     }
 }
 
+/// Has each CPU let go of the pages that it has yet to move between LRU lists, as it does any that is read twice.
+pub fn drain_batches() {
+    let (nodes, none) = ([0_i32], std::ptr::null::<u8>());
+    // SAFETY: it is asked to migrate no pages, and so uses none of the lists. Draining comes first.
+    unsafe { libc::syscall(libc::SYS_move_pages, 0, 0_usize, none, nodes.as_ptr(), none, 0) };
+}
+
 /// The references do not count yet: a reader can take the page until just after this has run.
 fn on_drop(
     btf: &Btf,
