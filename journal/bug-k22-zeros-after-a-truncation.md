@@ -22,3 +22,5 @@ unlock, but a trace showed none. The reader probably sleeps there because the pu
 
 **Tests.** `coherence`: `stalls::a_reader_that_stalls_*` failed in 6 runs of 6 before. The long runs failed 7 times in about 20 minutes before, and never in 10 minutes since.
 The last two causes have no test of their own: with `sendfile` in place of `read`, 20 s of the same race showed neither.
+
+**Since replaced.** The waits above were bounded by time, and needed a request from each read. See [Zeros](bug-zeros-for-a-preempted-reader.md).

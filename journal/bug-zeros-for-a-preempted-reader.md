@@ -1,35 +1,47 @@
-# Zeros: a cached `read` that is preempted while the file grows
+# Zeros: a reader that is preempted while the file grows
 
-**How it would show.** A thread reads a file through the page cache while it is lengthened, and gets the new length, with zeros where the old last page ended. It was found by reading the kernel, and later seen as [K22](bug-k22-zeros-after-a-truncation.md).
+**How it shows.** A thread reads a file through the page cache while it is lengthened, and gets the new length, with zeros where the old last page ended. It was found by reading the kernel, and later seen as [K22](bug-k22-zeros-after-a-truncation.md).
 
-**Cause.** `filemap_read` takes a reference to the page in `filemap_get_pages`, and only then reads the file's size. It holds no lock in between. We purge the padded page before the size
-rises, but a thread that already has it copies from it all the same. Every published version of that function that we could find has this order, and none limits the copy to the size that it saw first.
+**Cause.** `filemap_read` and `filemap_splice_read` take a reference to the page, and only then read the file's size. They hold no lock, send no request, and do not check the page again.
+We purge the padded page before the size rises, but a thread that already has it copies from it all the same. So either that page gets the true bytes, or the size waits for the thread.
 
-`filemap_splice_read` does the same, and `sendfile` uses it whether or not the handle bypasses the page cache.
+`sendfile` takes that path even on a handle that bypasses the page cache, until a patch of 2026 to `fuse_splice_read`. Our build of 7.3 also seems to limit a read to the size that it saw first:
+of 889 stalls during growth none gave an old page with a new size, against 14 of 371 during truncation. So there it takes a truncation and then growth.
 
-**Mended for `read`,** which begins with a `GETATTR`, so that growth can wait for its thread: see K22. That wait is bounded, so that a starved reader cannot stop the file's writers.
+## The fix
 
-**Still open for `sendfile` and `splice`.** That thread takes no lock, sends no request if the page is cached, and does not check the page again. So the page would have to get its new bytes before the size rises, or never be cached:
+**Between a purge and a rise, each dropped page that reached beyond the size must have been let go of** (`fuse/src/cache/readers.rs`).
+
+1. An eBPF program lists such pages as they leave the cache, whoever drops them. Another reads a page's count of references. If none is in use, the size rises at once.
+2. Otherwise a census looks at every thread of the machine, until each has been seen outside a cached read, or to have finished one. So a pipe's reference holds nobody up. A thread that keeps its CPU shows no stack,
+   and is cleared by its counts of reads and of user time, or is put off its CPU. Time alone clears nobody. Without eBPF every such rise takes a census.
+3. A writer on the same node raises the size by itself. It holds the write token until it has woken, so that the file cannot be cut, and a page padded, in between (`overshoots.rs`).
+
+This replaced K22's record of each reader's `GETATTR`, its turns between readers and writers, and its three time limits.
 
 | Option | Why not |
 |---|---|
-| Put the new bytes into the old page first | `fuse_notify_store` raises the size before it copies, so every reader could see the zeros. |
-| Read every file whose size is not a multiple of a page past the page cache | `sendfile` and `splice` would still use the page. And nearly every warm `read` would be a request. |
-| Wait for a grace period (`membarrier`) before the size rises | The thread is in no RCU section by then, so a preemptible kernel does not wait for it. |
-| Hold the size back until the page has no references, which `POSIX_FADV_DONTNEED` shows | A pipe keeps a reference for as long as it likes, and the writer would wait for that. |
+| Put the new bytes into the old page first | `fuse_notify_store` raises the size before it copies. A mapping of our own cannot reach a page that has been dropped, and the kernel drops pages without asking. |
+| Never cache a padded page | Nearly every warm `read` of a small file would be a request, and a mapping needs the page. |
+| Wait for a grace period (`membarrier`) | The thread is in no RCU section by then. |
+| Ask `POSIX_FADV_DONTNEED` whether the page is in use | It too sees only pages that are still cached. |
+| The count of references alone | A pipe keeps one for as long as it likes. |
+| The census alone | With 1,800 threads on a loaded machine, listing them takes 40 ms and following them 25. |
+| List only pages that have extra references as they go | The tracepoint comes just before the deletion, so a reader can still take the page. |
 
-**Tests.** `coherence`: `stalls::a_sendfile_that_stalls_with_the_last_page_gets_no_zeros` shows it on demand.
+**What failed.** At first most rises beside a busy reader took a census: a race of truncations and writes made 24 rounds in 8 s instead of 144. A page that is read twice waits in its CPU's batch for the active list,
+which keeps a reference. `move_pages` with no pages drains those batches, and now comes before the census.
 
-`mappings`: `sizes::a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros`. It stops the reader at an arbitrary instruction, with a timer interrupt that takes milliseconds. A fault on the reader's buffer
-would come too late, after the size has been read.
+## What is left
 
-That one has not been seen to fail, and that seems to be owed to the one kernel that it has run on, a build of 7.3 whose source we do not have. Trials by the same method gave:
+These were found by reading, and have no test. Each needs a truncation that races both the read and the growth.
 
-| While the reader is stopped | Stalls | Old page with new size | New page with old size |
-|---|---|---|---|
-| The file shrinks | 371 | 14 | 0 |
-| It grows | 889 | 0 | 82 |
+- **An append that overshoots.** It took its offset from a size that another node had just cut, so on waking it drops its pages and raises the size beyond the file's end. If a `READ` has one of those pages locked,
+  the writer waits for it. Bytes can only be padded, and the writer raises the size straight after the unlock, with no request. An error fails the call, or ends it short. No answer is a deadlock.
+  So the `READ` has to be prevented. For `read` we void the attributes, hold each `GETATTR`, and take censuses until no read is under way, eight at most. That makes such an append take 0.1 to 0.2 s.
+  `sendfile` and `splice` ask nothing first, so one that also stalls just after the unlock gets zeros. The same goes for any late write to a file whose only readers can also write, where no token is held. That part could be mended.
+- **A sleeper, in a file that its node has open for reading and writing.** A reader can sleep with the padded page in hand, behind a `READ` of the next page that began before the truncation. Elsewhere the rise waits for it.
+  Here that `READ` may be waiting for a claim, and so for the node that waits for the rise. It fails if it would raise the size itself, but a refresh or a write goes ahead.
 
-So the method does hit the gap, and that kernel behaves as if it took the smaller of the sizes before and after it took the page. About 4,000 more stalls, with `read` and `sendfile` and a writer on either node, gave no zeros either.
-
-Those trials were made while attributes had a lifetime. Each `read` now waits for a `GETATTR` first, so far fewer of the test's stalls hit the gap. A stall keeps one CPU for about 2 ms.
+**Tests.** `coherence`: `stalls::a_sendfile_that_stalls_with_the_last_page_gets_no_zeros` failed in 3 runs of 3 before. Two more there stall a `read`, and `a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing` needs the census.
+`mappings`: `sizes::a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros` stops the reader at an arbitrary instruction.
