@@ -32,6 +32,9 @@ This replaced K22's record of each reader's `GETATTR`, its turns between readers
 **What failed.** At first most rises beside a busy reader took a census: a race of truncations and writes made 24 rounds in 8 s instead of 144. A page that is read twice waits in its CPU's batch for the active list,
 which keeps a reference. `move_pages` with no pages drains those batches, and now comes before the census.
 
+The census first told a sleeper's file by its number alone. With two mounts on one machine it could wait for the other's reader, and that for its own write token. Once, a token was seized, and a `sendfile` then gave an old length.
+That last step was not traced, so a reader that is starved for as long may have the same effect.
+
 ## What is left
 
 These were found by reading, and have no test. Each needs a truncation that races both the read and the growth.

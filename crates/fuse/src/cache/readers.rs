@@ -17,6 +17,7 @@ use super::{Caches, Tick};
 use crate::kernel::{
     caller::{self, State},
     census::{self, Sight, Suspect},
+    processes::FileId,
     tails::{self, Tail, Tails},
 };
 
@@ -186,7 +187,8 @@ impl Caches {
 
     async fn look_at(&self, suspect: &mut Suspect, ino: Ino, with_idle: bool) -> Sight {
         let (mut copy, thread) = (*suspect, suspect.thread);
-        let look = self.survey_threads.run(move |_| (copy.look(ino), copy));
+        let file = FileId { connection: self.watch.borrow().connection(), ino };
+        let look = self.survey_threads.run(move |_| (copy.look(file), copy));
         // The look may be behind the thread's `execve`, and that be waiting for us.
         let has_gone_idle = async {
             loop {

@@ -5,13 +5,16 @@
 
 use std::{fs, io};
 
-use baton_wire::Ino;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::{
+    fs::CWD,
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
 
 use super::{
     call::Call,
     caller::{self, State, TICKS_OUTSIDE},
-    processes, stack,
+    processes::{self, FileId},
+    stack,
 };
 
 /// The kernel calls the first through a table, but may leave it by a jump.
@@ -55,11 +58,11 @@ pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
 }
 
 impl Suspect {
-    pub fn look(&mut self, ino: Ino) -> Sight {
-        self.try_look(ino).unwrap_or(Sight::Cleared)
+    pub fn look(&mut self, file: FileId) -> Sight {
+        self.try_look(file).unwrap_or(Sight::Cleared)
     }
 
-    fn try_look(&mut self, ino: Ino) -> Option<Sight> {
+    fn try_look(&mut self, file: FileId) -> Option<Sight> {
         let thread = self.thread;
         let _visit = (self.looks_on_cpu >= LOOKS_BEFORE_VISIT).then(|| Visit::to_cpu_of(thread));
         // A thread on a CPU shows no stack. One that begins to run shows a part, and not the same part twice.
@@ -72,7 +75,7 @@ impl Suspect {
         } else if !is_in(&READS) {
             return None;
         } else if state != State::Runnable {
-            return (is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, ino))
+            return (is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, file))
                 .then_some(Sight::Asleep);
         }
         let (reads, (_, ticks)) = (finished_reads(thread), caller::progress(thread)?);
@@ -110,12 +113,9 @@ fn finished_reads(thread: u32) -> Option<u64> {
     caller::read(thread, "io")?.lines().find_map(|it| it.strip_prefix("syscr: "))?.parse().ok()
 }
 
-/// False if the sleeping thread's call surely reads a file with another number.
-fn may_be_reading(thread: u32, ino: Ino) -> bool {
-    let number = || {
-        let fd = Call::if_asleep(thread)?.read_descriptor()?;
-        let info = fs::read_to_string(format!("/proc/{thread}/task/{thread}/fdinfo/{fd}")).ok()?;
-        info.lines().find_map(|it| it.strip_prefix("ino:"))?.trim().parse().ok().map(Ino)
-    };
-    number().is_none_or(|number| number == ino)
+/// False if the sleeping thread's call surely reads another file, or the same through another mount.
+fn may_be_reading(thread: u32, file: FileId) -> bool {
+    let Some(fd) = Call::if_asleep(thread).and_then(Call::read_descriptor) else { return true };
+    !processes::identify(CWD, &format!("/proc/{thread}/task/{thread}/fd/{fd}"))
+        .is_ok_and(|read| read != Some(file))
 }

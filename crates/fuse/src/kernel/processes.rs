@@ -202,7 +202,7 @@ pub fn mapped_files(process: u32) -> Vec<FileId> {
 }
 
 /// It asks for nothing, so no file system is asked either, and another user's is no error.
-fn identify(dir: impl AsFd, path: &str) -> io::Result<Option<FileId>> {
+pub(super) fn identify(dir: impl AsFd, path: &str) -> io::Result<Option<FileId>> {
     let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
     let status = rustix::fs::statx(dir, path, flags, StatxFlags::empty())?;
     let connection = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor;
