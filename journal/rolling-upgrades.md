@@ -34,13 +34,16 @@ process. The types are the same, but the old release really refuses every byte w
 
 ## Results
 
-The first 370 seeds found [one bug](bug-a-fork-that-was-none.md), in consensus.
+The first 370 seeds found [one bug](bug-a-fork-that-was-none.md), in consensus. Each of these, put in for one run, failed its scripted test: writing everything at the release's level, writing only the manifest so,
+not declaring after a reload, and believing a mount.
 
 `scripts/test-upgrade --only next` takes six nodes in three racks and a workstation through four rounds of reloads and a `finish`, under `shot`. These were dev builds on two cores of a busy machine, so the waits say little.
 
 | Tasks a second | Tasks | Failed calls, wrong answers | Median and longest wait |
 |---|---|---|---|
 | 4, more than those cores could do | 917 | 0, 0 | 20 s, 61 s |
+| 1 | 99 | 0, 0 | 0.6 s, 4.6 s |
+| 1 | 116 | 0, 0 | 1.2 s, 8.4 s |
 
 ## What is left
 
