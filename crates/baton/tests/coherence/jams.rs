@@ -7,7 +7,7 @@ use std::{
     os::fd::{AsRawFd, FromRawFd, OwnedFd},
     path::{Path, PathBuf},
     ptr::null_mut,
-    sync::mpsc,
+    sync::{Barrier, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -15,7 +15,7 @@ use std::{
 use crate::{
     common::{Cluster, within},
     names::directory,
-    places::enter_alone,
+    places::{Program, enter_alone},
 };
 
 const PAGE: usize = 4096;
@@ -168,4 +168,54 @@ fn a_move_is_followed_as_soon_as_the_kernel_lets_go_of_its_lock_however_late() {
     assert!(here.join("final/shot").try_exists().unwrap());
     drop(jam);
     within(Duration::from_secs(20), || (path_of(&found) == here.join("final/shot")).then_some(()));
+}
+
+/// A departure: the kernel moves no directory to another parent during such a rename.
+#[test]
+fn a_working_directory_follows_a_move_while_a_rename_on_its_own_mount_is_stuck() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir_all(there.join("wip/shot")).unwrap();
+    let idler = Program::within(&here.join("wip/shot"));
+    let _jam = move_during_a_stuck_rename(&here, &there);
+    assert_eq!(idler.path(&here), Path::new("final/shot"));
+}
+
+/// An open bug: the lookup makes the kernel drop the old name before it has the new one.
+#[test]
+fn a_working_directory_has_a_path_while_its_old_name_is_looked_up_during_a_move() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir_all(there.join("wip/shot")).unwrap();
+    let idler = Program::within(&here.join("wip/shot"));
+    let shown = thread::scope(|scope| {
+        let _jam = Listing::of(&here.join("wip"));
+        scope.spawn(|| fs::rename(there.join("wip/shot"), there.join("shot")).unwrap());
+        scope.spawn(|| while here.join("wip/shot").exists() {});
+        let has_changed = || Some(idler.path(&here)).filter(|it| it != Path::new("wip/shot"));
+        within(Duration::from_secs(20), has_changed)
+    });
+    assert_eq!(shown, Path::new("shot"));
+}
+
+/// An open bug: each kernel keeps its lock on moves until its own rename returns, so one returns first.
+#[test]
+fn two_mounts_that_move_each_others_working_directories_at_once_have_both_followed() {
+    let cluster = Cluster::up();
+    for round in 0..5 {
+        let (tops, start) = (directory(&cluster, round), Barrier::new(2));
+        let shown_after_move = |side: usize| {
+            let (from, to) = (format!("wip{side}/shot"), format!("shot{side}"));
+            fs::create_dir_all(tops[side].join(&from)).unwrap();
+            let idler = Program::within(&tops[1 - side].join(&from));
+            start.wait();
+            fs::rename(tops[side].join(from), tops[side].join(to)).unwrap();
+            idler.path(&tops[1 - side])
+        };
+        let shown = thread::scope(|scope| {
+            let other = scope.spawn(|| shown_after_move(1));
+            [shown_after_move(0), other.join().unwrap()]
+        });
+        assert_eq!(shown, ["shot0", "shot1"].map(PathBuf::from));
+    }
 }
