@@ -30,3 +30,4 @@ A reader that has the cleared page and has yet to look at the size is a case of 
 **Wrong guess.** That the reader had outlasted the timer of K22. The wrong reads took 3 to 21 ms.
 
 **Test.** `coherence`: `falls::a_read_gets_no_zeros_from_a_truncation_that_reaches_its_kernel_after_the_file_has_regrown` forces the order with `userfaultfd` and `ptrace`. It failed in 3 runs of 3 before.
+The race in C has since given no wrong read in about 1,000 rounds, 400 of them with idle readers. That is too few to prove much by itself.

@@ -3,7 +3,7 @@
 //! Such a read need send no request, so any thread of the machine is a [`Suspect`] until it has been seen
 //! elsewhere. Looking can wait for an `execve`, which may be waiting for us, so it is for helper threads.
 
-use std::{fs, io};
+use std::io;
 
 use rustix::{
     fs::CWD,
