@@ -12,3 +12,16 @@ The figures are for one test that starts five nodes, with the guest's boot, on o
 | **One CPU, and that clock** | It passed in 40 s, which the guest took for 5 s. The guest's idle time is skipped, and the host's load does not show in it. |
 
 So a guest has one CPU, and races that need two at the same instant do not show there.
+
+## What it found
+
+Besides [K2 and K4](bug-k2-k4-on-older-kernels.md), on Debian's 6.1.0-47. The first three come of one difference: before Linux 6.16 FUSE writes back a copy of a page, and the page is clean at once.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| On healthy nodes `msync` gave `EIO`, and the log blamed a crash (`circles::a_file_that_is_resized_by_name_*`) | A truncation holds the copies back. A yield's purge found only clean pages, and forgot their twins. A request of our own through the queue was supposed to flush the copies out, but they were not in it yet. | A yield waits until the inode has no copy left, which an eBPF program reads (`kernel/witness/write_backs.rs`). So does an unlock, which could overtake them too; that was found by reading. |
+| A lengthening stood for a second, and then went on regardless (`circles::lengthening_a_file_does_not_wait_*`) | The wait for such a copy has another name in a stack. | Both are known. |
+| 181 and 192 loads of 199 were old just after another node's `munmap` ([K17](bug-k17-munmap-did-not-settle.md)) | `fuse_vma_close` waits only for the pages. It sends nothing that waits for an answer. | **Open.** The daemon has no moment at which to hold the call. |
+| A trial node in a pid namespace gave `EIO` just after a crash | Before 6.5 the dead mount stays, and callers were checked for its locks although it had none. | Such a mount is passed over. |
+
+Taking the file's lock would also have shown that a truncation is over, with no eBPF. But the truncation goes on to wait for a read that waits for the yield.
