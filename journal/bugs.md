@@ -24,7 +24,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [O8](bug-o8-two-reloads-stop-a-group.md): two reloads at once, beside an absent node, stopped the tree
 - [O9](bug-o9-in-doubt-after-a-drain.md): after a drain, healthy nodes stayed in doubt
 - [O10](bug-o10-a-blackout-with-one-machine-away.md): after a blackout, one machine that did not boot stopped its groups
-- [O12, O13](bug-o12-o13-promises-of-an-earlier-life.md): a silent peer counts a promise that a disk has forgotten (partly open)
+- [O12, O13](bug-o12-o13-promises-of-an-earlier-life.md): a silent peer counted a promise that a disk had forgotten
 - [O11](bug-o11-three-lost-disks.md): three destroyed disks ended part of the tree, or all of it, for good
 
 **Fencing and locks**

@@ -182,6 +182,8 @@ impl<M: Machine> Engine<M> {
                 replica.transfers.note_receipt(from, attempt, next);
             }
             Body::Receipt { .. } => {}
+            Body::Recount => replica.node.borrow_mut().answer_recount(from, envelope.term),
+            Body::VoteStands => replica.node.borrow_mut().count_vote(from, envelope.term),
             Body::Hail => replica.node.borrow_mut().reassure(from.node),
             Body::Plea { last } => replica.node.borrow_mut().hear_plea(from, envelope.term, last),
             Body::Inquiry { nonce } => {

@@ -58,6 +58,9 @@ pub(crate) enum Body {
     Plea {
         last: u64,
     },
+    /// A candidate that has a majority asks a voter whether it still has its vote on its disk.
+    Recount,
+    VoteStands,
 }
 
 /// Answers an inquiry.

@@ -11,6 +11,7 @@ mod inbound;
 mod leading;
 mod pace;
 mod probation;
+mod recount;
 mod thrift;
 
 use std::{collections::VecDeque, rc::Rc};
@@ -27,6 +28,7 @@ use self::{
     elections::{ELECTION_TICKS, LOYAL_TICKS},
     pace::Pace,
     probation::{Excuses, Probation},
+    recount::Backers,
     thrift::Thrift,
 };
 use crate::{
@@ -73,6 +75,7 @@ pub(crate) struct Node {
     awaits_turn: bool,
     /// The tick at which it last heard from a leader.
     led_at: u64,
+    backers: Backers,
 
     pub wanted: Wanted,
     /// While leading: the tick until which each peer counts as answering.
@@ -135,6 +138,7 @@ impl Node {
             eager_until: 0,
             awaits_turn: false,
             led_at: 0,
+            backers: Backers::default(),
             wanted: Wanted::default(),
             heard: Map::default(),
             earlier_commit: 0,

@@ -162,7 +162,7 @@ impl Liar {
     fn body(&mut self) -> Body {
         let (at, commit, read) = (self.point(), self.point(), Bytes::from(vec![1; 8]));
         let kind = self.rng.pick(&[Campaign::Trial, Campaign::Election, Campaign::Succession]);
-        Body::Raft(match self.rng.below(12) {
+        Body::Raft(match self.rng.below(16) {
             0 | 1 => {
                 let entries = (0..self.rng.below(3)).map(|_| self.entry()).collect();
                 Raft::Append { after: at, commit: commit.index, entries }
@@ -180,6 +180,8 @@ impl Liar {
             }
             9 => Raft::TakeOver,
             10 => return Body::Receipt { attempt: 1, next: at.index },
+            11 => return Body::Recount,
+            12..15 => return Body::VoteStands,
             _ => {
                 let completes =
                     Some(Applied { last: at, checksum: 0, membership: self.membership() });

@@ -39,6 +39,8 @@ pub enum Rule {
     Fence,
     /// A proven majority is enough only if the leader of its latest term has answered too.
     AskLeader,
+    /// A vote counts only if it is still on its disk once a majority has voted.
+    Recount,
 }
 
 pub struct Probation {
@@ -63,6 +65,19 @@ struct Disk {
     /// It has no vote left in this term.
     term: u8,
     log: Log,
+    /// The election in which it cast that vote. Only an old disk can lack one, so no other notes it.
+    vote: Option<Election>,
+}
+
+/// Whether it began after the blackout, and its number since.
+type Election = (bool, u8);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Candidacy {
+    election: Election,
+    votes: Tally,
+    /// The old disks whose votes have yet to be recounted.
+    doubted: Voters,
 }
 
 /// Only an old disk can answer twice, so the others need no names, and can then change places.
@@ -77,8 +92,7 @@ enum Role {
     Mute,
     #[default]
     Follower,
-    /// With those that have voted for it.
-    Candidate(Tally),
+    Candidate(Candidacy),
     /// With those that have acknowledged its entry.
     Leader(Tally),
 }
@@ -110,6 +124,10 @@ pub enum Action {
         voter: usize,
         candidate: usize,
     },
+    Recount {
+        voter: usize,
+        candidate: usize,
+    },
     Append {
         leader: usize,
         follower: usize,
@@ -136,6 +154,25 @@ impl Replica {
 }
 
 impl State {
+    fn recount(&mut self, voter: usize, candidate: usize) -> Option<()> {
+        let Replica { disk, role: Role::Candidate(mut bid), .. } = self.replicas[candidate] else {
+            return None;
+        };
+        let own = self.replicas[voter];
+        when(bid.votes.count >= QUORUM && own.role != Role::Mute)?;
+        when(own.disk.term == disk.term && own.disk.vote == Some(bid.election))?;
+        bid.doubted &= !(1 << voter);
+        self.judge(candidate, bid);
+        Some(())
+    }
+
+    fn judge(&mut self, candidate: usize, bid: Candidacy) {
+        self.replicas[candidate].role = Role::Candidate(bid);
+        if bid.votes.count - bid.doubted.count_ones() as u8 >= QUORUM {
+            self.crown(candidate);
+        }
+    }
+
     fn crown(&mut self, at: usize) {
         let leader = &mut self.replicas[at];
         leader.disk.log |= 1 << leader.disk.term;
@@ -153,23 +190,24 @@ impl Tally {
 impl Probation {
     fn count(&self, tally: Tally, voter: usize) -> Tally {
         let name = Voters::from(voter < self.old_disks) << voter;
-        match tally.count + u8::from(tally.old_disks & name == 0) {
-            QUORUM.. => Tally::ENOUGH,
-            count => Tally { count, old_disks: tally.old_disks | name },
+        Tally {
+            count: tally.count + u8::from(tally.old_disks & name == 0),
+            old_disks: tally.old_disks | name,
         }
     }
 
     fn vote(&self, state: &mut State, voter: usize, candidate: usize) -> Option<()> {
-        let Replica { disk, role: Role::Candidate(votes), .. } = state.replicas[candidate] else {
+        let Replica { disk, role: Role::Candidate(mut bid), .. } = state.replicas[candidate] else {
             return None;
         };
-        let (own, votes) = (&mut state.replicas[voter], self.count(votes, voter));
+        let own = &mut state.replicas[voter];
         when(own.may_back(disk.log) && disk.term > own.disk.term && disk.log >= own.disk.log)?;
         (own.disk.term, own.role) = (disk.term, Role::Follower);
-        state.replicas[candidate].role = Role::Candidate(votes);
-        if votes == Tally::ENOUGH {
-            state.crown(candidate);
+        if voter < self.old_disks && self.obeys(Rule::Recount) {
+            own.disk.vote = Some(bid.election);
+            bid.doubted |= 1 << voter;
         }
+        state.judge(candidate, Candidacy { votes: self.count(bid.votes, voter), ..bid });
         Some(())
     }
 
@@ -177,13 +215,14 @@ impl Probation {
         let Replica { disk, role: Role::Leader(holders), .. } = state.replicas[leader] else {
             return None;
         };
-        let (own, holders) = (&mut state.replicas[follower], self.count(holders, follower));
+        let (own, mut holders) = (&mut state.replicas[follower], self.count(holders, follower));
         when(own.role != Role::Mute && disk.term >= own.disk.term && own.disk != disk)?;
         (own.disk, own.role) = (disk, Role::Follower);
         if own.is_proven() {
             own.floor = 0;
         }
-        if holders == Tally::ENOUGH {
+        if holders.count >= QUORUM {
+            holders = Tally::ENOUGH;
             state.committed |= 1 << disk.term;
         }
         state.replicas[leader].role = Role::Leader(holders);
@@ -239,7 +278,7 @@ impl Model for Probation {
     fn init_states(&self) -> Vec<State> {
         let led_by = |leader| {
             let mut state = State::default();
-            state.replicas.iter_mut().for_each(|it| it.disk = Disk { term: 1, log: 1 });
+            state.replicas.iter_mut().for_each(|it| it.disk = Disk { term: 1, log: 1, vote: None });
             state.crown(leader);
             state
         };
@@ -263,6 +302,9 @@ impl Model for Probation {
                 Role::Follower => {}
                 Role::Candidate(_) => {
                     actions.extend(others.map(|voter| Action::Vote { voter, candidate: at }));
+                    actions.extend(
+                        (0..self.old_disks).map(|voter| Action::Recount { voter, candidate: at }),
+                    );
                 }
                 Role::Leader(_) => {
                     actions.extend(others.map(|follower| Action::Append { leader: at, follower }));
@@ -282,9 +324,13 @@ impl Model for Probation {
             Action::Stand(at) => {
                 state.elections += 1;
                 state.replicas[at].disk.term += 1;
-                state.replicas[at].role = Role::Candidate(Tally::OWN);
+                state.replicas[at].disk.vote = None;
+                let election = (state.is_after_blackout, state.elections);
+                state.replicas[at].role =
+                    Role::Candidate(Candidacy { election, votes: Tally::OWN, doubted: 0 });
             }
             Action::Vote { voter, candidate } => self.vote(&mut state, voter, candidate)?,
+            Action::Recount { voter, candidate } => state.recount(voter, candidate)?,
             Action::Append { leader, follower } => self.append(&mut state, leader, follower)?,
             Action::CopyDisk(at) => _ = state.copies[at].get_or_insert(state.replicas[at].disk),
             Action::Blackout { struck } => {

@@ -48,6 +48,10 @@ impl Node {
         }
         match message {
             _ if term < self.term() => {}
+            Raft::Ballot { trial: false, granted: true, .. } => {
+                self.note_backer(replica_id(from), term);
+                return Ok(());
+            }
             Raft::Heartbeat { dozing: true, .. } => self.note_leader(Pace::Dozing),
             Raft::Heartbeat { .. } | Raft::Append { .. } => self.note_leader(Pace::Busy),
             _ => {}

@@ -2,6 +2,7 @@
 
 use baton_consensus::{Config, Error};
 use baton_wire::NodeId;
+use baton_world::Verdict;
 
 use crate::cluster::{Cluster, FOUNDERS, MS, SECOND, ids, others};
 
@@ -114,6 +115,44 @@ fn a_leader_that_four_voters_went_on_without_cannot_commit_with_a_forgotten_ackn
 #[test]
 fn a_leader_that_slept_through_one_restart_cannot_commit_with_a_forgotten_acknowledgement() {
     expect_no_commit_with_a_forgotten_acknowledgement(0);
+}
+
+/// The candidate sleeps with the old disk's vote. Its request reaches a third voter only after the
+/// leader has committed more with that disk.
+#[test]
+fn a_candidate_cannot_win_with_a_vote_that_a_disk_has_forgotten() {
+    let (cluster, leader, [candidate, old, late, _]) = settled(0);
+    let (world, copy) = (&cluster.world, cluster.world.snapshot(NodeId(old)));
+    let filter = move |is_old_heard: bool| {
+        world.set_filter(move |packet| match (packet.from.node.0, packet.to.node.0) {
+            link if link == (candidate, late) => Verdict::Hold,
+            link if link == (candidate, old) => Verdict::Pass,
+            link if link.0 == candidate || link == (leader, late) => Verdict::Drop,
+            link if link == (old, leader) && !is_old_heard => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+    };
+    filter(false);
+    cluster.group(leader, 0).unwrap().transfer(Some(NodeId(candidate)));
+    cluster.await_that("the candidacy", || !world.held().is_empty());
+    world.run_for(30 * MS);
+    world.pause(NodeId(candidate));
+    world.roll_back(NodeId(old), &copy);
+    filter(true);
+    cluster.start(old);
+    assert!(world.block_on(cluster.try_write(leader, 0, 8)));
+
+    world.release_held();
+    world.resume(NodeId(candidate));
+    world.run_for(30 * MS);
+    world.clear_filter();
+    world.release_held();
+    world.run_for(SECOND);
+    assert_eq!(
+        FOUNDERS.map(|node| cluster.failure(node).map(|it| it.to_string())),
+        [const { None }; 5]
+    );
+    cluster.settle(&FOUNDERS);
 }
 
 #[test]

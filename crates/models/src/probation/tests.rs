@@ -44,8 +44,8 @@ fn an_old_disk_that_restarts_alone_loses_nothing_only_if_it_asks_the_leader() {
     assert_eq!(refute(lone_restart([0, 1], Some(AskLeader))), Some(NOTHING_LOST));
 }
 
-/// The real rule has this gap too: O12 in the README.
 #[test]
-fn a_forgotten_vote_for_a_silent_candidate_can_lose_an_entry() {
-    assert_eq!(refute(lone_restart([1, 1], None)), Some(NOTHING_LOST));
+fn a_forgotten_vote_loses_nothing_only_if_votes_are_recounted() {
+    verify(lone_restart([1, 1], None));
+    assert_eq!(refute(lone_restart([1, 0], Some(Recount))), Some(NOTHING_LOST));
 }
