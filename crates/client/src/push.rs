@@ -17,9 +17,18 @@ impl Client {
     pub async fn push(&self, ino: Ino, what: Lasting) {
         let pushed = self.ask(ino.shard(), Query::Push { ino, what });
         match what {
-            Lasting::Place => drop(pushed.await),
-            Lasting::Owner => drop(self.0.host.timeout(PUSH_LIMIT, pushed).await),
+            Lasting::Place | Lasting::Settled { .. } => drop(pushed.await),
+            Lasting::Owner | Lasting::Moving { .. } => {
+                drop(self.0.host.timeout(PUSH_LIMIT, pushed).await)
+            }
         }
+    }
+
+    /// Tells other mounts that we are about to move a directory into `to`. Gives what to push afterwards.
+    pub async fn give_notice(&self, ino: Ino, to: Ino) -> Lasting {
+        let notice = self.0.host.random();
+        self.push(ino, Lasting::Moving { notice, to }).await;
+        Lasting::Settled { notice }
     }
 
     /// A mount that is out of touch may not get its answers for a long time, so it lets the change go on.

@@ -24,6 +24,7 @@ mod lifetime;
 mod links;
 mod names;
 mod nodes;
+mod notices;
 mod overshoots;
 mod pages;
 mod parents;

@@ -15,6 +15,7 @@ mod locks;
 mod mappings;
 mod meter;
 mod names;
+mod notices;
 mod orphans;
 mod owner;
 mod parents;

@@ -109,12 +109,16 @@ pub enum Refreshed {
 }
 
 /// Something that a kernel keeps of an inode with no lifetime, and uses without asking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lasting {
     /// A directory's name and parent, for `getcwd`.
     Place,
     /// For the check on a `chmod`.
     Owner,
+    /// Notice that the place may be about to change, to one in the directory `to`.
+    Moving { notice: u64, to: Ino },
+    /// The place, once the move of that notice has been made or refused.
+    Settled { notice: u64 },
 }
 
 /// Asks a mount to bring these up to date in its kernel. The reply is false if it is still at work.

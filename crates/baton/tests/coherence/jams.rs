@@ -3,90 +3,19 @@
 use std::{
     env,
     fs::{self, File},
-    io,
-    os::fd::{AsRawFd, FromRawFd, OwnedFd},
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
-    ptr::null_mut,
     sync::{Barrier, mpsc},
-    thread::{self, JoinHandle},
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use crate::{
-    common::{Cluster, within},
+    common::{Cluster, jam::Listing, within},
     names::directory,
     places::{Program, enter_alone},
+    stopped::signal,
 };
-
-const PAGE: usize = 4096;
-const UFFD_API: u64 = 0xaa;
-const UFFDIO_API: libc::Ioctl = 0xc018_aa3f;
-const UFFDIO_REGISTER: libc::Ioctl = 0xc020_aa00;
-const UFFDIO_REGISTER_MODE_MISSING: u64 = 1;
-
-/// Starts a call, and waits until it sleeps in such a function of the kernel, and not for a reply.
-fn stuck_in<T: Send + 'static>(
-    function: &str,
-    call: impl FnOnce() -> T + Send + 'static,
-) -> JoinHandle<T> {
-    let (began, has_begun) = mpsc::channel();
-    let caller = thread::spawn(move || {
-        began.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
-        call()
-    });
-    let thread = has_begun.recv().unwrap();
-    let read = |file| fs::read_to_string(format!("/proc/self/task/{thread}/{file}")).unwrap();
-    let is_there =
-        || Some(read("stack")).is_some_and(|it| it.contains(function) && !it.contains("_request"));
-    let is_stuck = || !read("status").contains("State:\tR") && is_there();
-    within(Duration::from_secs(60), || is_stuck().then_some(()));
-    caller
-}
-
-/// While it lives, a listing shares the directory's lock, since its buffer has no page.
-struct Listing {
-    faults: Option<OwnedFd>,
-    threads: Vec<JoinHandle<()>>,
-}
-
-impl Listing {
-    fn of(dir: &Path) -> Self {
-        let dir = File::open(dir).unwrap();
-        let check = |status: i64| assert!(status >= 0, "{}", io::Error::last_os_error());
-        // SAFETY: a new descriptor and a new mapping, and each argument is as long as its request says.
-        let (faults, buffer) = unsafe {
-            let faults = libc::syscall(libc::SYS_userfaultfd, libc::O_CLOEXEC);
-            check(faults);
-            let (access, kind) =
-                (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-            let buffer = libc::mmap(null_mut(), PAGE, access, kind, -1, 0) as u64;
-            let mut range = [buffer, PAGE as u64, UFFDIO_REGISTER_MODE_MISSING, 0];
-            check(libc::ioctl(faults as i32, UFFDIO_API, &mut [UFFD_API, 0, 0]).into());
-            check(libc::ioctl(faults as i32, UFFDIO_REGISTER, &mut range).into());
-            (OwnedFd::from_raw_fd(faults as i32), buffer)
-        };
-        // SAFETY: the buffer is that long, and nothing else uses it.
-        let list = move || unsafe {
-            libc::syscall(libc::SYS_getdents64, dir.as_raw_fd(), buffer, PAGE);
-            libc::munmap(buffer as *mut _, PAGE);
-        };
-        Self { faults: Some(faults), threads: vec![stuck_in("getdents", list)] }
-    }
-
-    /// With a `mkdir` queued behind it, nobody else gets even a share of the lock.
-    fn with_queue(dir: &Path) -> Self {
-        let (mut listing, queued) = (Self::of(dir), dir.join("queued"));
-        listing.threads.push(stuck_in("filename_create", || fs::create_dir_all(queued).unwrap()));
-        listing
-    }
-}
-
-impl Drop for Listing {
-    fn drop(&mut self) {
-        self.faults = None;
-        self.threads.drain(..).for_each(|thread| thread.join().unwrap());
-    }
-}
 
 /// What `getcwd` would give there.
 fn path_of(dir: &File) -> PathBuf {
@@ -121,9 +50,7 @@ fn move_during_a_stuck_rename(here: &Path, there: &Path) -> Listing {
     ["listed", "from/other", "final"]
         .iter()
         .for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
-    let mut jam = Listing::of(&here.join("listed"));
-    let (from, to) = (here.join("from/other"), here.join("listed/other"));
-    jam.threads.push(stuck_in("rename", || fs::rename(from, to).unwrap()));
+    let jam = Listing::with_rename(here.join("from/other"), &here.join("listed"));
     fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap();
     jam
 }
@@ -181,21 +108,85 @@ fn a_working_directory_follows_a_move_while_a_rename_on_its_own_mount_is_stuck()
     assert_eq!(idler.path(&here), Path::new("final/shot"));
 }
 
-/// An open bug: the lookup makes the kernel drop the old name before it has the new one.
+/// Has another mount move `wip/shot` to `final/shot`, and makes two calls here between the commit and our
+/// kernel's move. The first may wait for that.
+fn during_a_move<T: Send>(
+    cluster: &Cluster,
+    call: impl FnOnce() -> T + Send,
+    meanwhile: impl FnOnce(),
+) -> T {
+    let [here, there, aside] = [0, 1, 2].map(|node| cluster.mount(node));
+    fs::create_dir(there.join("final")).unwrap();
+    thread::scope(|scope| {
+        let jam = Listing::of(&here.join("wip"));
+        scope.spawn(|| fs::rename(there.join("wip/shot"), there.join("final/shot")).unwrap());
+        within(Duration::from_secs(60), || aside.join("final/shot").exists().then_some(()));
+        let call = scope.spawn(call);
+        thread::sleep(Duration::from_millis(50));
+        meanwhile();
+        drop(jam);
+        call.join().unwrap()
+    })
+}
+
 #[test]
 fn a_working_directory_has_a_path_while_its_old_name_is_looked_up_during_a_move() {
     let cluster = Cluster::up();
-    let [here, there] = directory(&cluster, 0);
-    fs::create_dir_all(there.join("wip/shot")).unwrap();
-    let idler = Program::within(&here.join("wip/shot"));
-    let shown = thread::scope(|scope| {
-        let _jam = Listing::of(&here.join("wip"));
-        scope.spawn(|| fs::rename(there.join("wip/shot"), there.join("shot")).unwrap());
-        scope.spawn(|| while here.join("wip/shot").exists() {});
-        let has_changed = || Some(idler.path(&here)).filter(|it| it != Path::new("wip/shot"));
-        within(Duration::from_secs(20), has_changed)
-    });
-    assert_eq!(shown, Path::new("shot"));
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    fs::create_dir_all(there.join("wip/draft")).unwrap();
+    let idler = Program::within(&here.join("wip/draft"));
+    // After this the name gets no lifetime, whose eviction would hold the lookup back by itself.
+    fs::rename(there.join("wip/draft"), there.join("wip/shot")).unwrap();
+    let has_a_path = || assert_eq!(idler.path(&here), Path::new("wip/shot"));
+    assert!(!during_a_move(&cluster, || here.join("wip/shot").try_exists().unwrap(), has_a_path));
+    assert_eq!(idler.path(&here), Path::new("final/shot"));
+}
+
+#[test]
+fn a_path_descriptor_that_is_opened_by_the_new_name_during_a_move_follows_the_next_one() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    fs::create_dir_all(here.join("wip/shot")).unwrap();
+    let _idler = Program::within(&here.join("wip/shot"));
+    let open =
+        || File::options().read(true).custom_flags(libc::O_PATH).open(here.join("final/shot"));
+    let found = during_a_move(&cluster, open, || ()).unwrap();
+    fs::rename(there.join("final/shot"), there.join("take")).unwrap();
+    assert_eq!(path_of(&found), here.join("take"));
+}
+
+/// No survey looks at a descriptor. The mover is stopped a little later in each round, so that some rounds
+/// catch it between its commit and its push.
+#[test]
+fn a_move_is_followed_though_its_mover_stops_in_the_middle_of_the_rename() {
+    let cluster = Cluster::up();
+    let [here, aside, there] = [0, 1, 4].map(|node| cluster.mount(node));
+    fs::create_dir(there.join("0")).unwrap();
+    let found = File::open(here.join("0")).unwrap();
+    let rename = |from: u32| {
+        fs::rename(there.join(from.to_string()), there.join((from + 1).to_string())).unwrap();
+    };
+    let began = Instant::now();
+    rename(0);
+    let takes = began.elapsed();
+    for round in 1..8 {
+        thread::scope(|scope| {
+            scope.spawn(|| rename(round));
+            thread::sleep(takes * round / 8);
+            signal(cluster.pid(4), libc::SIGSTOP);
+            let check = scope.spawn(|| {
+                thread::sleep(takes);
+                let to = (round + 1).to_string();
+                if aside.join(&to).try_exists().unwrap() {
+                    let has_followed = || (path_of(&found) == here.join(&to)).then_some(());
+                    within(Duration::from_secs(20), has_followed);
+                }
+            });
+            let checked = check.join();
+            signal(cluster.pid(4), libc::SIGCONT);
+            checked.unwrap();
+        });
+    }
 }
 
 /// An open bug: each kernel keeps its lock on moves until its own rename returns, so one returns first.

@@ -272,6 +272,31 @@ fn its_path_is_the_old_one_or_the_new_one_all_through_a_move() {
     });
 }
 
+/// Some of the lookups are past the parent when the notice comes, and are answered after the commit.
+#[test]
+fn a_working_directory_never_loses_its_path_to_lookups_that_race_its_moves() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    let path = |turn: usize| format!("{}/{turn}", ["wip", "final"][turn / 2 % 2]);
+    ["wip/0", "final"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
+    let (idler, moves) = (Program::within(&here.join("wip/0")), AtomicUsize::new(0));
+    let look = || {
+        let turn = moves.load(SeqCst);
+        assert!(turn == 0 || !here.join(path(turn - 1)).try_exists().unwrap());
+        here.join(path(turn)).try_exists().unwrap();
+    };
+    let check = || {
+        let shown = idler.path(&here);
+        assert!(!shown.to_str().unwrap().ends_with("(deleted)"), "{shown:?}");
+    };
+    while_checking(&[&look, &look, &check], || {
+        for turn in 0..40 {
+            fs::rename(there.join(path(turn)), there.join(path(turn + 1))).unwrap();
+            moves.fetch_add(1, SeqCst);
+        }
+    });
+}
+
 #[test]
 fn a_chrooted_programs_working_directory_follows_a_move_and_stays_below_its_root() {
     Cluster::up().sh(r#"mkdir -p mnt/1/jail/{wip/shot,final}

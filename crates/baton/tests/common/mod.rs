@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test program uses only some of this")]
 
 pub mod gate;
+pub mod jam;
 pub mod load;
 pub mod small;
 

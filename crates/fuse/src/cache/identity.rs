@@ -65,6 +65,9 @@ impl Caches {
             }
             (_, None) => before,
         };
+        if self.nodes.borrow().vouched_at(place).is_some_and(|it| it != node) {
+            self.nodes.borrow_mut().unvouch_name(place);
+        }
         if let Some((thread, _)) = seeker {
             self.nodes.borrow_mut().give(thread, place, node, self.host.now());
         }

@@ -71,6 +71,9 @@ pub struct Nodes {
     /// By the hash of a name, the directories that have lately lost it, and the sweeps that each has left.
     #[serde(skip)]
     leavers: Map<u64, Map<Ino, u8>>,
+    /// By the hash of a name, the id with which it may be confirmed whatever it means now. See `notices`.
+    #[serde(skip)]
+    vouched: Map<u64, Node>,
     /// The directories whose own ids are left where they are.
     #[serde(skip)]
     abandoned: Set<Ino>,
@@ -140,6 +143,9 @@ impl Nodes {
     }
 
     pub fn set_abandoned(&mut self, ino: Ino, is_abandoned: bool) {
+        if is_abandoned {
+            self.unvouch(ino);
+        }
         match is_abandoned && self.homes.contains_key(&ino) {
             true => self.abandoned.insert(ino),
             false => self.abandoned.remove(&ino),
@@ -148,6 +154,28 @@ impl Nodes {
 
     pub fn leavers(&self, place: u64) -> impl Iterator<Item = Ino> {
         self.leavers.get(&place).into_iter().flat_map(|inos| inos.keys().copied())
+    }
+
+    pub fn vouch(&mut self, dir: Node, place: (Node, &Name)) {
+        self.vouched.insert(hash(place), dir);
+    }
+
+    pub fn vouched_at(&self, place: (Node, &Name)) -> Option<Node> {
+        if self.vouched.is_empty() {
+            return None;
+        }
+        self.vouched.get(&hash(place)).copied()
+    }
+
+    /// The kernel is getting something new under this name, and a lookup does not say which it confirms.
+    pub fn unvouch_name(&mut self, place: (Node, &Name)) {
+        self.vouched.remove(&hash(place));
+    }
+
+    /// Walks go unchecked from now on, so only names that they can no longer find stay vouched for.
+    pub fn unvouch(&mut self, ino: Ino) {
+        let (dir, home) = (self.own(ino), self.home(ino).and_then(|(_, place)| place));
+        self.vouched.retain(|place, it| *it != dir || home.is_some_and(|home| home != *place));
     }
 
     /// The kernel has been told of this directory in `parent`.
@@ -289,6 +317,7 @@ impl Nodes {
 
     /// Our own change has removed this name. The kernel may kill any directory that it had there.
     pub fn vacate(&mut self, place: &Place) -> Vec<Ino> {
+        self.unvouch_name((place.0, &place.1));
         let residents = self.residents.remove(place).unwrap_or_default();
         for ino in &residents {
             self.homes.entry(*ino).and_modify(|home| home.place = None);
@@ -385,6 +414,12 @@ impl Nodes {
             });
             !inos.is_empty()
         });
+        let mut vouched = std::mem::take(&mut self.vouched);
+        vouched.retain(|place, dir| {
+            self.leavers(*place).any(|it| it == self.ino(*dir))
+                || self.home(self.ino(*dir)) == Some((*dir, Some(*place)))
+        });
+        self.vouched = vouched;
     }
 
     /// A fresh id, which is a spare unless it is made a directory's home.
@@ -400,6 +435,7 @@ impl Nodes {
     }
 
     fn settle(&mut self, ino: Ino, node: Node, place: Place) {
+        self.unvouch_name((place.0, &place.1));
         self.lodgings.remove(&node);
         self.abandoned.remove(&ino);
         self.residents.entry(place.clone()).or_default().push(ino);

@@ -226,6 +226,7 @@ impl Caches {
         self.looked_up(dir, &attr);
         if let Some(name) = name {
             let (place, Attr { ino, kind, .. }) = ((request.node, name), attr);
+            self.nodes.borrow_mut().unvouch_name(place);
             self.names.borrow_mut().supersede(place, Entry { ino, kind });
             self.victims.borrow_mut().told(place, Some((ino, kind)));
         }

@@ -10,11 +10,11 @@ use std::time::Duration;
 use baton_host::{Map, Signal, Time};
 use baton_wire::{
     Ino,
-    fs::{Attr, Name},
+    fs::{Attr, Kind, Name},
     timing::PUSH_LIMIT,
 };
 
-use super::{Caches, nodes};
+use super::{Caches, nodes, notices::Notice};
 use crate::kernel::{
     request::{Node, Request},
     stack,
@@ -27,6 +27,7 @@ pub struct Places {
     unattended: Vec<Ino>,
     /// The hash of the name in each lookup that has not been answered, by its request.
     lookups: Map<u64, u64>,
+    pub(super) notices: Map<u64, Notice>,
     changed: Signal,
     answered: Signal,
 }
@@ -152,6 +153,14 @@ impl Caches {
     pub fn recognise(&self, dir: &Attr, name: &Name) {
         let place = (self.own_node(dir.parent), name);
         self.nodes.borrow_mut().recognise(dir.ino, place);
+    }
+
+    /// The directory that the thread's rename has found under this name.
+    pub fn directory_at(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
+        let nodes = self.nodes.borrow();
+        let given = nodes.given(thread, place).map(|node| nodes.ino(node));
+        let is_dir = |ino: &Ino| self.with_inode(*ino, |it| it.told().kind) == Some(Kind::Dir);
+        nodes.residents(place).last().copied().or(given).filter(is_dir)
     }
 
     /// The directories that have just lost this name in the kernel.

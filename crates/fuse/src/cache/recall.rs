@@ -95,6 +95,12 @@ impl Kernel for Link {
             match (filesystem, what) {
                 (Some(filesystem), Lasting::Place) => filesystem.push_place(ino).await,
                 (Some(filesystem), Lasting::Owner) => filesystem.push_owner(ino).await,
+                (Some(filesystem), Lasting::Moving { notice, to }) => {
+                    filesystem.take_notice(notice, ino, to).await;
+                }
+                (Some(filesystem), Lasting::Settled { notice }) => {
+                    filesystem.settle_notice(notice, ino).await;
+                }
                 (None, _) => {}
             }
         })

@@ -78,6 +78,14 @@ impl Stack {
         self.0.contains(" fuse_lookup+") || self.0.contains(" fuse_atomic_open+")
     }
 
+    /// Whether a program's own path has led to a name that the kernel has, and that the call is not to change.
+    pub fn confirms_name_to_use(&self) -> bool {
+        let walks = [" link_path_walk", " path_lookupat", " path_openat", " filename_create"];
+        walks.iter().any(|function| self.0.contains(function))
+            && !self.looks_up_anew()
+            && !self.0.contains(" ovl_")
+    }
+
     /// Whether this is a walk's last word on a name, so that its call is over if there is none.
     pub fn fails_if_absent(&self) -> bool {
         self.looks_up_anew() && self.0.contains("lookup_slow") && !self.0.contains(" ovl_")
@@ -93,6 +101,11 @@ impl Stack {
     /// Whether a program is opening a path, which it would walk again after `ESTALE`.
     pub fn opens_path(&self) -> bool {
         self.0.contains(" path_openat") && !self.0.contains(" ovl_")
+    }
+
+    /// Whether that is with `O_PATH`, of which we hear nothing but the walk.
+    pub fn opens_path_only(&self) -> bool {
+        self.opens_path() && self.0.contains(" path_lookupat")
     }
 
     /// Whether the thread is checking its right to change or open a directory.

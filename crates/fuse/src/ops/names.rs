@@ -73,7 +73,11 @@ impl Filesystem {
 
     /// Answers the lookup by which our own thread has the kernel move a directory.
     fn answer_mover(&self, request: &Request, dir: Node, name: Option<&Name>) -> Result {
-        let attr = convert::attr(&self.caches.show_moved(request, dir, name)?);
+        self.answer_with_id(request, dir, &self.caches.show_moved(request, dir, name)?)
+    }
+
+    fn answer_with_id(&self, request: &Request, dir: Node, attr: &Attr) -> Result {
+        let attr = convert::attr(attr);
         self.answer(request, &convert::entry_out(dir.0, attr, Duration::ZERO, Duration::ZERO))
     }
 
@@ -81,6 +85,11 @@ impl Filesystem {
     async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result<Option<Ino>> {
         let since = self.caches.now();
         let found = self.client.lookup(request.ino, name).await?;
+        if let Some((dir, attr)) = self.former_meaning(request, name, found.map(|it| it.ino)).await
+        {
+            self.answer_with_id(request, dir, &attr)?;
+            return Ok(Some(attr.ino));
+        }
         if found.is_none()
             && self.refusals.may_be_last_try(request.pid)
             && self.stack_of(request).await.is_some_and(|it| it.fails_if_absent())
@@ -93,6 +102,9 @@ impl Filesystem {
             self.tellable(dir, since, Need::Reply).await?;
             self.answer_mover(request, self.caches.own_node(dir.ino), Some(name))?;
             return Ok(Some(dir.ino));
+        }
+        if let Some(dir) = found.filter(|it| it.kind == Kind::Dir) {
+            self.keep_path_out_of_spares(request, name, dir.ino).await?;
         }
         // A lookup that only confirms a name moves nothing, so it can be given an id that is on its way there.
         let mut needs_spare = match found.filter(|it| it.kind == Kind::Dir) {
@@ -284,6 +296,7 @@ impl Filesystem {
         let to_dir = Node(args.to_dir);
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
+        let mut notices = self.give_notices(request, places, mode).await;
         let expected = self.expected(request, places, mode);
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
@@ -307,7 +320,7 @@ impl Filesystem {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
             let moved = dirs.iter().map(|it| self.caches.own_node(*it));
             let _closure = self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir])));
-            self.announce_move(&dirs).await;
+            self.announce_move(&Vec::from_iter(dirs.iter().map(|it| notices.take(*it)))).await;
         }
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;

@@ -198,17 +198,17 @@ impl Filesystem {
     }
 
     /// Not by a lookup, which would wait if the name now meant a file that a dead node was writing.
-    pub(super) async fn has_name(&self, dir: &Attr, name: &Name) -> Result<bool> {
-        if self.client.knows_name(dir.parent, name) {
-            return Ok(self.client.trust_name(dir.parent, name, Some(dir.ino)).is_some());
+    pub(super) async fn has_name(&self, parent: Ino, name: &Name, dir: Ino) -> Result<bool> {
+        if self.client.knows_name(parent, name) {
+            return Ok(self.client.trust_name(parent, name, Some(dir)).is_some());
         }
-        let listing = self.client.list(dir.parent, name.cookie() - 1).await?;
-        Ok(listing.entries.iter().any(|(it, entry)| it == name && entry.ino == dir.ino))
+        let listing = self.client.list(parent, name.cookie() - 1).await?;
+        Ok(listing.entries.iter().any(|(it, entry)| it == name && entry.ino == dir))
     }
 
     async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {
         if let Some((_, name)) = self.caches.place_of(self.caches.own_node(dir.ino))
-            && self.has_name(dir, &name).await?
+            && self.has_name(dir.parent, &name, dir.ino).await?
         {
             return Ok(Some(name));
         }

@@ -57,10 +57,10 @@ impl Filesystem {
     }
 
     /// Has other mounts follow our own move of these directories, while the kernel holds its locks for that.
-    pub(super) async fn announce_move(&self, inos: &[Ino]) {
-        let announced: Vec<_> = inos.iter().map(|ino| (*ino, self.host().now())).collect();
+    pub(super) async fn announce_move(&self, pushes: &[(Ino, Lasting)]) {
+        let announced: Vec<_> = pushes.iter().map(|(ino, _)| (*ino, self.host().now())).collect();
         self.announcing.borrow_mut().extend(&announced);
-        join_all(inos.iter().map(|ino| self.client.push(*ino, Lasting::Place))).await;
+        join_all(pushes.iter().map(|&(ino, what)| self.client.push(ino, what))).await;
         self.announcing.borrow_mut().retain(|it| !announced.contains(it));
     }
 
@@ -78,7 +78,8 @@ impl Filesystem {
             return false;
         };
         let Ok(dir) = self.client.stat(ino).await else { return false };
-        dir.parent == self.caches.ino_of(parent) && self.has_name(&dir, &name).await == Ok(true)
+        dir.parent == self.caches.ino_of(parent)
+            && self.has_name(dir.parent, &name, ino).await == Ok(true)
     }
 
     /// Whether following this directory needs the locks of a move of ours that is itself waiting for other
@@ -91,7 +92,7 @@ impl Filesystem {
     }
 
     /// Waits until the directory is in its place. False if the kernel's locks are not to be had.
-    async fn followed(&self, ino: Ino, gives_way: impl Fn(Duration) -> bool) -> bool {
+    pub(super) async fn followed(&self, ino: Ino, gives_way: impl Fn(Duration) -> bool) -> bool {
         // The round that is under way may have begun before the news.
         let enough = self.caches.following(ino).map_or(0, |it| it.placings + 2);
         while let Some(it) = self.caches.following(ino).filter(|it| it.placings < enough) {

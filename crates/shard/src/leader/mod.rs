@@ -102,7 +102,7 @@ pub struct Leader {
     changes: Flights<(SessionId, u64), Receipt>,
     prepares: Flights<TxnId, Ballot>,
     finishes: Flights<TxnId, ()>,
-    pushes: Flights<(SessionId, Ino), ()>,
+    pushes: Flights<(SessionId, Ino, baton_wire::token::Lasting), ()>,
     /// Who waits for an inode to lose its writer or its claims.
     inode_waits: Waits<Ino>,
     /// The inodes whose claims keep a mount waiting. They take no new claims meanwhile.

@@ -70,9 +70,9 @@ impl Leader {
     ) -> Result<Detail, Refusal> {
         let work = self.clone().push_to_all(asker, ino, what);
         match what {
-            Lasting::Place => self.pushes.join_or_start(self, (asker, ino), work).await?,
             // Its author gives up in time, so an earlier push that is still under way may be of an earlier change.
             Lasting::Owner => work.await?,
+            _ => self.pushes.join_or_start(self, (asker, ino, what), work).await?,
         }
         Ok(Detail::Done)
     }

@@ -1,0 +1,95 @@
+//! The directories that other mounts are about to move.
+//!
+//! If a lookup that confirms a name is told that it has gone, the kernel drops the directory's name, and
+//! `getcwd` fails there. The old id is a right answer too, but only for a call that began before the move.
+//!
+//! So a mover gives *notice* before it commits. From then on each walk through the old parent is checked:
+//! it goes on if the directory is still in its place, and otherwise waits until the kernel has moved it.
+//! Whoever finds the old name in the kernel has then begun before the move, and that name is *vouched* for.
+//!
+//! The check is made in the parent's `GETATTR`, so its attributes must have no lifetime meanwhile.
+
+use baton_wire::{
+    Ino,
+    fs::{Attr, Name},
+};
+
+use super::{Caches, nodes::Place};
+use crate::kernel::request::{Node, Request};
+
+pub struct Notice {
+    ino: Ino,
+    to: Ino,
+    /// A walk has gone on unchecked, so there is no use in holding up others.
+    is_waived: bool,
+}
+
+impl Caches {
+    /// False if it was known already.
+    pub fn add_notice(&self, notice: u64, ino: Ino, to: Ino) -> bool {
+        let notices = &mut self.places.borrow_mut().notices;
+        let is_new = !notices.contains_key(&notice);
+        notices.entry(notice).or_insert(Notice { ino, to, is_waived: false });
+        is_new
+    }
+
+    pub fn has_notice(&self, notice: u64) -> bool {
+        self.places.borrow().notices.contains_key(&notice)
+    }
+
+    pub fn end_notice(&self, notice: u64) {
+        let notices = &mut self.places.borrow_mut().notices;
+        if let Some(Notice { ino, .. }) = notices.remove(&notice)
+            && notices.values().all(|it| it.ino != ino || it.is_waived)
+        {
+            self.nodes.borrow_mut().unvouch(ino);
+        }
+    }
+
+    pub fn waive_notices(&self, ino: Ino) {
+        let notices = &mut self.places.borrow_mut().notices;
+        notices.values_mut().filter(|it| it.ino == ino).for_each(|it| it.is_waived = true);
+        self.nodes.borrow_mut().unvouch(ino);
+    }
+
+    /// The notices for which a walk through this directory must be checked, and what each is to move.
+    pub fn notices_at(&self, dir: Node) -> Vec<(u64, Ino)> {
+        let places = self.places.borrow();
+        let is_parent = |it: &Notice| self.own_node(it.to) == dir || self.was_in(it.ino, dir);
+        let notices = places.notices.iter().filter(|(_, it)| !it.is_waived && is_parent(it));
+        notices.map(|(notice, it)| (*notice, it.ino)).collect()
+    }
+
+    /// Whether this is the last parent under which the kernel is known to have had the directory.
+    pub fn was_in(&self, ino: Ino, parent: Node) -> bool {
+        self.nodes.borrow().last_parent_of(self.own_node(ino)) == Some(parent)
+    }
+
+    /// A question that was asked under this notice has shown its directory in that place.
+    pub fn vouch(&self, notice: u64, place: &Place) {
+        let (places, mut nodes) = (self.places.borrow(), self.nodes.borrow_mut());
+        let Some(it) = places.notices.get(&notice).filter(|it| !it.is_waived) else { return };
+        let dir = nodes.own(it.ino);
+        if nodes.place_of(dir) == Some(place) {
+            nodes.vouch(dir, (place.0, &place.1));
+        }
+    }
+
+    /// The id with which a checked walk may have this name confirmed.
+    pub fn vouched_at(&self, place: (Node, &Name)) -> Option<Node> {
+        let dir = self.nodes.borrow().vouched_at(place)?;
+        // If we have lost track of its parent, walks through that are not checked.
+        let is_tracked = self.place_of(dir).is_some() || self.was_in(self.ino_of(dir), place.0);
+        (is_tracked && !self.is_spare(dir) && self.keeps_id(self.ino_of(dir))).then_some(dir)
+    }
+
+    /// What to confirm the name with. It counts the reference.
+    pub fn show_vouched(&self, request: &Request, name: &Name) -> Option<(Node, Attr)> {
+        let place = (request.node, name);
+        let dir = self.vouched_at(place)?;
+        let attr = self.with_inode(self.ino_of(dir), |inode| *inode.told())?;
+        self.looked_up(dir, &attr);
+        self.nodes.borrow_mut().give(request.pid, place, dir, self.host.now());
+        Some((dir, attr))
+    }
+}

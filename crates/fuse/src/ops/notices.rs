@@ -1,0 +1,182 @@
+//! Acting on another mount's notice of a directory's move, for `cache::notices`.
+//!
+//! Nothing here waits for the mover. A notice is answered after one question to the cluster, and a walk
+//! waits only for a move that has been committed, with no lock.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Name, RenameMode},
+    timing::PUSH_LIMIT,
+    token::Lasting,
+};
+use futures::future::join_all;
+
+use super::{Filesystem, Result};
+use crate::kernel::request::{Node, Request};
+
+/// By then a mover that has failed has lost its lease, and one that has not will still push its move.
+const NOTICE_LASTS: Duration = Duration::from_secs(30);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// Our own notices of a rename, and what settles each. Those that are left have come to nothing.
+pub(super) struct Given<'a>(&'a Filesystem, Vec<(Ino, Lasting)>);
+
+impl Given<'_> {
+    /// What to push for a directory that has been moved.
+    pub fn take(&mut self, ino: Ino) -> (Ino, Lasting) {
+        let at = self.1.iter().position(|it| it.0 == ino);
+        at.map_or((ino, Lasting::Place), |at| self.1.swap_remove(at))
+    }
+}
+
+impl Drop for Given<'_> {
+    fn drop(&mut self) {
+        for (ino, what) in self.1.drain(..) {
+            let client = self.0.client.clone();
+            self.0.host().spawn(async move { client.push(ino, what).await });
+        }
+    }
+}
+
+impl Filesystem {
+    /// Gives notice of each directory that a rename between these names would move.
+    pub(super) async fn give_notices(
+        &self,
+        request: &Request,
+        [from, to]: [(Node, &Name); 2],
+        mode: RenameMode,
+    ) -> Given<'_> {
+        let moves = [Some((from, to)), (mode == RenameMode::Exchange).then_some((to, from))];
+        let notices = moves.into_iter().flatten().filter_map(|(from, to)| {
+            let (ino, to) =
+                (self.caches.directory_at(request.pid, from)?, self.caches.ino_of(to.0));
+            Some(async move { (ino, self.client.give_notice(ino, to).await) })
+        });
+        Given(self, join_all(notices).await)
+    }
+
+    pub async fn take_notice(self: &Rc<Self>, notice: u64, ino: Ino, to: Ino) {
+        if self.caches.add_notice(notice, ino, to) {
+            let this = self.clone();
+            self.host().spawn(async move {
+                let _ = this.host().timeout(NOTICE_LASTS, this.await_fate(notice, ino)).await;
+                this.caches.end_notice(notice);
+            });
+        }
+        // For the walks that are past the parent already.
+        let _ = self.is_unmoved(notice, ino).await;
+    }
+
+    pub async fn settle_notice(self: Rc<Self>, notice: u64, ino: Ino) {
+        self.push_place(ino).await;
+        // The mover may have been let go before the move was followed.
+        self.host().clone().spawn(async move {
+            self.followed(ino, |_| false).await;
+            self.caches.end_notice(notice);
+        });
+    }
+
+    /// Follows the move unasked, since the mover may fail before it can push it.
+    async fn await_fate(&self, notice: u64, ino: Ino) {
+        loop {
+            self.host().sleep(ASK_EVERY).await;
+            if !self.caches.has_notice(notice) {
+                return;
+            }
+            if self.is_unmoved(notice, ino).await == Ok(false) {
+                self.caches.start_following(ino);
+            }
+        }
+    }
+
+    /// Whether the directory is still where the kernel has it, if anywhere.
+    async fn is_unmoved(&self, notice: u64, ino: Ino) -> Result<bool> {
+        if !self.caches.keeps_id(ino) {
+            return Ok(true);
+        }
+        let Some(place) = self.caches.place_of(self.caches.own_node(ino)) else { return Ok(false) };
+        let is_there = self.has_name(self.caches.ino_of(place.0), &place.1, ino).await?;
+        if is_there {
+            self.caches.vouch(notice, &place);
+        }
+        Ok(is_there)
+    }
+
+    /// Wait for this before telling the kernel a directory's attributes.
+    pub(super) async fn heed_notices(&self, request: &Request) {
+        let notices = self.caches.notices_at(request.node);
+        if notices.is_empty() || self.caches.door.is_thread(request.pid) {
+            return;
+        }
+        match self.stack_of(request).await {
+            Some(stack) if stack.walks_without_locks() => {
+                // In the new parent a spare id serves any walk that can be kept from staying in it.
+                let may_stay =
+                    stack.opens_path_only() || self.refusals.may_be_last_try(request.pid);
+                let notices =
+                    notices.iter().filter(|it| may_stay || self.caches.was_in(it.1, request.node));
+                join_all(notices.map(|&(notice, ino)| self.check_walk(notice, ino))).await;
+            }
+            Some(_) => {}
+            None => notices.iter().for_each(|(_, ino)| self.caches.waive_notices(*ino)),
+        }
+    }
+
+    async fn check_walk(&self, notice: u64, ino: Ino) {
+        let place = || self.caches.place_of(self.caches.own_node(ino));
+        let before = place();
+        // Only a question that is asked after this walk began can vouch for another place.
+        let has_moved = || place().is_some_and(|it| Some(it) != before);
+        let check = async {
+            if self.is_unmoved(notice, ino).await? {
+                return Result::Ok(true);
+            }
+            if !has_moved() {
+                self.caches.start_following(ino);
+                self.followed(ino, |_| has_moved()).await;
+            }
+            Ok(has_moved())
+        };
+        if !matches!(self.host().timeout(PUSH_LIMIT, check).await, Ok(Ok(true))) {
+            self.caches.waive_notices(ino);
+        }
+    }
+
+    /// Sends back an `O_PATH` open that had passed the new parent before the commit. It then waits there.
+    pub(super) async fn keep_path_out_of_spares(
+        &self,
+        request: &Request,
+        name: &Name,
+        ino: Ino,
+    ) -> Result {
+        let would_stay = self.caches.notices_at(request.node).iter().any(|it| it.1 == ino)
+            && self.caches.is_displaced(ino, (request.node, name))
+            && !self.caches.door.is_thread(request.pid)
+            && !self.refusals.may_be_last_try(request.pid)
+            && self
+                .stack_of(request)
+                .await
+                .is_some_and(|it| it.opens_path_only() && it.looks_up_anew());
+        if would_stay { Err(Errno::STALE) } else { Ok(()) }
+    }
+
+    /// The directory that had this name when the caller began, if the kernel would otherwise drop it.
+    pub(super) async fn former_meaning(
+        &self,
+        request: &Request,
+        name: &Name,
+        found: Option<Ino>,
+    ) -> Option<(Node, Attr)> {
+        let dir = self.caches.vouched_at((request.node, name))?;
+        if found == Some(self.caches.ino_of(dir))
+            && !self.caches.is_displaced(self.caches.ino_of(dir), (request.node, name))
+            || self.caches.door.is_thread(request.pid)
+            || !self.stack_of(request).await?.confirms_name_to_use()
+        {
+            return None;
+        }
+        self.caches.show_vouched(request, name)
+    }
+}
