@@ -1,6 +1,6 @@
 # K8: in a directory that another node had moved, `..` was the old parent
 
-Today's design, and what is left, are in [the last section](#every-directory-keeps-its-id). The others tell how it came about.
+Today's design, and what is left, are in [the last two sections](#every-directory-keeps-its-id). The others tell how it came about.
 
 **How it showed.** Five seconds after another node's `mv wip/shot final/shot`, `rm ../x` in the shot removed `wip/x`, and `getcwd` gave the old path.
 
@@ -145,14 +145,12 @@ A first draft had a lookup that confirms the new name wait for our thread's news
 with a share of the new parent's lock, and for another parent only if it gets that mutex and a share of the old parent's lock. No FUSE notification moves a name, and dropping it gives `ENOENT`, which is as wrong.
 
 A rename takes the mutex before the parents' locks, and before it sends any request. So it can keep it for ever without the daemon having anything to answer or refuse: it need only wait for a directory that is being listed into a page which is slow to come.
-The other node's rename must then return unfollowed, or wait for as long. That page may be a dead node's, as in the `stuck_move` suite, so waiting would break promise 5 for renames that take 2 s today.
+The other node's rename must then return unfollowed, or wait for as long. That page may be a dead node's, so waiting would break promise 5 for renames that take 2 s today.
 `jams::a_working_directory_follows_a_move_while_a_rename_on_its_own_mount_is_stuck` shows the old path, and the test before it shows the move being followed once the lock is free.
 
 Meanwhile a program that enters by the new name must wait as long, or get a second id. Only one id can have the name, so the other's `getcwd` fails once that is looked up.
 
-### What is open
-
-None of these is shown to be beyond a daemon.
+### What that left
 
 - **`ENOENT` during the move.** If a lookup that confirms the old name is told that it has gone, `fuse_dentry_revalidate` has the name dropped. The only replies that keep it are the old id, `ENOMEM` and `EINTR`. `getcwd` fails until our thread's lookup, for some milliseconds.
   A thread that was put off between finding the name and asking can do that just after the rename has returned. The old id is a right answer only while no node can have seen the move, so a cure must hide the commit from all until all have followed,
@@ -162,7 +160,36 @@ None of these is shown to be beyond a daemon.
 - **A mover that fails between its commit and its push.** The next survey finds the move, within 10 s, if a program works there. A cure is for the leader to log that a push is owed.
 - **An `O_PATH` descriptor of a spare id** comes with no request, and a call can be sent back only once. Whoever enters a spare that way has right relative paths, and no `getcwd`.
 
-The first two have tests in `jams`, which are expected to fail.
-
 **Tests.** These failed before: `jams::a_directory_that_is_looked_up_and_entered_*` and `a_move_is_followed_as_soon_as_*`, `places::its_path_is_the_old_one_or_the_new_one_*` and `a_chrooted_programs_*`, and
 `crashes::dot_dot_leads_to_the_new_parent_*`. The simulator's `pushes` has the leader's side. The `restart` suite now gets its fresh id from a move into a covered directory.
+
+## Notice before the commit
+
+**The problem.** Three of the four forms above come from hearing of a move only after it.
+
+**The rule.** A mover first gives *notice*, by the same route as a push, and waits at most 2 s for that (`cache/notices.rs`). Until the push settles the notice, or for 30 s, a mount that has the directory does this:
+
+1. Each walk through the old parent asks whether the directory still has its name. If so it goes on, and has begun before the commit. If not it waits, with no lock, until the kernel has moved the directory.
+2. So whoever finds the old name in the kernel began before the commit, and has it confirmed with the old id, even after the move. The kernel drops nothing.
+3. An `O_PATH` open, or a call on its last try, is checked in the new parent too. Such an open that passed before the commit is sent back from its lookup.
+4. The mount asks the same question every 100 ms, and so follows the move of a mover that has failed.
+
+**Who waits for whom.** A notice waits for one question to a shard, and for no lock. A walk waits for that question, and then only for a committed move to be followed. So nobody waits for a mover that has yet to commit.
+After 2 s a walk goes on unchecked, and the old name is no longer confirmed. That belongs to [the kept lock](#what-no-daemon-can-mend-a-lock-that-is-kept): by then the rename has returned, so the old id would be wrong, every other answer drops the name or fails the call, and the wait has no end.
+
+**Not built.** A plain bar from the notice on would hold up every name in both parents for as long as the commit takes, or the fate of a dead mover is unknown. Holding every walk in the new parent would make a `stat` wait 2 s for a kept lock, where a spare id serves it at once.
+
+**Cost.** A directory's rename makes one more round of the mounts that may have it.
+
+**Tests.** With notices switched off, these failed: `places::a_working_directory_never_loses_its_path_*`, `jams::a_path_descriptor_that_is_opened_*` and `jams::a_move_is_followed_though_its_mover_stops_*`.
+`jams::a_working_directory_has_a_path_while_*` kept the old parent's lock until the path had changed, so nothing could have passed it. It now lets go after 50 ms. Its first rewrite passed with no notices, because the old name had a lifetime, whose eviction barred the parent.
+
+### What is open
+
+None of these is shown to be beyond a daemon.
+
+- **The stalemate** of two movers, as above. `jams::two_mounts_that_move_each_others_*` is expected to fail.
+- **An exchange.** The lookup that brings one directory drops the other's name, until that is brought too. A cure might be an exchange by our own thread, which we answer without asking the shard.
+- **A rename or `rmdir` of the old name on this mount,** if it was past the parent before the commit. `fuse_rename_common` drops the name on `ENOENT`, so confirming it would not help. `ESTALE` would, once.
+- **A lookup of the old name that is not vouched for.** Its caller is an overlay or is hidden, or was put off until the name meant something else in the kernel. Or the mount has no notice, since it met a young directory, or changed its daemon, between the notice and the commit.
+- **A last try** that passes the new parent before the commit, and looks the name up after it, still gets a spare id.
