@@ -32,7 +32,7 @@ fn stuck_in<T: Send + 'static>(
     let thread = has_begun.recv().unwrap();
     let read = |file| fs::read_to_string(format!("/proc/self/task/{thread}/{file}")).unwrap();
     let is_there =
-        || Some(read("stack")).is_some_and(|it| it.contains(function) && !it.contains("_request"));
+        || Some(read("stack")).is_some_and(|it| it.contains(function) && !it.contains("request"));
     let is_stuck = || !read("status").contains("State:\tR") && is_there();
     within(Duration::from_secs(60), || is_stuck().then_some(()));
     caller
