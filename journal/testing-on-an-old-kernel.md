@@ -25,3 +25,9 @@ Besides [K2 and K4](bug-k2-k4-on-older-kernels.md), on Debian's 6.1.0-47. The fi
 | A trial node in a pid namespace gave `EIO` just after a crash | Before 6.5 the dead mount stays, and callers were checked for its locks although it had none. | Such a mount is passed over. |
 
 Taking the file's lock would also have shown that a truncation is over, with no eBPF. But the truncation goes on to wait for a read that waits for the yield.
+
+## What was run
+
+179 tests, over several builds, at about a minute of a core each. 165 pass, 9 fail for bugs that are open on every kernel, and 5 for what 6.1 lacks, which `expected-failures.txt` now lists.
+They are most of `mappings`, `appends` and `pins` in `calls`, `mount_point` and `older` in `fencing`, and four of `coherence`. The rest has not been run there, so more may fail.
+Five tests of pins and stores also pass on Debian's 6.12.100.
