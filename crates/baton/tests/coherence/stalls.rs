@@ -155,8 +155,72 @@ fn append_under_a_stalled_reader(
     });
 }
 
+/// The append takes its offset before the truncation, and wakes once a `sendfile` has locked that page.
+fn overshoot_under_a_stalled_sendfile(
+    (here, there): (&Path, &Path),
+    daemon: Pid,
+    (cpu, tracepoint): (&CpuSet, u64),
+) {
+    fs::write(there, [1; 1600]).unwrap();
+    let (reader, cutter) = (File::open(here).unwrap(), writer(there));
+    let appender = File::options().append(true).open(here).unwrap();
+    // The first write asks for attributes. The change of mode then takes the daemon's token.
+    (&appender).write_all(&[1]).and_then(|()| appender.sync_data()).unwrap();
+    rustix::fs::fchmod(&cutter, Mode::RWXU).unwrap();
+    let may_wake = AtomicBool::new(false);
+    let (armed, is_armed) = mpsc::channel();
+    let (start, may_start) = mpsc::channel();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            let _stall = stall_at(tracepoint);
+            let (mut outlet, inlet) = io::pipe().unwrap();
+            armed.send(()).unwrap();
+            may_start.recv().unwrap();
+            let sent = sendfile(inlet, &reader, Some(&mut 0), 4096);
+            assert!(matches!(sent, Ok(_) | Err(rustix::io::Errno::IO)), "{sent:?}");
+            let mut bytes = Vec::new();
+            outlet.read_to_end(&mut bytes).unwrap();
+            assert!(!bytes.contains(&0), "a zero among {} bytes", bytes.len());
+        });
+        let start = start;
+        is_armed.recv().unwrap();
+        kill_process(daemon, Signal::STOP).unwrap();
+        thread::sleep(STEP);
+        scope.spawn(|| {
+            sched_setaffinity(None, cpu).unwrap();
+            // SAFETY: it changes only this thread's scheduling. Waking no longer takes the CPU.
+            unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+            (&appender).write_all(&[1; 100]).unwrap();
+        });
+        thread::sleep(STEP);
+        scope.spawn(|| cutter.set_len(100).unwrap());
+        thread::sleep(STEP);
+        scope.spawn(|| (0..3).for_each(|_| hog(cpu, &may_wake)));
+        thread::sleep(STEP);
+        kill_process(daemon, Signal::CONT).unwrap();
+        thread::sleep(14 * STEP);
+        start.send(()).unwrap();
+        thread::sleep(STEP);
+        may_wake.store(true, SeqCst);
+        // A rival for the writer's CPU lets the reader have the page first.
+        scope.spawn(|| {
+            sched_setaffinity(None, cpu).unwrap();
+            let began = Instant::now();
+            while began.elapsed() < STEP {}
+        });
+    });
+}
+
 /// The appender is on the reader's node, or on the truncator's.
 fn append_under_stalled_readers(call: Call, appends_here: bool) {
+    in_rounds(|(here, there), daemon, stall| {
+        let appended = if appends_here { here } else { there };
+        append_under_a_stalled_reader((here, there, appended), (daemon, call), stall);
+    });
+}
+
+/// Gives each round a file's paths on two nodes, the first one's daemon, a spare CPU and the tracepoint.
+fn in_rounds(race: impl Fn((&Path, &Path), Pid, (&CpuSet, u64))) {
     let (mut cpu, mut others) = (CpuSet::new(), sched_getaffinity(None).unwrap());
     let chosen = sched_getcpu();
     cpu.set(chosen);
@@ -176,12 +240,7 @@ fn append_under_stalled_readers(call: Call, appends_here: bool) {
     let daemon = Pid::from_raw(cluster.pid(node) as i32).unwrap();
     for round in 0..4 {
         let [here, there] = [node, 2].map(|node| cluster.mount(node).join(round.to_string()));
-        let appended = if appends_here { &here } else { &there };
-        append_under_a_stalled_reader(
-            (&here, &there, appended),
-            (daemon, call),
-            (&cpu, tracepoint),
-        );
+        race((&here, &there), daemon, (&cpu, tracepoint));
     }
 }
 
@@ -215,4 +274,9 @@ fn a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing() {
         outlet.read_exact(&mut piped).unwrap();
         assert_eq!(piped, pattern(0, size));
     }
+}
+
+#[test]
+fn a_stalled_sendfile_gets_no_zeros_from_an_append_that_overshoots_a_truncation() {
+    in_rounds(overshoot_under_a_stalled_sendfile);
 }

@@ -122,6 +122,7 @@ impl Caches {
         attr: &Attr,
         pages: Range<u64>,
         end: u64,
+        reader: u32,
     ) -> Result<bool, Errno> {
         let (ino, now) = (attr.ino, self.tick());
         self.with_inode(ino, |inode| inode.cut(attr, now));
@@ -174,6 +175,12 @@ impl Caches {
                 if pages.end - pages.start > rustix::param::page_size() as u64 {
                     // It may drop only some. This is read-ahead, so each page is asked for again.
                     return Err(Errno::AGAIN);
+                }
+                // It does both at once, so a reader could have the padding in hand as the size rises. Only
+                // a fault checks its page again, and an error would kill its program.
+                if stack::is_outside_fault(reader) {
+                    tracing::warn!(%ino, "a read may fail: the file is being truncated and written at once");
+                    return Err(Errno::IO);
                 }
                 // It goes through its pages upwards. If it waits for a later one, it has passed this by.
                 let may_have_passed = || {

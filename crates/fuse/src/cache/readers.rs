@@ -40,7 +40,8 @@ pub(super) enum Sleepers {
     /// Those that need nothing from us. The others are behind a read that may be waiting for the caller.
     Unheld,
     /// Also those behind a read that begins beyond this, the kernel's size. A reader takes its pages upwards,
-    /// so only they can have a tail. That takes a read which began before a truncation.
+    /// so only they can have a tail. That takes a read which began before a truncation. If it is waiting for a
+    /// node that waits for this rise, it ends in an error or a seizure.
     Beyond(u64),
     /// None: any of them fails the census.
     Refused,
@@ -75,10 +76,6 @@ impl Caches {
             return;
         }
         Box::pin(self.outwait_tails(ino, async {
-            // A read of pages that can be stored into may be waiting for the node that waits for this rise.
-            if self.needs_twins(ino) {
-                return Sleepers::Unheld;
-            }
             self.door.peek(ino).await.map_or(Sleepers::Unheld, |seen| Sleepers::Beyond(seen.size))
         }))
         .await;
@@ -94,7 +91,8 @@ impl Caches {
         let sleepers = async {
             match self.door.peek(ino).await {
                 Some(seen) if seen.size <= offset => Sleepers::Refused,
-                _ => Sleepers::Unheld,
+                Some(seen) => Sleepers::Beyond(seen.size),
+                None => Sleepers::Unheld,
             }
         };
         if self.may_rise_over_tail(ino, end) && !self.outwait_tails(ino, sleepers).await {

@@ -244,7 +244,7 @@ impl Filesystem {
         let is_paged = args.io_flags & flag::READ_LOCK_OWNER == 0;
         let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
         let (parts, may_fill_mapping) = if is_paged {
-            let read = async || self.read_pages(request.ino, args).await;
+            let read = async || self.read_pages(request, args).await;
             (self.watch_pages(request.ino, read).await?, false)
         } else {
             self.guard_buffer(request, self.read_direct(request.ino, args)).await?
@@ -271,7 +271,12 @@ impl Filesystem {
         Ok(parts)
     }
 
-    async fn read_pages(self: &Rc<Self>, ino: Ino, args: &abi::IoIn) -> Result<Vec<Bytes>> {
+    async fn read_pages(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::IoIn,
+    ) -> Result<Vec<Bytes>> {
+        let ino = request.ino;
         self.caches.with_inode(ino, Inode::read_pages);
         self.caches.watch_tails();
         let pages = args.offset..args.offset + u64::from(args.size);
@@ -307,7 +312,7 @@ impl Filesystem {
             }
             self.check_pages(ino)?;
             if (len == u64::from(args.size)
-                || Box::pin(self.may_end_at(ino, args, args.offset + len)).await?)
+                || Box::pin(self.may_end_at(request, args, args.offset + len)).await?)
                 && self
                     .caches
                     .writer_below(ino, args.offset + len)
@@ -350,7 +355,8 @@ impl Filesystem {
     }
 
     /// Makes sure that the kernel will not read on past `end`. False if it must be read again.
-    async fn may_end_at(&self, ino: Ino, args: &abi::IoIn, end: u64) -> Result<bool> {
+    async fn may_end_at(&self, request: &Request, args: &abi::IoIn, end: u64) -> Result<bool> {
+        let ino = request.ino;
         let overruns = || self.caches.with_inode(ino, |i| i.may_reach_past(end)) == Some(true);
         if !overruns() {
             return Ok(true);
@@ -363,7 +369,7 @@ impl Filesystem {
             !inode.supersedes(&attr, since) && inode.size_for(&attr, since) <= end
         };
         let may_end = match self.caches.with_inode(ino, is_that_short) {
-            Some(true) => self.caches.shrink(&attr, pages, end).await?,
+            Some(true) => self.caches.shrink(&attr, pages, end, request.pid).await?,
             _ => !overruns(),
         };
         Ok(may_end && !held.was_spared())
