@@ -35,16 +35,22 @@ which keeps a reference. `move_pages` with no pages drains those batches, and no
 The census first told a sleeper's file by its number alone. With two mounts on one machine it could wait for the other's reader, and that for its own write token. Once, a token was seized, and a `sendfile` then gave an old length.
 That last step was not traced, so a reader that is starved for as long may have the same effect.
 
+## Beside a truncation
+
+**An append that overshoots.** It took its offset from a size that another node had just cut, so on waking it drops its pages and raises the size beyond the file's end. If a `READ` has one of those pages locked,
+the writer waits for it. No right answer is safe then: bytes can only be padded, and the writer raises the size straight after the unlock, with no request. Waiting is a deadlock. That leaves prevention, or an error.
+
+For `read` we void the attributes, hold each `GETATTR`, and take censuses until no read is under way, eight at most. That makes such an append take 0.1 to 0.2 s. `sendfile` and `splice` ask nothing first, so their `READ` fails with `EIO`,
+as does that of any `read` which gets through. With one node truncating flat out and three readers, 480 appends failed no `read`, and 160 failed 52 calls of `sendfile` in 15 million.
+Some of those errors are probably needless: we cannot tell a writer that has yet to raise the size from one that is waiting in its next call.
+
+**A sleeper.** A reader can sleep with the padded page in hand, behind a `READ` of the next page that began before the truncation. The rise waits for it. If that `READ` would raise the size itself, it fails.
+If it needs a token or a claim from a node that waits for the rise, the wait lasts until that is seized or the `READ` gives up. This was found by reading, and has no test.
+
 ## What is left
 
-These were found by reading, and have no test. Each needs a truncation that races both the read and the growth.
+A fault's `READ` is still given padding when an overshooting writer waits for it, since a fault checks its page again, and an error would be a `SIGBUS` for a valid address. A `sendfile` or `splice` could take that page
+between the unlock and the writer's drop, and then stall. This was found by reading, and has no test. Failing faults too would close it.
 
-- **An append that overshoots.** It took its offset from a size that another node had just cut, so on waking it drops its pages and raises the size beyond the file's end. If a `READ` has one of those pages locked,
-  the writer waits for it. Bytes can only be padded, and the writer raises the size straight after the unlock, with no request. An error fails the call, or ends it short. No answer is a deadlock.
-  So the `READ` has to be prevented. For `read` we void the attributes, hold each `GETATTR`, and take censuses until no read is under way, eight at most. That makes such an append take 0.1 to 0.2 s.
-  `sendfile` and `splice` ask nothing first, so one that also stalls just after the unlock gets zeros. The same goes for any late write to a file whose only readers can also write, where no token is held. That part could be mended.
-- **A sleeper, in a file that its node has open for reading and writing.** A reader can sleep with the padded page in hand, behind a `READ` of the next page that began before the truncation. Elsewhere the rise waits for it.
-  Here that `READ` may be waiting for a claim, and so for the node that waits for the rise. It fails if it would raise the size itself, but a refresh or a write goes ahead.
-
-**Tests.** `coherence`: `stalls::a_sendfile_that_stalls_with_the_last_page_gets_no_zeros` failed in 3 runs of 3 before. Two more there stall a `read`, and `a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing` needs the census.
+**Tests.** `coherence`: `stalls::a_sendfile_that_stalls_with_the_last_page_gets_no_zeros` failed in 3 runs of 3 before. `a_stalled_sendfile_gets_no_zeros_from_an_append_that_overshoots_a_truncation` failed in 3 runs of 8 before it got its error. Two more there stall a `read`, and `a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing` needs the census.
 `mappings`: `sizes::a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros` stops the reader at an arbitrary instruction.

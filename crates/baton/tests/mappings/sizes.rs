@@ -171,6 +171,9 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
                 let was_appending = !is_done.load(SeqCst);
                 match sent(&reader, 0, 1 << 14) {
                     Ok(bytes) => assert!(!bytes.contains(&0)),
+                    // The appender may have woken to find its page locked by this call.
+                    Err(_) if was_appending && cluster.log(0).contains("truncated and written") => {
+                    }
                     // On a busy machine the appender may outlast the daemon's patience.
                     Err(error) if was_appending && began.elapsed() >= DAEMON_WAITS => {
                         assert_eq!(error.raw_os_error(), Some(libc::EIO));
