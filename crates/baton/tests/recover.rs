@@ -62,7 +62,9 @@ fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String
 #[test]
 fn the_runbooks_steps_recover_from_three_destroyed_council_disks() {
     let cluster = studio();
-    let seats = numbers(&cluster.sh(r#"baton status --all | awk '$NF == "seat" {print $1}'"#));
+    // A new cluster may not count as safe yet.
+    let list = r#"{ baton status --all || [ $? = 3 ]; } | awk '$NF == "seat" {print $1}'"#;
+    let seats = numbers(&cluster.sh(list));
     let (printed, restored) = destroy_and_recover(&cluster, &seats[..3]);
     assert!(printed.contains("The council is refounded"), "{printed}");
     // Only a file whose chunk had all three copies there may have needed the backup.
