@@ -1,4 +1,4 @@
-# M11: `ETXTBSY` and file leases know only of one node (a departure)
+# M11: `ETXTBSY` and file leases know only of one node (open for read leases)
 
 Found by a tester of the mount.
 
@@ -26,7 +26,7 @@ FUSE has no request and no flag for leases. Before Linux 7.0 it has no `setlease
 Only an `open` or a `truncate` on the same kernel breaks one. So a cure must either mirror other nodes' descriptors by stand-ins, or refuse every lease. We tried the parts of both on a
 mount under Linux 7.3, with a script in the daemon's place.
 
-## Mirroring cannot hold
+## Mirroring seemed not to hold
 
 A stand-in that is open for writing does refuse both kinds with `EAGAIN`, and its `open` breaks a lease. But the node must act before another node's `open` returns. With its daemon stopped:
 
@@ -56,3 +56,16 @@ Keeping stand-ins after the last `close` would save that for recent files, at a 
 
 The nearest to a cure is thus `fanotify`'s stand-in, from Linux 6.14. It would trade a wrong answer across nodes for a wrong answer on one. We did not build it.
 An admin who would rather have no leases at all can set `fs.leases-enable` to 0, which by the source gives an honest `EINVAL`.
+
+## Read leases can be mirrored after all
+
+A review refuted the step "nobody can open a stand-in while the daemon is stopped". Reading a `fanotify` event opens its file with `dentry_open`, which checks no permissions. That raises the count of writers and breaks leases
+before FUSE is asked. So a script queued one event for each of two files, in groups that open with `O_WRONLY`, and read them once the daemon had been stopped for 2.5 s. In one run under Linux 7.3:
+
+| File | Result | Where the reading thread waited |
+|---|---|---|
+| With a read lease | The holder had its signal after 0.6 ms, and `F_GETLEASE` gave `F_UNLCK` | `__break_lease` |
+| Open, with no lease | A new read lease gave `EAGAIN` | `fuse_open` |
+
+So the supervisor could put up stand-ins as a window ends, at one thread for each open file. A node that is in touch needs [the rest of the design](checking-the-departures.md#read-leases-seemed-mendable), which is not built.
+Read leases are therefore a known issue. Write leases stay a departure, since every `open` for reading would have to reach the other mounts.

@@ -54,3 +54,10 @@ between the unlock and the writer's drop, and then stall. This was found by read
 
 **Tests.** `coherence`: `stalls::a_sendfile_that_stalls_with_the_last_page_gets_no_zeros` failed in 3 runs of 3 before. `a_stalled_sendfile_gets_no_zeros_from_an_append_that_overshoots_a_truncation` failed in 3 runs of 8 before it got its error. Two more there stall a `read`, and `a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing` needs the census.
 `mappings`: `sizes::a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros` stops the reader at an arbitrary instruction.
+
+## What a tester tried
+
+Two nodes appended to files and cut them, while two followed with `read`, `sendfile` and `splice`. Two minutes of that, most of it through pauses, cut links, reloads and crashes, gave no wrong byte and no old end.
+
+A census is dear where a pipe or socket has the last page at every append, as for a live log that is sent to a slow client. An append and `fsync` then took 90 ms on either node, against 1.3 to 2.6 ms before the fix.
+With no pipe it took 1.6 to 3.1 ms. Those are means of 20, from one run of a dev build on a loaded machine.

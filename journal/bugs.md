@@ -176,4 +176,4 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
 - [X12](bug-x12-position-after-a-lapse.md): so was the position after an append on a node that was out of touch (partly open)
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
-- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (a departure)
+- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open for read leases)

@@ -15,7 +15,7 @@ They all ran: "the kernel sends no request, so the daemon cannot even give an er
 |---|---|---|
 | F10, `flock` on a directory | The daemon holds an exclusive `flock` on every open directory, watches `/proc/locks` for waiters, and lets go once it has the cluster's lock. | **Stands.** `LOCK_NB` never waits, so it would always be refused, even with no holder anywhere. That turns a call that is right on one node into a wrong one. |
 | M11, write leases | A stand-in descriptor for each other node's open. | **Stands.** A write lease conflicts with readers too. Each warm `open` would have to reach every mount that has the file open, so nothing could be opened from a cache. A stand-in that is always there refuses every lease. |
-| M11, read leases | A stand-in descriptor that is open for writing, while any other node has one. | It seemed to fall: `inode_is_open_for_write` refuses the lease, and the stand-in's `open` breaks an existing one. By experiment it **stands**. See below. |
+| M11, read leases | A stand-in descriptor that is open for writing, while any other node has one. | **Falls.** `inode_is_open_for_write` refuses the lease, and the stand-in's `open` breaks an existing one. See below. |
 | M11, `ETXTBSY` | The same stand-in: its `open` fails where the program runs. | It could be had, but it is **no bug**: POSIX says "may fail", and Linux itself does not guard a mapped library. |
 | K3, `FIONREAD` | A size that is always right. | **Stands.** It is `i_size` less the position, with no request and no fanotify event. A node that is out of touch cannot learn the size. |
 | K8, `getcwd` out of touch | Drop the directory's name as the window ends. | **Stands.** `getcwd` reads the chain of dentries. With the name dropped it gives `ENOENT`, which is as wrong, and after every blip. |
@@ -36,7 +36,8 @@ It would take these:
 - A node that is out of touch must put up a stand-in for every open file, through its supervisor, and that breaks its programs' leases at each blip.
 
 That is a new kind of lock and a cost on a common call, for a call that none of the five promises covers.
-The last step then [failed when it was tried](bug-m11-running-programs-and-leases.md#mirroring-cannot-hold): nobody can open a stand-in while the daemon is stopped. So leases are a departure.
+The last step then [failed when it was tried](bug-m11-running-programs-and-leases.md#mirroring-seemed-not-to-hold) with a plain `open`, which waits for a stopped daemon.
+But it [works through `fanotify`](bug-m11-running-programs-and-leases.md#read-leases-can-be-mirrored-after-all), so read leases stay a known issue.
 
 ## Zeros has been seen
 
