@@ -174,6 +174,6 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X3](bug-x3-mapping-with-nobody-to-purge-it.md): a mapping stays old while nothing of ours can run (partly fixed)
 - [X6, X7 and X9](bug-x6-x7-x9-attributes-inside-the-kernel.md): old attributes that the kernel serves without asking (partly fixed)
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
-- [X12](bug-x12-position-after-a-lapse.md): so was the position after an append on a node that was out of touch (partly open)
+- [X12](bug-x12-position-after-a-lapse.md): so was the position after an append on a node that was out of touch
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
 - [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open for read leases)

@@ -369,11 +369,7 @@ impl Client {
 
     /// `len` is how much of the extent map to ask for, if any.
     async fn open_by(&self, ino: Ino, access: Access, len: Option<u64>) -> Result<(Attr, Handle)> {
-        let query = match len {
-            _ if access.read => Query::Open { ino, len },
-            Some(len) => Query::Read { ino, offset: 0, len },
-            None => Query::Stat { ino },
-        };
+        let query = Query::Open { ino, len };
         // From here on a census counts the file as open.
         let file = self.file(ino);
         let mut attr = self.attr_by(ino, query.clone()).await?;

@@ -67,7 +67,7 @@ pub enum Query {
     /// Recalls another session's write token, then gives a view whose layout starts at `offset`
     /// and covers at least one byte. The leader bounds how far beyond `len` it reaches.
     Read { ino: Ino, offset: u64, len: u64 },
-    /// `Read` from the file's start, or with no `len` `Stat`, for a handle that can be mapped.
+    /// `Read` from the file's start, or with no `len` `Stat`, for a new handle.
     Open { ino: Ino, len: Option<u64> },
     /// Gives the [`Facts::page`] of entries whose cookies exceed `after`. Unless it is to have
     /// `names_only`, their tokens and views come too.

@@ -201,7 +201,7 @@ fn an_append_that_a_lapse_has_not_held_back_is_refused_only_if_the_end_has_moved
     assert_eq!([held, unmoved, moved].map(Result::unwrap), [6, 3, 6]);
 }
 
-/// An open bug: a new leader goes on at once without the old one's mount, if it has been promised that it may.
+/// A new leader goes on at once without the old one's mount, if it has been promised that it may.
 #[test]
 fn appends_on_a_stopped_leaders_own_node_leave_the_positions_at_the_true_ends() {
     let cluster = Cluster::up();

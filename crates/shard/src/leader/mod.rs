@@ -9,6 +9,7 @@ mod facts;
 mod heat;
 mod lock_queues;
 mod mending;
+mod opens;
 mod orphans;
 mod pages;
 mod participant;
@@ -88,6 +89,7 @@ pub struct Leader {
     heat: RefCell<HeatMap>,
     recalls: Recalls,
     watchers: watchers::Watchers,
+    opens: opens::Opens,
     pages: pages::Pages,
     acquaintances: RefCell<pushes::Acquaintances>,
     proposed: withholding::Proposed,
@@ -160,6 +162,7 @@ impl Leader {
             heat: RefCell::default(),
             recalls: Recalls::default(),
             watchers: Default::default(),
+            opens: Default::default(),
             pages: Default::default(),
             acquaintances: RefCell::default(),
             proposed: Default::default(),

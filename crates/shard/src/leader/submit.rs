@@ -214,6 +214,15 @@ impl Leader {
         while let Some(file) = subjects.iter().find(|token| self.has_cut(token)) {
             self.inode_waits.wait(file.ino()).await;
         }
+        // A mount opens the file that it has made without asking again.
+        let made = match &outcome {
+            Ok(Detail::Made { attr, .. }) if attr.kind == Kind::File => Some(attr.ino),
+            _ => None,
+        };
+        let _opening = match made {
+            Some(ino) => self.begin_open(session, ino).await?,
+            None => None,
+        };
         let shown = Footprint { seen: subjects, ..Footprint::default() };
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;
@@ -229,6 +238,8 @@ impl Leader {
                 _ => {}
             }
         }
-        Ok(report.finish(outcome))
+        let answer = report.finish(outcome);
+        made.into_iter().for_each(|ino| self.finish_open(session, ino, &answer));
+        Ok(answer)
     }
 }

@@ -6,8 +6,8 @@
 //! they end with the term or a revocation.
 //!
 //! So a new leader knows the watchers only once every mount has heard of its term. But a promise to
-//! withhold a file from a mount (`withholding`) also says that the mount has no handle that can
-//! read it, and so lets a file be settled while that one mount is still silent.
+//! withhold a file from a mount (`withholding`) also says that the mount does not have it
+//! open, and so lets a file be settled while that one mount is still silent.
 
 use std::{
     cell::{Cell, RefCell},
@@ -20,13 +20,12 @@ use std::{
 use baton_host::{Either, Set, Time, race};
 use baton_wire::{
     Call, Ino, NodeId, SessionId,
-    shard::{Answer, Detail, Query, Refusal},
+    shard::Detail,
     token::{Purge, Recall, Refresh, Refreshed, Token},
 };
 use futures::future::join_all;
 
 use super::{Leader, Phase, recall::RETRY, waits::Waits};
-use crate::state::Command;
 
 /// How often watchers are asked which files they have closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
@@ -39,8 +38,6 @@ pub struct Watchers {
     behind: RefCell<BTreeSet<(Ino, SessionId)>>,
     /// The files that were made before this leader was serving. No earlier one has shown them.
     newborn: RefCell<Set<Ino>>,
-    /// Those that the mount on the leader's own node is opening for reading.
-    opening: Waits<Ino>,
     refreshed: Waits<Ino>,
     swept_at: Cell<Time>,
 }
@@ -52,16 +49,16 @@ struct Watch {
     /// The version of the content that the mount's kernel is known to have reached.
     shown: u64,
     is_refreshing: bool,
-    /// It may have a handle that can read. Only a watch of the leader's own mount is sure to say so.
-    may_read: bool,
+    /// It may have the file open, and has not merely been shown it. Only a watch of the leader's own mount is sure to say so.
+    may_be_open: bool,
 }
 
 impl Watchers {
-    pub fn add(&self, ino: Ino, session: SessionId, serial: u64, may_read: bool) {
+    pub fn add(&self, ino: Ino, session: SessionId, serial: u64, may_be_open: bool) {
         let mut watches = self.watches.borrow_mut();
         let watch = watches.entry((ino, session)).or_default();
         watch.serial = watch.serial.max(serial);
-        watch.may_read |= may_read;
+        watch.may_be_open |= may_be_open;
     }
 
     /// The session has answered this recall, and said whether it has any of those files open.
@@ -91,40 +88,12 @@ impl Leader {
         Detail::Done
     }
 
-    /// Shows a file to a mount that is opening it for reading, once no promise says otherwise.
-    pub(super) async fn open(
-        self: &Rc<Self>,
-        session: SessionId,
-        may_grant: bool,
-        ino: Ino,
-        len: Option<u64>,
-    ) -> Result<Answer, Refusal> {
-        let is_withheld = || {
-            let inode = self.records().inode(ino);
-            inode.is_some_and(|inode| self.withholds(&inode, session.node))
-        };
-        let is_local = session.node == self.host().node();
-        let _opening = is_local.then(|| self.watchers.opening.join(ino));
-        if is_withheld() {
-            self.ready().await?;
-        }
-        while is_withheld() {
-            self.propose(Command::Lift { inos: vec![ino] }).await?;
-        }
-        let query = len.map_or(Query::Stat { ino }, |len| Query::Read { ino, offset: 0, len });
-        let answer = self.describe(session, may_grant, &query).await?;
-        if answer.facts.views.iter().any(|view| !view.granted) {
-            self.watchers.add(ino, session, answer.stamp.serial, true);
-        }
-        Ok(answer)
-    }
-
-    /// Whether the mount on the leader's own node may have pages of the file.
+    /// Whether the mount on the leader's own node may have the file open.
     pub(super) fn is_open_here(&self, ino: Ino) -> bool {
         let (watches, node) = (self.watchers.watches.borrow(), self.host().node());
         let [first, last] = [0, u32::MAX].map(|incarnation| (ino, SessionId { node, incarnation }));
-        self.watchers.opening.has(&ino)
-            || watches.range(first..=last).any(|(_, watch)| watch.may_read)
+        self.opens.is_under_way(ino)
+            || watches.range(first..=last).any(|(_, watch)| watch.may_be_open)
     }
 
     pub(super) fn note_birth(&self, ino: Ino) {
@@ -273,7 +242,11 @@ impl Leader {
         }
     }
 
-    async fn forget_closed(self: Rc<Self>, session: SessionId, inos: Vec<Ino>) -> Option<()> {
+    pub(super) async fn forget_closed(
+        self: Rc<Self>,
+        session: SessionId,
+        inos: Vec<Ino>,
+    ) -> Option<()> {
         for batch in inos.chunks(SWEEP_BATCH) {
             let serial = self.tokens.borrow_mut().next_serial();
             let request = Refresh {

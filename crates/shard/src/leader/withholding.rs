@@ -7,7 +7,7 @@
 //! after a quorum's confirmation. Once that mount is the last straggler, a new leader can show and
 //! change whatever is so withheld from it (I4).
 //!
-//! If the mount wants a token after all, or to open the file for reading, the promise is lifted
+//! If the mount wants a token after all, or to open the file, the promise is lifted
 //! first, which costs it a commit.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
@@ -17,6 +17,7 @@ use baton_wire::{Ino, NodeId, SessionId, fs::Kind, token::Token};
 
 use super::{Leader, Phase};
 use crate::state::{
+    Command,
     draft::{Draft, Footprint},
     inode::Inode,
     promises::{Promise, Promises},
@@ -122,6 +123,19 @@ impl Leader {
         let is_lasting = changed.iter().any(|(_, promise)| promise.is_lasting);
         let born = (sender.node != node).then_some(Promise { node, is_lasting });
         Promises { changed, born }
+    }
+
+    /// Makes a promise that has no change to ride on.
+    pub(super) async fn withhold(self: &Rc<Self>, ino: Ino) {
+        let is_needed = |inode| !self.withholds(&inode, self.host().node());
+        if self.phase.get() == Phase::Serving
+            && self.records().inode(ino).filter(|it| !it.is_in_doubt()).is_some_and(is_needed)
+            && let Some(promise) = self.new_promise(ino)
+        {
+            let _proposal =
+                self.proposed.add(&Promises { changed: vec![(ino, promise)], born: None });
+            let _unless_deposed = self.propose(Command::Withhold { ino, promise }).await;
+        }
     }
 
     pub(super) fn promise(&self, ino: Ino, node: NodeId) -> Option<Promise> {

@@ -104,6 +104,8 @@ pub enum Command {
     Disown { ino: Ino, session: SessionId, number: u64 },
     /// An operator's repair of a name or a link count.
     Mend(Box<Mending>),
+    /// Promises to withhold a file from a mount that has closed it.
+    Withhold { ino: Ino, promise: promises::Promise },
 }
 
 impl Command {
@@ -153,6 +155,7 @@ impl Machine for ShardMachine {
             Command::RaiseTrioFloor { trio, floor } => draft.records.raise_trio_floor(trio, floor),
             Command::Calm { through } => draft.records.set_calm_through(through),
             Command::Lift { inos } => promises::lift(&mut draft, &inos),
+            Command::Withhold { ino, promise } => promises::withhold(&mut draft, ino, promise),
             Command::Own { ino, session, number, yielded } => {
                 owners::own(&mut draft, ino, session, number, yielded)
             }

@@ -38,13 +38,20 @@ impl Records<'_> {
 
 /// The draft holds a change that is to take effect.
 pub fn make(draft: &mut Draft, promises: &Promises) {
-    let (index, born) = (draft.index, promises.born.map(|promise| (draft.new_ino(), promise)));
+    let born = promises.born.map(|promise| (draft.new_ino(), promise));
     for &(ino, promise) in promises.changed.iter().chain(&born) {
         let is_changed =
             ino == draft.new_ino() || draft.footprint.changed.contains(&Token::Inode(ino));
-        if is_changed && let Ok(inode) = draft.amend(ino) {
-            inode.promise = Some((promise, index));
+        if is_changed {
+            withhold(draft, ino, promise);
         }
+    }
+}
+
+pub fn withhold(draft: &mut Draft, ino: Ino, promise: Promise) {
+    let index = draft.index;
+    if let Ok(inode) = draft.amend(ino) {
+        inode.promise = Some((promise, index));
     }
 }
 

@@ -21,6 +21,8 @@ impl Farm {
             s.world.sleep(250 * MILLI).await;
         }
         farm.task(&s.mount(farm.leader), "last").await.unwrap();
+        // `close` returns before its release is served, and until then the file may still be open.
+        s.world.sleep(20 * MILLI).await;
         farm
     }
 
@@ -118,5 +120,24 @@ fn a_second_straggler_is_waited_for() {
         assert_eq!(s.a.lookup(ROOT, &frame).await, Ok(ino), "the kernel answers alone");
         s.b.remove(ROOT, &frame, false).await.unwrap();
         assert_eq!(s.world.timeout(MILLI, s.a.lookup(ROOT, &frame)).await, None);
+    });
+}
+
+/// Its kernel would take the old size for the offset of its next append.
+#[test]
+fn a_file_that_the_straggler_has_open_only_for_writing_waits_for_its_window() {
+    play(async |s| {
+        let Farm { leader, manifest } = Farm::new(s).await;
+        s.mount(leader).open(manifest, true).await.unwrap();
+        let handle = s.a.open(manifest, true).await.unwrap();
+        s.a.append(manifest, handle, text("x")).await.unwrap();
+        s.world.sleep(250 * MILLI).await;
+        s.world.pause(leader);
+        let mut work = std::pin::pin!(async {
+            s.a.append(manifest, handle, text("x")).await?;
+            s.a.close(handle).await
+        });
+        assert_eq!(s.world.timeout(WINDOW / 2, &mut work).await, None);
+        work.await.unwrap();
     });
 }
