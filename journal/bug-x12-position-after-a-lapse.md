@@ -37,12 +37,10 @@ Its test passed at first with no fix: a quiet file's `open` brings a token, whos
 | Option | Result |
 |---|---|
 | Lift [the promise](the-mount-that-died-with-the-leader.md) at every `open`, and no more | The commit "Withhold no file from a mount that has opened it for writing". The leader does not hear of a `close`, so a manifest had no promise until two more changes had come, and stood for 2 s after a death. Two of `succession::*` failed. |
-| **That, and promise again once the file is closed** | Chosen (`shard/src/leader/opens.rs`). The leader asks its own mount, which takes no network, from 2 ms after the `open`. The model already made promises apart from changes. |
-| Have the mount report its close | Not built. It takes a message more, and a loop of `open`, append and `close` would pay two commits each round. A question seldom finds that loop's file closed. |
-| Promise again at the `FLUSH`, before `close` returns | Not built. A shell's `>>` closes a duplicate and goes on writing, and only the `RELEASE` tells the two apart. |
+| **That, and promise again once the file is closed** | Chosen (`shard/src/leader/opens.rs`). The leader asks its own mount, which takes no network, from 2 ms after the `open`. The model already made promises apart from changes. But the same two tests failed: they end the leader as `close` returns, before the release is served. With 20 ms between, they passed. |
+| **And promise at the `FLUSH`, before `close` returns** | Chosen too (`client/src/closing.rs`), and they pass. Only the `RELEASE` shows that the descriptor had no duplicate, so if none comes in 5 ms, or an append comes first, the mount lifts the promise again. If another leader answers that, an append at an old end gives `ESTALE`. A mount does this at most ten times a second, or a loop of `open`, append and `close` would pay two commits each round. |
 | Hold appends from when a successor could act | Not built. That is 25 ms after a connection breaks, and holding can take 97 ms. |
 | `ESTALE` for an append that a new leader would place elsewhere | Not built. It costs no commit, but it looks like any append that was under way as the node stopped, so a blip would fail a task. |
 
-**Cost.** On the one node that leads a contended file, an `open` for writing takes a commit, and its close another for which nobody waits. If that node dies with the file open,
-or within a few milliseconds of closing it, other writers of that file wait out its window, 2 s.
-So the farm in `succession::*` now lets 20 ms pass after its last `close`. It used to kill the leader before the release had been served, when the file may as well be open. Its limits are the same.
+**Cost.** On the one node that leads a contended file, an `open` for writing can take a commit, and its `close` another. That was not timed.
+If that node dies with the file open, its other writers wait out the window, 2 s.

@@ -90,6 +90,7 @@ impl Client {
     pub(crate) fn note_write_floors(&self, answer: &Answer) {
         for view in &answer.facts.views {
             if let Some(file) = self.file_if_open(view.attr.ino) {
+                file.note_view(view, answer.stamp);
                 file.write_floor.update(|floor| floor.max(view.write_floor));
                 let buffer = file.buffer.borrow().as_ref().map(|buffer| buffer.token.number);
                 if buffer.is_some_and(|token| token < view.write_floor) {

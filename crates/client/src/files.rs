@@ -18,8 +18,8 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Client, Hold, OpenHandle, Result, buffer::Buffer, dating::Dater, handoff::LockCalls,
-    locks::HeldLocks, read_ahead::ReadAhead, watch::Freshness,
+    Client, Hold, OpenHandle, Result, buffer::Buffer, closing::Closing, dating::Dater,
+    handoff::LockCalls, locks::HeldLocks, read_ahead::ReadAhead, watch::Freshness,
 };
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
@@ -44,6 +44,8 @@ pub(crate) struct Files {
     by_ino: Map<Ino, Weak<File>>,
     handles: Map<Handle, Rc<Open>>,
     pub(crate) last_handle: u64,
+    /// No close is announced before then.
+    pub(crate) next_announcement: Time,
     /// The size of `by_ino` at which its dead entries are next cleared out.
     tidy_at: usize,
     /// The files that have lost buffered writes without any `fsync` or `close` having said so.
@@ -57,9 +59,12 @@ pub(crate) struct Files {
 /// What all of this mount's handles on one inode share.
 pub(crate) struct File {
     pub(crate) ino: Ino,
-    handles: Cell<usize>,
+    pub(crate) handles: Cell<usize>,
+    /// Each open that is under way has a clone.
+    opening: Rc<()>,
+    pub(crate) closing: Cell<Closing>,
     /// The content's version when a handle was last opened with no other beside it.
-    first_opened_at: Cell<u64>,
+    pub(crate) first_opened_at: Cell<u64>,
     /// Held while the content is being changed, so that such changes have one order.
     pub(crate) turn: Gate,
     /// Entered by each `fsync` that may be waiting for another node's writer. It keeps nobody out.
@@ -134,6 +139,10 @@ impl Open {
 impl File {
     pub(crate) fn holds(&self, token: WriteToken) -> bool {
         self.buffer.borrow().as_ref().is_some_and(|buffer| buffer.token == token)
+    }
+
+    pub(crate) fn is_being_opened(&self) -> bool {
+        Rc::strong_count(&self.opening) > 1
     }
 
     pub(crate) fn losses(&self) -> u64 {
@@ -284,6 +293,8 @@ impl Client {
         let file = Rc::new(File {
             ino,
             handles: Cell::default(),
+            opening: Rc::default(),
+            closing: Cell::default(),
             first_opened_at: Cell::default(),
             turn: Gate::new(1),
             syncs: Gate::new(u32::MAX.into()),
@@ -372,6 +383,7 @@ impl Client {
         let query = Query::Open { ino, len };
         // From here on a census counts the file as open.
         let file = self.file(ino);
+        let _opening = file.opening.clone();
         let mut attr = self.attr_by(ino, query.clone()).await?;
         // An open that overtook this one has vouched that the kernel will show nothing older.
         if attr.content_version < file.first_opened_at.get() {
@@ -380,6 +392,7 @@ impl Client {
         if file.handles.get() == 0 {
             file.first_opened_at.set(attr.content_version);
             file.note_first_open(&attr);
+            file.closing.take();
         }
         Ok((attr, self.0.files.borrow_mut().open(file, access)))
     }
@@ -473,7 +486,10 @@ impl Client {
                 self.0.files.borrow_mut().untold.remove(&file.ino);
             }
         })?;
-        if open.access.write { self.settle(file).await } else { Ok(()) }
+        if !open.access.write {
+            return Ok(());
+        }
+        futures::future::join(self.settle(file), self.announce_close(&open)).await.0
     }
 
     /// The last close of a handle. Nobody waits for what is left to do, so it never gives up.

@@ -90,6 +90,7 @@ impl Client {
         let is_unlocking =
             |file: &File| file.lock_calls.borrow().has_final() || file.releasing.get() > 0;
         files.iter().all(|file| file.buffer.borrow().is_none() && !is_unlocking(file))
+            && !files.iter().any(|file| file.is_taken_for_closed())
             && self.0.channels.borrow().values().all(|it| it.done_below() == it.next_seq())
     }
 

@@ -17,6 +17,7 @@ mod attrs;
 mod buffer;
 mod cache;
 mod claim;
+mod closing;
 mod commit;
 mod create;
 mod dating;

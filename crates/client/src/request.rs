@@ -272,7 +272,7 @@ impl Client {
     }
 
     /// A leader answers nothing before the map names it, so there is nobody else worth asking.
-    fn leader(&self, shard: ShardId) -> Option<NodeId> {
+    pub(crate) fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.0.map.get().shards.get(&shard).and_then(|info| info.leader)
     }
 

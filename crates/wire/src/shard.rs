@@ -101,6 +101,8 @@ pub enum Query {
     /// Succeeds once each other mount that has the file open has carried out a
     /// [`Purge`](crate::token::Purge), or can show nothing.
     Purge { ino: Ino },
+    /// The file may be withheld from the sender, unless it has been shown it since the answer with this stamp.
+    Close { ino: Ino, seen: Stamp },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

@@ -201,23 +201,29 @@ fn an_append_that_a_lapse_has_not_held_back_is_refused_only_if_the_end_has_moved
     assert_eq!([held, unmoved, moved].map(Result::unwrap), [6, 3, 6]);
 }
 
+/// They are spread over the shards, some of which [`NODE`] leads.
+fn spread_dirs(cluster: &Cluster) -> impl Iterator<Item = usize> {
+    (0..24).inspect(|name: &usize| fs::create_dir(cluster.mount(0).join(name.to_string())).unwrap())
+}
+
+/// A log of seven bytes in that directory, open on node 0 and on [`NODE`].
+fn contended_log(cluster: &Cluster, name: usize) -> (File, File) {
+    let open = |node| {
+        let path = cluster.mount(node).join(format!("{name}/log"));
+        File::options().append(true).create(true).open(path).unwrap()
+    };
+    // Nobody is given the token of a file that is fought over.
+    [0, 1, 0, 1].into_iter().for_each(|node| open(node).write_all(b".").unwrap());
+    let [mut rival, log] = [0, NODE].map(open);
+    rival.write_all(b"old").and_then(|()| rival.sync_data()).unwrap();
+    (rival, log)
+}
+
 /// A new leader goes on at once without the old one's mount, if it has been promised that it may.
 #[test]
 fn appends_on_a_stopped_leaders_own_node_leave_the_positions_at_the_true_ends() {
     let cluster = Cluster::up();
-    // Directories are spread over the shards, some of which the node leads.
-    let logs = Vec::from_iter((0..24).map(|name| {
-        fs::create_dir(cluster.mount(0).join(name.to_string())).unwrap();
-        let open = |node| {
-            let path = cluster.mount(node).join(format!("{name}/log"));
-            File::options().append(true).create(true).open(path).unwrap()
-        };
-        // Nobody is given the token of a file that is fought over.
-        [0, 1, 0, 1].into_iter().for_each(|node| open(node).write_all(b".").unwrap());
-        let [mut rival, log] = [0, NODE].map(open);
-        rival.write_all(b"old").and_then(|()| rival.sync_data()).unwrap();
-        (rival, log)
-    }));
+    let logs = Vec::from_iter(spread_dirs(&cluster).map(|name| contended_log(&cluster, name)));
     let paused = Paused::new(cluster.pid(NODE));
     let positions = thread::scope(|scope| {
         let appends = Vec::from_iter(logs.into_iter().map(|(mut rival, mut log)| {
@@ -231,6 +237,40 @@ fn appends_on_a_stopped_leaders_own_node_leave_the_positions_at_the_true_ends() 
         Vec::from_iter(appends.into_iter().map(|append| append.join().unwrap()))
     });
     assert_eq!(positions, [13; 24]);
+}
+
+/// The node takes the close of a duplicate for the last, and is stopped before it can learn better.
+#[test]
+fn an_append_on_a_leaders_node_that_stops_as_a_duplicate_is_closed_is_right_or_refused() {
+    let cluster = Cluster::up();
+    let is_led_here = |name: &usize| {
+        let mut explain = std::process::Command::new(crate::common::BATON);
+        explain.args(["explain", "--json", "-c"]).arg(cluster.dir());
+        let found = explain.arg(cluster.mount(0).join(name.to_string())).output().unwrap();
+        serde_json::from_slice(&found.stdout)
+            .is_ok_and(|it: serde_json::Value| it["leader"] == NODE)
+    };
+    let name = spread_dirs(&cluster).find(is_led_here).unwrap_or(0);
+    let (mut rival, mut log) = contended_log(&cluster, name);
+    // A mount announces at most ten closes a second.
+    thread::sleep(std::time::Duration::from_millis(100));
+    for mut file in [&log, &rival, &log, &rival, &log] {
+        file.write_all(b".").and_then(|()| file.sync_data()).unwrap();
+    }
+    let daemon = cluster.pid(NODE);
+    drop(log.try_clone().unwrap());
+    let paused = Paused::new(daemon);
+    let append = thread::spawn(move || {
+        rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+        if let Err(error) = log.write_all(b"est") {
+            assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+            log.write_all(b"est").unwrap();
+        }
+        (log.stream_position().unwrap(), log.metadata().unwrap().len())
+    });
+    await_lapse(&cluster, NODE);
+    drop(paused);
+    assert_eq!(append.join().unwrap(), (18, 18));
 }
 
 #[test]

@@ -71,7 +71,8 @@ impl Filesystem {
         if sequel.is_none() {
             self.client.end_call(ino);
         }
-        let has_slipped = self.caches.may_have_slipped_through(ino, args.offset);
+        let has_slipped = self.caches.may_have_slipped_through(ino, args.offset)
+            || self.client.may_have_missed_end(ino, args.offset).await?;
         let at_offset = async || {
             self.client.end_call(ino);
             self.client.write(handle, args.offset, data.clone()).await.map(|()| None)
@@ -114,7 +115,10 @@ impl Filesystem {
             // Probably `RWF_NOAPPEND`, but that is too little on which to overwrite bytes.
             Intent::ProbablyEnd if !may_be_append => None,
             // Anywhere else it would leave the descriptor at a wrong position.
-            _ if follows.is_none() && has_slipped => at_end(Some(args.offset), length).await?,
+            _ if follows.is_none() && has_slipped => {
+                let placed = at_end(Some(args.offset), length).await?;
+                placed.inspect(|_| self.client.note_end_known(ino))
+            }
             _ if follows.is_none() && is_last(args, length, is_direct) => {
                 self.client.end_call(ino);
                 Some(self.client.append(handle, data.clone()).await?)
@@ -191,6 +195,7 @@ impl Filesystem {
         let since = self.caches.now();
         self.tellable(self.client.stat(ino).await?, since, Need::End).await?;
         self.lock_ends(ino);
+        self.client.note_end_known(ino);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Keeping a file from being [withheld](super::withholding) from a mount that has it open.
 //!
 //! A kernel uses the size of an open file without asking, to read and to place an append. So an open
-//! lifts the promise. No mount reports a close, but the one that promises are about shares the leader's
+//! lifts the promise. Few closes are announced, but the mount that promises are about shares the leader's
 //! process, and so costs little to ask. A contended file gets its promise back as soon as that mount has
 //! closed it, since every node's work would stand still without one if this node died.
 
@@ -10,7 +10,8 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use baton_host::{Map, Time};
 use baton_wire::{
     Ino, SessionId,
-    shard::{Answer, Query, Refusal},
+    shard::{Answer, Detail, Query, Refusal},
+    token::Stamp,
 };
 
 use super::{
@@ -86,15 +87,28 @@ impl Leader {
         }
     }
 
+    /// The watch stays, in case the descriptor had a duplicate. The mount then opens the file again.
+    pub(super) async fn close(
+        self: &Rc<Self>,
+        session: SessionId,
+        ino: Ino,
+        seen: Stamp,
+    ) -> Detail {
+        if seen.term == self.term && self.has_rivals(ino) {
+            self.withhold(ino, Some((session, seen.serial))).await;
+        }
+        Detail::Done
+    }
+
     async fn withhold_once_closed(self: Rc<Self>, session: SessionId, ino: Ino) {
-        while self.has_rivals(ino) && self.is_open_here(ino) {
+        while self.has_rivals(ino) && self.is_open_here(ino, None) {
             let open_for = self.host().now() - self.opens.awaited.borrow()[&ino];
             self.host().sleep((open_for / 4).clamp(ASK_AFTER, ASK_WITHIN)).await;
             self.clone().forget_closed(session, vec![ino]).await;
         }
         self.opens.awaited.borrow_mut().remove(&ino);
         if self.has_rivals(ino) {
-            self.withhold(ino).await;
+            self.withhold(ino, None).await;
         }
     }
 

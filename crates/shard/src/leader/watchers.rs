@@ -89,11 +89,15 @@ impl Leader {
     }
 
     /// Whether the mount on the leader's own node may have the file open.
-    pub(super) fn is_open_here(&self, ino: Ino) -> bool {
+    /// A watch does not count that was last renewed by the time that it was `closed`, which is a serial.
+    pub(super) fn is_open_here(&self, ino: Ino, closed: Option<(SessionId, u64)>) -> bool {
         let (watches, node) = (self.watchers.watches.borrow(), self.host().node());
         let [first, last] = [0, u32::MAX].map(|incarnation| (ino, SessionId { node, incarnation }));
         self.opens.is_under_way(ino)
-            || watches.range(first..=last).any(|(_, watch)| watch.may_be_open)
+            || watches.range(first..=last).any(|((_, session), watch)| {
+                watch.may_be_open
+                    && closed.is_none_or(|(by, at)| by != *session || at < watch.serial)
+            })
     }
 
     pub(super) fn note_birth(&self, ino: Ino) {

@@ -115,7 +115,8 @@ impl Leader {
                 (node, inodes.filter_map(repeat).collect())
             }
             _ => {
-                let make = |token: &Token| Some((token.ino(), self.new_promise(token.ino())?));
+                let make =
+                    |token: &Token| Some((token.ino(), self.new_promise(token.ino(), None)?));
                 (self.host().node(), inodes.filter_map(make).collect())
             }
         };
@@ -126,11 +127,11 @@ impl Leader {
     }
 
     /// Makes a promise that has no change to ride on.
-    pub(super) async fn withhold(self: &Rc<Self>, ino: Ino) {
+    pub(super) async fn withhold(self: &Rc<Self>, ino: Ino, closed: Option<(SessionId, u64)>) {
         let is_needed = |inode| !self.withholds(&inode, self.host().node());
         if self.phase.get() == Phase::Serving
             && self.records().inode(ino).filter(|it| !it.is_in_doubt()).is_some_and(is_needed)
-            && let Some(promise) = self.new_promise(ino)
+            && let Some(promise) = self.new_promise(ino, closed)
         {
             let _proposal =
                 self.proposed.add(&Promises { changed: vec![(ino, promise)], born: None });
@@ -143,11 +144,11 @@ impl Leader {
     }
 
     /// Promises for contended things last, and so do those for files born in contended directories.
-    fn new_promise(self: &Rc<Self>, ino: Ino) -> Option<Promise> {
+    fn new_promise(self: &Rc<Self>, ino: Ino, closed: Option<(SessionId, u64)>) -> Option<Promise> {
         let (inode, now) = (self.records().inode(ino)?, self.host().now());
         let heat = self.heat.borrow();
         let has_rivals = heat.has_rivals(ino, now);
-        if has_rivals && heat.is_read_here(ino, now) || self.is_open_here(ino) {
+        if has_rivals && heat.is_read_here(ino, now) || self.is_open_here(ino, closed) {
             return None;
         }
         if self.tokens.borrow().is_held_here(ino) {

@@ -21,8 +21,6 @@ impl Farm {
             s.world.sleep(250 * MILLI).await;
         }
         farm.task(&s.mount(farm.leader), "last").await.unwrap();
-        // `close` returns before its release is served, and until then the file may still be open.
-        s.world.sleep(20 * MILLI).await;
         farm
     }
 
