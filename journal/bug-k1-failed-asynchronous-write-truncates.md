@@ -18,3 +18,8 @@ one of those and is still the file's, only the time is set. Otherwise the reques
 
 **Cost.** One read of `/proc` for each `ftruncate`. A daemon that cannot see its callers refuses a real `ftruncate` to a
 size that the file had just before another node changed it. `truncate` by name and `O_TRUNC` are never refused.
+
+**A refusal too many.** `appends::a_hidden_synchronous_append_shows_at_once_after_a_truncation_where_pages_are_being_read` got `ESTALE` from `ftruncate` once in 18 runs, though no other node had changed the file.
+A refresh that confirmed the kernel's size during a write kept that size as a former end, even after the write had raised it. With a refresh injected within 20 ms of each truncation, the test failed so in 10 runs of 10.
+A write now raises the former ends too, and it failed in none of 10. Our first guess, a look from before the write that is recorded after it, was not seen, but is closed as well. What started the refresh in the first failure is not known.
+`cache::ends` has a test of each.

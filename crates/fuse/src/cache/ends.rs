@@ -30,6 +30,11 @@ impl Sizes {
         Self { low: self.low.min(size), high: self.high.max(size), is_range }
     }
 
+    fn raised(self, end: u64) -> Self {
+        let Self { low, high, is_range } = self;
+        Self { low: low.max(end), high: high.max(end), is_range: is_range && high > end }
+    }
+
     fn and(self, other: Self) -> Self {
         let both = self.with(other.low).with(other.high);
         Self { is_range: both.is_range || other.is_range, ..both }
@@ -71,14 +76,16 @@ impl Ends {
 
     /// A write is being answered. Its caller raises the size to `end` before it lets go of the lock.
     pub fn raised(&mut self, end: u64) {
-        let Sizes { low, high, is_range } = self.current;
-        let is_range = is_range && high > end;
-        self.current = Sizes { low: low.max(end), high: high.max(end), is_range };
+        self.current = self.current.raised(end);
+        // A write that raises the size has had the lock throughout, so no call has found a lower one.
+        self.former = self.former.map(|former| former.raised(end));
     }
 
     /// The kernel has shown that its size is, or is about to be, one of these.
     pub fn confirmed(&mut self, sizes: [u64; 3]) {
         self.former = Some(self.former.map_or(self.current, |former| former.and(self.current)));
+        // It may have shown that before a write which has been answered since.
+        let sizes = sizes.map(|size| size.max(self.current.low));
         self.current = sizes.into_iter().fold(Sizes::only(sizes[0]), Sizes::with);
     }
 
@@ -111,5 +118,21 @@ mod tests {
         assert!([10, 20, 30].into_iter().all(|size| ends.include(size)));
         ends.forget_former();
         assert!((0..50).filter(|size| ends.include(*size)).eq([20]));
+    }
+
+    #[test]
+    fn a_size_that_is_confirmed_during_a_write_ends_with_it() {
+        let mut ends = Ends::at(100);
+        ends.confirmed([100; 3]);
+        ends.raised(2100);
+        assert!(!ends.include(100));
+    }
+
+    #[test]
+    fn a_look_from_before_a_write_brings_no_old_end_back() {
+        let mut ends = Ends::at(100);
+        ends.raised(2100);
+        ends.confirmed([100, 100, 2100]);
+        assert!(!ends.include(100));
     }
 }
