@@ -18,7 +18,7 @@ Exit status: 0 clean, 1 a wrong answer (or it could not run), 3 failed calls onl
 
 /// Measure any file system with a render farm's work, checking every answer.
 #[derive(clap::Args, Clone, Debug)]
-#[command(after_help = AFTER_HELP)]
+#[command(after_help = AFTER_HELP, args_override_self = true)]
 pub struct Args {
     /// What one task is.
     pub workload: Kind,
@@ -28,16 +28,38 @@ pub struct Args {
     /// Threads on each mount.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: u16,
-    /// Seconds to measure [default: 10, or 3 with --quick].
+    /// Seconds to measure [default: 10, or 3 with --quick; up to 3600 for tiles, read and write].
     #[arg(long, value_parser = seconds)]
     pub seconds: Option<Duration>,
-    /// Seconds to run before measuring [default: 5, or 1 with --quick].
+    /// Seconds to run before measuring [default: 5, or 1 with --quick; 0 for tiles, read and write].
     #[arg(long, value_parser = seconds)]
     pub warmup: Option<Duration>,
     /// Start this many tasks a second in all, and time each from when it was due. Without it, every
     /// thread starts a task as soon as its last one ends.
     #[arg(long, value_parser = positive)]
     pub rate: Option<f64>,
+    /// Start no task for this many seconds between the warm-up and the measured time.
+    #[arg(long, default_value = "0", value_parser = seconds, requires = "rate")]
+    pub idle: Duration,
+    /// Set the files up through this further mount, so that the others have never seen them.
+    #[arg(long, value_name = "MOUNT")]
+    pub set_up_through: Option<PathBuf>,
+    /// For `tiles`, `read` and `write`: the size of one call [default: 1024, or 64 for tiles].
+    #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(1..=1 << 16))]
+    pub block_kib: Option<u32>,
+    /// For `tiles`, `read` and `write`: open with O_DIRECT.
+    #[arg(long)]
+    pub direct: bool,
+    /// For `textures`, `tiles` and `read`: drop the kernel's pages of each file on opening it, as
+    /// if a render had needed the memory.
+    #[arg(long)]
+    pub evict: bool,
+    /// For `write`: hold a flock on the file, as HDF5 does.
+    #[arg(long)]
+    pub flock: bool,
+    /// For `write`: keep an unrelated file mapped for writing on each mount.
+    #[arg(long)]
+    pub beside_mapping: bool,
     // This makes a comparison fair, and gains no speed. It is off because BatonFS's `close` is
     // durable already; what the extra call costs there was not measured by itself. Turn it on to
     // compare with another file system, as journal/baseline.md and docs/benchmarks.md do.
@@ -89,7 +111,7 @@ pub struct Args {
     /// How many machines take part.
     #[arg(long, default_value_t = 1, requires = "meet")]
     pub machines: usize,
-    /// Work in this directory of the mounts, and leave it. `cold` adds only the files that it lacks.
+    /// Work in this directory of the mounts, and leave it. `cold`, `tiles` and `read` add only the files that it lacks.
     #[arg(long, value_name = "NAME")]
     pub dir: Option<String>,
     /// Create this local file when measuring starts, and stop measuring early if it is removed.
@@ -108,11 +130,21 @@ pub struct Args {
 
 impl Args {
     pub(crate) fn measured(&self) -> Duration {
-        self.seconds.unwrap_or(Duration::from_secs(if self.quick { 3 } else { 10 }))
+        let usual = if self.quick { 3 } else { 10 };
+        self.seconds.unwrap_or(Duration::from_secs(if self.workload.is_one_pass() {
+            3600
+        } else {
+            usual
+        }))
     }
 
     pub(crate) fn warming(&self) -> Duration {
-        self.warmup.unwrap_or(Duration::from_secs(if self.quick { 1 } else { 5 }))
+        let usual = Duration::from_secs(if self.quick { 1 } else { 5 });
+        self.warmup.unwrap_or(if self.workload.is_one_pass() { Duration::ZERO } else { usual })
+    }
+
+    pub(crate) fn measured_from(&self) -> Duration {
+        self.warming() + self.idle
     }
 
     /// How many files to make where a full-sized run makes `full`.
@@ -123,7 +155,9 @@ impl Args {
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+    let value: f64 = text.parse()?;
+    anyhow::ensure!((0.0..=1e9).contains(&value), "must be between 0 and 1000000000");
+    Ok(Duration::from_secs_f64(value))
 }
 
 fn positive(text: &str) -> anyhow::Result<f64> {

@@ -3,11 +3,13 @@
 //! A file is a row of 128-byte units. A unit's first word is its version and the rest is a pattern,
 //! so a byte from the wrong place or the wrong time cannot pass for the right one.
 
+use std::fs::File;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use crate::flaw::{Checked, Flaw};
+use crate::flaw::{Checked, During, Flaw};
 
 pub const UNIT: usize = 128;
 const WORD: usize = 8;
@@ -51,6 +53,13 @@ impl Content {
         bytes
     }
 
+    /// Fills `block` with what version 0 holds at `offset`. Both are whole units.
+    pub fn fill(self, offset: usize, block: &mut [u8]) {
+        for (index, unit) in (offset / UNIT..).zip(block.chunks_exact_mut(UNIT)) {
+            unit.copy_from_slice(&self.unit(0, index as u64));
+        }
+    }
+
     /// Whether `data` is what the version holds at `offset`.
     pub fn matches(self, version: u64, offset: usize, data: &[u8]) -> bool {
         let (mut index, mut skip, mut rest) = ((offset / UNIT) as u64, offset % UNIT, data);
@@ -67,6 +76,12 @@ impl Content {
     /// Checks a file that is never changed.
     pub fn check(self, path: &Path, offset: usize, data: &[u8]) -> Checked {
         self.check_one_of(path, offset, data, 0..=0)
+    }
+
+    /// Fills `data` from a file that is never changed, and checks it.
+    pub fn read(self, file: &File, path: &Path, offset: usize, data: &mut [u8]) -> Checked {
+        file.read_exact_at(data, offset as u64).during("read", path)?;
+        self.check(path, offset, data)
     }
 
     /// Checks that `data` is all of one of the `allowed` versions.

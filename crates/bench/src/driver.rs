@@ -4,12 +4,13 @@
 //! stall shows in every task that queued behind it, and a dead mount cannot swallow the others' work.
 
 use std::fs;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 
 use crate::content::mix;
 use crate::farm::{Farm, lock};
@@ -26,6 +27,8 @@ const TICK: Duration = Duration::from_millis(20);
 const GRACE: Duration = Duration::from_secs(120);
 /// Keeps a dead mount's threads from spinning.
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(50);
+/// After idling, the probe starts this early, so that it has ended before the first task.
+const PROBE_LEAD: Duration = Duration::from_secs(1);
 
 /// One task on a survivor. Times count from the start of the warm-up.
 #[derive(Clone, Copy)]
@@ -51,6 +54,10 @@ struct Run {
     workload: Arc<dyn Workload>,
     start: Instant,
     rate: Option<f64>,
+    /// No task arrives in this time.
+    idle: Range<Duration>,
+    /// The survivors' threads that have tasks left, and when one of them last ran out.
+    working: Mutex<(usize, Option<Duration>)>,
     /// Each mount's place in a round of arrivals.
     places: Vec<u64>,
     /// For each mount, how many of its arrivals have been started.
@@ -67,14 +74,21 @@ pub fn drive(
     farm: &Arc<Farm>,
     workload: &Arc<dyn Workload>,
     trigger: Option<Trigger>,
-    probe: Option<Probe>,
+    mut probe: Option<Probe>,
 ) -> anyhow::Result<Timings> {
+    let from = args.measured_from();
+    if from.is_zero() {
+        probe.iter_mut().for_each(Probe::begin_and_wait);
+    }
+    let working = farm.local_survivors().count() * usize::from(args.threads);
     farm.crew.wait_for_all()?;
     let run = Arc::new(Run {
         farm: farm.clone(),
         workload: workload.clone(),
         start: Instant::now(),
         rate: args.rate,
+        idle: args.warming()..from,
+        working: Mutex::new((working, None)),
         places: places(args, farm.mounts()),
         started: (0..farm.mounts()).map(|_| AtomicU64::new(0)).collect(),
         turns: (0..farm.mounts()).map(|_| Mutex::new(())).collect(),
@@ -85,7 +99,7 @@ pub fn drive(
     let threads = run.spawn(args);
     let supervised = run.supervise(args, trigger, probe);
     run.over.store(true, SeqCst);
-    let (from, (until, readings)) = (args.warming(), supervised?);
+    let (until, readings) = supervised?;
     run.await_threads(&threads);
 
     let mut samples = std::mem::take(&mut *lock(&run.samples));
@@ -109,7 +123,7 @@ impl Run {
     fn spawn(self: &Arc<Self>, args: &Args) -> Vec<JoinHandle<()>> {
         let mut threads = Vec::new();
         for mount in self.workload.background_mounts(&self.farm) {
-            let (run, from) = (self.clone(), args.warming());
+            let (run, from) = (self.clone(), args.measured_from());
             if self.farm.local_survivors().any(|local| local == mount) {
                 threads.push(thread::spawn(move || run.background(mount, from)));
             }
@@ -141,6 +155,13 @@ impl Run {
                 thread::sleep(REST_AFTER_FAILURE);
             }
             worker.task += 1;
+            if Some(worker.task) == self.workload.tasks_per_thread() {
+                if self.farm.survives(worker.mount) {
+                    let mut working = lock(&self.working);
+                    *working = (working.0 - 1, Some(self.start.elapsed()));
+                }
+                return;
+            }
         }
     }
 
@@ -176,13 +197,19 @@ impl Run {
     }
 
     fn due(&self, rate: f64, mount: usize, arrival: u64) -> Duration {
-        Duration::from_secs_f64(
-            (arrival * self.farm.mounts() as u64 + self.places[mount]) as f64 / rate,
-        )
+        let turn = arrival * self.farm.mounts() as u64 + self.places[mount];
+        let due = Duration::from_secs_f64(turn as f64 / rate);
+        due.checked_sub(self.idle.start).map_or(due, |later| self.idle.end + later)
+    }
+
+    /// When the last task of a workload of one pass ended, if it has.
+    fn finished(&self) -> Option<Duration> {
+        let (threads, last) = *lock(&self.working);
+        last.filter(|_| threads == 0)
     }
 
     fn unserved(&self, until: Duration) -> Vec<Sample> {
-        let Some(rate) = self.rate else { return Vec::new() };
+        let (Some(rate), None) = (self.rate, self.finished()) else { return Vec::new() };
         let waiting = |mount: usize| {
             (self.started[mount].load(Relaxed)..)
                 .map(move |arrival| self.due(rate, mount, arrival))
@@ -210,9 +237,11 @@ impl Run {
         mut trigger: Option<Trigger>,
         mut probe: Option<Probe>,
     ) -> anyhow::Result<(Duration, Readings)> {
-        let (from, until) = (args.warming(), args.warming() + args.measured());
-        self.watch("warming up", Duration::ZERO, from, |_| Ok(true))?;
+        let (from, until) = (self.idle.end, self.idle.end + args.measured());
+        self.watch("warming up", Duration::ZERO, self.idle.start, |_| Ok(true))?;
+        self.watch("idle", self.idle.start, from - args.idle.min(PROBE_LEAD), |_| Ok(true))?;
         probe.iter_mut().for_each(Probe::begin);
+        self.sleep_until(from);
         if let Some(marker) = &args.while_exists {
             fs::write(marker, "").with_context(|| format!("creating {}", marker.display()))?;
         }
@@ -220,8 +249,11 @@ impl Run {
             if let Some(trigger) = trigger.as_mut().filter(|_| now >= from + args.fault_at) {
                 trigger.fire()?;
             }
-            Ok(args.while_exists.as_ref().is_none_or(|marker| marker.exists()))
+            let wanted = args.while_exists.as_ref().is_none_or(|marker| marker.exists());
+            Ok(wanted && self.finished().is_none())
         })?;
+        let ended = self.finished().map_or(ended, |finished| finished.min(ended));
+        ensure!(ended >= from, "the pass ended during the warm-up");
         self.over.store(true, SeqCst);
         let readings = probe.map(Probe::end).transpose().context("the --probe command")?;
         trigger.map(Trigger::finish).transpose().context("the --fault command")?;

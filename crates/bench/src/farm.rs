@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::fd::IntoRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 
@@ -31,6 +31,9 @@ pub struct Farm {
     firsts: Vec<usize>,
     /// The run's own fresh directory, as each of this machine's mounts sees it.
     roots: Vec<PathBuf>,
+    /// The same through `--set-up-through`, which stands in for them all while `setting_up`.
+    set_up_root: Option<PathBuf>,
+    setting_up: AtomicBool,
     survivors: Vec<usize>,
     threads: usize,
     seed: u64,
@@ -69,6 +72,8 @@ impl Farm {
             crew,
             firsts,
             roots: args.mounts.iter().map(|mount| mount.join(&name)).collect(),
+            set_up_root: args.set_up_through.as_ref().map(|mount| mount.join(&name)),
+            setting_up: true.into(),
             survivors,
             threads: args.threads.into(),
             seed: args.seed,
@@ -82,12 +87,16 @@ impl Farm {
             made => made.map_err(|error| Flaw::failed(&error.to_string(), root.display())),
         })
         .with_context(|| format!("creating {}", root.display()))?;
-        for (root, mount) in farm.roots.iter().zip(&args.mounts) {
-            fs::metadata(root).with_context(|| {
+        for mount in args.mounts.iter().chain(&args.set_up_through) {
+            fs::metadata(mount.join(&name)).with_context(|| {
                 format!("{} does not show the first mount's tree", mount.display())
             })?;
         }
         Ok(farm)
+    }
+
+    pub fn end_set_up(&self) {
+        self.setting_up.store(false, Relaxed);
     }
 
     pub fn mounts(&self) -> usize {
@@ -112,7 +121,8 @@ impl Farm {
 
     /// The mount must be one of this machine's.
     pub fn path(&self, mount: usize, relative: impl AsRef<Path>) -> PathBuf {
-        self.roots[mount - self.local_mounts().start].join(relative)
+        let stand_in = self.set_up_root.as_ref().filter(|_| self.setting_up.load(Relaxed));
+        stand_in.unwrap_or(&self.roots[mount - self.local_mounts().start]).join(relative)
     }
 
     pub fn survives(&self, mount: usize) -> bool {
@@ -269,7 +279,7 @@ pub fn files_below(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn in_parallel(threads: usize, job: impl Fn(usize) -> Checked + Sync) -> Checked {
+pub fn in_parallel(threads: usize, job: impl Fn(usize) -> Checked + Sync) -> Checked {
     let job = &job;
     thread::scope(|scope| {
         let running: Vec<_> = (0..threads).map(|index| scope.spawn(move || job(index))).collect();

@@ -11,6 +11,7 @@ mod crew;
 mod driver;
 mod farm;
 mod flaw;
+mod mapping;
 mod probe;
 mod progress;
 mod report;
@@ -53,11 +54,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// Sets up, runs, checks and tidies one benchmark. Machine 0's report covers all the machines.
 pub fn measure(args: &Args) -> anyhow::Result<Report> {
+    workload::check_options(args)?;
     let trigger = args.fault.as_deref().map(Trigger::arm_aloud).transpose()?;
     let probe = args.probe.as_deref().map(Probe::arm).transpose()?;
     let umask = args.user.map(user::prepare).transpose()?;
     let farm = Arc::new(Farm::create(args)?);
     let workload = workload::prepare(args, &farm)?;
+    farm.end_set_up();
     let timings = driver::drive(args, &farm, &workload, trigger, probe)?;
     umask.map(rustix::process::umask);
     workload.audit(&farm);

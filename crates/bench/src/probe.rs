@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use anyhow::Context;
 use serde::Serialize;
@@ -25,8 +26,19 @@ impl Probe {
         Ok(Self { first: Some(Trigger::arm(command)?), before: None, last: Trigger::arm(command)? })
     }
 
+    /// Starts the first reading, unless that has been done.
     pub fn begin(&mut self) {
-        self.before = self.first.take().map(|first| thread::spawn(|| first.run()));
+        if let Some(first) = self.first.take() {
+            self.before = Some(thread::spawn(|| first.run()));
+        }
+    }
+
+    /// Takes the first reading, so that it misses nothing of what follows.
+    pub fn begin_and_wait(&mut self) {
+        self.begin();
+        while self.before.as_ref().is_some_and(|reading| !reading.is_finished()) {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// A line that only one of the two outputs has, such as a dead node's, is left out.

@@ -34,7 +34,9 @@ fn bench(dir: &Path, workload: &str, options: &[&str]) -> Report {
 
 #[test]
 fn every_workload_is_clean_and_leaves_nothing_behind() {
-    for workload in ["shot", "python", "mapped", "image", "tail", "publish", "listing", "tree"] {
+    let workloads = "shot python mapped image tail publish listing tree textures tiles read write \
+                     preads faults append locks commit bare tar cp";
+    for workload in workloads.split_whitespace() {
         let dir = tempfile::tempdir().unwrap();
         let report = bench(dir.path(), workload, &[]);
         assert_eq!((report.wrong, report.errors), (0, 0), "{report}");
@@ -51,6 +53,31 @@ fn tampering_is_a_wrong_answer() {
         let fault = format!("cd {}/bench-* && {tampering}", dir.path().display());
         let report = bench(dir.path(), "render", &["--fault", &fault, "--fault-at=0"]);
         assert!(report.wrong > 0 && report.to_string().contains(expected), "{report}");
+    }
+}
+
+#[test]
+fn a_spoiled_file_is_a_wrong_answer_in_each_workload_that_reads_it() {
+    for (workload, files) in [("textures", "*.tx"), ("preads", "table"), ("faults", "table")] {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path().to_str().unwrap();
+        // With no warm-up, the probe has ended before the first task.
+        let spoil = format!("--probe=shred -n0 -z {dir}/bench-*/{files}");
+        let words = ["bench", workload, dir, "--scale=0.01", "--warmup=0", "--seconds=2", &spoil];
+        let report = measure(&Command::parse_from(words).args).unwrap();
+        assert!(report.to_string().contains("corrupt data"), "{report}");
+    }
+}
+
+#[test]
+fn a_pass_takes_each_block_once_and_then_ends_the_run() {
+    for (workload, blocks) in [("tiles", 128), ("read", 8), ("write", 8)] {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path().to_str().unwrap();
+        let words = ["bench", workload, dir, "--scale=0.001953125", "--seconds=3600"];
+        let report = measure(&Command::parse_from(words).args).unwrap();
+        assert_eq!((report.wrong, report.errors), (0, 0), "{report}");
+        assert_eq!(serde_json::to_value(&report).unwrap()["tasks"], blocks);
     }
 }
 

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
+
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 
 use super::{Worker, Workload};
 use crate::Args;
@@ -22,6 +25,7 @@ const READ_BACK_PER_THREAD: usize = 8;
 
 pub struct Cold {
     tree: Tree,
+    is_owner: bool,
     /// The files that this machine wrote while setting up, and how long that took on machine 0.
     written: u64,
     writing: Duration,
@@ -88,7 +92,7 @@ impl Cold {
             Ok(())
         })?;
         let writing = if farm.crew.machine() == 0 { began.elapsed() } else { Duration::ZERO };
-        Ok(Self { tree, written: written.into_inner(), writing })
+        Ok(Self { tree, is_owner: args.user.is_none(), written: written.into_inner(), writing })
     }
 
     fn read_back(&self, farm: &Farm, mount: usize, file: usize) -> Checked {
@@ -108,12 +112,23 @@ fn touch(path: &Path, file: usize) -> Checked {
     require(seen == time, "stale time", path)
 }
 
+/// Only an owner may choose the time.
+fn touch_as_stranger(path: &Path) -> Checked {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let opened = File::open(path).during("open", path)?;
+    let time = || opened.metadata().and_then(|found| found.modified()).during("fstat", path);
+    let before = time()?;
+    let touched = futimens(&opened, &Timestamps { last_access: now, last_modification: now });
+    touched.map_err(io::Error::from).during("futimens", path)?;
+    require(time()? >= before, "stale time", path)
+}
+
 impl Workload for Cold {
     fn task(&self, farm: &Farm, worker: &mut Worker) -> Checked {
         let file = worker.rng.usize(..self.tree.files);
         let path = self.tree.path(farm, worker.mount, file);
         if worker.rng.u64(..CHANGE_EVERY) == 0 {
-            return touch(&path, file);
+            return if self.is_owner { touch(&path, file) } else { touch_as_stranger(&path) };
         }
         let size = fs::metadata(&path).during("stat", &path)?.len();
         require(size == size_of(file) as u64, "wrong size", &path)

@@ -59,12 +59,7 @@ impl Frames {
         farm.write_new(&draft, &farm.content("frame", serial).bytes(0, FRAME_SIZE))?;
         fs::rename(&draft, &frame).during("rename", &draft)?;
         lock(ledger).delivered(serial);
-
-        let manifest = farm.path(worker.mount, MANIFEST);
-        let file = File::options().append(true).open(&manifest).during("open", &manifest)?;
-        lock(ledger).records.insert(serial, false);
-        farm.write_and_close(file, &manifest, &record(farm, serial))?;
-        lock(ledger).records.insert(serial, true);
+        self.append(farm, worker)?;
 
         let Some(oldest) = lock(ledger).surplus(FRAMES_KEPT.div_ceil(farm.workers())) else {
             return Ok(());
@@ -72,6 +67,16 @@ impl Frames {
         let old_frame = farm.path(worker.mount, frame_path(oldest));
         fs::remove_file(&old_frame).during("unlink", &old_frame)?;
         lock(ledger).doubtful.remove(&oldest);
+        Ok(())
+    }
+
+    pub fn append(&self, farm: &Farm, worker: &Worker) -> Checked {
+        let (ledger, serial) = (&self.ledgers[worker.id], worker.serial());
+        let manifest = farm.path(worker.mount, MANIFEST);
+        let file = File::options().append(true).open(&manifest).during("open", &manifest)?;
+        lock(ledger).records.insert(serial, false);
+        farm.write_and_close(file, &manifest, &record(farm, serial))?;
+        lock(ledger).records.insert(serial, true);
         Ok(())
     }
 

@@ -1,13 +1,12 @@
 //! `mapped`: a texture library maps a large file and touches scattered, unaligned pieces of it.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
-use std::{io, ptr, slice};
 
 use super::{Worker, Workload};
 use crate::Args;
 use crate::farm::Farm;
 use crate::flaw::{Checked, During, require};
+use crate::mapping::Mapping;
 use crate::zipf::Zipf;
 
 const TEXTURES: usize = 16;
@@ -40,7 +39,7 @@ impl Workload for Mapped {
             "wrong size",
             &path,
         )?;
-        let mapping = Mapping::new(&file).during("mmap", &path)?;
+        let mapping = Mapping::shared(&file, TEXTURE_SIZE).during("mmap", &path)?;
         (0..PIECES).try_for_each(|_| {
             let len = worker.rng.usize(1..=LARGEST_PIECE);
             let offset = worker.rng.usize(..TEXTURE_SIZE - len);
@@ -50,37 +49,5 @@ impl Workload for Mapped {
                 &mapping.bytes()[offset..offset + len],
             )
         })
-    }
-}
-
-/// A whole texture, mapped for reading.
-struct Mapping(*mut libc::c_void);
-
-impl Mapping {
-    fn new(file: &File) -> io::Result<Self> {
-        // SAFETY: the kernel picks the address, so no memory of ours is replaced.
-        let start = unsafe {
-            libc::mmap(
-                ptr::null_mut(),
-                TEXTURE_SIZE,
-                libc::PROT_READ,
-                libc::MAP_SHARED,
-                file.as_raw_fd(),
-                0,
-            )
-        };
-        if start == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(Self(start)) }
-    }
-
-    fn bytes(&self) -> &[u8] {
-        // SAFETY: the mapping lives as long as `self`, and nothing writes a texture after the set-up.
-        unsafe { slice::from_raw_parts(self.0.cast(), TEXTURE_SIZE) }
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: this is the range that `new` mapped, and no slice of it outlives `self`.
-        unsafe { libc::munmap(self.0, TEXTURE_SIZE) };
     }
 }

@@ -40,7 +40,7 @@ impl Tree {
         Self { files: args.scaled(FILES) }
     }
 
-    fn unpack(&self, farm: &Farm, root: &Path) -> Checked {
+    pub fn unpack(&self, farm: &Farm, root: &Path) -> Checked {
         for index in 0..self.files {
             let path = root.join(name_of(index));
             if index.is_multiple_of(FILES_PER_DIR) {
@@ -56,7 +56,16 @@ impl Tree {
         Ok(())
     }
 
-    fn find(&self, root: &Path) -> Checked {
+    pub fn read_back(&self, farm: &Farm, root: &Path) -> Checked {
+        (0..self.files).try_for_each(|index| {
+            let path = root.join(name_of(index));
+            let data = fs::read(&path).during("read", &path)?;
+            require(data.len() == size_of(index), "wrong size", &path)?;
+            farm.content("tree", index as u64).check(&path, 0, &data)
+        })
+    }
+
+    pub fn find(&self, root: &Path) -> Checked {
         let found = files_below(root).during("readdir", root)?;
         require(found.len() == self.files, "wrong number of files", root)?;
         let found: BTreeSet<_> = found.into_iter().collect();
