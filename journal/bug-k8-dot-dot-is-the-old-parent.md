@@ -193,3 +193,9 @@ None of these is shown to be beyond a daemon.
 - **A rename or `rmdir` of the old name on this mount,** if it was past the parent before the commit. `fuse_rename_common` drops the name on `ENOENT`, so confirming it would not help. `ESTALE` would, once.
 - **A lookup of the old name that is not vouched for.** Its caller is an overlay or is hidden, or was put off until the name meant something else in the kernel. Or the mount has no notice, since it met a young directory, or changed its daemon, between the notice and the commit.
 - **A last try** that passes the new parent before the commit, and looks the name up after it, still gets a spare id.
+
+## What a tester tried
+
+Three nodes moved, nested, exchanged and replaced directories that programs on all three worked in, for about five minutes, partly through pauses, cut links, reloads and crashes. `..` and the names were right after each rename.
+So were the paths, but for one run: within 0.6 s of a crashed daemon's restart, `/proc/self/fd` there showed an old path after one rename, and a deleted one after the next. That mended itself.
+Two attempts to repeat it failed, and the cause is not known. The node may still have been out of touch.

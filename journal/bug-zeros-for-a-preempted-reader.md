@@ -61,3 +61,11 @@ Two nodes appended to files and cut them, while two followed with `read`, `sendf
 
 A census is dear where a pipe or socket has the last page at every append, as for a live log that is sent to a slow client. An append and `fsync` then took 90 ms on either node, against 1.3 to 2.6 ms before the fix.
 With no pipe it took 1.6 to 3.1 ms. Those are means of 20, from one run of a dev build on a loaded machine.
+
+Then one node truncated two files every 4 ms, while another wrote them and read them. No build gave a wrong byte. These are from one run of 20 s each:
+
+| | Appends | The slowest | `sendfile` gave `EIO` |
+|---|---|---|---|
+| Before the census | 1,634 | 0.4 s | 0 of 9,300 |
+| With it | 69 | 0.6 s | 0 of 16,300 |
+| And failing the reads that an overshooting writer waits for | 66 | 0.7 s | 7 of 16,000 |

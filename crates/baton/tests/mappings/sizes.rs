@@ -172,7 +172,10 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
                 match sent(&reader, 0, 1 << 14) {
                     Ok(bytes) => assert!(!bytes.contains(&0)),
                     // The appender may have woken to find its page locked by this call.
-                    Err(_) if was_appending && cluster.log(0).contains("truncated and written") => {
+                    Err(error)
+                        if was_appending && cluster.log(0).contains("truncated and written") =>
+                    {
+                        assert_eq!(error.raw_os_error(), Some(libc::EIO));
                     }
                     // On a busy machine the appender may outlast the daemon's patience.
                     Err(error) if was_appending && began.elapsed() >= DAEMON_WAITS => {
