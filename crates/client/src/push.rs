@@ -4,7 +4,7 @@ use baton_wire::{
     Ino,
     shard::Query,
     timing::PUSH_LIMIT,
-    token::{Lasting, Push},
+    token::{Lasting, Push, RANK_SHIFT},
 };
 use futures::{FutureExt, future::join_all};
 
@@ -25,8 +25,8 @@ impl Client {
     }
 
     /// Tells other mounts that we are about to move a directory into `to`. Gives what to push afterwards.
-    pub async fn give_notice(&self, ino: Ino, to: Ino) -> Lasting {
-        let notice = self.0.host.random();
+    pub async fn give_notice(&self, ino: Ino, to: Ino, rank: u64) -> Lasting {
+        let notice = rank << RANK_SHIFT | self.0.host.random_below(1 << RANK_SHIFT);
         self.push(ino, Lasting::Moving { notice, to }).await;
         Lasting::Settled { notice }
     }

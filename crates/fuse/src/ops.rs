@@ -24,6 +24,7 @@ mod programs;
 mod rights;
 mod rollback;
 mod truncation;
+mod turns;
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -76,6 +77,7 @@ pub struct Filesystem {
     pub gatekeeper: Option<Gatekeeper>,
     /// The directories whose moves are waiting for other mounts to follow, and since when.
     announcing: RefCell<Vec<(Ino, Time)>>,
+    turns: turns::Turns,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
@@ -120,6 +122,7 @@ impl Filesystem {
             catch_ups: RefCell::default(),
             gatekeeper,
             announcing: RefCell::default(),
+            turns: turns::Turns::default(),
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
             cached_writes: cached_writes::CachedWrites::default(),

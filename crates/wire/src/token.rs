@@ -121,6 +121,9 @@ pub enum Lasting {
     Settled { notice: u64 },
 }
 
+/// A notice's number is its mover's rank, shifted by this. Of two that wait for each other, the lower goes first.
+pub const RANK_SHIFT: u32 = 16;
+
 /// Asks a mount to bring these up to date in its kernel. The reply is false if it is still at work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Push(pub Vec<(Ino, Lasting)>);

@@ -189,7 +189,7 @@ fn a_move_is_followed_though_its_mover_stops_in_the_middle_of_the_rename() {
     }
 }
 
-/// An open bug: each kernel keeps its lock on moves until its own rename returns, so one returns first.
+/// Each kernel keeps its lock on moves until its own rename is answered, so they must take turns.
 #[test]
 fn two_mounts_that_move_each_others_working_directories_at_once_have_both_followed() {
     let cluster = Cluster::up();

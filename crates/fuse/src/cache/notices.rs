@@ -9,9 +9,12 @@
 //!
 //! The check is made in the parent's `GETATTR`, so its attributes must have no lifetime meanwhile.
 
+use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::{Attr, Name},
+    timing::PUSH_LIMIT,
+    token::RANK_SHIFT,
 };
 
 use super::{Caches, nodes::Place};
@@ -20,6 +23,7 @@ use crate::kernel::request::{Node, Request};
 pub struct Notice {
     ino: Ino,
     to: Ino,
+    since: Time,
     /// A walk has gone on unchecked, so there is no use in holding up others.
     is_waived: bool,
 }
@@ -29,8 +33,27 @@ impl Caches {
     pub fn add_notice(&self, notice: u64, ino: Ino, to: Ino) -> bool {
         let notices = &mut self.places.borrow_mut().notices;
         let is_new = !notices.contains_key(&notice);
-        notices.entry(notice).or_insert(Notice { ino, to, is_waived: false });
+        notices.entry(notice).or_insert(Notice {
+            ino,
+            to,
+            since: self.host.now(),
+            is_waived: false,
+        });
         is_new
+    }
+
+    /// The first in rank of the moves that this kernel may be about to need its locks for. A mover that
+    /// takes long may have failed, and is not waited for.
+    pub fn first_rival(&self) -> Option<u64> {
+        let is_rival =
+            |it: &Notice| self.keeps_id(it.ino) && self.host.now() - it.since < PUSH_LIMIT;
+        self.places
+            .borrow()
+            .notices
+            .iter()
+            .filter(|it| is_rival(it.1))
+            .map(|it| it.0 >> RANK_SHIFT)
+            .min()
     }
 
     pub fn has_notice(&self, notice: u64) -> bool {

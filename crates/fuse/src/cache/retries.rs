@@ -84,6 +84,10 @@ impl Retries {
         marks.filter(|(name, _)| Some(*name) == old).for_each(|mark| *mark = (hash(place), false));
     }
 
+    pub fn expects(&self, thread: u32) -> bool {
+        self.0.contains_key(&thread)
+    }
+
     /// Whether a second try relies on this name getting no lifetime.
     pub fn withholds(&self, place: (Node, &Name)) -> bool {
         self.0.values().flat_map(|retry| &retry.names).any(|(name, _)| *name == hash(place))

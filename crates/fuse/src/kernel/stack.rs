@@ -43,6 +43,11 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
+    /// Whether that is a program's own rename, which walks its paths again after `ESTALE`.
+    pub fn renames_path(&self) -> bool {
+        self.0.contains("_renameat2") && self.0.matches(" vfs_rename+").count() == 1
+    }
+
     pub fn is_in_unlink(&self) -> bool {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }
@@ -156,6 +161,10 @@ pub fn waits_to_clear(thread: u32) -> bool {
     let is_there =
         |stack: String| stack.contains(" truncate_inode_pages") && sleeps_on_page(&stack);
     caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
+}
+
+pub fn is_renaming(thread: u32) -> bool {
+    caller::read(thread, "stack").is_some_and(|stack| Stack(stack).is_in_rename())
 }
 
 pub fn is_setting_attributes(thread: u32) -> bool {

@@ -91,6 +91,7 @@ impl Filesystem {
                 Box::pin(self.follow_ancestors(request)).await;
             }
             self.keep_out_of_spares(request, false).await?;
+            self.await_turn(request).await;
             self.heed_notices(request).await;
             self.caches.unbarred(request).await;
         }

@@ -66,6 +66,9 @@ impl Filesystem {
         self.caches.follow_retry(request, name).await;
         let overtaken_by = self.overtaken_by(request, name).await;
         let found = self.find(request, name, true).await;
+        if found == Ok(None) {
+            self.turns.found_absent(request, name);
+        }
         overtaken_by.into_iter().for_each(|ino| self.caches.start_following(ino));
         self.caches.follow_ousted(place, found.unwrap_or_default());
         found.map(drop)
@@ -296,8 +299,11 @@ impl Filesystem {
         let to_dir = Node(args.to_dir);
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
-        let mut notices = self.give_notices(request, places, mode).await;
-        let expected = self.expected(request, places, mode);
+        let moves = self.moves(request, places, mode);
+        let replaces_directory =
+            mode == RenameMode::Replace && self.caches.victims.borrow().is_directory(places[1]);
+        let (mut notices, has_turn) = self.try_turn(request, &moves, replaces_directory).await;
+        let expected = self.expected(request, places, mode).filter(|_| has_turn);
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
         let renamed = match expected {
@@ -306,6 +312,9 @@ impl Filesystem {
         };
         if renamed == Err(Errno::STALE) {
             self.caches.expect_retry(request, &places, mode == RenameMode::Replace).await;
+            self.queue_for_turn(request, name, moves);
+        } else {
+            self.refusals.end_call(request.pid);
         }
         let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
@@ -325,7 +334,6 @@ impl Filesystem {
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;
         }
-        self.refusals.end_call(request.pid);
         self.caches.await_landing(request.pid);
         self.done(request)
     }

@@ -5,15 +5,17 @@
 
 use std::{rc::Rc, time::Duration};
 
+use baton_client::Client;
+use baton_host::Host;
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, Name, RenameMode},
+    fs::{Attr, Name},
     timing::PUSH_LIMIT,
     token::Lasting,
 };
 use futures::future::join_all;
 
-use super::{Filesystem, Result};
+use super::{Filesystem, Result, turns::Move};
 use crate::kernel::request::{Node, Request};
 
 /// By then a mover that has failed has lost its lease, and one that has not will still push its move.
@@ -21,40 +23,39 @@ const NOTICE_LASTS: Duration = Duration::from_secs(30);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Our own notices of a rename, and what settles each. Those that are left have come to nothing.
-pub(super) struct Given<'a>(&'a Filesystem, Vec<(Ino, Lasting)>);
+pub(super) struct Given {
+    client: Client,
+    host: Host,
+    unsettled: Vec<(Ino, Lasting)>,
+}
 
-impl Given<'_> {
+impl Given {
     /// What to push for a directory that has been moved.
     pub fn take(&mut self, ino: Ino) -> (Ino, Lasting) {
-        let at = self.1.iter().position(|it| it.0 == ino);
-        at.map_or((ino, Lasting::Place), |at| self.1.swap_remove(at))
+        let at = self.unsettled.iter().position(|it| it.0 == ino);
+        at.map_or((ino, Lasting::Place), |at| self.unsettled.swap_remove(at))
     }
 }
 
-impl Drop for Given<'_> {
+impl Drop for Given {
     fn drop(&mut self) {
-        for (ino, what) in self.1.drain(..) {
-            let client = self.0.client.clone();
-            self.0.host().spawn(async move { client.push(ino, what).await });
+        for (ino, what) in self.unsettled.drain(..) {
+            let client = self.client.clone();
+            self.host.spawn(async move { client.push(ino, what).await });
         }
     }
 }
 
 impl Filesystem {
-    /// Gives notice of each directory that a rename between these names would move.
-    pub(super) async fn give_notices(
-        &self,
-        request: &Request,
-        [from, to]: [(Node, &Name); 2],
-        mode: RenameMode,
-    ) -> Given<'_> {
-        let moves = [Some((from, to)), (mode == RenameMode::Exchange).then_some((to, from))];
-        let notices = moves.into_iter().flatten().filter_map(|(from, to)| {
-            let (ino, to) =
-                (self.caches.directory_at(request.pid, from)?, self.caches.ino_of(to.0));
-            Some(async move { (ino, self.client.give_notice(ino, to).await) })
-        });
-        Given(self, join_all(notices).await)
+    pub(super) async fn give_notices(&self, moves: &[Move], rank: u64) -> Given {
+        let notices = moves
+            .iter()
+            .map(async |&(ino, to)| (ino, self.client.give_notice(ino, to, rank).await));
+        Given {
+            client: self.client.clone(),
+            host: self.host().clone(),
+            unsettled: join_all(notices).await,
+        }
     }
 
     pub async fn take_notice(self: &Rc<Self>, notice: u64, ino: Ino, to: Ino) {

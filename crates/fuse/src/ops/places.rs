@@ -28,6 +28,7 @@ use crate::{
 
 const RETRY_MAX: Duration = Duration::from_millis(100);
 /// A move of ours, and the following of another's, that have both been held up this long wait for each other.
+/// That is left for renames that could not take turns.
 const STALEMATE_AFTER: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
