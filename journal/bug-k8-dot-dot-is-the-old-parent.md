@@ -184,12 +184,33 @@ After 2 s a walk goes on unchecked, and the old name is no longer confirmed. Tha
 **Tests.** With notices switched off, these failed: `places::a_working_directory_never_loses_its_path_*`, `jams::a_path_descriptor_that_is_opened_*` and `jams::a_move_is_followed_though_its_mover_stops_*`.
 `jams::a_working_directory_has_a_path_while_*` kept the old parent's lock until the path had changed, so nothing could have passed it. It now lets go after 50 ms. Its first rewrite passed with no notices, because the old name had a lifetime, whose eviction barred the parent.
 
+### Movers take turns
+
+A mover gives notice, and then looks whether it has one from another mount. The last to look in any ring does, and is sent back with `ESTALE` before it commits (`ops/turns.rs`). Its second walk has no lock yet, and waits there,
+for 2 s at most, until it can give notice and has none. Waiters are ranked by when they were sent back, and one keeps its notice only while all its rivals rank after it. So there is no turn that spans the cluster, as was feared above:
+only mounts that have each other's directories meet, and a dead mover's notice counts for 2 s.
+
+Medians in ms, of renames to another parent without pause, of directories that all five mounts hold open. Dev profile, four cores, 2 s, one run each. Two other tests shared the cores in the first column.
+
+| | Notices alone | With turns |
+|---|---|---|
+| One mover | 18 | 12 |
+| Three movers | 122 to 171 | 51 to 56 |
+
+The cost is the kernel's one retry, so a rename that then loses its target's parent could give `ESTALE`. With one node removing and making that parent and another moving directories, none of 239 did.
+A rename over a directory is not sent back: a second try takes that directory's name even if it then fails, and can meet N12. `jams::two_mounts_that_move_each_others_*` failed before.
+
+### A new parent that another mount covers
+
+This was taken for a departure. But our thread can walk a copy of the mount that has no others on it (`open_tree` without `AT_RECURSIVE`), and the kernel's names are the same in every copy.
+`renames::nor_is_it_refused_for_that_former_ancestor` failed before, and `places::a_working_directory_follows_a_move_into_*` is new. The `restart` suite now gets its fresh id from a kept lock.
+
 ### What is open
 
 None of these is shown to be beyond a daemon.
 
-- **The stalemate** of two movers, as above. `jams::two_mounts_that_move_each_others_*` is expected to fail.
-- **An exchange.** The lookup that brings one directory drops the other's name, until that is brought too. A cure might be an exchange by our own thread, which we answer without asking the shard.
+- **A stalemate** with a rename that cannot be sent back: over a directory, through an overlay, by a thread that may be on its last try, or after 2 s without a turn.
+- **An exchange.** The lookup that brings one directory drops the other's name, until that is brought too. A cure might be an exchange by our own thread, which we answer without asking the shard. `jams::working_directories_keep_their_paths_*` is expected to fail.
 - **A rename or `rmdir` of the old name on this mount,** if it was past the parent before the commit. `fuse_rename_common` drops the name on `ENOENT`, so confirming it would not help. `ESTALE` would, once.
 - **A lookup of the old name that is not vouched for.** Its caller is an overlay or is hidden, or was put off until the name meant something else in the kernel. Or the mount has no notice, since it met a young directory, or changed its daemon, between the notice and the commit.
 - **A last try** that passes the new parent before the commit, and looks the name up after it, still gets a spare id.

@@ -26,3 +26,4 @@ every walk of theirs would have to ask about every ancestor.
 `a_rename_does_not_wait_for_an_ancestors_move_that_cannot_be_followed` shows the second stall. The tests before and after it show what is left, and are expected to fail.
 
 **Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.
+A move into a covered directory [is now followed](bug-k8-dot-dot-is-the-old-parent.md#a-new-parent-that-another-mount-covers), so those tests pass. `a_rename_is_not_refused_for_a_former_ancestor_while_*` shows the 5 s running out, and is expected to fail.

@@ -10,7 +10,7 @@ use std::{
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::Cluster;
+use crate::{Cluster, common::jam::Listing};
 
 /// Node 1 has `wip/seq/shot` open, and node 2 moves `seq` into a directory that is covered on node 1.
 /// Gives how long the rename took, and how many timeouts it waited for.
@@ -33,7 +33,7 @@ fn rename_below_a_covered_move(
 
 /// It waited 5 s at each of its four steps.
 #[test]
-fn a_rename_does_not_wait_for_an_ancestors_move_that_cannot_be_followed() {
+fn a_rename_does_not_wait_for_an_ancestors_move_into_a_covered_directory() {
     let (took, timeouts) = rename_below_a_covered_move(|_, shot| {
         Ok(rustix::fs::renameat(shot, "takes/old", shot, "takes/new")?)
     });
@@ -41,12 +41,23 @@ fn a_rename_does_not_wait_for_an_ancestors_move_that_cannot_be_followed() {
     assert!(took < Duration::from_secs(18), "{took:?}");
 }
 
-/// An open bug.
 #[test]
 fn nor_is_it_refused_for_that_former_ancestor() {
     rename_below_a_covered_move(|here, shot| {
         Ok(rustix::fs::renameat(CWD, here.join("wip"), shot, "wip")?)
     });
+}
+
+/// An open bug: after 5 s the rename goes on, in the kernel's old tree.
+#[test]
+fn a_rename_is_not_refused_for_a_former_ancestor_while_the_new_parent_is_locked() {
+    let cluster = Cluster::up();
+    let [here, there] = [1, 2].map(|node| cluster.mount(node));
+    cluster.sh("mkdir -p mnt/1/wip/seq/shot mnt/1/final");
+    let shot = fs::File::open(here.join("wip/seq/shot")).unwrap();
+    let _jam = Listing::with_queue(&here.join("final"));
+    fs::rename(there.join("wip/seq"), there.join("final/seq")).unwrap();
+    rustix::fs::renameat(CWD, here.join("wip"), &shot, "wip").unwrap();
 }
 
 /// An open bug: the second try's source is taken for the first try's target.

@@ -3,24 +3,26 @@
 use std::{
     env,
     fs::{self, File},
-    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::{Barrier, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+
 use crate::{
-    common::{Cluster, jam::Listing, within},
+    common::{
+        Cluster,
+        jam::{Listing, path_of},
+        within,
+    },
     names::directory,
     places::{Program, enter_alone},
     stopped::signal,
+    while_checking,
 };
-
-/// What `getcwd` would give there.
-fn path_of(dir: &File) -> PathBuf {
-    fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd())).unwrap()
-}
 
 /// The kernel forgets the directory while the first move is held up, and finds it anew after the second.
 #[test]
@@ -209,4 +211,26 @@ fn two_mounts_that_move_each_others_working_directories_at_once_have_both_follow
         });
         assert_eq!(shown, ["shot0", "shot1"].map(PathBuf::from));
     }
+}
+
+/// An open bug: the lookup that brings one directory drops the other's name.
+#[test]
+fn working_directories_keep_their_paths_while_another_mount_exchanges_them() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    let names = ["blue", "green"];
+    names.iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+    let idlers = names.map(|it| Program::within(&here.join(it)));
+    let check = || {
+        for shown in idlers.iter().map(|it| it.path(&here)) {
+            assert!(names.iter().any(|it| shown == Path::new(it)), "{shown:?}");
+        }
+    };
+    let [a, b] = names.map(|it| there.join(it));
+    while_checking(&[&check], || {
+        for turn in 1..=10 {
+            renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
+            assert_eq!(idlers[0].path(&here), Path::new(names[turn % 2]));
+        }
+    });
 }

@@ -167,6 +167,21 @@ fn a_working_directorys_path_follows_a_move_by_another_mount() {
          [[ $(readlink /proc/$$/cwd) == */final/shot/sub ]]");
 }
 
+#[test]
+fn a_working_directory_follows_a_move_into_a_directory_that_another_mount_covers() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node));
+    cluster.sh("mkdir -p mnt/1/wip/shot/sub mnt/1/final");
+    let idler = Program::within(&here.join("wip/shot"));
+    cluster.sh("mount -t tmpfs cover mnt/0/final");
+    let moved = fs::rename(there.join("wip/shot"), there.join("final/shot"));
+    let shown = idler.path(&here);
+    let found = fs::metadata(format!("/proc/{}/cwd/sub", idler.0.id()));
+    cluster.sh("umount -l mnt/0/final");
+    moved.and(found).unwrap();
+    assert_eq!(shown, Path::new("final/shot"));
+}
+
 /// A program that is killed when this is dropped.
 pub struct Program(pub Child);
 

@@ -89,3 +89,8 @@ impl Drop for Listing {
         self.threads.drain(..).for_each(|thread| thread.join().unwrap());
     }
 }
+
+/// What `getcwd` would give there.
+pub fn path_of(dir: &File) -> PathBuf {
+    fs::read_link(format!("/proc/thread-self/fd/{}", dir.as_raw_fd())).unwrap()
+}

@@ -9,7 +9,10 @@ use std::{
     ptr,
 };
 
-use crate::common::Cluster;
+use crate::common::{
+    Cluster,
+    jam::{Listing, path_of},
+};
 
 const NAMES: usize = 40;
 /// Too large to travel inside a commit, so each takes a chunk's name.
@@ -61,19 +64,19 @@ impl Drop for Mapping {
 }
 
 /// Has another node move `first` to `shot`, which here gets an id of the daemon's own making. That takes
-/// a move which this mount cannot follow, into a directory that another mount covers.
+/// a move which this mount cannot follow before the new name is opened.
 pub fn move_to_fresh_id(here: &Path, there: &Path) {
-    const MOVE: &str = r#"mkdir "$1/covered"
-        exec 3<"$0/first" 4<"$0/covered"
-        mount -t tmpfs cover "$0/covered"
-        mv "$1/first" "$1/covered"
-        exec 5</proc/self/fd/4/first
-        umount "$0/covered"
-        mv "$1/covered/first" "$1/shot"
-        [[ $(readlink /proc/self/fd/5) == */shot && $(readlink /proc/self/fd/3) != */shot ]]
-        rmdir "$1/covered""#;
-    let status = Command::new("bash").args(["-ec", MOVE]).args([here, there]).status().unwrap();
-    assert!(status.success(), "the directory has not got a fresh id");
+    ["jam/listed", "jam/other"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let old = File::open(here.join("first")).unwrap();
+    let jam = Listing::with_rename(here.join("jam/other"), &here.join("jam/listed"));
+    fs::create_dir(there.join("aside")).unwrap();
+    fs::rename(there.join("first"), there.join("aside/first")).unwrap();
+    let fresh = File::open(here.join("aside/first")).unwrap();
+    drop(jam);
+    fs::rename(there.join("aside/first"), there.join("shot")).unwrap();
+    let is_shot = |dir| path_of(dir).ends_with("shot");
+    assert!(is_shot(&fresh) && !is_shot(&old), "the directory has not got a fresh id");
+    ["jam", "aside"].iter().for_each(|it| fs::remove_dir_all(there.join(it)).unwrap());
 }
 
 /// A shell that stays in a directory.

@@ -338,6 +338,8 @@ fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
         let copy = wants_copy.then(|| mount::detached_copy(&root)).flatten();
         let (is_copy, root) = (copy.is_some(), copy.unwrap_or(root));
         let door = rustix::fs::openat(&root, door.file_name()?, HANDLE, Mode::empty()).ok()?;
+        // A copy has no other mounts on it, so a walk reaches the directories that those cover.
+        let root = (!is_copy).then(|| mount::detached_copy(&root)).flatten().unwrap_or(root);
         Some(lock(way).held.insert(Arc::new(Held { root, door, is_copy })).clone())
     })
 }

@@ -56,7 +56,7 @@ pub enum Outcome {
     Moved,
     /// The kernel could not get its locks.
     Refused,
-    /// The path no longer leads there, or another mount covers it.
+    /// The path no longer leads there.
     Unreached,
 }
 

@@ -31,7 +31,7 @@ pub(super) const RETRY_AFTER: Duration = Duration::from_millis(1);
 /// Each step of a walk looks at no more ancestors than this, so that a deep walk takes linear time.
 const GLANCE_MAX: usize = 32;
 /// How often the same move is tried. An attempt waits for locks by itself, so one that keeps
-/// failing cannot reach the new parent: another mount covers it, for example.
+/// failing cannot reach the new parent.
 pub(super) const SAME_MOVE_TRIES: usize = 3;
 /// No path can name more directories than this.
 pub(super) const DEPTH_MAX: usize = libc::PATH_MAX as usize / 2;

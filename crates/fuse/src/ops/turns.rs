@@ -2,6 +2,8 @@
 //!
 //! A mover gives notice, and then looks whether it has any. The last in a ring sees one, and is sent back.
 //! Its second walk waits, with no lock, until it can give notice and has none. The longest waiter is first.
+//!
+//! That wait is in the first `GETATTR` of a directory that the walk sends.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
