@@ -78,7 +78,12 @@ impl Client {
     }
 
     /// The committed attributes, and the size and extents with the buffered writes laid over them.
-    async fn current_runs(&self, file: &File, from: u64, to: u64) -> Result<(Attr, u64, Runs)> {
+    pub(crate) async fn current_runs(
+        &self,
+        file: &File,
+        from: u64,
+        to: u64,
+    ) -> Result<(Attr, u64, Runs)> {
         if self.unsaved(file.ino).is_some() {
             // The copy goes stale if this mount, or another, changes the file before the extents
             // arrive. The turn rules out the first, and the write floor shows the second.

@@ -9,6 +9,7 @@ mod fence;
 mod files;
 mod gate;
 mod holders;
+mod holes;
 mod lapses;
 mod listing;
 mod locks;
@@ -288,6 +289,7 @@ impl Filesystem {
             Op::Read(args) => Box::pin(self.read(request, &args)).await,
             Op::Write(args, data) => Box::pin(self.write(request, &args, data)).await,
             Op::Fallocate(args) => Box::pin(self.fallocate(request, &args)).await,
+            Op::Seek(args) => Box::pin(self.seek(request, &args)).await,
             Op::Fsync { handle } => Box::pin(self.fsync(request, handle)).await,
             Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
             Op::Release { handle } => Box::pin(self.release(request, handle)).await,

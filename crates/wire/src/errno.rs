@@ -32,6 +32,7 @@ impl Errno {
     pub const NOTDIR: Self = Self(libc::ENOTDIR);
     pub const NOTEMPTY: Self = Self(libc::ENOTEMPTY);
     pub const NOTSUP: Self = Self(libc::EOPNOTSUPP);
+    pub const NXIO: Self = Self(libc::ENXIO);
     pub const PERM: Self = Self(libc::EPERM);
     pub const RANGE: Self = Self(libc::ERANGE);
     pub const STALE: Self = Self(libc::ESTALE);

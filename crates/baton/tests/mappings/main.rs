@@ -6,6 +6,7 @@ mod circles;
 mod common;
 mod cuts;
 mod gate;
+mod holes;
 mod lapses;
 mod refreshes;
 mod sizes;

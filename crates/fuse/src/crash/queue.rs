@@ -117,6 +117,7 @@ fn changes_something(op: &Op) -> bool {
             | Op::ReadLink
             | Op::Open(_)
             | Op::Read(_)
+            | Op::Seek(_)
             | Op::Fsync { .. }
             | Op::Flush(_)
             | Op::OpenDir

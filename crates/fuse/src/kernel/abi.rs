@@ -42,6 +42,7 @@ pub mod opcode {
     pub const FALLOCATE: u32 = 43;
     pub const READDIRPLUS: u32 = 44;
     pub const RENAME2: u32 = 45;
+    pub const LSEEK: u32 = 46;
     pub const SYNCFS: u32 = 50;
 }
 
@@ -151,6 +152,7 @@ layouts! {
     SizeOut { size: u32, padding: u32 }
     FlushIn { handle: u64, padding: u64, lock_owner: u64 }
     FallocateIn { handle: u64, offset: u64, len: u64, mode: u32, padding: u32 }
+    SeekIn { handle: u64, offset: u64, whence: u32, padding: u32 }
     SetXattrIn { size: u32, flags: u32, acl_flags: u32, padding: u32 }
     FileLock { start: u64, end: u64, kind: u32, pid: u32 }
     LockIn { handle: u64, owner: u64, lock: FileLock, flags: u32, padding: u32 }

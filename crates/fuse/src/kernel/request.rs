@@ -69,6 +69,8 @@ pub enum Op {
     Read(abi::IoIn),
     Write(abi::IoIn, Bytes),
     Fallocate(abi::FallocateIn),
+    /// `SEEK_DATA` or `SEEK_HOLE`.
+    Seek(abi::SeekIn),
     Fsync {
         handle: u64,
     },
@@ -162,6 +164,7 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
             Op::Write(io, body.bytes(io.size)?)
         }
         opcode::FALLOCATE => Op::Fallocate(body.take()?),
+        opcode::LSEEK => Op::Seek(body.take()?),
         opcode::FSYNC => Op::Fsync { handle: body.take()? },
         opcode::FLUSH => Op::Flush(body.take()?),
         opcode::RELEASE => Op::Release { handle: body.take()? },

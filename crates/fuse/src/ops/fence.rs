@@ -57,6 +57,7 @@ fn author(op: &Op) -> Option<Author> {
         | Op::GetAttr(_)
         | Op::ReadLink
         | Op::Read(_)
+        | Op::Seek(_)
         | Op::OpenDir
         | Op::ReadDir { .. }
         | Op::ReleaseDir { .. }

@@ -27,7 +27,7 @@ pub(super) fn work(op: &Op) -> Option<Work> {
     match op {
         Op::Lookup(..) | Op::GetAttr(..) | Op::ReadLink | Op::Open(..) => Some(Work::Look),
         Op::ReadDir { .. } | Op::GetXattr { .. } | Op::ListXattr { .. } => Some(Work::Look),
-        Op::Read(..) => Some(Work::Read),
+        Op::Read(..) | Op::Seek(..) => Some(Work::Read),
         Op::Write(..) | Op::Fallocate(..) => Some(Work::Write),
         Op::Create(..) | Op::Mknod(..) | Op::Symlink { .. } | Op::Link(..) => Some(Work::Change),
         Op::Remove { .. } | Op::Rename(..) | Op::SetAttr(..) | Op::SetXattr { .. } => {

@@ -1,0 +1,25 @@
+//! `SEEK_DATA` and `SEEK_HOLE`.
+
+use baton_client::{Handle, Sought};
+use baton_wire::Errno;
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::Inode,
+    kernel::{abi, request::Request},
+};
+
+impl Filesystem {
+    pub(super) async fn seek(&self, request: &Request, args: &abi::SeekIn) -> Result {
+        let sought = match args.whence as i32 {
+            libc::SEEK_DATA => Sought::Data,
+            libc::SEEK_HOLE => Sought::Hole,
+            _ => return Err(Errno::INVAL),
+        };
+        // The kernel writes no page back before it asks, and does not say which are dirty.
+        let may_be_dirty = |it: &mut Inode| it.spares_pages() || it.storers > 0 && it.purging > 0;
+        let may_be_dirty = self.caches.with_inode(request.ino, may_be_dirty) == Some(true);
+        let found = self.client.seek(Handle(args.handle), args.offset, sought, may_be_dirty);
+        self.answer(request, &found.await?)
+    }
+}
