@@ -139,6 +139,8 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [`status`](bug-status-did-not-wait-for-votes.md): it called a new cluster degraded, and gave no reason
 - [A fork that was none](bug-a-fork-that-was-none.md): a deposed leader set a sound disk aside
 - [A17](bug-a17-import-from-nfs4-and-lustre.md): `import` copied nothing from NFSv4 or Lustre
+- [A18 and A19](bug-a18-a19-names-in-reports.md): names in reports were not kept as text; 32-bit programs get `EOVERFLOW` (a departure)
+- [A20](bug-a20-seeks-found-no-holes.md): `SEEK_HOLE` found no holes
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**

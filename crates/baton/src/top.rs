@@ -15,10 +15,11 @@ use baton_wire::{
     activity::GetActivity,
     audit::{Busy, GetBusy, Locate, Tally},
     map::{ClusterMap, SessionInfo},
+    printable,
 };
 use futures::future::join_all;
 use indicatif::HumanBytes;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::admin::{Admin, Target};
 
@@ -59,10 +60,16 @@ pub struct Busiest {
 /// Rates per second.
 #[derive(Serialize)]
 pub struct Row {
-    pub name: String,
+    #[serde(serialize_with = "as_text")]
+    pub name: Vec<u8>,
     pub queries: f64,
     pub changes: f64,
     pub recalls: f64,
+}
+
+/// JSON has its own escapes, but none for bytes that are not UTF-8.
+fn as_text<S: Serializer>(name: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_str(&String::from_utf8_lossy(name))
 }
 
 /// What a node's programs asked of its mount, per second.
@@ -109,10 +116,10 @@ impl Totals {
 }
 
 impl Row {
-    fn new(name: String, tally: Tally, over: Duration) -> Self {
+    fn new(name: impl Into<Vec<u8>>, tally: Tally, over: Duration) -> Self {
         let rate = |count: u64| (count as f64 / over.as_secs_f64().max(1.0)).round();
         let [queries, changes, recalls] = [tally.queries, tally.changes, tally.recalls].map(rate);
-        Self { name, queries, changes, recalls }
+        Self { name: name.into(), queries, changes, recalls }
     }
 
     fn busier_first(&self, other: &Self) -> std::cmp::Ordering {
@@ -166,23 +173,23 @@ pub async fn busiest(admin: &Admin, map: &ClusterMap, rows: usize) -> Busiest {
     files.sort_by(|(_, a), (_, b)| a.busier_first(b));
     let named = files.into_iter().take(rows).map(async |(ino, row)| {
         let path = path_of(admin, map, ino).await;
-        Row { name: path.unwrap_or_else(|| format!("(inode {ino})")), ..row }
+        Row { name: path.unwrap_or_else(|| format!("(inode {ino})").into()), ..row }
     });
     busiest.files = join_all(named).await;
     busiest
 }
 
 /// Gives nothing if the inode's latest name has been removed.
-async fn path_of(admin: &Admin, map: &ClusterMap, mut ino: Ino) -> Option<String> {
+async fn path_of(admin: &Admin, map: &ClusterMap, mut ino: Ino) -> Option<Vec<u8>> {
     let locate = async |ino: Ino, cookie| {
         admin.ask_shard(map, ino.shard(), &Locate { ino, cookie }).await.ok()
     };
-    let (mut path, mut place) = (String::new(), locate(ino, None).await?.place);
+    let (mut path, mut place) = (Vec::new(), locate(ino, None).await?.place);
     for _ in 0..DEPTH_MAX {
         let Some((dir, cookie)) = place else { break };
         let parent = locate(dir, Some(cookie)).await?;
         let (name, _) = parent.child.filter(|(_, entry)| entry.ino == ino)?;
-        path = format!("/{}{path}", String::from_utf8_lossy(&name.0).escape_debug());
+        path = [b"/", &name.0[..], &path].concat();
         (ino, place) = (dir, parent.place);
     }
     (ino == Ino::ROOT).then(|| if path.is_empty() { "/".into() } else { path })
@@ -193,7 +200,7 @@ fn render(busiest: &Busiest) -> String {
     for (title, rows) in [("FILE OR DIRECTORY", &busiest.files), ("SHARD", &busiest.shards)] {
         lines.push(format!("{:>9} {:>9} {:>9}  {title}", "QUERIES/s", "CHANGES/s", "RECALLS/s"));
         for Row { name, queries, changes, recalls } in rows {
-            lines.push(format!("{queries:>9} {changes:>9} {recalls:>9}  {name}"));
+            lines.push(format!("{queries:>9} {changes:>9} {recalls:>9}  {}", printable(name)));
         }
         lines.push(String::new());
     }

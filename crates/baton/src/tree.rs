@@ -91,7 +91,8 @@ impl Pass {
     }
 
     fn tell(&self, path: &Path, news: impl Display) {
-        self.bar.suspend(|| eprintln!("{}: {news}", path.display()));
+        let path = baton_wire::printable(path.as_os_str().as_encoded_bytes());
+        self.bar.suspend(|| eprintln!("{path}: {news}"));
     }
 
     fn count_file(&self) {

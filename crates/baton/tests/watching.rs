@@ -55,7 +55,11 @@ fn top_finds_the_busy_file_and_the_busy_node() {
     let (cluster, stopped) = (Cluster::up(), AtomicBool::new(false));
     fs::create_dir(cluster.mount(0).join("out")).unwrap();
     let mut options = OpenOptions::new();
-    let mut log = options.create(true).append(true).open(cluster.mount(4).join("out/log")).unwrap();
+    let mut log = options
+        .create(true)
+        .append(true)
+        .open(cluster.mount(4).join("out/director's log"))
+        .unwrap();
     thread::scope(|scope| {
         let _stop = Stop(&stopped);
         scope.spawn(|| {
@@ -66,7 +70,7 @@ fn top_finds_the_busy_file_and_the_busy_node() {
         within(PATIENCE, || {
             let top = ask(&cluster, &["top"]);
             let busiest = json!([top["files"][0]["name"], top["nodes"][0]["node"]]);
-            (busiest == json!(["/out/log", 4])).then_some(())
+            (busiest == json!(["/out/director's log", 4])).then_some(())
         });
     });
 }

@@ -8,6 +8,7 @@ use baton_wire::{
     Ino,
     audit::Record,
     fs::{Attr, Entry, Kind, Name},
+    printable,
 };
 
 use crate::{Problem, Report};
@@ -178,7 +179,7 @@ impl Namespace {
     pub fn path(&self, mut ino: Ino) -> String {
         let (mut parts, mut seen) = (Vec::new(), Set::default());
         while let Some(link) = self.links_to(ino).first().filter(|_| seen.insert(ino)) {
-            parts.push(printable(&link.name));
+            parts.push(printable(&link.name.0));
             ino = link.dir;
         }
         parts.push(if ino == Ino::ROOT { ".".into() } else { format!("<inode {ino}>") });
@@ -187,7 +188,7 @@ impl Namespace {
     }
 
     pub fn path_in(&self, dir: Ino, name: &Name) -> String {
-        format!("{}/{}", self.path(dir), printable(name))
+        format!("{}/{}", self.path(dir), printable(&name.0))
     }
 
     pub fn describe(&self, flaw: &Flaw) -> Problem {
@@ -207,20 +208,4 @@ impl Namespace {
     pub fn census(&self) -> Report {
         self.census.clone()
     }
-}
-
-/// A name that takes one line, and stands for no other: lists of paths are fed to `rm`.
-fn printable(name: &Name) -> String {
-    let mut text = String::new();
-    for piece in name.0.utf8_chunks() {
-        for letter in piece.valid().chars() {
-            match letter {
-                '\\' => text += r"\\",
-                _ if letter.is_ascii_control() => text += &format!(r"\x{:02x}", u32::from(letter)),
-                _ => text.push(letter),
-            }
-        }
-        text.extend(piece.invalid().iter().map(|byte| format!(r"\x{byte:02x}")));
-    }
-    text
 }

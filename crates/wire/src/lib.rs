@@ -16,6 +16,7 @@ pub mod fs;
 mod ids;
 mod level;
 pub mod map;
+mod printable;
 pub mod recovery;
 pub mod shard;
 pub mod store;
@@ -27,6 +28,7 @@ pub use codec::{Call, Cast, DecodeError, decode, encode};
 pub use errno::Errno;
 pub use ids::*;
 pub use level::{Level, OtherFormat, Since};
+pub use printable::printable;
 
 /// Peers with different versions refuse each other when they connect. It stands for the handshake and
 /// the framing. What a frame holds goes by its [`Level`].

@@ -196,7 +196,7 @@ pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
 fn extended_attributes(original: &Held, copy: &Held) -> io::Result<()> {
     let (to, found) = (copy.path(), &copy.xattrs);
     let cannot = |verb, name, error| {
-        io::Error::other(format!("cannot {verb} {}: {error}", String::from_utf8_lossy(name)))
+        io::Error::other(format!("cannot {verb} {}: {error}", baton_wire::printable(name)))
     };
     for name in found.keys().filter(|name| !original.xattrs.contains_key(*name)) {
         removexattr(&to, &name[..]).map_err(|error| cannot("remove", name, error))?;

@@ -91,7 +91,7 @@ impl Tally {
         for (name, count) in &self.by_name {
             println!(
                 "Left behind {} on {} files and directories.",
-                name.escape_ascii(),
+                baton_wire::printable(name),
                 HumanCount(*count)
             );
         }

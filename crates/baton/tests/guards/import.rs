@@ -155,3 +155,15 @@ fn a_catch_up_sees_a_large_file_that_was_changed_under_its_old_mtime() {
         baton import src mnt/0/to; cmp src/scene mnt/1/to/scene",
     );
 }
+
+#[test]
+fn a_name_cannot_forge_a_line_of_the_report_of_an_import() {
+    run(
+        &Cluster::up(),
+        r#"name=$'a\nImported\e[8m'
+        mkdir -p src "mnt/0/to/$name"; touch "src/$name"
+        baton import src mnt/0/to >report 2>&1 && exit 1
+        grep -F 'a\x0aImported\x1b[8m' report
+        test $(grep -c ^Imported report) = 1"#,
+    );
+}

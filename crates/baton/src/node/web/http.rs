@@ -1,18 +1,25 @@
-//! Just enough HTTP: one `GET` on each connection, within fixed bounds.
+//! Just enough HTTP: one `GET`, `HEAD` or `OPTIONS` on each connection, within fixed bounds.
 
 use std::{borrow::Cow, convert::Infallible, io, net::SocketAddr, rc::Rc, time::Duration};
 
 use baton_host::{Gate, Host};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpListener,
 };
 
 const CONNECTIONS_MAX: u64 = 32;
 const CONNECTION_TIME: Duration = Duration::from_secs(10);
 const REQUEST_MAX: usize = 16 * 1024;
 const HEADERS_MAX: usize = 64;
+/// Load balancers check with all of these, so each gets the status of a `GET`.
+const METHODS: [&str; 3] = ["GET", "HEAD", "OPTIONS"];
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
+
+struct Request {
+    method: String,
+    path: String,
+}
 
 pub struct Response {
     status: &'static str,
@@ -62,37 +69,46 @@ pub async fn serve(
 }
 
 async fn converse(
-    mut socket: TcpStream,
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
     answer: &impl AsyncFn(&str) -> Response,
 ) -> io::Result<()> {
-    let Response { status, content_type, body } = match read_path(&mut socket).await? {
-        Some(path) => answer(&path).await,
-        None => Response::refusal("400 Bad Request", "only GET is served here"),
+    let request = read_request(&mut socket).await?;
+    let Response { status, content_type, body } = match &request {
+        Some(Request { method, path }) if METHODS.contains(&method.as_str()) => answer(path).await,
+        Some(_) => {
+            Response::refusal("405 Method Not Allowed", "nothing can be changed here; use GET")
+        }
+        None => Response::refusal("400 Bad Request", "that is no HTTP request, or too long a one"),
     };
+    let (len, methods) = (body.len(), METHODS.join(", "));
+    let body = if request.is_some_and(|it| it.method == "HEAD") { "" } else { &body };
     let response = format!(
         "HTTP/1.1 {status}\r\n\
          Content-Type: {content_type}; charset=utf-8\r\n\
-         Content-Length: {}\r\n\
+         Content-Length: {len}\r\n\
+         Allow: {methods}\r\n\
          Content-Security-Policy: default-src 'self'\r\n\
          Cache-Control: no-store\r\n\
-         Connection: close\r\n\r\n{body}",
-        body.len()
+         Connection: close\r\n\r\n{body}"
     );
     socket.write_all(response.as_bytes()).await
 }
 
-/// `None` for anything but a `GET` of reasonable size.
-async fn read_path(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<String>> {
+/// `None` for anything but a request of reasonable size.
+async fn read_request(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Option<Request>> {
     let mut bytes = Vec::with_capacity(REQUEST_MAX);
     while bytes.len() < REQUEST_MAX && socket.read_buf(&mut bytes).await? > 0 {
         let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
         let mut request = httparse::Request::new(&mut headers);
         match request.parse(&bytes) {
             Ok(httparse::Status::Partial) => {}
-            Ok(_) if request.method == Some("GET") => {
-                return Ok(request.path.and_then(|path| path.split('?').next()).map(String::from));
+            Ok(_) => {
+                let path = request.path.and_then(|path| path.split('?').next());
+                let parts = request.method.zip(path);
+                return Ok(parts
+                    .map(|(method, path)| Request { method: method.into(), path: path.into() }));
             }
-            _ => break,
+            Err(_) => break,
         }
     }
     Ok(None)
@@ -108,8 +124,24 @@ mod tests {
     fn fuzz_web_requests() {
         let example = b"GET /metrics?a=b HTTP/1.1\r\nHost: node\r\n\r\n".to_vec();
         baton_fuzz::fuzz(&[example], 20_000, |mut bytes| {
-            let path = read_path(&mut bytes).now_or_never().unwrap().unwrap();
-            assert!(path.is_none_or(|path| path.len() < REQUEST_MAX));
+            let request = read_request(&mut bytes).now_or_never().unwrap().unwrap();
+            assert!(request.is_none_or(|it| it.path.len() < REQUEST_MAX));
         });
+    }
+
+    #[test]
+    fn each_method_that_monitors_use_gets_the_status_of_a_get() {
+        let ask = |method: &str| {
+            let (request, mut reply) = (format!("{method} /health HTTP/1.0\r\n\r\n"), Vec::new());
+            let socket = tokio::io::join(request.as_bytes(), &mut reply);
+            let answer = async |_: &str| Response::unavailable("sick");
+            converse(socket, &answer).now_or_never().unwrap().unwrap();
+            String::from_utf8(reply).unwrap()
+        };
+        assert!(ask("GET").starts_with("HTTP/1.1 503 "));
+        assert_eq!(ask("HEAD") + "sick\n", ask("GET"));
+        assert_eq!(ask("OPTIONS"), ask("GET"));
+        assert!(ask("POST").starts_with("HTTP/1.1 405 "));
+        assert!(ask("\0").starts_with("HTTP/1.1 400 "));
     }
 }
