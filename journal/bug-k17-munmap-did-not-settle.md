@@ -20,3 +20,28 @@ The test is `refreshes::so_they_do_while_a_third_node_writes_the_file`.
 
 **The second fix** came with [one logged owner](one-owner-of-storable-pages.md). The write-back now waits only until the other nodes have dropped their clean pages. That waits for nothing, so it needs no way out, and the test passes.
 During a purge it still does not wait for its commit: the other nodes' next read recalls the write token.
+
+## Before Linux 6.16
+
+[On 6.1 both tests fail](testing-on-an-old-kernel.md#what-it-found). An audit asked whether that is a departure. **It is not: it can be mended, and stays a known issue.** All of this is from reading, and nothing was built or run.
+
+**Is it promised?** The five promises name only `fsync` and `close`. POSIX describes `munmap` as removing a mapping, and has `msync` for saving. 79df4b7's manual says "usually", and lists the rest as a bug.
+But 181 and 192 old loads of 199 are not that, on a kernel which that manual accepts. And [D16](../docs/promises.md#the-documents) names `munmap` with no exception.
+
+**The call cannot be held.** These are its ways into FUSE, in several versions of `fs/fuse`:
+
+| Step | Why it waits for no answer |
+|---|---|
+| `fuse_vma_close` waits for the pages' write-back | `fuse_writepage_locked` queues a copy of the page, and ends the write-back at once |
+| Its `write_inode_now` sends a `SETATTR` if the inode is dirty | A store does not dirty it, since it has `S_NOCMTIME`. Only `FUSE_WRITEBACK_CACHE` lifts that, and then the kernel trusts its own size and times over ours |
+| The last reference sends `RELEASE` | That is synchronous only for `fuseblk` and virtiofs. Even there a write-back under way has a reference of its own, and drops it in the background |
+
+**The other node's load can be held.** It is old only because that node keeps a page while the owner has one that can be stored into. Both pages come by a `READ`, and the `close` comes by a `FLUSH`, and all three wait for a daemon.
+So on such a kernel the cure is to make the [claim](one-owner-of-storable-pages.md) exclude readers too, while a mapping has outlived its descriptor (`has_closed_storer`):
+
+1. Before it answers that `FLUSH`, and any later fill, the owner logs its claim as exclusive and has the other nodes drop their pages (`purge_others`) and their read tokens.
+2. Another node's fill or `read` first makes the owner yield, as a change does now. A yield already waits until the kernel has no copy left.
+3. The claim becomes an ordinary one at the `RELEASE`, which follows the last write-back.
+
+**What it would cost,** on those kernels only. A storer and a reader take turns at some milliseconds each, and readers wait about 10 s for a dead owner. A read that waits for a yield is a new edge, of the kind that deadlocked
+the first version of claims, so `crates/models/src/pages.rs` must have it first.
