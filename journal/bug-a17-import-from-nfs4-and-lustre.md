@@ -25,3 +25,8 @@ older than its copy's, or with `--verify`. The ctime catches a program that sets
 
 **Tests.** `guards`: `an_import_from_nfs4_*`, `an_import_from_lustre_*` and `a_catch_up_sees_*`. `no_user_gains_a_right_*` compares 20,000 random lists with what a server would answer each kind of user.
 The source in these is a small FUSE filesystem that shows the attributes. No real NFS or Lustre server was run: the test machine's kernel has neither client.
+
+## An import into its own source
+
+The check that neither tree is inside the other compared paths. Through a second mount, 1,104 files were copied into themselves for 98 s, until the path was too long.
+It now compares the directories above each tree. A bind mount of a subdirectory still hides those.

@@ -77,7 +77,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let missing = wanted.parent().zip(wanted.file_name()).filter(|_| !wanted.exists());
     let (mut to, mut top) = find(missing.map_or(&wanted, |(parent, _)| parent))?;
     to.extend(missing.map(|(_, name)| name));
-    ensure!(!to.starts_with(&from) && !from.starts_with(&to), "one tree is inside the other");
+    ensure!(!is_within(&to, &from) && !is_within(&from, &to), "one tree is inside the other");
     ensure!(
         mounts::is_baton(top.metadata.dev())?,
         "{} is not on a BatonFS mount, so nothing there is in the cluster; check the path, and \
@@ -118,6 +118,17 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         );
     }
     Ok(pass.summarize(if args.check { "Checked" } else { "Imported" }))
+}
+
+/// Paths cannot tell, since one directory can be mounted in two places. If two daemons serve it, it even
+/// has two device numbers, and then its change time tells it from a stranger with its inode number.
+fn is_within(inner: &Path, outer: &Path) -> bool {
+    let changed = |it: &fs::Metadata| (it.ctime(), it.ctime_nsec());
+    fs::metadata(outer).is_ok_and(|outer| {
+        inner.ancestors().flat_map(fs::metadata).any(|it| {
+            it.ino() == outer.ino() && (it.dev() == outer.dev() || changed(&it) == changed(&outer))
+        })
+    })
 }
 
 /// The first name of an inode that was copied, and which inode its copy is, unless that failed.

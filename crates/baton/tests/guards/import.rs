@@ -147,6 +147,19 @@ fn a_destination_that_is_on_no_mount_is_refused() {
 }
 
 #[test]
+fn an_import_into_its_own_source_is_refused_through_another_mount_too() {
+    run(
+        &Cluster::up(),
+        "mkdir -p mnt/0/show/shot
+        fails 'inside the other' baton import mnt/0/show mnt/0/show/shot/copy
+        fails 'inside the other' baton import mnt/0/show mnt/1/show
+        fails 'inside the other' baton import mnt/0/show/shot mnt/1/show
+        fails 'inside the other' baton import mnt/0/show mnt/1/show/shot/copy
+        test ! -e mnt/0/show/shot/copy; baton import mnt/0/show mnt/1/beside",
+    );
+}
+
+#[test]
 fn a_catch_up_sees_a_large_file_that_was_changed_under_its_old_mtime() {
     run(
         &Cluster::up(),
