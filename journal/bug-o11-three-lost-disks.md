@@ -50,9 +50,28 @@ The design held garbage collection and `ListNamed` until a repair. We did not: a
 `sim/tests/cluster/recoveries.rs` has the scripts, two operators at once under power cuts and packet loss, and a random load. `baton/tests/recover.rs` runs the runbook's lines on twelve real nodes,
 in 14 s and 26 s. With the council lost, each run of the command first waits 10 s for it. No common call has changed.
 
+## What a second tester found
+
+**Removing one name of a half-moved file deleted it,** since it has two names and one link until the repair.
+
+| Option | Verdict |
+|---|---|
+| `recover` runs the repair itself | Not built. Mounts are served while it surveys, so that only shortens the window. |
+| Refuse removals until the repair | Not built. Every job that cleans up would fail, however little was lost. |
+| No shard reclaims an orphan until the repair | Chosen. The other name goes on working, and the repair counts it. Each origin in the map says whether it is repaired, and `status` asks for that. |
+
+A survey drops a flaw whose inode keeps changing, so the hold ends only after one that has dropped none for that reason.
+
+**A replica that was added in the last seconds was erased,** with a saved file that only it had. Identities are written every 2 to 10 s, so an old map passed for the latest.
+Writing them before a node acts on each map would put a sync into every failover. Instead the map is now taken to be old whenever a survivor has restarted and so forgotten its own.
+The price is that every shard is then refounded. Our first script did not show the loss: its move began only after a minute, when the two silent seats had been replaced.
+
+Both tests gave `ESTALE` for the file before. On real nodes, in a quarter of an hour: three wiped disks of a shard and of the council, bad arguments, the return of the lost nodes, and a blackout of 40 with a seat missing.
+`status` had advised a write-off for three wiped disks of one group, and now says that none helps.
+
 ## What is left
 
 - A change that only the lost nodes had, and that touched no other shard and freed no chunk, leaves no trace, and is not listed. Nor are the names inside a lost directory.
-- Until the repair, a half-moved file has two names and one link. Removing either name then deletes it.
-- Lost nodes that are in fact running, and cut off from every survivor, serve their own mounts until they meet one.
-- An identity is written every 2 to 10 s, and at once only for a new shard or trio. If the surviving seats are behind by less than that and every node has restarted, the map passes for the latest. A replica that was added in that time is then erased.
+- Lost nodes that are in fact running, and cut off from every survivor, serve their own mounts until they meet one. To them it is a partition in which they are the majority, and so must serve.
+  To the survivors it is a loss. No message tells the two apart, so only the operator can. `nodes_that_were_declared_lost_but_are_only_cut_off_serve_no_old_data` shows it.
+- A node that joined in the last seconds before the loss and a blackout may be in no map and no identity, and then is not waited for. This was found by reading.

@@ -13,7 +13,8 @@ const SERVICE_PATIENCE: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_millis(200);
 
 /// What `status` says of a group that has no majority.
-pub const ADVICE: &str = "If three of a group's five disks are gone for good, see `baton recover`.";
+pub const ADVICE: &str = "If three of a group's five disks are gone for good, no write-off helps: \
+                          stop those nodes, even if they have new disks, and run `baton recover --lost NODE...`.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -82,7 +83,8 @@ async fn recover(admin: &Admin, lost: &[NodeId], is_confirmed: bool) -> Result<(
 
 fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
     let mut lines = vec![format!(
-        "Nodes {} are removed for good, with all that is on their disks.",
+        "Nodes {} are removed for good, with all that is on their disks. Make sure that they are off: \
+         if they are only cut off, their own mounts may go on, and what those save is lost.",
         list(lost)
     )];
     lines.extend(match damage.council {
@@ -91,10 +93,11 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
         CouncilDamage::Lost { behind: 0 } => {
             Some("The council is refounded on the latest map. That by itself loses no file.".into())
         }
-        CouncilDamage::Lost { behind } => Some(format!(
-            "The council is refounded on a map that lacks its last {behind} changes. So every shard is \
+        CouncilDamage::Lost { .. } => Some(
+            "The council is refounded on a map that may lack its last changes. So every shard is \
              refounded too, and some files may give EIO until the stores have handed their chunks over."
-        )),
+                .into(),
+        ),
     });
     let (gone, short): (Vec<_>, Vec<_>) =
         damage.shards.keys().copied().partition(|it| damage.shards[it] == 0);

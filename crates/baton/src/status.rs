@@ -223,6 +223,11 @@ fn advice(status: &Status) -> Vec<String> {
     let needed: Vec<_> =
         status.nodes.iter().filter(|node| status.needed_disks.contains(&node.node)).collect();
     let lines = [
+        status.awaits_repair.then(|| {
+            "Shards have been refounded. Run `baton fsck --repair`: until it has finished, deleting \
+             files frees no space."
+                .into()
+        }),
         (!status.awaited.is_empty()).then(|| crate::carry_on::advice(&status.awaited)),
         (!needed.is_empty()).then(|| {
             format!(
@@ -272,8 +277,7 @@ fn advice(status: &Status) -> Vec<String> {
         (serving < VOTERS && short_groups > 0).then(|| {
             format!("Only {serving} storage nodes are serving. Missing replicas wait for a fifth.")
         }),
-        (status.groups_by_voters[..=VOTERS / 2].iter().any(|groups| *groups > 0))
-            .then(|| crate::recover::ADVICE.into()),
+        (status.groups_by_voters[..=VOTERS / 2].iter().any(|groups| *groups > 0)).then(|| crate::recover::ADVICE.into()),
         (status.leaderless_shards > 0).then(|| {
             format!(
                 "{} of {} shards are without a leader.",
@@ -381,6 +385,7 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "lost_trios": status.lost_trios,
         "stranded_trios": status.stranded_trios,
         "awaited": status.awaited,
+        "awaits_repair": status.awaits_repair,
         "needed_disks": status.needed_disks,
         "unverified_seconds": status.unverified().and_then(known_seconds),
         "rebuild": {

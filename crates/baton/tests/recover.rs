@@ -54,6 +54,7 @@ fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String
     let (preview, rest) = printed.split_once("nothing has been changed").expect(&printed);
     assert!(preview.contains("What may be lost") && rest.contains("serves again"), "{printed}");
     cluster.sh(&format!("diff -r backup/show {}/show", other.display()));
+    assert!(!cluster.sh("baton status || true").contains("fsck --repair"));
     let again = cluster.sh(&format!("baton recover --lost {names} --yes"));
     assert!(again.contains("Nothing needs recovering"), "{again}");
     (printed, cluster.sh("cat restore.txt").lines().map(Into::into).collect())

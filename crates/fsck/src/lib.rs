@@ -105,6 +105,8 @@ struct Survey {
     /// Files that the first survey could not clear, and that no other has looked at yet.
     suspects: Set<Ino>,
     flaws: BTreeSet<namespace::Flaw>,
+    /// A suspicion was dropped only because its inode, which still looked wrong, had changed.
+    is_unsettled: bool,
     shortfalls: Shortfalls,
     stock: copies::Stock,
 }
@@ -128,7 +130,7 @@ impl Checker<'_> {
         let (suspects, flaws) = (sieve.suspects(), namespace.flaws());
         let stock = self.take_stock(&map, &catalogue).await;
         let shortfalls = self.count_copies(&map, &catalogue, &stock).await;
-        Ok(Survey { namespace, catalogue, suspects, flaws, shortfalls, stock })
+        Ok(Survey { namespace, catalogue, suspects, flaws, is_unsettled: false, shortfalls, stock })
     }
 
     async fn next_survey(&self, earlier: Survey) -> Result<Survey, Error> {
@@ -142,12 +144,16 @@ impl Checker<'_> {
         namespace.pending.extend(pending);
         let (map, catalogue) = (self.map().await?, Catalogue::new(chunks));
         let mut flaws = namespace.flaws();
+        let flawed = Set::from_iter(earlier.flaws.iter().map(namespace::Flaw::ino));
+        let is_unsettled = earlier.is_unsettled
+            || flaws.difference(&earlier.flaws).any(|flaw| flawed.contains(&flaw.ino()));
         flaws.retain(|flaw| earlier.flaws.contains(flaw) || earlier.suspects.contains(&flaw.ino()));
         let mut stock = self.take_stock(&map, &catalogue).await;
         stock.keep_common(&earlier.stock);
         let mut shortfalls = self.recount_copies(&map, &catalogue, earlier.shortfalls).await;
         self.try_blocks(&map, &used, &mut shortfalls).await;
-        Ok(Survey { namespace, catalogue, suspects: Set::default(), flaws, shortfalls, stock })
+        let suspects = Set::default();
+        Ok(Survey { namespace, catalogue, suspects, flaws, is_unsettled, shortfalls, stock })
     }
 
     /// Does a stage's jobs, each of which keeps a few nodes busy. A large cluster takes several at

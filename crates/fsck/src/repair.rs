@@ -11,7 +11,8 @@ use baton_wire::{
     Ino,
     fs::{Entry, Kind, Name},
     map::ClusterMap,
-    recovery::{Fix, Mend},
+    recovery::{Fix, Mend, Repaired},
+    timing::PATIENCE,
 };
 
 use crate::{
@@ -40,11 +41,13 @@ pub async fn repair(
             affected(problem);
         }
     };
+    let repaired = Repaired(checker.map().await?.unrepaired().collect());
     for _ in 0..ROUNDS_MAX {
         let mut survey = checker.survey().await?;
         survey.flaws.retain(|flaw| !matches!(flaw, Flaw::StrayExtents { .. }));
-        if survey.flaws.is_empty() {
-            break;
+        if survey.flaws.is_empty() && !survey.is_unsettled {
+            let noted = rpc.host().timeout(PATIENCE, council.call(&repaired)).await;
+            return noted.map_err(|_| Error::NoCouncil);
         }
         // A transaction that is held up looks like one whose other half was lost.
         survey.flaws.retain(|flaw| !survey.namespace.pending.contains(&flaw.ino()));

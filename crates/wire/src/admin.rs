@@ -40,6 +40,8 @@ pub struct Status {
     pub needed_disks: Vec<NodeId>,
     /// The silent nodes without whose answers some restarted replicas will not vote.
     pub awaited: Vec<NodeId>,
+    /// Shards have been refounded, and `baton fsck --repair` has yet to finish.
+    pub awaits_repair: bool,
     pub bytes_to_copy: u64,
     /// The bytes a second at which that has been falling.
     pub copy_rate: u64,

@@ -152,6 +152,8 @@ pub struct Origin {
     /// The old replicas whose tables the founders on their nodes take over, best first. With none, the
     /// group starts empty.
     pub survivors: Vec<ReplicaId>,
+    /// `baton fsck --repair` has since found all names and link counts in order.
+    pub is_repaired: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,6 +257,18 @@ impl TrioInfo {
 }
 
 impl ClusterMap {
+    /// The refounded shards that may have forgotten their halves of changes, each with its origin's index.
+    pub fn unrepaired(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.shards.iter().filter_map(|(shard, info)| {
+            Some((*shard, info.seats.origin.as_ref().filter(|it| !it.is_repaired)?.index))
+        })
+    }
+
+    /// Whether an inode of any shard may have more names than its link count says.
+    pub fn awaits_repair(&self) -> bool {
+        self.unrepaired().next().is_some()
+    }
+
     pub fn apply(&mut self, change: MapChange) {
         self.version += 1;
         match change {

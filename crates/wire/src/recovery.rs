@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ino, ReplicaId, ShardId, call,
+    council::Led,
     fs::{Entry, Name},
     shard::Refusal,
 };
@@ -33,6 +34,12 @@ pub struct Remains {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mend(pub Fix);
 call!(441, Shard, Mend => Result<Option<Ino>, Refusal>);
+
+/// Says that a survey which began after these [refoundings](crate::map::ClusterMap::unrepaired) found
+/// nothing to mend.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Repaired(pub Vec<(ShardId, u64)>);
+call!(745, Council, Repaired => Led<()>);
 
 /// One shard's half of a change whose other half was lost. It does nothing unless what it describes is
 /// still so, and may therefore be repeated. A shard logs it as it was sent.

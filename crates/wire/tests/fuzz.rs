@@ -19,7 +19,8 @@ fn fuzz_messages() {
         values!(bytes => council::OnProbation);
         calls!(bytes => council::DeclareLevel, admin::FinishUpgrade);
         calls!(bytes => audit::Scan, audit::Digest, audit::Explain, audit::Locate, audit::GetBusy);
-        calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend);
+        calls!(bytes => audit::VerifyMetadata, recovery::ListRemains, recovery::Mend,
+            recovery::Repaired);
         calls!(bytes => shard::ListNamed, council::RenewWithWindow);
         calls!(bytes => council::Join, council::Renew, council::Announce, council::Revoke,
             council::ReportSeats, council::ReportComplete, council::NeedTrio, council::WatchMap,

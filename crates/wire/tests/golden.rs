@@ -41,6 +41,7 @@ fn golden_public_messages() {
         council::ResignCouncil,
         recovery::ListRemains,
         recovery::Mend,
+        recovery::Repaired,
         shard::Ask,
         shard::Submit,
         shard::Condemn,

@@ -80,6 +80,7 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::abandon);
         routes.add(&[Role::Admin], Leader::give_up);
         routes.add(&[Role::Admin], Leader::refound_shards);
+        routes.add(&[Role::Admin], Leader::note_repair);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);
 
         let routes = Rc::new(routes);

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use baton_wire::{NodeId, admin::Denied, map::Standing};
+use baton_wire::{NodeId, admin::Denied, map::Standing, recovery::Repaired};
 
 use super::{Answer, Leader};
 use crate::{
@@ -39,5 +39,9 @@ impl Leader {
             tracing::warn!(shard = %order.shard, on = ?order.origin.survivors, "an operator is refounding a shard");
         }
         self.commit(Command::RefoundShards(orders)).await
+    }
+
+    pub async fn note_repair(self: Rc<Self>, _: NodeId, Repaired(shards): Repaired) -> Answer<()> {
+        self.commit(Command::Repaired(shards)).await
     }
 }

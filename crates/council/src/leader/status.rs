@@ -133,6 +133,7 @@ pub fn status(
         awaited: awaited.into_iter().collect(),
         bytes_to_copy: bytes_to_copy(map, roster),
         copy_rate: progress.rate(),
+        awaits_repair: map.awaits_repair(),
         rebuild_cap: map.rebuild_cap,
         nodes: node_statuses(state, roster, &short_trios),
     }

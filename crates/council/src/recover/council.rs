@@ -57,6 +57,18 @@ impl Findings {
             .fold(Horizon::of(&self.estate.map), Horizon::join)
     }
 
+    /// A disk's horizon is some seconds old. So a node that has restarted may have had a later map than
+    /// any that is left, and may hold replicas and chunks that only that map gave it.
+    fn presumed_horizon(&self) -> Horizon {
+        let has_forgotten =
+            |said: &Deposition| !said.is_checked && said.stamp.is_some_and(|it| it.count > 0);
+        let mut horizon = self.horizon();
+        if self.depositions.values().any(|said| has_forgotten(said)) {
+            horizon.version = horizon.version.max(self.estate.map.version + 1);
+        }
+        horizon
+    }
+
     /// The stamp that the new council is to hold a node's disk to.
     fn stamp_of(&self, node: NodeId, said: &Deposition, is_behind: bool) -> Stamp {
         let (own, logged) =
@@ -77,7 +89,7 @@ impl Recovery<'_> {
             CouncilDamage::Waiting
         } else {
             self.require_all(map, |node| findings.depositions.contains_key(node))?;
-            CouncilDamage::Lost { behind: findings.horizon().version - map.version }
+            CouncilDamage::Lost { behind: findings.presumed_horizon().version - map.version }
         };
         Ok((damage, findings.estate.map))
     }
@@ -123,7 +135,7 @@ impl Recovery<'_> {
             (info.disk != DiskState::Present, info.standing != Standing::Active, info.full)
         });
         let nodes = fill_seats(map, Vec::new(), &fit, &[self.lost, &removed_nodes(map)].concat());
-        Ok(Charter::new(estate, horizon, life, self.lost.into(), &nodes))
+        Ok(Charter::new(estate, findings.presumed_horizon(), life, self.lost.into(), &nodes))
     }
 
     /// Asks the seeds, and every storage node that any of those asked knows of.

@@ -61,7 +61,7 @@ pub enum CouncilDamage {
     None,
     /// A majority is left, but has restarted and waits for the lost seats.
     Waiting,
-    /// It must be refounded, on a map that is known to lack this many changes.
+    /// It must be refounded, on a map that is taken to lack this many changes.
     Lost { behind: u64 },
 }
 

@@ -105,7 +105,8 @@ pub(super) fn orders(map: &ClusterMap, stricken: &Stricken) -> Result<Vec<Refoun
         if Ino::made_at(shard, index + INDEX_LEAP / 2).index() != index + INDEX_LEAP / 2 {
             return Err(Refused::Exhausted(shard));
         }
-        let origin = Origin { term, index, survivors: left.iter().map(|it| it.replica).collect() };
+        let survivors = left.iter().map(|it| it.replica).collect();
+        let origin = Origin { term, index, survivors, is_repaired: false };
         orders.push(Refounding { shard, generation: info.seats.generation, nodes, origin });
     }
     Ok(orders)

@@ -69,6 +69,8 @@ pub enum Command {
     RefoundShards(Vec<Refounding>),
     /// In place of `Found`, in a later life.
     Refound(Box<Charter>),
+    /// Each shard comes with the index of the origin that the repair came after.
+    Repaired(Vec<(ShardId, u64)>),
 }
 
 /// One decision of the planner.
@@ -185,6 +187,7 @@ impl Writer<'_> {
             Command::GiveUp(nodes) => self.give_up(&nodes),
             Command::RefoundShards(orders) => self.refound_shards(orders),
             Command::Refound(charter) => self.refound(*charter),
+            Command::Repaired(shards) => self.note_repair(&shards),
             Command::Abandon(nodes) => self.abandon(&nodes),
             Command::MarkWrittenOff(trios) => {
                 trios.into_iter().for_each(|trio| self.mark_written_off(trio));

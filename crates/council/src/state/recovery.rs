@@ -193,6 +193,17 @@ impl Writer<'_> {
         }
     }
 
+    pub(super) fn note_repair(&mut self, shards: &[(ShardId, u64)]) {
+        for &(shard, index) in shards {
+            if let Some(mut info) = self.map().shards.get(&shard).cloned()
+                && let Some(origin) = info.seats.origin.as_mut().filter(|it| it.index == index)
+            {
+                origin.is_repaired = true;
+                self.change(MapChange::Shard(shard, info));
+            }
+        }
+    }
+
     pub(super) fn refound(&mut self, charter: Charter) {
         if self.map().version > 0 {
             return;

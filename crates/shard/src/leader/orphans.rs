@@ -2,6 +2,8 @@
 //!
 //! Opening a file tells the shard nothing, so only a census of all mounts can show that an orphan
 //! is unused. It is a short cut and no more: whenever anything is unclear, the grace period decides.
+//!
+//! Between a recovery and its repair nothing is reclaimed, since an inode with no links may have a name.
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
@@ -57,7 +59,9 @@ impl Leader {
                 lag = Lag::new(ORPHAN_GRACE);
                 continue;
             }
-            while !self.records().orphans((0, Ino(0)), through, 1).is_empty() {
+            while !self.records().orphans((0, Ino(0)), through, 1).is_empty()
+                && !self.map.get().awaits_repair()
+            {
                 self.propose(Command::Reap { through }).await?;
             }
         }
@@ -73,6 +77,7 @@ impl Leader {
                 let through = lag.tick(&self).await;
                 while let batch = self.records().orphans(*done, through, CENSUS_BATCH)
                     && let Some(&last) = batch.last()
+                    && !self.map.get().awaits_repair()
                     && self.take_census(batch.iter().map(|(_, ino)| *ino)).await?
                 {
                     *done = last;

@@ -14,6 +14,7 @@ use baton_wire::{
     admin::{GetMap, SetStanding},
     fs::{Kind, Name, RenameMode},
     map::{ClusterMap, Seats, Standing},
+    timing::ORPHAN_GRACE,
 };
 use baton_world::Verdict;
 
@@ -135,6 +136,13 @@ fn three_seats(map: &ClusterMap) -> Vec<NodeId> {
     nodes_of(&map.council)[..3].into()
 }
 
+/// A majority of the council that is also one of the root's shard.
+fn three_seats_with_the_root(map: &ClusterMap) -> Vec<NodeId> {
+    let mut seats = nodes_of(&map.council);
+    seats.retain(|node| nodes_of(&map.shards[&ROOT.shard()].seats).contains(node));
+    seats[..3].into()
+}
+
 /// So many nodes of a shard other than the root's that the council and the root can do without.
 fn nodes_of_a_shard(map: &ClusterMap, count: usize) -> Vec<NodeId> {
     let sets = map.shards.values().skip(1).map(|info| nodes_of(&info.seats)[..count].to_vec());
@@ -165,7 +173,8 @@ fn recovery_from_three_destroyed_council_disks_costs_no_file_whose_chunks_surviv
             if has_blackout {
                 black_out(cluster);
             }
-            assert_eq!(recover(cluster, &lost).await.council, CouncilDamage::Lost { behind: 0 });
+            let behind = has_blackout.into();
+            assert_eq!(recover(cluster, &lost).await.council, CouncilDamage::Lost { behind });
             assert!(cluster.recovery(&lost).assess().await.unwrap().is_none());
             assert_eq!(expect_only(cluster, &expected).await, []);
         });
@@ -274,7 +283,7 @@ fn repair_mends_the_halves_of_changes_that_a_refounded_shard_has_lost() {
 
         // One name of two can go, and no grace period ends what has a name again.
         mount.remove(far, &name("out"), false).await.unwrap();
-        cluster.world.sleep(baton_wire::timing::ORPHAN_GRACE + MINUTE).await;
+        cluster.world.sleep(ORPHAN_GRACE + MINUTE).await;
         cluster.heal_and_check(MINUTE).await.unwrap();
         let after = walk(&mount).await;
         let kept = [
@@ -290,6 +299,50 @@ fn repair_mends_the_halves_of_changes_that_a_refounded_shard_has_lost() {
         for (path, text) in [("./out", "out"), ("./far/removed", "removed"), (&rescued, "in")] {
             assert_eq!(mount.get(after[path].2).await.unwrap(), text.as_bytes());
         }
+    });
+}
+
+/// The survivors miss a file's move out of their shard, so that it has two names and one link.
+#[test]
+fn a_half_moved_file_outlives_the_removal_of_one_name_before_the_repair() {
+    tell(0, 12, async |cluster| {
+        let (map, mount) = (cluster.map().await, cluster.mount(cluster.add(None)));
+        let nodes = nodes_of_a_shard(&map, 5);
+        let far = loop {
+            match mount.make(ROOT, &name("far"), Kind::Dir, 0).await.unwrap() {
+                made if nodes_of(&map.shards[&made.shard()].seats) == nodes => break made,
+                _ => mount.remove(ROOT, &name("far"), true).await.unwrap(),
+            }
+        };
+        let frame = name("frame");
+        let file = mount.put(far, &frame, 0, "pixels".into()).await.unwrap();
+        cluster.world.sleep(SECOND).await;
+        let behind = nodes[3..].to_vec();
+        cluster.world.set_filter(move |it| {
+            let is_missed = it.to.role == Role::Shard && behind.contains(&it.to.node);
+            if is_missed { Verdict::Drop } else { Verdict::Pass }
+        });
+        mount.rename((far, &frame), (ROOT, &frame), RenameMode::NoReplace).await.unwrap();
+        cluster.world.sleep(SECOND).await;
+        destroy(cluster, &nodes[..3]);
+        cluster.world.sleep(SECOND).await;
+        cluster.world.clear_filter();
+        recover(cluster, &nodes[..3]).await;
+
+        let mount = cluster.mount(cluster.add(None));
+        let junk = mount.put(ROOT, &name("junk"), 0, "junk".into()).await.unwrap();
+        mount.remove(ROOT, &name("junk"), false).await.unwrap();
+        mount.remove(far, &frame, false).await.unwrap();
+        cluster.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        assert_eq!(mount.get(file).await.unwrap(), b"pixels");
+
+        assert!(cluster.status().await.awaits_repair);
+        let recounted = Problem::Recounted { path: "./frame".into(), ino: file };
+        assert_eq!(cluster.repair().await.unwrap(), [recounted]);
+        cluster.world.sleep(MINUTE).await;
+        let fresh = cluster.mount(cluster.add(None));
+        assert_eq!(fresh.get(file).await.unwrap(), b"pixels");
+        assert!(fresh.get(junk).await.is_err());
     });
 }
 
@@ -390,6 +443,50 @@ fn recovery_on_an_old_council_log_finds_replicas_and_chunks_that_have_moved() {
         assert!(matches!(damage.council, CouncilDamage::Lost { behind: 1.. }), "{damage:?}");
         cluster.world.sleep(MINUTE).await;
         assert_eq!(expect_only(cluster, &expected).await, []);
+    });
+}
+
+/// The surviving seats miss only the last seconds, so no disk's record shows that their map is old.
+#[test]
+fn recovery_keeps_a_write_that_only_a_replica_added_just_before_the_loss_has() {
+    // Disks write that record every two seconds.
+    for phase in 0..4 {
+        tell(0, 12, async |cluster| {
+            let (map, mount) = (cluster.map().await, cluster.mount(cluster.add(None)));
+            let holders = async || nodes_of(&cluster.map().await.shards[&ROOT.shard()].seats);
+            let (lost, old) = (three_seats_with_the_root(&map), holders().await);
+            let switch_off_the_rest = |mut nodes: Vec<NodeId>| {
+                nodes.retain(|node| !lost.contains(node));
+                nodes.iter().for_each(|node| cluster.world.power_cut(*node));
+                nodes
+            };
+            let node = switch_off_the_rest(old.clone())[0];
+            let file = mount.put(ROOT, &name("last"), 0, "words".into()).await.unwrap();
+            cluster.world.sleep(30 * SECOND + phase * 500 * MILLI).await;
+            switch_off_the_rest(nodes_of(&map.council));
+            cluster.ask(SetStanding { node, standing: Standing::Draining }).await.unwrap();
+            while holders().await.contains(&node) {
+                cluster.world.sleep(10 * MILLI).await;
+            }
+            destroy(cluster, &lost);
+            black_out(cluster);
+            recover(cluster, &lost).await;
+            assert_eq!(cluster.mount(cluster.add(None)).get(file).await.unwrap(), b"words");
+            cluster.heal_and_check(3 * MINUTE).await.unwrap();
+        });
+    }
+}
+
+/// To the nodes that were named as lost, this is a partition in which they are the majority.
+#[test]
+fn nodes_that_were_declared_lost_but_are_only_cut_off_serve_no_old_data() {
+    tell(0, 12, async |cluster| {
+        let lost = three_seats_with_the_root(&cluster.map().await);
+        let (theirs, late) = (cluster.mount(lost[0]), name("late"));
+        cluster.world.isolate(&lost);
+        recover(cluster, &lost).await;
+        cluster.mount(NodeId(11)).put(ROOT, &late, 0, "words".into()).await.unwrap();
+        assert_ne!(theirs.lookup(ROOT, &late).await, Ok(None));
     });
 }
 
