@@ -1,7 +1,7 @@
 # Bugs
 
-One file for each: how it showed, its cause, the fix, its test and its cost. What is still open is among the README's
-[known issues](../README.md#known-issues). M1, M3, M4 and M5 were other names for N1, N2, W1 and N3.
+One file for each: how it showed, its cause, the fix, its test and its cost. What is still open is among the
+[known issues](../docs/known-issues.md). M1, M3, M4 and M5 were other names for N1, N2, W1 and N3.
 
 **Chunks and repair**
 
