@@ -115,3 +115,5 @@ within the promises.
   simulator does not run.
 - A list of failed seeds is a weak guard, since any change to the code gives each a different run. The scripts are the
   real regression tests.
+
+**Earlier soaks.** One found a bug in 228,512 seeds. Later ones of all kinds passed over 160,000, and after what was then the last fix, 101,000 fresh mishap, attrition and absence seeds passed.
