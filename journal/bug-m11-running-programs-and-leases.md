@@ -1,4 +1,4 @@
-# M11: `ETXTBSY` and file leases know only of one node (open for read leases)
+# M11: `ETXTBSY` and file leases know only of one node (changes now break read leases; the rest is a departure)
 
 Found by a tester of the mount.
 
@@ -68,4 +68,4 @@ before FUSE is asked. So a script queued one event for each of two files, in gro
 | Open, with no lease | A new read lease gave `EAGAIN` | `fuse_open` |
 
 So the supervisor could put up stand-ins as a window ends, at one thread for each open file. A node that is in touch needs [the rest of the design](checking-the-departures.md#read-leases-seemed-mendable), which is not built.
-Read leases are therefore a known issue. Write leases stay a departure, since every `open` for reading would have to reach the other mounts.
+Read leases were therefore a known issue, until [changes were made to break them](bug-m11-breaking-read-leases.md). Write leases stay a departure, since every `open` for reading would have to reach the other mounts.

@@ -37,7 +37,7 @@ It would take these:
 
 That is a new kind of lock and a cost on a common call, for a call that none of the five promises covers.
 The last step then [failed when it was tried](bug-m11-running-programs-and-leases.md#mirroring-seemed-not-to-hold) with a plain `open`, which waits for a stopped daemon.
-But it [works through `fanotify`](bug-m11-running-programs-and-leases.md#read-leases-can-be-mirrored-after-all), so read leases stay a known issue.
+But it [works through `fanotify`](bug-m11-running-programs-and-leases.md#read-leases-can-be-mirrored-after-all), so that proof fell. In the end [a change breaks them, and an `open` does not](bug-m11-breaking-read-leases.md).
 
 ## Zeros has been seen
 

@@ -26,6 +26,9 @@ pub trait Kernel {
     /// This mount's own change or commit has replaced the inode's attributes. No recall follows.
     fn changed(&self, _ino: Ino) {}
 
+    /// This mount's own change has taken an open file's content from one version to the other.
+    fn rewrote(&self, _ino: Ino, _from: u64, _to: u64) {}
+
     /// Buffered writes to the file have been dropped. Its version is what it was before them, so
     /// nothing else will show that pages which hold them are wrong.
     fn dropped_writes(&self, _ino: Ino) {}

@@ -193,6 +193,7 @@ impl Client {
                 token.is_some_and(|it| it >= view.write_floor) && token == file.kept_token(),
             ),
         };
+        self.0.kernel.rewrote(ino, after.saturating_sub(adds), after);
         file.with_freshness(|Freshness { accounted, .. }| {
             let from = if before + adds == after { before } else { after };
             let (first, last) = accounted.own;

@@ -13,6 +13,7 @@ mod door;
 mod ends;
 mod eviction;
 mod falls;
+mod file_leases;
 mod freeze;
 mod handover;
 mod identity;
@@ -113,6 +114,7 @@ pub struct Caches {
     /// It is there if a purge does not wait for every write-back of its pages.
     pub write_backs: OnceCell<WriteBacks>,
     readers: RefCell<readers::Readers>,
+    file_leases: file_leases::FileLeases,
     doubts: RefCell<lapse::Doubts>,
     /// Notified when a file is doubted, and when one no longer is.
     pub doubts_changed: Signal,
@@ -170,6 +172,7 @@ impl Caches {
             twins: RefCell::default(),
             write_backs: OnceCell::new(),
             readers: RefCell::default(),
+            file_leases: file_leases::FileLeases::default(),
             doubts: RefCell::default(),
             doubts_changed: Signal::default(),
             victims: RefCell::default(),

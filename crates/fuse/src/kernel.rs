@@ -11,6 +11,7 @@ pub mod census;
 pub mod connection;
 pub mod convert;
 pub mod device;
+pub mod file_leases;
 pub mod forks;
 pub mod gate;
 pub mod guard;

@@ -6,6 +6,7 @@ mod births;
 mod cached_writes;
 mod create;
 mod fence;
+mod file_leases;
 mod files;
 mod gate;
 mod holders;
@@ -163,6 +164,7 @@ impl Filesystem {
                 self.caches.enter_handle(*handle, ino, *file, true);
                 self.uses.add(ino, *handle, file.flags());
                 self.caches.note_use(ino, file.flags().has(libc::O_APPEND));
+                self.caches.note_announced(ino, 0);
             }
         }
         self.caches.review_stakes(&self.client);

@@ -94,7 +94,9 @@ impl Server {
         if Barriers::is_for_us(&request, &op) {
             return self.filesystem.barriers.serve(&request, op);
         }
-        if self.filesystem.answer_taker(&request, &op) {
+        if self.filesystem.answer_taker(&request, &op)
+            || self.filesystem.answer_lease_breaker(&request, &op)
+        {
             return;
         }
         if !self.filesystem.is_ours(&request) {

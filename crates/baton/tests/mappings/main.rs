@@ -8,6 +8,7 @@ mod cuts;
 mod gate;
 mod holes;
 mod lapses;
+mod leases;
 mod refreshes;
 mod sizes;
 mod stores;

@@ -30,6 +30,8 @@ pub struct Refreshes {
     /// When the latest refresh began, and when the latest did that has been done.
     wanted: Tick,
     done: Tick,
+    /// The newest version of the content that one has brought.
+    version: u64,
     is_frozen: bool,
     /// The newest attributes that the kernel has been given during this freeze.
     shown: Option<Box<Attr>>,
@@ -301,9 +303,16 @@ impl Caches {
 
     /// The kernel can serve nothing older than these attributes, which were fetched after `began`.
     pub fn refreshed(&self, attr: &Attr, began: Tick) {
-        self.with_refreshes(attr.ino, |it| it.done = it.done.max(began));
+        self.with_refreshes(attr.ino, |it| {
+            it.done = it.done.max(began);
+            it.version = it.version.max(attr.content_version);
+        });
         self.show(attr);
         self.announce(attr.ino);
+    }
+
+    pub fn refreshed_version(&self, ino: Ino) -> u64 {
+        self.with_refreshes(ino, |it| it.version).unwrap_or(0)
     }
 
     /// Keeps the reply to a call that has frozen the file from taking these attributes back.

@@ -48,6 +48,10 @@ impl Handover {
                 inode.readers += u32::from(file.flags().reads());
                 inode.storers += u32::from(file.flags().may_store());
                 inode.is_paged |= file.flags().reads();
+            } else if let Entry::Announced { ino, version } = entry
+                && let Some(inode) = inodes.get_mut(ino)
+            {
+                inode.announced_version = *version;
             }
         }
         let (twins, victims, retries) = Default::default();

@@ -137,6 +137,8 @@ pub struct Inode {
     pub has_closed_storer: bool,
     /// An append has landed beyond the offset that the kernel gave it, or before.
     pub has_stray_appends: bool,
+    /// No change of content up to this version has a lease left to break.
+    pub announced_version: u64,
     #[serde(skip)]
     pub watch_slot: Option<u32>,
     /// Purges of the whole file that have not finished.
@@ -246,6 +248,7 @@ impl Inode {
             rising_to: 0,
             has_closed_storer: false,
             has_stray_appends: false,
+            announced_version: 0,
             watch_slot: None,
             purging: 0,
             transfers: 0,

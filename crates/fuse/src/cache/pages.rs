@@ -489,6 +489,9 @@ impl Caches {
             inode.is_paged |= flags.reads() && !flags.may_store() && inode.has_pages();
         });
         self.note_use(attr.ino, flags.has(libc::O_APPEND));
+        if self.with_inode(attr.ino, |inode| inode.handles) == Some(1) {
+            self.note_announced(attr.ino, attr.content_version);
+        }
     }
 
     pub fn remove_handle(&self, ino: Ino, flags: OpenFlags) {
@@ -508,6 +511,7 @@ impl Caches {
         self.note_use(ino, false);
         if self.with_inode(ino, |inode| inode.handles > 0) != Some(true) {
             self.forget_doubt(ino);
+            self.forget_leases(ino);
         }
     }
 }

@@ -63,6 +63,13 @@ impl Kernel for Link {
         }
     }
 
+    /// The kernel has broken the file's leases by itself.
+    fn rewrote(&self, ino: Ino, from: u64, to: u64) {
+        if let Some(caches) = self.caches().filter(|caches| caches.is_announced(ino, from)) {
+            caches.note_announced(ino, to);
+        }
+    }
+
     /// This purges a closed file too. Its next `open` waits for that.
     fn dropped_writes(&self, ino: Ino) {
         self.caches().inspect(|caches| caches.start_purge(ino));

@@ -26,6 +26,7 @@ const REFERENCES: u64 = 1;
 const HOME: u64 = 2;
 const HANDLE: u64 = 3;
 const STAKE: u64 = 4;
+const ANNOUNCED: u64 = 5;
 /// A tag's upper part holds an inode's kind.
 const KIND_SHIFT: u32 = 8;
 
@@ -52,6 +53,11 @@ pub enum Entry {
         ino: Ino,
         stake: Stake,
     },
+    /// No change of an open file's content up to this version has a lease left to break.
+    Announced {
+        ino: Ino,
+        version: u64,
+    },
 }
 
 impl Entry {
@@ -64,6 +70,7 @@ impl Entry {
             Self::Home { ino, node, place } => [HOME, ino.0, node.0, place],
             Self::Handle { handle, ino, file } => [HANDLE, handle, ino.0, file.to_word()],
             Self::Stake { ino, stake } => [STAKE, ino.0, u64::from(stake == Stake::Locks), 0],
+            Self::Announced { ino, version } => [ANNOUNCED, ino.0, version, 0],
         }
     }
 
@@ -81,6 +88,7 @@ impl Entry {
                 let stake = if first == 0 { Stake::Writes } else { Stake::Locks };
                 Self::Stake { ino: Ino(key), stake }
             }
+            ANNOUNCED => Self::Announced { ino: Ino(key), version: first },
             _ => return None,
         })
     }

@@ -75,7 +75,12 @@ fn mount_directly(
             return detach(path).map(|()| fd);
         }
     }
-    mount_on_top(path, TYPE, restrictions)
+    match restrictions.is_read_only() {
+        true => mount_in_steps(path, restrictions, MoveMountFlags::empty()).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot mount at {}: {error}", path.display()))
+        }),
+        false => mount_on_top(path, TYPE, restrictions),
+    }
 }
 
 /// A descriptor serves for one attempt to mount, even if that fails.
@@ -101,6 +106,16 @@ pub(super) fn mount_on_top(
 
 /// Slips a mount under the topmost one. Linux can do that since 6.5.
 fn mount_beneath(path: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+    mount_in_steps(path, restrictions, MoveMountFlags::MOVE_MOUNT_BENEATH)
+}
+
+/// Unlike `mount`, this can make the mount read-only and not its file system, on which no lease could
+/// then be [broken](super::file_leases).
+fn mount_in_steps(
+    path: &Path,
+    restrictions: Restrictions,
+    place: MoveMountFlags,
+) -> io::Result<OwnedFd> {
     let device = open_device()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     let fd = device.as_raw_fd().to_string();
@@ -111,11 +126,9 @@ fn mount_beneath(path: &Path, restrictions: Restrictions) -> io::Result<OwnedFd>
     }
     fsconfig_set_flag(&context, "default_permissions")?;
     fsconfig_set_flag(&context, "allow_other")?;
-    fsconfig_set_flag(&context, if restrictions.is_read_only() { "ro" } else { "rw" })?;
     fsconfig_create(&context)?;
     let mount = fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
-    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
-    move_mount(mount, "", CWD, path, flags)?;
+    move_mount(mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | place)?;
     Ok(device)
 }
 

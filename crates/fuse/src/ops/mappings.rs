@@ -185,8 +185,10 @@ impl Filesystem {
         let (sender, outcome) = oneshot::channel();
         self.host().spawn(in_person.map(|outcome| _ = sender.send(outcome)));
         let otherwise = race(stood_in, Box::pin(around_reads)).map(|_| Ok(Ok(())));
-        let refreshed = race(outcome, otherwise).await.into_inner().unwrap_or(Err(Errno::IO));
-        refreshed.map(|()| self.caches.vouch_for_size(ino, began))
+        race(outcome, otherwise).await.into_inner().unwrap_or(Err(Errno::IO))?;
+        self.announce_changes(ino).await?;
+        self.caches.vouch_for_size(ino, began);
+        Ok(())
     }
 
     /// Waits for other nodes' refreshes, on behalf of a call that has frozen the file.

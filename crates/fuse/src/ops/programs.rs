@@ -47,6 +47,10 @@ impl Uses {
         }
     }
 
+    pub fn handles(&self, ino: Ino, what: Use) -> Vec<u64> {
+        self.0.borrow().get(&(ino, what)).cloned().unwrap_or_default()
+    }
+
     /// Fails if the file has the other use. Await nothing between this and counting a new handle.
     pub fn check(&self, ino: Ino, what: Option<Use>) -> Result {
         self.against(ino, what).map_or(Ok(()), |_| Err(Errno(libc::ETXTBSY)))

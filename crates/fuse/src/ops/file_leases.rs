@@ -1,0 +1,80 @@
+//! Breaking the leases (`F_SETLEASE`) on a file that another node has changed.
+
+use std::time::Duration;
+
+use baton_wire::{Errno, Ino};
+
+use super::{Filesystem, Result, programs::Use};
+use crate::kernel::{
+    convert,
+    file_leases::REFUSAL,
+    request::{Op, Request},
+};
+
+/// How long a writer waits for a holder to give its lease up. Linux's own 45 s would fail that writer's `close`.
+const BREAK_TIME: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+impl Filesystem {
+    /// Call it after a refresh. A holder that was told earlier could take a new lease, and fill its cache
+    /// again from the old pages.
+    pub(super) async fn announce_changes(&self, ino: Ino) -> Result {
+        let version = self.caches.refreshed_version(ino);
+        if !self.caches.is_announced(ino, version)
+            && self.caches.may_be_leased(ino)
+            && rustix::process::geteuid().is_root()
+        {
+            Box::pin(self.break_read_leases(ino)).await?;
+        }
+        self.caches.note_announced(ino, version);
+        Ok(())
+    }
+
+    async fn break_read_leases(&self, ino: Ino) -> Result {
+        // Beside a writer there is no read lease. And the change may be that writer's own, with its answer
+        // still on the way, which must not cost it a write lease.
+        let bars_leases = |handle| {
+            // Access mode 3 has both bits, and does not.
+            let flags = self.files.borrow().get(&handle).map(|file| file.flags());
+            flags.is_some_and(|it| it.has(libc::O_WRONLY) != it.has(libc::O_RDWR))
+        };
+        let has_writer = || self.uses.handles(ino, Use::Write).into_iter().any(bars_leases);
+        if has_writer() {
+            self.caches.door.pass_queue().await;
+        }
+        if has_writer() || !self.caches.break_leases(ino).await? {
+            return Ok(());
+        }
+        let give_up = self.host().now() + BREAK_TIME;
+        // After a lapse the writer has gone on without us.
+        while self.host().now() < give_up
+            && !self.caches.may_be_behind(ino)
+            && self.caches.has_broken_leases(ino).await
+        {
+            self.host().sleep(LOOK_EVERY).await;
+        }
+        Ok(())
+    }
+
+    /// Serves the `open` that breaks leases. A refresh waits for that, so it must wait for nothing.
+    pub fn answer_lease_breaker(&self, request: &Request, op: &Op) -> bool {
+        if !matches!(op, Op::GetAttr(_) | Op::GetXattr { .. } | Op::Open(_))
+            || !self.caches.is_lease_breaker(request.pid)
+        {
+            return false;
+        }
+        let (device, ino) = (&self.caches.device, self.caches.ino_of(request.node));
+        match (op, self.caches.with_inode(ino, |inode| *inode.told())) {
+            (Op::GetAttr(_), Some(attr)) => {
+                // The kernel then discards the reply, as it does a peek's.
+                device.drop_attr(request.node);
+                let attr = convert::attr_out(convert::attr(&attr), Duration::ZERO);
+                let _cannot_fail = self.answer(request, &attr);
+            }
+            // This is for the access control list. Root overrides the error, and the kernel does not cache it.
+            (Op::GetXattr { .. }, _) => device.fail(request.unique, Errno(libc::EACCES)),
+            _ => device.fail(request.unique, Errno(REFUSAL.raw_os_error())),
+        }
+        true
+    }
+}

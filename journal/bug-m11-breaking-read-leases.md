@@ -1,0 +1,63 @@
+# M11: another node's change did not break a read lease
+
+**The problem.** A program that caches a file under a read lease kept the old bytes for good when another node changed it. [Two proofs that nothing could be done](bug-m11-running-programs-and-leases.md) had fallen.
+
+A cure was to make no right call wrong, which includes a lease with no writer anywhere. It was to let no holder stall other nodes, and to add no round trip to a warm `open`, a create, or an append to a shared manifest.
+
+**What such a program needs** is promise 2: word of each saved change before the writer is told that it is saved. It needs no word of an `open`. And each change already refreshes every mount that has the file open.
+So the refresh now ends by breaking the file's leases. No message is new, and the leader knows nothing of it.
+
+**Tests.** `mappings`: `leases::*`. All eight failed without the break. Seven pass with it, and the other shows a departure.
+
+## The parts
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How to break | An `open` with access mode 3 and `O_NONBLOCK`. Linux breaks leases for any mode but `O_RDONLY`, and counts a writer only for modes 1 and 2. So it cannot fail an `execve` or a new lease. If there is no lease we refuse the `OPEN`, so `inotify` sees nothing | `O_WRONLY`, or a `fanotify` event's descriptor: both count as writers |
+| When | After the pages have gone | Before: the holder could take a new lease and read the old pages |
+| Which refreshes | Those that bring a version of the content which is neither this mount's own nor already announced. That version is in the handover and the ledger | All: each election, reload and blip would break every lease |
+| Is there a lease? | An eBPF program at `generic_add_lease` counts the mount's attempts. With none, nothing is done. Files that were open before it was attached are always tried | `/proc/locks` at each refresh: it takes a lock of the whole machine's. A map of files: more code, to save a fraction of a millisecond where leases are in use |
+| Has the holder let go? | `/proc/locks`, for 1 s at most, and only after a lease was hit | Linux's 45 s: a `close` gives `EIO` after 15 |
+
+Two things were wrong at first:
+- The wait repeated the `open` until it met no lease. A holder that took a new lease at once had that broken too, for the whole second.
+- Mode 3 needs the right to write, which a read-only file system refuses. So `ro` is now a flag of the mount alone, as it already was when a restart added it.
+
+## Numbers
+
+Linux 7.3, five nodes on two cores of a busy machine, dev profile. Three alternating runs with and without the break, medians of 300. The file is open for reading on another node.
+
+| Open, append and close | Without | With |
+|---|---|---|
+| No lease has been taken on the reader's mount | 2.79, 3.09, 2.98 ms | 2.27, 3.60, 3.13 ms |
+| One has, and is gone | 2.57, 3.83, 2.80 ms | 3.41, 3.81, 3.71 ms |
+
+Once each: it took 42 ms with a holder that let go at once, 316 ms with one that took 300, and 1,011 ms with one that never did. 373 runs of a program all succeeded while 300 appends on another node had its leases looked for.
+A file's first `open` also writes one more entry in the ledger. That was not timed by itself.
+
+## What stays a departure
+
+**A lease is not refused, nor broken, for a mere `open` on another node,** even in touch. Both experiments took place inside the window, with the file open for reading on node 4:
+
+| Stopped | Calls | Result |
+|---|---|---|
+| Every daemon but node 0's | Node 0 opens a quiet file for writing, and node 4 then takes a lease | Both succeeded, in 0.6 ms together |
+| Node 4's daemon | The same, for a manifest that four nodes have been appending to | Both succeeded, in 7 ms |
+
+So an `open` does not wait for the reader's node, and the lease is decided by what that kernel already has. Just after the `open`, that is the same as if there had been none. A stand-in that is there then is also there with no writer, and refuses
+a right lease. The only way out is for each `open` for writing to wait for every mount that may have the file open, which is a further round trip in each append to a manifest. Doing so only for leased files does not help: the lease
+to be refused does not exist yet, and one that does is granted before any daemon hears of it.
+
+**Out of touch, the break comes only as the node catches up.** With the holder's daemon stopped, another node's `close` returns after a window, as promise 5 needs, and `F_GETLEASE` still gives `F_RDLCK`.
+A node that hears nothing cannot tell that from a run with no writer. The supervisor [could break every lease](bug-m11-running-programs-and-leases.md#read-leases-can-be-mirrored-after-all) as the window ends, but it would do so in both runs:
+
+| A holder with no handler, and no writer anywhere | Result |
+|---|---|
+| Its daemon is stopped for 3 s | It keeps its lease, and exits with 0 |
+| Its lease is broken, as that precaution would | It dies of `SIGIO` |
+
+So this is a choice between two wrong answers, and not an impossibility. We kept the call that is right today. A program that reads a byte before it trusts its lease gets neither, since the gate holds that read until the break.
+
+## Write leases
+
+A write lease is broken in the same way if its descriptor is read-only. Another node's reads break nothing.
