@@ -178,4 +178,5 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [X12](bug-x12-position-after-racing-appends.md): the position after racing appends is wrong (open)
 - [X12](bug-x12-position-after-a-lapse.md): so was the position after an append on a node that was out of touch
 - [X13](bug-x13-moves-wait-for-a-dead-nodes-lease.md): after a death, moves of other files waited for the dead node's lease
-- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (open for read leases)
+- [M11](bug-m11-running-programs-and-leases.md): `ETXTBSY` and file leases know only of one node (a departure, but for the next)
+- [M11](bug-m11-breaking-read-leases.md): another node's change did not break a read lease
