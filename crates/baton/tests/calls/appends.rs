@@ -13,12 +13,9 @@ use std::{
 };
 
 use baton_wire::timing::WINDOW;
-use rustix::{
-    fs::{MemfdFlags, memfd_create},
-    process::{Pid, Signal, kill_process},
-};
+use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::{Blind, Cluster, aio_write, appender, rings::Ring, save};
+use crate::{Blind, Cluster, aio_write, appender, common::signals::signal, rings::Ring, save};
 
 const RECORDS: usize = 8;
 const LARGE: usize = 5 << 19;
@@ -312,15 +309,15 @@ fn a_hidden_append_that_begins_during_a_lapse_need_not_be_made_again() {
     let cluster = Cluster::up();
     let blind = Blind::restart(&cluster, 1);
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", blind.0.id()));
-    let daemon = Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap();
+    let daemon = children.unwrap().trim().parse().unwrap();
     let path = cluster.mount(1).join("f");
     let log = File::options().read(true).append(true).create(true).open(path).unwrap();
-    kill_process(daemon, Signal::STOP).unwrap();
+    signal(daemon, libc::SIGSTOP);
     thread::sleep(WINDOW + Duration::from_millis(500));
     let written = thread::scope(|scope| {
         let append = scope.spawn(|| (&log).write(b"new"));
         thread::sleep(Duration::from_millis(500));
-        kill_process(daemon, Signal::CONT).unwrap();
+        signal(daemon, libc::SIGCONT);
         append.join().unwrap()
     });
     assert_eq!(written.unwrap(), 3);

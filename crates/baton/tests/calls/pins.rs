@@ -12,12 +12,9 @@ use std::{
     time::Duration,
 };
 
-use rustix::{
-    mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap},
-    process::{Pid, Signal, kill_process},
-};
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 
-use crate::{Blind, Cluster, rings::Ring, within};
+use crate::{Blind, Cluster, common::signals::signal, rings::Ring, within};
 
 const PAGE: usize = 4096;
 const WORD: usize = 8;
@@ -75,9 +72,9 @@ fn read_across_a_purge(
     save();
 
     // The read waits for the node that has buffered this.
-    let (holder, daemon) = (open(4, "source"), Pid::from_raw(cluster.pid(4) as i32).unwrap());
+    let (holder, daemon) = (open(4, "source"), cluster.pid(4));
     holder.write_all_at(&[1; PAGE], 0).unwrap();
-    kill_process(daemon, Signal::STOP).unwrap();
+    signal(daemon, libc::SIGSTOP);
     thread::scope(|scope| {
         scope.spawn(|| {
             while let Err(error) = read(&source, buffer) {
@@ -87,7 +84,7 @@ fn read_across_a_purge(
         thread::sleep(Duration::from_millis(200));
         // This purges the page.
         purger.write_all_at(&[1], 2 * WORD as u64).unwrap();
-        kill_process(daemon, Signal::CONT).unwrap();
+        signal(daemon, libc::SIGCONT);
     });
     save();
     assert_eq!(fs::read(path(2, "target")).unwrap()[..WORD], [1; WORD]);

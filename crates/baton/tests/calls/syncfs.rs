@@ -13,22 +13,19 @@ use std::{
     time::Duration,
 };
 
-use rustix::{
-    io::Errno,
-    process::{Pid, Signal, kill_process},
-};
+use rustix::io::Errno;
 
-use crate::Cluster;
+use crate::{Cluster, common::signals::signal};
 
 #[test]
 fn what_syncfs_has_returned_for_is_saved() {
     let cluster = Cluster::up();
-    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    let daemon = cluster.pid(1);
     let mut file = File::create(cluster.mount(1).join("log")).unwrap();
     file.write_all(&[1; 100_000]).unwrap();
     rustix::fs::syncfs(&file).unwrap();
     // Not with `baton dev`: starting a program closes a copy of the descriptor, which saves the file.
-    kill_process(daemon, Signal::KILL).unwrap();
+    signal(daemon, libc::SIGKILL);
     assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
 }
 
@@ -62,10 +59,10 @@ fn so_is_it_beside_other_calls_of_it_and_after_a_reload() {
 #[test]
 fn it_fails_if_a_crash_has_lost_the_writes() {
     let cluster = Cluster::up();
-    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    let daemon = cluster.pid(1);
     let mut file = File::create(cluster.mount(1).join("log")).unwrap();
     file.write_all(&[1; 100_000]).unwrap();
-    kill_process(daemon, Signal::KILL).unwrap();
+    signal(daemon, libc::SIGKILL);
     if rustix::fs::syncfs(&file).is_ok() {
         assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
     }
@@ -108,7 +105,7 @@ fn on_a_node_that_is_cut_off_it_fails_each_time() {
 fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping() {
     const LEN: usize = 8 << 20;
     let cluster = Cluster::up();
-    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    let daemon = cluster.pid(1);
     File::create(cluster.mount(2).join("big")).unwrap().set_len(LEN as u64).unwrap();
     let big = File::options().read(true).write(true).open(cluster.mount(1).join("big")).unwrap();
     // SAFETY: the mapping is new, and the file has all of its bytes.
@@ -130,11 +127,11 @@ fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping() {
             assert_eq!(libc::mincore(pages, LEN, are_cached.as_mut_ptr()), 0);
         }
     }
-    kill_process(daemon, Signal::STOP).unwrap();
+    signal(daemon, libc::SIGSTOP);
     let (sender, outcome) = mpsc::channel();
     let call = thread::spawn(move || sender.send(rustix::fs::syncfs(&log)));
     let outcome = outcome.recv_timeout(Duration::from_secs(60));
-    kill_process(daemon, Signal::KILL).unwrap();
+    signal(daemon, libc::SIGKILL);
     let _ = call.join();
     // SAFETY: it is not used again.
     unsafe { libc::munmap(pages, LEN) };
@@ -146,7 +143,7 @@ fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping() {
 #[test]
 fn it_saves_stores_into_a_mapping_too() {
     let cluster = Cluster::up();
-    let daemon = Pid::from_raw(cluster.pid(1) as i32).unwrap();
+    let daemon = cluster.pid(1);
     fs::write(cluster.mount(2).join("word"), "a").unwrap();
     let file = File::options().read(true).write(true).open(cluster.mount(1).join("word")).unwrap();
     // SAFETY: the mapping is new, and the file has its first byte.
@@ -157,16 +154,16 @@ fn it_saves_stores_into_a_mapping_too() {
         page.cast::<u8>().write_volatile(b'b');
         page
     };
-    kill_process(daemon, Signal::STOP).unwrap();
+    signal(daemon, libc::SIGSTOP);
     let synced = thread::scope(|scope| {
         let call = scope.spawn(|| rustix::fs::syncfs(&file));
         thread::sleep(Duration::from_secs(1));
         if !call.is_finished() {
-            kill_process(daemon, Signal::CONT).unwrap();
+            signal(daemon, libc::SIGCONT);
         }
         call.join().unwrap()
     });
-    kill_process(daemon, Signal::KILL).unwrap();
+    signal(daemon, libc::SIGKILL);
     // SAFETY: it is not used again.
     unsafe { libc::munmap(page, 1) };
     synced.unwrap();

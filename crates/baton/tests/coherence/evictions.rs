@@ -18,7 +18,10 @@ use rustix::{
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
 };
 
-use crate::{common::Cluster, names::directory, stopped::signal};
+use crate::{
+    common::{Cluster, signals::signal},
+    names::directory,
+};
 
 /// Longer than any lifetime.
 pub const LIFETIME: Duration = Duration::from_millis(2200);

@@ -16,11 +16,11 @@ use crate::{
     common::{
         Cluster,
         jam::{Listing, path_of},
+        signals::signal,
         within,
     },
     names::directory,
     places::{Program, enter_alone},
-    stopped::signal,
     while_checking,
 };
 

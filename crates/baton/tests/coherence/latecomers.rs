@@ -19,7 +19,10 @@ use rustix::{
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
 };
 
-use crate::{common::Cluster, ids::handle, stopped::signal};
+use crate::{
+    common::{Cluster, signals::signal},
+    ids::handle,
+};
 
 /// Runs `change` just after a thread has begun `call`. That thread has the lowest priority and owes its
 /// CPU several seconds, so it most likely acts on its reply only once `change` has returned.

@@ -15,9 +15,8 @@ use rustix::{
 };
 
 use crate::{
-    common::Cluster,
+    common::{Cluster, signals::signal},
     names::{NOBODY, as_nobody, directory},
-    stopped::signal,
 };
 
 #[test]

@@ -25,11 +25,9 @@ use rustix::fs::{
 };
 
 use crate::{
-    common::{Cluster, load, within},
+    common::{Cluster, load, signals::signal, within},
     names::directory,
-    rounds,
-    stopped::signal,
-    while_checking,
+    rounds, while_checking,
 };
 
 #[test]

@@ -22,12 +22,11 @@ use rustix::{
     fs::{MemfdFlags, Mode, memfd_create, sendfile},
     mm::{MapFlags, ProtFlags, mmap},
     mount::{MountFlags, UnmountFlags, mount, unmount},
-    process::{Pid, Signal, kill_process},
     thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity},
 };
 
 use crate::{
-    common::Cluster,
+    common::{Cluster, signals::signal},
     pages::{checked_length, pattern, write_durably, writer},
 };
 
@@ -104,7 +103,7 @@ impl Call {
 /// file is appended to.
 fn append_under_a_stalled_reader(
     (here, there, appended): (&Path, &Path, &Path),
-    (daemon, call): (Pid, Call),
+    (daemon, call): (u32, Call),
     (cpu, tracepoint): (&CpuSet, u64),
 ) {
     fs::write(there, [1; 100]).unwrap();
@@ -113,8 +112,8 @@ fn append_under_a_stalled_reader(
     reader.read_at(&mut [0], 0).unwrap();
     cutter.write_all_at(&[1; 1500], 100).and_then(|()| cutter.sync_data()).unwrap();
 
-    let signal = |signal| {
-        kill_process(daemon, signal).unwrap();
+    let step = |what| {
+        signal(daemon, what);
         thread::sleep(STEP);
     };
     let (is_cut, (armed, is_armed)) = (AtomicBool::new(false), mpsc::channel());
@@ -122,7 +121,7 @@ fn append_under_a_stalled_reader(
         let read = scope.spawn(|| {
             sched_setaffinity(None, cpu).unwrap();
             let stall = stall_at(tracepoint);
-            kill_process(daemon, Signal::STOP).unwrap();
+            signal(daemon, libc::SIGSTOP);
             armed.send(stall).unwrap();
             thread::sleep(STEP / 3);
             // It sends no `GETATTR` at which it could be stopped.
@@ -137,15 +136,15 @@ fn append_under_a_stalled_reader(
         // The reader has its `GETATTR` answered, and gets no further.
         scope.spawn(|| hog(cpu, &is_cut));
         thread::sleep(STEP);
-        signal(Signal::CONT);
+        step(libc::SIGCONT);
         // This takes the daemon's token, so that the truncation need not wait for it.
         rustix::fs::fchmod(&cutter, Mode::RWXU).unwrap();
-        signal(Signal::STOP);
+        step(libc::SIGSTOP);
         let cut = scope.spawn(|| cutter.set_len(100).unwrap());
         thread::sleep(STEP);
         is_cut.store(true, SeqCst);
         thread::sleep(STEP);
-        kill_process(daemon, Signal::CONT).unwrap();
+        signal(daemon, libc::SIGCONT);
         while samples.load(SeqCst) == 0 && !read.is_finished() {
             thread::sleep(Duration::from_micros(100));
         }
@@ -158,7 +157,7 @@ fn append_under_a_stalled_reader(
 /// The append takes its offset before the truncation, and wakes once a `sendfile` has locked that page.
 fn overshoot_under_a_stalled_sendfile(
     (here, there): (&Path, &Path),
-    daemon: Pid,
+    daemon: u32,
     (cpu, tracepoint): (&CpuSet, u64),
 ) {
     fs::write(there, [1; 1600]).unwrap();
@@ -184,7 +183,7 @@ fn overshoot_under_a_stalled_sendfile(
         });
         let start = start;
         is_armed.recv().unwrap();
-        kill_process(daemon, Signal::STOP).unwrap();
+        signal(daemon, libc::SIGSTOP);
         thread::sleep(STEP);
         scope.spawn(|| {
             sched_setaffinity(None, cpu).unwrap();
@@ -197,7 +196,7 @@ fn overshoot_under_a_stalled_sendfile(
         thread::sleep(STEP);
         scope.spawn(|| (0..3).for_each(|_| hog(cpu, &may_wake)));
         thread::sleep(STEP);
-        kill_process(daemon, Signal::CONT).unwrap();
+        signal(daemon, libc::SIGCONT);
         thread::sleep(14 * STEP);
         start.send(()).unwrap();
         thread::sleep(STEP);
@@ -220,7 +219,7 @@ fn append_under_stalled_readers(call: Call, appends_here: bool) {
 }
 
 /// Gives each round a file's paths on two nodes, the first one's daemon, a spare CPU and the tracepoint.
-fn in_rounds(race: impl Fn((&Path, &Path), Pid, (&CpuSet, u64))) {
+fn in_rounds(race: impl Fn((&Path, &Path), u32, (&CpuSet, u64))) {
     let (mut cpu, mut others) = (CpuSet::new(), sched_getaffinity(None).unwrap());
     let chosen = sched_getcpu();
     cpu.set(chosen);
@@ -237,7 +236,7 @@ fn in_rounds(race: impl Fn((&Path, &Path), Pid, (&CpuSet, u64))) {
     let leads_root =
         |node: &usize| status["nodes"][node]["shards_led"].as_array().unwrap().contains(&0.into());
     let node = (0..2).find(|node| !leads_root(node)).unwrap();
-    let daemon = Pid::from_raw(cluster.pid(node) as i32).unwrap();
+    let daemon = cluster.pid(node);
     for round in 0..4 {
         let [here, there] = [node, 2].map(|node| cluster.mount(node).join(round.to_string()));
         race((&here, &there), daemon, (&cpu, tracepoint));

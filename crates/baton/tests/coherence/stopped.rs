@@ -7,16 +7,15 @@ use std::{
     time::Duration,
 };
 
-use crate::{Mapping, Progress, common::Cluster, while_checking};
+use crate::{
+    Mapping, Progress,
+    common::{Cluster, signals::signal},
+    while_checking,
+};
 
 const STOPS: u64 = 4;
 /// How long programs keep at the stopped daemon's kernel after the change has returned.
 const LINGER: Duration = Duration::from_millis(300);
-
-pub fn signal(pid: u32, signal: i32) {
-    // SAFETY: it only sends a signal, to a node of this test's own cluster.
-    assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
-}
 
 #[test]
 fn a_stopped_daemons_kernel_serves_nothing_old() {

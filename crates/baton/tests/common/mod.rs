@@ -5,6 +5,7 @@
 pub mod gate;
 pub mod jam;
 pub mod load;
+pub mod signals;
 pub mod small;
 
 use std::{

@@ -24,6 +24,8 @@ use rustix::{
     mm::{MapFlags, MsyncFlags, ProtFlags},
 };
 
+use crate::common::signals::signal;
+
 /// No call takes this long unless it is stuck.
 const PATIENT: Duration = Duration::from_secs(60);
 
@@ -42,11 +44,6 @@ fn truncate(path: &Path, size: u64) -> io::Result<()> {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
-}
-
-fn signal(pid: u32, signal: i32) {
-    // SAFETY: it only sends a signal, to a process of this test's own cluster.
-    assert_eq!(unsafe { libc::kill(pid as i32, signal) }, 0);
 }
 
 /// A shared mapping.

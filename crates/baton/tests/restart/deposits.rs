@@ -18,7 +18,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 
 use crate::{
     SOON,
-    common::{BATON, within},
+    common::{BATON, signals::signal, within},
     farm::Farm,
 };
 
@@ -91,8 +91,9 @@ impl Manager {
     /// The daemon is stopped first, so that it does not replace its supervisor.
     fn kill_both(&mut self) {
         let Some(mut node) = self.node.take() else { return };
-        let script = format!("kill -STOP {}; kill -KILL $(cat supervisor.pid)", node.id());
-        Command::new("sh").args(["-c", &script]).current_dir(&self.dir).status().unwrap();
+        signal(node.id(), libc::SIGSTOP);
+        let script = "kill -KILL $(cat supervisor.pid)";
+        Command::new("sh").args(["-c", script]).current_dir(&self.dir).status().unwrap();
         node.kill().unwrap();
         thread::spawn(move || node.wait());
     }
