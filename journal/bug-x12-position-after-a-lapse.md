@@ -44,3 +44,22 @@ Its test passed at first with no fix: a quiet file's `open` brings a token, whos
 
 **Cost.** On the one node that leads a contended file, an `open` for writing can take a commit, and its `close` another. That was not timed.
 If that node dies with the file open, its other writers wait out the window, 2 s.
+
+## Across a reload
+
+Two refusals rested on notes that the next daemon did not get.
+
+| Note | How it showed | Now | Test |
+|---|---|---|---|
+| A new leader has gone on without this mount | Only in the simulator. On a real mount the append must take its offset before the refresh, and be served after the handover. | It is in the handover. | `succession::an_end_that_the_straggler_has_missed_*` |
+| The supervisor had no thread for some file | With 1,224 logs open, all 200 appends to unheld ones that began between two daemons left the position at 3, not 6. | The next daemon counts the files that it inherits. | `gate::an_append_that_is_not_held_back_between_two_daemons_*` |
+
+Not passed on, and not tested: the first note after a crash, and the note of a hold that was given up because its refresh had failed.
+
+Five nodes took turns at 16 logs for 45 s, closing duplicates, through 16 stops and reloads. All 13,560 positions were right, with no error, even before these changes.
+
+## A test that stopped its daemon too late
+
+`a_copy_that_a_lapse_interrupts_*` once found a copy that had ended at the old end. `kill` only wakes the main thread, and the mount's thread serves calls until that one runs.
+So the copy could lawfully end before the file grew. With the main thread starved, 30 of 30 copies ended after `SIGSTOP`, and none of 30 once `/proc` had shown the stop.
+Six busy loops on four cores did not show it in 150 tries. The tests' `signal` now waits for the stop.

@@ -48,6 +48,13 @@ impl File {
         });
     }
 
+    pub(crate) fn missed_end(&self) -> Option<u64> {
+        match self.closing.get() {
+            Closing::Missed(end) => Some(end),
+            _ => None,
+        }
+    }
+
     /// Whether a handle is open that the next leader might not wait for.
     pub(crate) fn is_taken_for_closed(&self) -> bool {
         self.handles.get() > 0 && matches!(self.closing.get(), Closing::Announced(_))
@@ -104,7 +111,7 @@ impl Client {
         if let Closing::Announced(seen) = file.closing.get() {
             Box::pin(self.retract_close(&file, seen)).await?;
         }
-        Ok(matches!(file.closing.get(), Closing::Missed(size) if offset < size))
+        Ok(file.missed_end().is_some_and(|end| offset < end))
     }
 
     /// Call it during an append, once the kernel has the true end. The next one has yet to take its offset.

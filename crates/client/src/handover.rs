@@ -9,7 +9,9 @@ use baton_host::Map;
 use baton_wire::{Errno, Ino, SessionId, ShardId, fs::Lock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Client, Handle, claim::Grant, files::File, locks::HeldLocks};
+use crate::{
+    Access, Client, Handle, claim::Grant, closing::Closing, files::File, locks::HeldLocks,
+};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename = "Client")]
@@ -23,6 +25,8 @@ pub struct Handover {
     grants: Vec<(Ino, Grant)>,
     waiters: Vec<Waiter>,
     losses: Vec<(Ino, Errno)>,
+    /// An append may take the kernel's size before the handover, and be served after it.
+    missed_ends: Vec<(Ino, u64)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -136,6 +140,11 @@ impl Client {
             locks: locks.collect(),
             grants: files.all().iter().filter_map(|it| Some((it.ino, it.last_grant()?))).collect(),
             losses: files.untold_losses(),
+            missed_ends: files
+                .all()
+                .iter()
+                .filter_map(|it| Some((it.ino, it.missed_end()?)))
+                .collect(),
             waiters: self.0.waiters.borrow().queued.values().copied().collect(),
         }
     }
@@ -148,6 +157,9 @@ impl Client {
             self.0.files.borrow_mut().reopen(file, open);
         }
         from.grants.into_iter().for_each(|(ino, grant)| self.file(ino).inherit_grant(grant));
+        for (ino, end) in from.missed_ends {
+            self.file(ino).closing.set(Closing::Missed(end));
+        }
         self.0.files.borrow_mut().last_handle = from.last_handle;
         self.0.files.borrow_mut().inherit_losses(from.losses);
         // The predecessor's last keep-alives may be old.

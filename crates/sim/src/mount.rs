@@ -365,13 +365,26 @@ impl Mount {
             .await
     }
 
-    /// Like Linux, it waits for the flush but not for the release. Locks that were taken with the
-    /// handle's number as their owner go with it.
-    pub async fn close(&self, handle: Handle) -> Outcome<()> {
+    /// Whether an append is refused if the kernel has taken this for the file's end.
+    pub async fn refuses_end(&self, ino: Ino, end: u64) -> Outcome<bool> {
+        let asked = self.request("refuses_end", (ino, end), async |daemon, (ino, end)| {
+            daemon.client.may_have_missed_end(ino, end).await
+        });
+        asked.await
+    }
+
+    /// The handle stays open.
+    pub async fn close_duplicate(&self, handle: Handle) -> Outcome<()> {
         let flushed = self.request("close", handle.0, async move |daemon, owner| {
             daemon.client.flush(handle, owner).await
         });
-        let (outcome, call) = (flushed.await, self.calls.enter(1).await);
+        flushed.await
+    }
+
+    /// Like Linux, it waits for the flush but not for the release. Locks that were taken with the
+    /// handle's number as their owner go with it.
+    pub async fn close(&self, handle: Handle) -> Outcome<()> {
+        let (outcome, call) = (self.close_duplicate(handle).await, self.calls.enter(1).await);
         let Daemon { host, client, .. } = self.daemon();
         host.spawn(async move {
             let _call = call;

@@ -170,9 +170,39 @@ fn an_append_during_a_lapse_to_a_file_that_nobody_reads_leaves_the_position_at_t
 }
 
 /// The supervisor has threads for 1,024 files.
+const FILES: usize = 1030;
+
+#[test]
+fn an_append_that_is_not_held_back_between_two_daemons_is_right_or_refused() {
+    baton_os::raise_file_limit();
+    let cluster = Cluster::up();
+    let open = |node, name: usize| {
+        let path = cluster.mount(node).join(name.to_string());
+        File::options().append(true).create(true).open(path).unwrap()
+    };
+    let logs = Vec::from_iter((0..FILES).map(|name| open(NODE, name)));
+    let (mut log, mut rival) = (&logs[FILES - 1], open(0, FILES - 1));
+    leave_to_a_stand_in(cluster.pid(NODE));
+    rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+    append_past_a_refusal(log, b"est");
+    assert_eq!(log.stream_position().unwrap(), 6);
+}
+
+/// The supervisor starts one after three seconds.
+fn leave_to_a_stand_in(daemon: u32) {
+    signal(daemon, libc::SIGUSR2);
+    within(PATIENT, || (!is_open(daemon)).then_some(()));
+}
+
+fn append_past_a_refusal(mut log: &File, bytes: &[u8]) {
+    if let Err(error) = log.write_all(bytes) {
+        assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
+        log.write_all(bytes).unwrap();
+    }
+}
+
 #[test]
 fn an_append_that_a_lapse_has_not_held_back_is_refused_only_if_the_end_has_moved() {
-    const FILES: usize = 1030;
     baton_os::raise_file_limit();
     let cluster = Cluster::up();
     let open = |node, name: usize| {
@@ -262,10 +292,7 @@ fn an_append_on_a_leaders_node_that_stops_as_a_duplicate_is_closed_is_right_or_r
     let paused = Paused::new(daemon);
     let append = thread::spawn(move || {
         rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
-        if let Err(error) = log.write_all(b"est") {
-            assert_eq!(error.raw_os_error(), Some(libc::ESTALE));
-            log.write_all(b"est").unwrap();
-        }
+        append_past_a_refusal(&log, b"est");
         (log.stream_position().unwrap(), log.metadata().unwrap().len())
     });
     await_lapse(&cluster, NODE);
@@ -277,10 +304,7 @@ fn an_append_on_a_leaders_node_that_stops_as_a_duplicate_is_closed_is_right_or_r
 fn an_append_that_begins_between_two_daemons_leaves_the_right_position() {
     let scene = Scene::new();
     let mut log = File::options().read(true).append(true).open(&scene.here).unwrap();
-    // The supervisor starts a stand-in after three seconds.
-    let daemon = scene.cluster.pid(NODE);
-    signal(daemon, libc::SIGUSR2);
-    within(PATIENT, || (!is_open(daemon)).then_some(()));
+    leave_to_a_stand_in(scene.cluster.pid(NODE));
     fs::write(&scene.there, "oldnew").unwrap();
     log.write_all(b"est").unwrap();
     assert_eq!(log.stream_position().unwrap(), 9);

@@ -23,7 +23,7 @@ use crate::kernel::processes;
 /// The call is the removal of this attribute, which no file has.
 pub const HOLD_APPENDS: &str = "system.baton.hold-appends";
 /// Each file takes a thread. The daemon refuses an append to any other, if its end has moved.
-const FILES_MAX: usize = 1024;
+pub(super) const FILES_MAX: usize = 1024;
 const STACK: usize = 64 * 1024;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 

@@ -11,12 +11,12 @@ use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
-use baton_host::Time;
+use baton_host::{Set, Time};
 use baton_wire::Ino;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{
-    MOUNTPOINT_VARIABLE, Supervisor,
+    MOUNTPOINT_VARIABLE, Supervisor, appenders,
     kept::{CONNECTION, Kept, TABLE},
     table::{Shared, THIS_BINARY, Uses},
 };
@@ -121,6 +121,14 @@ impl Watch {
 
     pub fn has_unheld_files(&self) -> bool {
         self.shared.table().has_unheld_files.load(SeqCst) != 0
+    }
+
+    /// Call it once they have their slots. Between two daemons the last supervisor held back appends to as
+    /// many as it could, and its note of the rest has gone with its table.
+    pub fn note_inherited_files(&self) {
+        let table = self.shared.table();
+        let are_too_many = Set::from_iter(table.written_files()).len() > appenders::FILES_MAX;
+        table.has_unheld_files.store(are_too_many.into(), SeqCst);
     }
 
     /// Gives the slot to pass to [`Self::remove`], unless all are taken.

@@ -139,3 +139,26 @@ fn a_file_that_the_straggler_has_open_only_for_writing_waits_for_its_window() {
         work.await.unwrap();
     });
 }
+
+/// An append may take the kernel's size before a reload, and be served after it.
+#[test]
+fn an_end_that_the_straggler_has_missed_is_still_refused_after_a_reload() {
+    play(async |s| {
+        let Farm { leader, manifest } = Farm::new(s).await;
+        s.world.sleep(250 * MILLI).await;
+        let append = async |mount: &Mount| {
+            let handle = mount.open(manifest, true).await.unwrap();
+            let offset = mount.append(manifest, handle, text("x")).await.unwrap();
+            mount.close_duplicate(handle).await.unwrap();
+            offset + 1
+        };
+        let straggler = s.mount(leader);
+        let old_end = append(&straggler).await;
+        s.world.pause(leader);
+        let new_end = s.within(WINDOW - 500 * MILLI, append(&s.a)).await;
+        s.world.resume(leader);
+        s.reload(leader, MILLI).await;
+        assert_eq!(straggler.refuses_end(manifest, old_end).await, Ok(true));
+        assert_eq!(straggler.refuses_end(manifest, new_end).await, Ok(false));
+    });
+}
