@@ -17,3 +17,6 @@ The kernel writes no dirty page back before it asks.
 A file whose extents cover its size is not gone through, since `grep` asks for a hole in every large file.
 
 **Tests.** `holes::*` in `mappings`.
+
+**Checked against a model.** About 8,000 walks of files that three nodes wrote, cut, punched and stored into found no false hole. About 2,000 were made during stops, reloads and kills.
+Just after the last mapping goes, `SEEK_DATA` can give an offset that the next `SEEK_HOLE` gives too, since the file has stopped counting as all data between them.

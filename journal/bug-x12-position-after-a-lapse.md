@@ -57,6 +57,7 @@ Two refusals rested on notes that the next daemon did not get.
 Not passed on, and not tested: the first note after a crash, and the note of a hold that was given up because its refresh had failed.
 
 Five nodes took turns at 16 logs for 45 s, closing duplicates, through 16 stops and reloads. All 13,560 positions were right, with no error, even before these changes.
+With kills, 5 of 18,746 were one record low. We looked into one: the killed node's last append, which had failed, was committed just before. That is a race of two appends.
 
 ## A test that stopped its daemon too late
 
