@@ -2,6 +2,42 @@
 
 The runs behind the verdicts of [docs/promises.md](../docs/promises.md), which says what the recorders do. They are not part of this repository.
 
+## After the work on blackouts, reloads and moves
+
+**Problem.** The rules for voting after a restart, for reloads and for following a directory's move had all changed. A model that had written none of them recorded the promises again, with fresh seeds.
+These were debug builds, on six or seven cores beside other clusters, at load averages of 75 to 230.
+
+| Commit | Recorder | Seed | Operations | Breaches |
+|---|---|---|---|---|
+| 77dbda3 | faults, all 18 kinds | 305010907 | 1,381,813 | X12 2,243; X3 922; long waits 4 |
+| 7479de9 | faults, all 18 kinds | 373807074 | 823,294 | X12 2,206; X3 1,635; K8 1; long waits 4 |
+| 77dbda3 | absences | 763345604 | 52,767 | long waits 42 |
+
+Each read everything back and ended with a clean `baton fsck`. Every X3 was on a node that had been killed. The judge labels 45 of them K3, since they were under 0.3 s late. The K8 was on a paused node.
+
+**Moves beside a node that keeps crashing** broke B21 in both runs. In the second, four renames and exchanges of directories on healthy nodes took 4.1 to 4.75 s.
+In the first, one rename took 5.5 s, with three opens behind it, and ended 4.2 s after that fault and a deaf node had begun together. Many calls had by then been waiting for 1.5 s,
+around a rearrangement by the council, as in runs ad to ai below. Our guess is that a move's notice and its push each wait for the dead mount. We did not trace it.
+That fault alone, once on each build with the second seed and less load, did not show it: such files waited 2.3 s on 7479de9, and 2.0 s on 7130bbc.
+
+**Absences** is a new recorder. Its programs rewrite and read files, append, count under a lock, race to create, rename between directories, and keep a locked file open. Its judge caught each of five kinds of forged answer.
+No answer was wrong, and no call failed on a healthy node.
+
+- After a power cut of all five, from which a council seat did not return, every directory served again in 128 s.
+- Eight pairs of reloads cost no error or lock. Four were beside an absent node, so that three of five were away.
+- In two of those the council lost its leader, though that was neither of the pair, and had one again 2.6 s later. Calls waited up to 5.2 s, which is over the recorder's own limit of 4 s.
+
+**The scripts for old bugs.** All 139 ran unchanged, each on 77dbda3, 3c691f9 or 7479de9, and 134 found the system right. Five had to be run again with the packages or the path that they need, and A18 after its fix. No control was run.
+
+| Script | What it showed |
+|---|---|
+| M4 | **A regression.** With no fault, `sendfile` gave `EIO` beside a truncating rewrite, in 5 runs of 5 on 7479de9. 7130bbc passed 4 of 4. It looks like [the price of closing Zeros](bug-zeros-for-a-preempted-reader.md#beside-a-truncation), but we did not bisect. |
+| M8 | Its slowest rename took 364 ms, against a limit of 250. |
+| R1b | Its unlinks on a full cluster did not end in 60 s. Its reads were right. Both this and M8 have failed under load before, as told below, and neither was repeated on a quiet machine. |
+| F10, A19 | Departures. |
+
+**Not recorded from outside:** `baton recover`, upgrades and imports (D44 to D49).
+
 ## For 0.2.0
 
 **Problem.** The gate, the owner of mapped pages and the seal replaced code that every earlier verdict rested on. So a model that had written none of them recorded the promises again.
