@@ -18,6 +18,7 @@ use std::{
 use rustix::{
     fs::{Advice, AtFlags, FallocateFlags, StatxFlags},
     io::ReadWriteFlags,
+    process::{Pid, Signal, kill_process},
 };
 
 use crate::{
@@ -425,7 +426,8 @@ fn shells_that_append_during_a_lapse_lose_no_line_and_still_get_their_signals() 
         within(PATIENT, || is_writing(shell).then_some(()));
     }
     let [(plain, _), (stopped, _), (killed, _)] = &mut shells;
-    signal(stopped.id(), libc::SIGSTOP);
+    // It cannot stop until its call has been answered, so this must not wait for that.
+    kill_process(Pid::from_child(stopped), Signal::STOP).unwrap();
     drop(paused);
     killed.kill().unwrap();
     within(PATIENT, || about(stopped, "status").contains("State:\tT").then_some(()));
