@@ -33,7 +33,28 @@ This replaced K22's record of each reader's `GETATTR`, its turns between readers
 which keeps a reference. `move_pages` with no pages drains those batches, and now comes before the census.
 
 The census first told a sleeper's file by its number alone. With two mounts on one machine it could wait for the other's reader, and that for its own write token. Once, a token was seized, and a `sendfile` then gave an old length.
-That last step was not traced, so a reader that is starved for as long may have the same effect.
+That last step was a bug of its own, as follows.
+
+## An old length after another node's call
+
+A mount answered a `Refresh` for its own commit at once, since own changes must cost no purge. But its kernel hears of such a change only when the call is answered.
+Meanwhile another node's `fallocate` could find its work done, settle the file and return, and a `sendfile` here still had the old length.
+So now the mount does refresh while a call has a hold, or while the file has readers and a change is unanswered or its caller has yet to raise the size (`surely_shows` in `client/src/watch.rs`).
+
+The first guess was that the robbed mount answered `stat` from its buffer. It does not. The first cure looked only at holds, but writes and truncations let go of the token early, and need no seizure:
+
+| The first node's call | Old lengths before | After |
+|---|---|---|
+| `fallocate`, stalled until its token is seized | 6 of 16 | 0 of 16 |
+| `truncate` by name | 177 of 554 | 0 of 342 |
+| A synchronous write | 236 of 627 | 0 of 358 |
+| A plain write | 81 of 710 | 0 of 365 |
+
+The first row ends with the first cure, and the others begin with it. The stall was a temporary wait in `outwait_readers`: a starved reader held a rise up for only 2 s.
+The tests are `refreshes::an_fallocate_that_finds_its_work_done_waits_for_the_kernel_of_the_node_that_did_it` in `mappings`, and the simulator's `syncs::an_fsync_that_seizes_the_token_of_an_unfinished_call_waits_for_that_kernel`.
+
+**Still open.** A mount that has kept its read token through its own changes is no watcher, so it is sent no `Refresh` at all. The simulator shows that, in
+`syncs::an_fsync_waits_for_an_unfinished_call_on_a_mount_that_never_lost_its_read_token`. Real mounts gave no old length on 192 new files. A settle would have to ask the change's author too.
 
 ## Beside a truncation
 

@@ -71,6 +71,8 @@ pub(crate) struct File {
     pub(crate) syncs: Gate,
     /// There while this mount has the write token.
     pub(crate) buffer: RefCell<Option<Buffer>>,
+    /// How many [`Hold`]s there are, counting those whose token has been lost.
+    pub(crate) holds: Cell<usize>,
     /// The highest [`View::write_floor`](baton_wire::shard::View) that has been seen.
     pub(crate) write_floor: Cell<u64>,
     /// The leader found rival writers, so the token is not worth asking for until then.
@@ -299,6 +301,7 @@ impl Client {
             turn: Gate::new(1),
             syncs: Gate::new(u32::MAX.into()),
             buffer: RefCell::default(),
+            holds: Cell::default(),
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             call: RefCell::default(),

@@ -32,6 +32,7 @@ impl Hold {
 
 impl Drop for Hold {
     fn drop(&mut self) {
+        self.file.holds.update(|holds| holds - 1);
         let is_wanted_back = self.file.buffer.borrow_mut().as_mut().is_some_and(|buffer| {
             buffer.holds -= usize::from(buffer.token == self.token);
             buffer.is_wanted_back
@@ -80,6 +81,7 @@ impl Client {
         let mut slot = file.buffer.borrow_mut();
         let buffer = slot.as_mut().expect("nothing was awaited since it was seen or made");
         buffer.holds += 1;
+        file.holds.update(|holds| holds + 1);
         Ok(Hold { client: self.clone(), file: file.clone(), token: buffer.token })
     }
 }

@@ -29,6 +29,11 @@ pub trait Kernel {
     /// This mount's own change has taken an open file's content from one version to the other.
     fn rewrote(&self, _ino: Ino, _from: u64, _to: u64) {}
 
+    /// Whether a call is changing the file, and its readers may not see that yet.
+    fn is_changing(&self, _ino: Ino) -> bool {
+        false
+    }
+
     /// Buffered writes to the file have been dropped. Its version is what it was before them, so
     /// nothing else will show that pages which hold them are wrong.
     fn dropped_writes(&self, _ino: Ino) {}

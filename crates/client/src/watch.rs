@@ -215,6 +215,13 @@ impl Client {
         });
     }
 
+    /// Whether we may tell the leader that the kernel shows this version. The kernel hears of our own change only
+    /// as its call ends, and other nodes can see it sooner. A [`Hold`](crate::Hold) is no bar, since it may be seized.
+    fn surely_shows(&self, file: &File, version: u64) -> bool {
+        file.freshness.get().shown >= version
+            || file.shows(version) && file.holds.get() == 0 && !self.0.kernel.is_changing(file.ino)
+    }
+
     /// Has the kernel show this version, which has been committed.
     async fn refresh_kernel(&self, file: &File, version: u64) -> Result<()> {
         let before = file.freshness.get().accounted;
@@ -310,7 +317,7 @@ impl Client {
         let open: Vec<_> = files.into_iter().filter_map(is_open).collect();
         for (file, version) in &open {
             file.with_freshness(|it| it.wanted = it.wanted.max(*version));
-            if file.shows(*version) {
+            if self.surely_shows(file, *version) {
                 file.with_freshness(|it| it.shown = it.shown.max(*version));
             } else if !file.is_refreshing() {
                 file.with_freshness(|it| it.is_refreshing = true);
@@ -347,7 +354,8 @@ impl Client {
     async fn refresh(self, file: Rc<File>) {
         while let Freshness { wanted, shown, .. } = file.freshness.get()
             && shown < wanted
-            && (file.shows(wanted) || self.refresh_kernel(&file, wanted).await.is_ok())
+            && (self.surely_shows(&file, wanted)
+                || self.refresh_kernel(&file, wanted).await.is_ok())
         {
             // That version was committed before the attributes were fetched.
             file.with_freshness(|it| it.shown = it.shown.max(wanted));

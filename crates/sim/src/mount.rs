@@ -316,6 +316,19 @@ impl Mount {
         .await
     }
 
+    /// Keeps the file's write token for good, as a call would that is stuck behind a starved reader.
+    pub async fn hold_for_good(&self, ino: Ino) -> Outcome<()> {
+        self.request("hold", ino, async |daemon, ino| {
+            let hold = daemon.client.hold(ino).await?;
+            daemon.host.spawn(async move {
+                let _hold = hold;
+                std::future::pending::<()>().await
+            });
+            Ok(())
+        })
+        .await
+    }
+
     pub async fn truncate(&self, ino: Ino, size: u64) -> Outcome<()> {
         self.set_attr(ino, SetAttr { size: Some(size), ..SetAttr::default() }).await
     }

@@ -282,6 +282,29 @@ fn and_so_do_two_that_lengthen_a_file_through_synchronous_descriptors() {
     });
 }
 
+/// The other call has been committed, but its kernel has yet to be answered.
+#[test]
+fn an_fallocate_that_finds_its_work_done_waits_for_the_kernel_of_the_node_that_did_it() {
+    let cluster = Cluster::up();
+    let paths = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&paths[0], [1; 10]).unwrap();
+    let reader = File::open(&paths[0]).unwrap();
+    let open = |path| File::options().write(true).custom_flags(libc::O_DSYNC).open(path).unwrap();
+    let [near, far] = paths.each_ref().map(open);
+    for round in 0..100 {
+        let size = 20 + 10 * round;
+        thread::scope(|scope| {
+            scope.spawn(|| match round % 2 {
+                0 => truncate(&paths[0], size).unwrap(),
+                _ => near.write_all_at(&[1; 10], size - 10).unwrap(),
+            });
+            thread::sleep(std::time::Duration::from_micros(30 * round));
+            rustix::fs::fallocate(&far, FallocateFlags::empty(), 0, size).unwrap();
+            assert_eq!(sent(&reader, 0, 4096).unwrap().len() as u64, size, "round {round}");
+        });
+    }
+}
+
 /// Node 0 maps a file, closes it, stores and unmaps, over and over. Node 1 loads after each `munmap`.
 fn count_old_loads(is_written_meanwhile: bool) -> usize {
     let cluster = Cluster::up();

@@ -33,6 +33,8 @@ pub struct Refreshes {
     /// The newest version of the content that one has brought.
     version: u64,
     is_frozen: bool,
+    /// How many writes have yet to be answered.
+    writes: u32,
     /// The newest attributes that the kernel has been given during this freeze.
     shown: Option<Box<Attr>>,
     /// The pages of each held read, and whether a purge has gone round them.
@@ -46,6 +48,15 @@ impl Drop for Freeze<'_> {
     fn drop(&mut self) {
         self.0.with_refreshes(self.1, |it| (it.is_frozen, it.shown) = (false, None));
         self.0.progress.notify();
+    }
+}
+
+/// Keep it until the write is answered.
+pub struct Writing<'a>(&'a Caches, Ino);
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        self.0.with_refreshes(self.1, |it| it.writes = it.writes.saturating_sub(1));
     }
 }
 
@@ -197,6 +208,20 @@ impl Caches {
     pub fn freeze(self: &Rc<Self>, ino: Ino) -> Freeze<'_> {
         self.with_refreshes(ino, |it| it.is_frozen = true);
         Freeze(self, ino)
+    }
+
+    pub fn begin_write(&self, ino: Ino) -> Writing<'_> {
+        self.with_refreshes(ino, |it| it.writes += 1);
+        Writing(self, ino)
+    }
+
+    /// Whether readers may lack a change because its call is unanswered, or its caller has yet to wake.
+    pub(super) fn is_changing(&self, ino: Ino) -> bool {
+        let is_changing = |it: &mut Inode| {
+            let is_unanswered = it.refreshes.is_frozen || it.refreshes.writes > 0;
+            it.readers > 0 && (is_unanswered || it.late().is_some() && it.is_short())
+        };
+        self.with_inode(ino, is_changing) == Some(true)
     }
 
     pub fn is_frozen(&self, ino: Ino) -> bool {

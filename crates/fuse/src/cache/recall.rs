@@ -75,6 +75,10 @@ impl Kernel for Link {
         self.caches().inspect(|caches| caches.start_purge(ino));
     }
 
+    fn is_changing(&self, ino: Ino) -> bool {
+        self.caches().is_some_and(|caches| caches.is_changing(ino))
+    }
+
     fn refresh(&self, ino: Ino) -> LocalBoxFuture<'static, Result<(), Errno>> {
         match self.filesystem.get().and_then(Weak::upgrade) {
             Some(filesystem) => Box::pin(async move { filesystem.refresh(ino).await }),

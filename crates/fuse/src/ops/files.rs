@@ -387,6 +387,7 @@ impl Filesystem {
         if args.io_flags & flag::WRITE_CACHE != 0 {
             return self.write_back(request, args, data).await;
         }
+        let _writing = self.caches.begin_write(ino);
         // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let asks_for_sync = args.flags as i32 & libc::O_DSYNC != 0;
         if !asks_for_sync {

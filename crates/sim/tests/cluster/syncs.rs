@@ -153,3 +153,32 @@ fn a_reload_costs_the_next_fsync_no_refresh() {
         assert_eq!(refreshes.get(), 0);
     });
 }
+
+/// The kernel hears of its own node's change only when the call is answered.
+#[test]
+fn an_fsync_that_seizes_the_token_of_an_unfinished_call_waits_for_that_kernel() {
+    sync_past_an_unfinished_call(true);
+}
+
+/// An open bug.
+#[test]
+fn an_fsync_waits_for_an_unfinished_call_on_a_mount_that_never_lost_its_read_token() {
+    sync_past_an_unfinished_call(false);
+}
+
+fn sync_past_an_unfinished_call(is_watcher: bool) {
+    play(async |s| {
+        let ino = s.quiet_file("f", text("old")).await;
+        let other = s.b.open(ino, true).await.unwrap();
+        s.a.open(ino, true).await.unwrap();
+        if is_watcher {
+            s.b.write(ino, other, 0, text("new")).await.unwrap();
+            s.b.sync(other).await.unwrap();
+        }
+        let refreshes = s.a.stall_refreshes();
+        s.a.hold_for_good(ino).await.unwrap();
+        s.a.truncate(ino, 100).await.unwrap();
+        assert_ne!(s.world.timeout(20 * SECOND, s.b.sync(other)).await, Some(Ok(())));
+        assert_eq!(refreshes.get(), 1);
+    });
+}
