@@ -60,6 +60,18 @@ The warning came 100 ms into a new leader's term, so it looked like a lease that
 Under `cargo test` the second test also failed once at its last line: the daemon did not see its unmount. A sandbox that starts while the test covers its mount detaches the cover,
 and keeps its copy of the mount beneath. Starting one at that moment gave the same failure. That is not mended; it reaches only clusters outside a sandbox.
 
+## Three failures in a run that had passed
+
+7130bbc passed the whole suite once, and failed three tests in the next run on the same machine. Two further rounds of those suites under heavy load showed none of them, so repeating the suite is a poor way to find such races.
+
+| Test | Cause |
+|---|---|
+| `a_directory_that_every_mount_moves_about_stays_alive` | A bug: [a move that undid a later one](bug-k8-dot-dot-is-the-old-parent.md#a-move-that-undid-a-later-one) |
+| `a_shrinking_file_is_never_padded` | Probably K23, a bug that its workload showed once amplified |
+| `nor_after_an_unlink_of_a_second_name_*` | Probably `baton status` in its set-up, which called a new cluster degraded before its voters had reported |
+
+The last two are inferred, because the log had been cut before their messages. So `scripts/test` now ends with the message of each failure.
+
 ## Still open
 
 Disks and memory are shared. Races are still hunted by loops rather than forced, so a test of an open bug may pass, and a seed does not fix the timing on real mounts.

@@ -21,3 +21,24 @@ The host was shared: the runs' CPUs waited for it for 50, 76 and 8 s before, and
 
 **What it shows.** Every row's ranges overlap, so nothing has measurably changed, and a loss of a fifth could hide in the noise. The main job is still as slow as the earlier fixes left it.
 Each fix's own entry has the narrower costs that were measured for it alone.
+
+## The later fixes
+
+The census of readers, notices of moves, the holding of appends and the breaking of leases came after that. They were timed by the same method, all together, against 7130bbc.
+The candidate was "Say what is left of file leases across nodes". The CPUs waited for the host for 20, 1 and 3 s before, and 7, 1 and 1 s after. No run had an error or a wrong answer. `stream` was not run.
+
+| | 7130bbc, each run | After, each run |
+|---|---|---|
+| paced `shot`, p50 ms | 1,493; 1,359; 1,359 | 1,258; 1,292; 1,258 |
+| its p99, ms | 1,929; 1,728; 1,795 | 1,627; 1,963; 1,591 |
+| its daemons' CPU, ms a task | 1,239; 872; 897 | 819; 855; 811 |
+| `render --fsync` just after that, tasks/s | 190; 154; 182 | **96; 99; 96** |
+| appends/s | 2,747; 2,735; 2,554 | **2,340; 2,508; 2,395** |
+| increments/s under one lock | 672; 642; 597 | 597; 671; 587 |
+| creates/s in one directory | 4,205; 4,396; 4,228 | 3,847; 4,209; 3,975 |
+| `render --fsync` on a fresh cluster, in a second timing, of 8a2ec38 | 156; 179; 224 | 151; 222; 177 |
+
+**Appends lost about an eighth.** We suspect [the commits that X12's fix adds](bug-x12-position-after-a-lapse.md) on the leader's own node, but did not time that alone.
+
+**`render` halved, but only after `shot`, and we do not know why.** Our first guess was new work on the mount's thread. Profiles of both builds on a fresh cluster were alike, and so is the last row.
+In the first table both builds had runs near 95 and near 200, so there may be two states that a cluster falls into. Three slow runs of three may still mean that a fix makes the slow one likelier.
