@@ -21,4 +21,7 @@ We wanted a delay that also works on older releases, to compare them with today'
 
 The `nfq` crate does not give out its socket, so the process cannot wait for a packet and a timer at once. It polls every 40 µs while it holds any packet.
 
+**What failed.** The first version lost its delay in silence whenever another cluster on the machine was healed. Removing a chain makes the kernel drop every queued packet, our verdict on one then
+gave `ENOENT`, the process ended, and `--queue-bypass` let everything through. Its test failed three times of three beside one that heals. That error is now ignored, and there is no bypass.
+
 **Acting as another user.** `baton bench --user` changes the ids of the tasks' threads only. The set-up, the publisher and the final checks stay root's, so the files are not the reader's.

@@ -55,7 +55,7 @@ fn a_round_trip_slows_each_commit_and_leaves_nothing_behind() {
 
     let rules_and_queues = || {
         cluster.sh(r#"port=$(sed -n 's/.*"port": \([0-9]*\).*/\1/p' cluster.json)
-            iptables -t mangle -S | grep -c "num $port " || true
+            iptables -t mangle -S | grep -cw "num $port" || true
             grep -c "^ *$port " /proc/net/netfilter/nfnetlink_queue || true"#)
     };
     cluster.dev("delay", &["--round-trip-ms=0.5"]);

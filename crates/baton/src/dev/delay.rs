@@ -80,7 +80,8 @@ fn rule(cluster: &Cluster, action: &str) -> Result<()> {
     let block = format!("{}/{}", cluster.block, 32 - BLOCK_BITS);
     let mut iptables = Command::new("iptables");
     iptables.args(["--wait", "-t", "mangle", action, "INPUT", "-s", &block, "-d", &block]);
-    iptables.args(["-j", "NFQUEUE", "--queue-bypass", "--queue-num", &cluster.port.to_string()]);
+    // With no `--queue-bypass`, the process's death cuts the links, and cannot pass for a fast network.
+    iptables.args(["-j", "NFQUEUE", "--queue-num", &cluster.port.to_string()]);
     let output = iptables.output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
     Ok(())
@@ -116,6 +117,8 @@ pub fn hold_packets(cluster: &Cluster, round_trip: Duration) -> Result<()> {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 thread::sleep(held[0].0.saturating_duration_since(Instant::now()).min(POLL_EVERY));
             }
+            // The kernel drops all queued packets when any firewall chain of the machine is removed.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error.into()),
         }
         while let Some((_, packet)) = held.pop_front_if(|(due, _)| *due <= Instant::now()) {
