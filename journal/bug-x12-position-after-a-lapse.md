@@ -64,3 +64,9 @@ With kills, 5 of 18,746 were one record low. We looked into one: the killed node
 `a_copy_that_a_lapse_interrupts_*` once found a copy that had ended at the old end. `kill` only wakes the main thread, and the mount's thread serves calls until that one runs.
 So the copy could lawfully end before the file grew. With the main thread starved, 30 of 30 copies ended after `SIGSTOP`, and none of 30 once `/proc` had shown the stop.
 Six busy loops on four cores did not show it in 150 tries. The tests' `signal` now waits for the stop.
+
+## Refusing appends beyond 1,024 files was undone
+
+The trial `a_pause_of_five_seconds_costs_no_error` failed with seed 3882029792: the paused node, which holds thousands of files open, gave one append `ESTALE` just after it was resumed.
+It had passed three times with that refusal. By reading, the cause is the refusal for a node with over 1,024 files open for writing; the failure was not repeated. A short pause must fail no call, so that refusal is gone.
+Files that have been appended to are still held first. An append to one beyond the limit can again leave its position too low, and its two tests are expected to fail. A cure must hold every file, with no thread for each.

@@ -167,7 +167,6 @@ impl Filesystem {
                 self.caches.note_announced(ino, 0);
             }
         }
-        self.caches.watch.borrow().note_inherited_files();
         self.caches.review_stakes(&self.client);
         self.files.replace(from.files);
         self.listings.replace(from.listings);

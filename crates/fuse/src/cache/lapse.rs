@@ -176,7 +176,7 @@ impl Caches {
 
     /// Whether an append may have taken this for the file's end because a lapse did not hold it back.
     pub fn may_have_slipped_through(&self, ino: Ino, offset: u64) -> bool {
-        (self.watch.borrow().has_unheld_files() || self.doubts.borrow().let_go.contains(&ino))
+        self.doubts.borrow().let_go.contains(&ino)
             && (self.may_be_behind(ino)
                 || self.hidden_bytes(ino).is_some_and(|it| it.contains(&offset)))
     }

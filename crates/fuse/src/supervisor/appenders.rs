@@ -22,8 +22,8 @@ use crate::kernel::processes;
 
 /// The call is the removal of this attribute, which no file has.
 pub const HOLD_APPENDS: &str = "system.baton.hold-appends";
-/// Each file takes a thread. The daemon refuses an append to any other, if its end has moved.
-pub(super) const FILES_MAX: usize = 1024;
+/// Each file takes a thread. An append to any other can leave its position too low (X12).
+const FILES_MAX: usize = 1024;
 const STACK: usize = 64 * 1024;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
@@ -31,8 +31,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 pub struct Appenders(Map<Ino, JoinHandle<()>>);
 
 impl Appenders {
-    /// False if some file has got no thread.
-    pub fn hold(&mut self, door: BorrowedFd, mut files: impl Iterator<Item = Ino>) -> bool {
+    pub fn hold(&mut self, door: BorrowedFd, mut files: impl Iterator<Item = Ino>) {
         self.0.retain(|_, holder| !holder.is_finished());
         let (entered, have_entered) = mpsc::channel::<()>();
         let start = |ino| {
@@ -45,13 +44,12 @@ impl Appenders {
                 is_inside.and_then(|()| take_lock(ino));
             })
         };
-        let has_all = files.all(|ino| {
+        let _has_all = files.all(|ino| {
             self.0.contains_key(&ino)
                 || self.0.len() < FILES_MAX && start(ino).map(|it| self.0.insert(ino, it)).is_ok()
         });
         drop(entered);
         let _all_have_been_dropped = have_entered.recv();
-        has_all
     }
 
     /// A call that no daemon has read would end with this process, and let its file's appends go.

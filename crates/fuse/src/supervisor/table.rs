@@ -44,8 +44,6 @@ pub struct Table {
     /// Not 0 while the daemon may have taken calls from the gate that it has not answered.
     pub has_waiters_in_hand: AtomicU64,
     pub is_gate_open: AtomicU64,
-    /// Not 0 if the supervisor had no thread to hold some file's appends back with, in the latest lapse.
-    pub has_unheld_files: AtomicU64,
     /// Not 0 once a supervisor has passed the mount on, or begun to end it.
     pub is_spent: AtomicU64,
     /// Not 0 once the supervisor is where a successor will look for it.

@@ -60,8 +60,7 @@ impl Warden {
 
     pub fn hold_appends(&mut self, table: &Table) {
         if let Some(door) = self.kept.get(DOOR) {
-            let has_all = self.appenders.hold(door, table.written_files());
-            table.has_unheld_files.store((!has_all).into(), SeqCst);
+            self.appenders.hold(door, table.written_files());
         }
     }
 

@@ -11,12 +11,12 @@ use std::{
     sync::{Arc, atomic::Ordering::SeqCst},
 };
 
-use baton_host::{Set, Time};
+use baton_host::Time;
 use baton_wire::Ino;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{
-    MOUNTPOINT_VARIABLE, Supervisor, appenders,
+    MOUNTPOINT_VARIABLE, Supervisor,
     kept::{CONNECTION, Kept, TABLE},
     table::{Shared, THIS_BINARY, Uses},
 };
@@ -117,18 +117,6 @@ impl Watch {
 
     pub fn is_gate_open(&self) -> bool {
         self.shared.table().is_gate_open.load(SeqCst) != 0
-    }
-
-    pub fn has_unheld_files(&self) -> bool {
-        self.shared.table().has_unheld_files.load(SeqCst) != 0
-    }
-
-    /// Call it once they have their slots. Between two daemons the last supervisor held back appends to as
-    /// many as it could, and its note of the rest has gone with its table.
-    pub fn note_inherited_files(&self) {
-        let table = self.shared.table();
-        let are_too_many = Set::from_iter(table.written_files()).len() > appenders::FILES_MAX;
-        table.has_unheld_files.store(are_too_many.into(), SeqCst);
     }
 
     /// Gives the slot to pass to [`Self::remove`], unless all are taken.
