@@ -1,0 +1,90 @@
+//! The recipes of docs/gateways.md.
+
+mod common;
+
+use std::{fs, net::TcpListener};
+
+use common::Cluster;
+
+const MANUAL: &str = include_str!("../../../docs/gateways.md");
+
+#[test]
+fn a_container_that_binds_the_parent_directory_outlives_a_stop_and_a_crash() {
+    Cluster::up().sh(r#"
+        mount --make-rshared /; mkdir above direct; mkfifo ready
+        unshare --mount --propagation slave bash -c \
+            'mount --rbind mnt above && mount --bind mnt/0 direct; echo >ready; exec sleep 600' &
+        container=$!; trap 'kill $container' EXIT; read <ready
+        inside() { nsenter --target $container --mount bash -c "cd $PWD; $1" 2>&1 || true; }
+        end() {
+            pid=$(cat pid/node-0.pid); kill -$1 $pid
+            while grep -qs 'State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.01; done
+        }
+
+        baton dev reload . 0; echo reloaded >mnt/1/scene
+        [ "$(inside 'cat above/0/scene')" = reloaded ]; [ "$(inside 'cat direct/scene')" = reloaded ]
+        for signal in TERM KILL; do
+            end $signal
+            [[ $(inside 'touch above/0/frame') = *'cannot touch'* ]]
+            baton dev restart . 0; echo $signal >mnt/1/scene
+            [ "$(inside 'cat above/0/scene')" = $signal ]
+            [[ $(inside 'cat direct/scene') = *'not connected' ]]
+        done
+    "#);
+}
+
+#[test]
+fn the_tree_is_an_overlays_lower_layer_and_is_refused_as_its_upper_one() {
+    Cluster::up().sh(r#"
+        mkdir local merged; mount -t tmpfs local local; trap 'umount local' EXIT
+        mkdir {local,mnt/1}/{lower,upper,work}; echo tool >mnt/1/lower/tool
+        overlay() { mount -t overlay -o lowerdir=$1/lower,upperdir=$2/upper,workdir=$2/work o merged; }
+        overlay mnt/0 local; echo patched >>merged/tool; merged=$(xargs <merged/tool); umount merged
+        [ "$merged" = 'tool patched' ]; [ $(cat mnt/2/lower/tool) = tool ]
+        if overlay local mnt/0; then umount merged; false; fi
+    "#);
+}
+
+#[test]
+fn the_samba_recipe_shares_data_owners_and_locks_with_other_nodes() {
+    let cluster = Cluster::up();
+    let dir = cluster.dir().display();
+    // No other cluster has this address, so nobody takes the port meanwhile.
+    let web_address = cluster.web_address(0);
+    let (host, _) = web_address.split_once(':').unwrap();
+    let port = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().port();
+    let recipe: Vec<_> = MANUAL.lines().filter_map(|line| line.strip_prefix("    ")).collect();
+    let recipe = recipe.join("\n").replace("/mnt/farm", &format!("{dir}/mnt/0"));
+    let places = ["lock", "state", "cache", "pid"].map(|it| format!("{it} directory = {dir}/smb"));
+    let settings = format!(
+        "[global]\ninterfaces = {host}/8\nbind interfaces only = yes\nsmb ports = {port}
+        multicast dns register = no\nload printers = no\ndisable spoolss = yes
+        private dir = {dir}/smb\nncalrpc dir = {dir}/smb/rpc\n{}\n{recipe}\n",
+        places.join("\n")
+    );
+    fs::write(cluster.dir().join("smb.conf"), settings).unwrap();
+
+    cluster.sh(&format!(
+        r#"
+        chmod 755 .; mkdir smb; install -d -o tests mnt/1/shot
+        printf 'secret\nsecret\n' | smbpasswd -c smb.conf -s -a tests
+        {smbd} --configfile smb.conf --foreground --log-basename log --debug-stdout &>log/smbd &
+        trap "kill $!; wait $! || true" EXIT
+        smb() {{ smbclient //{host}/farm -s smb.conf -p {port} -U tests%secret -c "$1" 2>&1; }}
+        until smb ls; do kill -0 $!; sleep 0.1; done
+
+        head -c 3M /dev/urandom >plate; smb 'put plate shot/new; rename shot/new shot/plate'
+        cmp plate mnt/2/shot/plate; [ $(stat -c %U mnt/2/shot/plate) = tests ]
+        echo graded >>mnt/3/shot/plate; smb 'get SHOT/Plate back'; cmp back mnt/3/shot/plate
+        [[ $(smb 'put plate roots') = *ACCESS_DENIED* ]]
+
+        coproc python3 -uc 'import fcntl
+plate = open("mnt/4/shot/plate", "r+"); fcntl.lockf(plate, fcntl.LOCK_EX); print(); input()'
+        holder=$!; read <&${{COPROC[0]}}
+        [[ $(smb 'get shot/plate back') = *LOCK_CONFLICT* ]]
+        echo >&${{COPROC[1]}}; wait $holder
+        smb 'get shot/plate back'; cmp back mnt/3/shot/plate
+        "#,
+        smbd = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/samba/usr/sbin/smbd"),
+    ));
+}
