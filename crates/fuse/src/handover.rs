@@ -105,6 +105,12 @@ mod tests {
     }
 
     #[test]
+    fn the_handover_format_of_a_released_level_never_changes() {
+        let why = "no mount could be reloaded from or to that release; see docs/formats.md";
+        assert_eq!(format(Level(6)), 1_827_266_708, "{why}");
+    }
+
+    #[test]
     fn a_later_field_changes_the_handover_format_only_at_its_level() {
         macro_rules! formats {
             ($($field:tt)*) => {{

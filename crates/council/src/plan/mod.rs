@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use baton_consensus::{Machine, Table};
 use baton_wire::{
-    NodeId, TrioId,
+    Level, NodeId, TrioId,
     council::Soundness,
     map::{DiskState, Standing, TrioInfo},
 };
@@ -66,7 +66,9 @@ impl Planner {
 /// The command that starts a cluster.
 pub fn founding(founders: &[Founder]) -> Command {
     let draft = Council::default();
-    let _ = draft.apply(&Table::in_memory(), 0, Command::Found(founders.to_vec(), Vec::new()));
+    // The map's version breaks ties, and a rise in level would move it. So every release lays out alike.
+    let entry = Level::FIRST.encode(&Command::Found(founders.to_vec(), Vec::new()));
+    let _ = Table::in_memory().apply(&draft, 0, &entry);
     let steps = Planner::default().plan(&draft.state(), &Roster::default(), false);
     Command::Found(founders.to_vec(), steps)
 }

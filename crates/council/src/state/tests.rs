@@ -25,6 +25,7 @@ fn arrival(after: u32, level: Level) -> Arrival {
 #[test]
 fn the_level_rises_only_once_every_node_speaks_it_and_then_shuts_older_releases_out() {
     let (council, table) = (Council::default(), Table::in_memory());
+    council.apply(&table, 0, Command::RaiseLevel(Level::NEWEST)).unwrap();
     let raise_after = |command| {
         council.apply(&table, 0, command).unwrap();
         council.apply(&table, 0, Command::RaiseLevel(NEXT)).unwrap();
