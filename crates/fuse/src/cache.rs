@@ -12,6 +12,7 @@ mod clearing;
 mod door;
 mod ends;
 mod eviction;
+mod exchanges;
 mod falls;
 mod file_leases;
 mod freeze;
@@ -106,6 +107,7 @@ pub struct Caches {
     suspends: suspend::Suspends,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
+    exchanges: RefCell<Map<Node, exchanges::Side>>,
     places: RefCell<places::Places>,
     may_have_missed_moves: Cell<bool>,
     /// The hashes of both names of each rename of ours that is under way.
@@ -166,6 +168,7 @@ impl Caches {
             suspends: suspend::Suspends::new(),
             nodes: RefCell::default(),
             moves: RefCell::default(),
+            exchanges: RefCell::default(),
             places: RefCell::default(),
             may_have_missed_moves: Cell::default(),
             renames: RefCell::default(),

@@ -5,6 +5,7 @@ mod attrs;
 mod births;
 mod cached_writes;
 mod create;
+mod exchanges;
 mod fence;
 mod file_leases;
 mod files;
@@ -194,6 +195,7 @@ impl Filesystem {
                 caches.tidy();
                 filesystem.tend_witness().await;
                 filesystem.refusals.sweep(caches.host.now());
+                filesystem.turns.retain(|thread| filesystem.refusals.may_be_last_try(thread));
                 caches.prune(filesystem.client.files_max());
                 filesystem.activity.borrow_mut().inodes = caches.inodes() as u64;
                 caches.review_stakes(&filesystem.client);
@@ -216,6 +218,7 @@ impl Filesystem {
             self.caches.device.fail(request.unique, error);
             if error == Errno::STALE {
                 self.refusals.note(request.pid, self.host().now());
+                self.turns.refused(request.pid);
             }
             if error == Errno::IO {
                 // Whatever decided on it has just logged why.
@@ -276,7 +279,9 @@ impl Filesystem {
                 Err(Errno::STALE)
             }
             Op::Lookup(name) => self.lookup(request, &name).await,
-            Op::GetAttr(args) => self.get_attr(request, &args).await,
+            Op::GetAttr(args) => {
+                self.get_attr(request, &args).await.map(|()| self.caches.let_pass(request))
+            }
             Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,
             Op::ReadLink => Box::pin(self.read_link(request)).await,
             Op::Symlink { name, target } => Box::pin(self.symlink(request, &name, target)).await,

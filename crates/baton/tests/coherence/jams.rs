@@ -3,14 +3,14 @@
 use std::{
     env,
     fs::{self, File},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Barrier, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, mkdirat, renameat_with, unlinkat};
 
 use crate::{
     common::{
@@ -191,9 +191,9 @@ fn a_move_is_followed_though_its_mover_stops_in_the_middle_of_the_rename() {
     }
 }
 
-/// Each kernel keeps its lock on moves until its own rename is answered, so they must take turns.
-#[test]
-fn two_mounts_that_move_each_others_working_directories_at_once_have_both_followed() {
+/// Each kernel keeps its lock on moves until its own rename is answered, so they must take turns. Each
+/// mover's thread first calls `prepare` with the new name.
+fn move_each_others_working_directories(prepare: impl Fn(&Path) + Sync) {
     let cluster = Cluster::up();
     for round in 0..5 {
         let (tops, start) = (directory(&cluster, round), Barrier::new(2));
@@ -201,6 +201,7 @@ fn two_mounts_that_move_each_others_working_directories_at_once_have_both_follow
             let (from, to) = (format!("wip{side}/shot"), format!("shot{side}"));
             fs::create_dir_all(tops[side].join(&from)).unwrap();
             let idler = Program::within(&tops[1 - side].join(&from));
+            prepare(&tops[side].join(&to));
             start.wait();
             fs::rename(tops[side].join(from), tops[side].join(to)).unwrap();
             idler.path(&tops[1 - side])
@@ -213,13 +214,35 @@ fn two_mounts_that_move_each_others_working_directories_at_once_have_both_follow
     }
 }
 
-/// An open bug: the lookup that brings one directory drops the other's name.
 #[test]
-fn working_directories_keep_their_paths_while_another_mount_exchanges_them() {
+fn two_mounts_that_move_each_others_working_directories_at_once_have_both_followed() {
+    move_each_others_working_directories(|_| ());
+}
+
+#[test]
+fn two_mounts_that_move_each_others_working_directories_over_empty_ones_have_both_followed() {
+    move_each_others_working_directories(|to| fs::create_dir(to).unwrap());
+}
+
+/// The `rmdir` is sent back, since its thread last saw another directory under that name.
+#[test]
+fn two_mounts_that_move_each_others_working_directories_after_a_lost_race_have_both_followed() {
+    move_each_others_working_directories(|to| {
+        fs::create_dir(to.with_extension("tmp")).unwrap();
+        let quiet = File::open(to.with_extension("tmp")).unwrap();
+        let make = || mkdirat(&quiet, "d", Mode::RWXU).unwrap();
+        let remove = || unlinkat(&quiet, "d", AtFlags::REMOVEDIR).unwrap();
+        make();
+        thread::scope(|scope| drop(scope.spawn(|| (remove(), make()))));
+        remove();
+    });
+}
+
+/// A lookup that brought one directory would drop the other's name.
+fn exchange_working_directories(names: [&str; 2], meanwhile: impl Fn(&Path) + Sync) {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0);
-    let names = ["blue", "green"];
-    names.iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+    names.iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
     let idlers = names.map(|it| Program::within(&here.join(it)));
     let check = || {
         for shown in idlers.iter().map(|it| it.path(&here)) {
@@ -227,10 +250,25 @@ fn working_directories_keep_their_paths_while_another_mount_exchanges_them() {
         }
     };
     let [a, b] = names.map(|it| there.join(it));
-    while_checking(&[&check], || {
-        for turn in 1..=10 {
+    let first = fs::metadata(&a).unwrap().ino();
+    while_checking(&[&check, &|| names.iter().for_each(|it| meanwhile(&here.join(it)))], || {
+        for turn in 1..=30 {
             renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
             assert_eq!(idlers[0].path(&here), Path::new(names[turn % 2]));
+            if turn % 5 == 0 {
+                let ino = |top: &PathBuf| fs::metadata(top.join(names[turn % 2])).unwrap().ino();
+                assert_eq!([&here, &there].map(ino), [first; 2]);
+            }
         }
     });
+}
+
+#[test]
+fn working_directories_keep_their_paths_while_another_mount_exchanges_them() {
+    exchange_working_directories(["blue", "green"], |_| thread::yield_now());
+}
+
+#[test]
+fn working_directories_keep_their_paths_while_they_are_looked_up_and_exchanged_between_parents() {
+    exchange_working_directories(["wip/shot", "final/take"], |it| assert!(it.is_dir()));
 }

@@ -22,14 +22,16 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 
 use super::inode::{Permissions, blank};
-use crate::kernel::{convert, device::Device, mount, pool::Pool, request::Node};
+use crate::kernel::{caller, convert, device::Device, mount, pool::Pool, request::Node};
 
 /// No shard has a number this high.
 pub const DOOR: Ino = Ino(u64::MAX - 1);
 const PEEK: &str = ".peek";
+/// The name of the threads whose renames are for the kernel alone.
+const EXCHANGER: &str = "baton-exchange";
 const HANDLE: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 
 pub struct Door {
@@ -41,6 +43,7 @@ pub struct Door {
     peekers: Pool,
     /// Any number of moves may be waiting for one directory's lock, and no knock must queue behind those.
     walkers: Pool,
+    exchangers: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
     is_wanted: Cell<bool>,
@@ -55,6 +58,8 @@ struct Way {
     knockers: Map<u32, Ino>,
     /// The threads whose lookups are to move directories, and which.
     bringers: Map<u32, Node>,
+    /// The threads that are exchanging two directories, and the first of those.
+    exchangers: Map<u32, Node>,
     held: Option<Arc<Held>>,
     wants_copy: bool,
 }
@@ -83,9 +88,21 @@ impl Door {
         let name = name_of(number);
         let peekers = Pool::new("fuse-peek", device.clone());
         let walkers = Pool::new("fuse-walk", device.clone());
+        let exchangers = Pool::new(EXCHANGER, device.clone());
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
-        Self { mountpoint, name, number, threads, peekers, walkers, way, is_wanted, is_in_use }
+        Self {
+            mountpoint,
+            name,
+            number,
+            threads,
+            peekers,
+            walkers,
+            exchangers,
+            way,
+            is_wanted,
+            is_in_use,
+        }
     }
 
     pub fn is_thread(&self, thread: u32) -> bool {
@@ -137,7 +154,9 @@ impl Door {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.threads.is_busy() || self.peekers.is_busy() || self.walkers.is_busy()
+        [&self.threads, &self.peekers, &self.walkers, &self.exchangers]
+            .into_iter()
+            .any(Pool::is_busy)
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -234,8 +253,39 @@ impl Door {
         async move { found.await.is_some() }
     }
 
+    pub fn is_bringer(&self, thread: u32) -> bool {
+        lock(&self.way).bringers.contains_key(&thread)
+    }
+
     pub fn is_bringing(&self, thread: u32, dir: Node) -> bool {
         lock(&self.way).bringers.get(&thread) == Some(&dir)
+    }
+
+    /// Exchanges two names, each given with its directory's path. The first means `dir`.
+    pub fn exchange(
+        &self,
+        dir: Node,
+        [from, to]: [(PathBuf, Name); 2],
+    ) -> impl Future<Output = Option<()>> + 'static {
+        self.run(&self.exchangers, move |held, way| {
+            as_visitor(way, || {
+                let (old, new) = (held.walk(&from.0)?, held.walk(&to.0)?);
+                let how = RenameFlags::EXCHANGE;
+                lock(way).exchangers.insert(this_thread(), dir);
+                let outcome = rustix::fs::renameat_with(old, &*from.1.0, new, &*to.1.0, how);
+                lock(way).exchangers.remove(&this_thread());
+                outcome.ok()
+            })
+        })
+    }
+
+    pub fn is_exchanging(&self, thread: u32, dir: Node) -> bool {
+        lock(&self.way).exchangers.get(&thread) == Some(&dir)
+    }
+
+    /// It goes by the thread's name, since that may be left over from a daemon that has crashed.
+    pub fn is_exchanger(thread: u32) -> bool {
+        caller::is_named(thread, EXCHANGER)
     }
 
     /// Looks for a hidden name in the directory at `path`, which takes a share of its lock. True if that

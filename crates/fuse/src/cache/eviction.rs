@@ -120,7 +120,10 @@ impl Caches {
         {
             self.host.sleep(left).await;
         }
-        let may_pass = || !self.is_barred(request.node) || self.door.is_thread(request.pid);
+        let may_pass = || {
+            (!self.is_barred(request.node) || self.door.is_thread(request.pid))
+                && !self.meets_exchange(request)
+        };
         if may_pass() {
             return;
         }

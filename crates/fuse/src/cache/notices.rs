@@ -42,11 +42,10 @@ impl Caches {
         is_new
     }
 
-    /// The first in rank of the moves that this kernel may be about to need its locks for. A mover that
+    /// The first in rank of the notices for such directories. A mover that
     /// takes long may have failed, and is not waited for.
-    pub fn first_rival(&self) -> Option<u64> {
-        let is_rival =
-            |it: &Notice| self.keeps_id(it.ino) && self.host.now() - it.since < PUSH_LIMIT;
+    pub fn first_rival(&self, such: impl Fn(Ino) -> bool) -> Option<u64> {
+        let is_rival = |it: &Notice| such(it.ino) && self.host.now() - it.since < PUSH_LIMIT;
         self.places
             .borrow()
             .notices

@@ -163,6 +163,11 @@ impl Caches {
         nodes.residents(place).last().copied().or(given).filter(is_dir)
     }
 
+    /// The directory whose own id was last given this name in the kernel.
+    pub fn occupant(&self, place: (Node, &Name)) -> Option<Ino> {
+        self.nodes.borrow().residents(place).last().copied()
+    }
+
     /// The directories that have just lost this name in the kernel.
     pub fn leavers(&self, place: (Node, &Name)) -> Vec<Ino> {
         self.nodes.borrow().leavers(nodes::hash(place)).collect()

@@ -84,8 +84,9 @@ impl Retries {
         marks.filter(|(name, _)| Some(*name) == old).for_each(|mark| *mark = (hash(place), false));
     }
 
-    pub fn expects(&self, thread: u32) -> bool {
-        self.0.contains_key(&thread)
+    /// The second try is bound to fail, so the directory that it would kill is to keep its name.
+    pub fn reprieve(&mut self, thread: u32) {
+        self.0.entry(thread).and_modify(|retry| retry.doomed = None);
     }
 
     /// Whether a second try relies on this name getting no lifetime.

@@ -33,10 +33,6 @@ impl Victims {
         };
     }
 
-    pub fn is_directory(&self, place: (Node, &Name)) -> bool {
-        self.believed.contains_key(&hash(place))
-    }
-
     /// A thread's call keeps what it was told, even if another thread is told something newer.
     pub fn told_thread(&mut self, thread: u32, place: (Node, &Name), meaning: Option<(Ino, Kind)>) {
         self.told(place, meaning);

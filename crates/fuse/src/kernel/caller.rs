@@ -179,6 +179,10 @@ fn open_flags(call: &str) -> Option<i32> {
     Some(u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()? as i32)
 }
 
+pub fn is_named(thread: u32, name: &str) -> bool {
+    read(thread, "comm").is_some_and(|it| it.trim_end() == name)
+}
+
 pub(super) fn read(thread: u32, file: &str) -> Option<String> {
     if thread == UNKNOWN_THREAD || !*IS_OUR_PROC {
         return None;

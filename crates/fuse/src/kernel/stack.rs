@@ -43,11 +43,6 @@ impl Stack {
         self.0.contains("rename") && !self.0.contains(" ovl_")
     }
 
-    /// Whether that is a program's own rename, which walks its paths again after `ESTALE`.
-    pub fn renames_path(&self) -> bool {
-        self.0.contains("_renameat2") && self.0.matches(" vfs_rename+").count() == 1
-    }
-
     pub fn is_in_unlink(&self) -> bool {
         self.0.contains("unlink") && !self.0.contains(" ovl_")
     }

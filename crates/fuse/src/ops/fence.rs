@@ -81,6 +81,9 @@ impl Filesystem {
         if let Some(answered) = self.answer_borrower(request, &op) {
             return answered;
         }
+        if self.is_for_kernel_alone(request, &op) {
+            return Box::pin(self.serve_exchange(request, op)).await;
+        }
         let size = if let Op::Write(io, _) = &op { io.size } else { 0 };
         let author = author(&op);
         let serving = pin!(self.dispatch(request, op));

@@ -79,7 +79,7 @@ impl Filesystem {
         self.answer_with_id(request, dir, &self.caches.show_moved(request, dir, name)?)
     }
 
-    fn answer_with_id(&self, request: &Request, dir: Node, attr: &Attr) -> Result {
+    pub(super) fn answer_with_id(&self, request: &Request, dir: Node, attr: &Attr) -> Result {
         let attr = convert::attr(attr);
         self.answer(request, &convert::entry_out(dir.0, attr, Duration::ZERO, Duration::ZERO))
     }
@@ -300,10 +300,8 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
-        let replaces_directory =
-            mode == RenameMode::Replace && self.caches.victims.borrow().is_directory(places[1]);
-        let (mut notices, has_turn) = self.try_turn(request, &moves, replaces_directory).await;
-        let expected = self.expected(request, places, mode).filter(|_| has_turn);
+        let mut notices = self.try_turn(request, &moves).await;
+        let expected = self.expected(request, places, mode).filter(|_| notices.is_some());
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
         let renamed = match expected {
@@ -312,11 +310,11 @@ impl Filesystem {
         };
         if renamed == Err(Errno::STALE) {
             self.caches.expect_retry(request, &places, mode == RenameMode::Replace).await;
-            self.queue_for_turn(request, name, moves);
+            self.turns.sent_back(request.pid, [from, to]);
         } else {
             self.refusals.end_call(request.pid);
         }
-        let (moved, other) = renamed?;
+        let ((moved, other), notices) = (renamed?, notices.as_mut().ok_or(Errno::STALE)?);
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         // With no await since the answer: a recall of the new name must find the lifetime that moves there.
         let entries = [moved].into_iter().chain(other).map(|entry| entry.ino);

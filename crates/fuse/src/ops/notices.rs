@@ -30,6 +30,11 @@ pub(super) struct Given {
 }
 
 impl Given {
+    pub fn with(mut self, more: Option<Self>) -> Self {
+        more.into_iter().for_each(|mut it| self.unsettled.append(&mut it.unsettled));
+        self
+    }
+
     /// What to push for a directory that has been moved.
     pub fn take(&mut self, ino: Ino) -> (Ino, Lasting) {
         let at = self.unsettled.iter().position(|it| it.0 == ino);
@@ -171,9 +176,12 @@ impl Filesystem {
         found: Option<Ino>,
     ) -> Option<(Node, Attr)> {
         let dir = self.caches.vouched_at((request.node, name))?;
+        // Our own walks go by the true names, but for one that is yet to be exchanged.
+        let is_awaited = found.is_some_and(|it| self.caches.is_displaced(it, (request.node, name)));
         if found == Some(self.caches.ino_of(dir))
             && !self.caches.is_displaced(self.caches.ino_of(dir), (request.node, name))
-            || self.caches.door.is_thread(request.pid)
+            || self.caches.door.is_thread(request.pid) && !is_awaited
+            || self.caches.door.is_bringer(request.pid)
             || !self.stack_of(request).await?.confirms_name_to_use()
         {
             return None;

@@ -11,7 +11,7 @@ use std::{
 use baton_host::Set;
 use baton_wire::{
     Errno, Ino,
-    fs::{Attr, Name},
+    fs::{Attr, Entry, Name},
 };
 use futures::FutureExt;
 
@@ -202,8 +202,12 @@ impl Filesystem {
         if self.client.knows_name(parent, name) {
             return Ok(self.client.trust_name(parent, name, Some(dir)).is_some());
         }
+        Ok(self.entry_at(parent, name).await?.is_some_and(|it| it.ino == dir))
+    }
+
+    pub(super) async fn entry_at(&self, parent: Ino, name: &Name) -> Result<Option<Entry>> {
         let listing = self.client.list(parent, name.cookie() - 1).await?;
-        Ok(listing.entries.iter().any(|(it, entry)| it == name && entry.ino == dir))
+        Ok(listing.entries.iter().find(|(it, _)| it == name).map(|(_, entry)| *entry))
     }
 
     async fn name_of(&self, dir: &Attr) -> Result<Option<Name>> {

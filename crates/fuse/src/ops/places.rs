@@ -28,7 +28,7 @@ use crate::{
 
 const RETRY_MAX: Duration = Duration::from_millis(100);
 /// A move of ours, and the following of another's, that have both been held up this long wait for each other.
-/// That is left for renames that could not take turns.
+/// That is left for movers whose notices came late, or lapsed.
 const STALEMATE_AFTER: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
@@ -144,28 +144,34 @@ impl Filesystem {
         let Some(steps) = self.steps_to(ino).await? else { return Ok(false) };
         let Some((last @ (attr, name), above)) = steps.split_last() else { return Ok(true) };
         // Otherwise a rename of our own may have overtaken the answers.
-        if !caches.is_at_rest(dir) || caches.place_of(dir) != home || caches.own_node(ino) != dir {
+        let is_unchanged = || {
+            caches.is_at_rest(dir) && caches.place_of(dir) == home && caches.own_node(ino) == dir
+        };
+        if !is_unchanged() {
             return Ok(false);
         }
         caches.set_held(ino, true);
         steps.iter().for_each(|(attr, name)| caches.recognise(attr, name));
-        let must_move = |(attr, name): &(Attr, Name)| {
-            caches.is_displaced(attr.ino, (caches.own_node(attr.parent), name))
-                && caches.keeps_id(attr.ino)
-        };
-        if let Some((ancestor, _)) = above.iter().find(|it| must_move(it)) {
+        if let Some((ancestor, _)) = above.iter().find(|it| self.must_move(it)) {
             caches.start_following(ancestor.ino);
             return Ok(false);
         }
-        if must_move(last) {
-            match caches.make_move(dir, attr, path_along(above), Some(name.clone())).await {
+        if self.must_move(last) {
+            let route: Route = steps.iter().map(|(it, _)| (it.ino, it.version)).collect();
+            dead_ends.retain(|it| *it == route);
+            // The kernel refuses to exchange a mount point.
+            let may_exchange = dead_ends.len() < SAME_MOVE_TRIES;
+            let outcome = match if may_exchange { self.spare_occupant(last).await? } else { None } {
+                Some(outcome) => outcome,
+                None if !is_unchanged() => Outcome::Refused,
+                None => caches.make_move(dir, attr, path_along(above), Some(name.clone())).await,
+            };
+            match outcome {
                 Outcome::Moved => {}
                 Outcome::Refused => return Ok(false),
                 Outcome::Unreached => {
-                    let route: Route = steps.iter().map(|(it, _)| (it.ino, it.version)).collect();
-                    dead_ends.retain(|it| *it == route);
                     dead_ends.push(route);
-                    return (dead_ends.len() < SAME_MOVE_TRIES)
+                    return (dead_ends.len() < 2 * SAME_MOVE_TRIES)
                         .then_some(false)
                         .ok_or(Errno::STALE);
                 }
@@ -176,6 +182,11 @@ impl Filesystem {
         caches.lookups_landed(ino).await;
         caches.door.look_up(path_along(&steps)).await;
         Ok(true)
+    }
+
+    pub(super) fn must_move(&self, (dir, name): &(Attr, Name)) -> bool {
+        self.caches.is_displaced(dir.ino, (self.caches.own_node(dir.parent), name))
+            && self.caches.keeps_id(dir.ino)
     }
 
     /// The directories that have been moved away from a name since this lookup set out to confirm it.

@@ -1,54 +1,75 @@
 //! Keeping two mounts from each waiting, with its kernel's locks, for the other to follow a move.
 //!
 //! A mover gives notice, and then looks whether it has any. The last in a ring sees one, and is sent back.
-//! Its second walk waits, with no lock, until it can give notice and has none. The longest waiter is first.
 //!
-//! That wait is in the first `GETATTR` of a directory that the walk sends.
+//! The kernel hides only one `ESTALE`. So a rename that may have had it first *claims* the turn, with a
+//! notice for the root, which reaches every mount. It does that in the first `GETATTR` of its walk, with
+//! no lock, and waits there until all other moves are over. The longest waiter is first.
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use baton_host::Map;
 use baton_wire::{
     Ino,
-    fs::{Name, RenameMode},
+    fs::{Kind, Name, RenameMode},
     timing::PUSH_LIMIT,
     token::RANK_SHIFT,
 };
 
 use super::{Filesystem, notices::Given};
 use crate::kernel::{
-    request::{Node, Request},
+    request::{Node, Request, UNKNOWN_THREAD},
     stack,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// A second try can end in the kernel, of which we hear nothing. So its thread is looked at.
 const WATCH_EVERY: Duration = Duration::from_millis(20);
+/// How long a first try keeps its locks behind claims, before it is sent back to make one itself.
+const YIELD_LIMIT: Duration = Duration::from_millis(250);
+/// How long a walk waits for its turn. It then goes on as a first try would.
+const CLAIM_LIMIT: Duration = Duration::from_secs(20);
 
 /// A directory, and its new parent.
 pub(super) type Move = (Ino, Ino);
 
-/// The renames that have been sent back, by their threads.
+/// The threads that have been given `ESTALE`, and have made no rename since.
 #[derive(Clone, Default)]
 pub(super) struct Turns(Rc<RefCell<Map<u32, Turn>>>);
 
+#[derive(Default)]
 struct Turn {
-    source: (Ino, Name),
-    moves: Vec<Move>,
-    rank: u64,
-    given: Option<Given>,
+    /// The old name and the new, if that was for a rename.
+    names: Option<[(Ino, Name); 2]>,
+    /// With its rank.
+    claim: Option<(Given, u64)>,
 }
 
 impl Turns {
+    pub fn refused(&self, thread: u32) {
+        self.0.borrow_mut().entry(thread).or_default();
+    }
+
+    pub fn sent_back(&self, thread: u32, names: [(Ino, &Name); 2]) {
+        let names = Some(names.map(|(dir, name)| (dir, name.clone())));
+        self.0.borrow_mut().insert(thread, Turn { names, claim: None });
+    }
+
+    pub fn retain(&self, may_be_last_try: impl Fn(u32) -> bool) {
+        self.0.borrow_mut().retain(|thread, it| it.claim.is_some() || may_be_last_try(*thread));
+    }
+
     /// A second try ends if its source has gone.
     pub fn found_absent(&self, request: &Request, name: &Name) {
         let mut turns = self.0.borrow_mut();
-        if turns
-            .get(&request.pid)
-            .is_some_and(|it| (it.source.0, &it.source.1) == (request.ino, name))
-        {
+        let names = turns.get(&request.pid).and_then(|it| it.names.as_ref());
+        if names.is_some_and(|[from, _]| (from.0, &from.1) == (request.ino, name)) {
             turns.remove(&request.pid);
         }
+    }
+
+    fn has_claim(&self, thread: u32, rank: u64) -> bool {
+        self.0.borrow().get(&thread).and_then(|it| it.claim.as_ref()).is_some_and(|it| it.1 == rank)
     }
 }
 
@@ -75,86 +96,98 @@ impl Filesystem {
         (date.secs as u64 * 1_000_000 + u64::from(date.nanos / 1000)) & u64::MAX >> RANK_SHIFT
     }
 
-    /// Gives notice of a rename, unless its second walk has. False if it is to be sent back.
-    pub(super) async fn try_turn(
-        &self,
-        request: &Request,
-        moves: &[Move],
-        replaces_directory: bool,
-    ) -> (Given, bool) {
-        let turn = self.turns.0.borrow_mut().remove(&request.pid);
-        if let Some(given) = turn.filter(|it| it.moves == moves).and_then(|it| it.given) {
-            return (given, true);
+    /// Gives notice of a rename, to be kept until that is over. `None` if it is to be sent back.
+    pub(super) async fn try_turn(&self, request: &Request, moves: &[Move]) -> Option<Given> {
+        let claim = self.turns.0.borrow_mut().remove(&request.pid).and_then(|it| it.claim);
+        // Only a trial node has hidden callers, whose walks could make no claim.
+        if claim.is_some() || moves.is_empty() || request.pid == UNKNOWN_THREAD {
+            let given = self.give_notices(moves, self.rank()).await;
+            return Some(given.with(claim.map(|(given, _)| given)));
         }
-        let given = self.give_notices(moves, self.rank()).await;
-        let must_wait = !moves.is_empty()
-            && self.caches.first_rival().is_some()
-            // A second try takes that directory's name from it, even if the rename then fails.
-            && !replaces_directory
-            && !self.refusals.may_be_last_try(request.pid)
-            && !self.caches.retries.borrow().expects(request.pid)
-            && self.stack_of(request).await.is_some_and(|it| it.renames_path());
-        (given, !must_wait)
+        let (end, mut given) = (self.host().now() + YIELD_LIMIT, None);
+        while self.caches.first_rival(|ino| self.caches.keeps_id(ino)).is_none() {
+            if self.first_claim().is_some() && stack::is_visible() {
+                // Were it sent back at once, one claim would beget the next for as long as anybody moves.
+                given = None;
+                if self.host().now() >= end {
+                    break;
+                }
+                self.host().sleep(LOOK_EVERY).await;
+            } else if given.is_none() {
+                given = Some(self.give_notices(moves, self.rank()).await);
+            } else {
+                return given;
+            }
+        }
+        None
     }
 
-    /// Call it before a rename is sent back, for whatever reason.
-    pub(super) fn queue_for_turn(&self, request: &Request, name: &Name, moves: Vec<Move>) {
-        if moves.is_empty() {
-            return;
+    fn first_claim(&self) -> Option<u64> {
+        self.caches.first_rival(|ino| ino == Ino::ROOT)
+    }
+
+    /// Wait for this before telling the kernel a directory's attributes.
+    pub(super) async fn await_turn(&self, request: &Request) {
+        let thread = request.pid;
+        let wanted = |it: &Turn| it.claim.is_none().then(|| it.names.clone());
+        let Some(names) = self.turns.0.borrow().get(&thread).and_then(wanted) else { return };
+        if self.refusals.may_be_last_try(thread)
+            && !self.caches.door.is_thread(thread)
+            && let Some(stack) = self.stack_of(request).await
+            && stack.is_in_rename()
+            && stack.walks_without_locks()
+        {
+            Box::pin(self.claim_turn(thread, names)).await;
         }
-        let (turns, host) = (self.turns.clone(), self.host().clone());
-        let (thread, rank) = (request.pid, self.rank());
-        let turn = Turn { source: (request.ino, name.clone()), moves, rank, given: None };
-        turns.0.borrow_mut().insert(thread, turn);
+    }
+
+    async fn claim_turn(&self, thread: u32, names: Option<[(Ino, Name); 2]>) {
+        let (turns, host, rank) = (self.turns.clone(), self.host().clone(), self.rank());
+        turns.0.borrow_mut().remove(&thread);
+        let Ok(claim) = host.timeout(CLAIM_LIMIT, self.outwait_rivals(rank)).await else { return };
+        if let Some([_, to]) = &names
+            && self.is_irreplaceable(to).await == Some(true)
+        {
+            self.caches.retries.borrow_mut().reprieve(thread);
+        }
+        turns.0.borrow_mut().insert(thread, Turn { names, claim: Some((claim, rank)) });
         self.host().spawn(async move {
-            let is_there = || turns.0.borrow().get(&thread).is_some_and(|it| it.rank == rank);
             // A thread that is on a processor shows no stack.
-            let (end, mut misses) = (host.now() + 2 * PUSH_LIMIT, 0);
-            while is_there() && misses < 3 && host.now() < end {
+            let (end, mut misses) = (host.now() + CLAIM_LIMIT, 0);
+            while turns.has_claim(thread, rank) && misses < 3 && host.now() < end {
                 host.sleep(WATCH_EVERY).await;
                 misses = if stack::is_renaming(thread) { 0 } else { misses + 1 };
             }
-            if is_there() {
+            if turns.has_claim(thread, rank) {
                 turns.0.borrow_mut().remove(&thread);
             }
         });
     }
 
-    /// Wait for this before telling the kernel a directory's attributes.
-    pub(super) async fn await_turn(&self, request: &Request) {
-        let wanted = |it: &Turn| it.given.is_none().then(|| (it.moves.clone(), it.rank));
-        let Some((moves, rank)) = self.turns.0.borrow().get(&request.pid).and_then(wanted) else {
-            return;
-        };
-        if !self
-            .stack_of(request)
-            .await
-            .is_some_and(|it| it.is_in_rename() && it.walks_without_locks())
-        {
-            return;
-        }
-        let given = Box::pin(self.outwait_rivals(&moves, rank)).await;
-        let mut turns = self.turns.0.borrow_mut();
-        if let Some(turn) = turns.remove(&request.pid).filter(|_| given.is_some()) {
-            turns.insert(request.pid, Turn { given, ..turn });
-        }
+    /// Whether the name means a directory that is not empty.
+    async fn is_irreplaceable(&self, (parent, name): &(Ino, Name)) -> Option<bool> {
+        let dir = self.entry_at(*parent, name).await.ok()?.filter(|it| it.kind == Kind::Dir)?;
+        Some(!self.client.list(dir.ino, 0).await.ok()?.entries.is_empty())
     }
 
-    /// Our notices stand only while every rival ranks after us, so no ring of waits can form.
-    async fn outwait_rivals(&self, moves: &[Move], rank: u64) -> Option<Given> {
-        let (end, mut given) = (self.host().now() + PUSH_LIMIT, None);
-        while self.host().now() < end {
-            match self.caches.first_rival() {
-                Some(rival) if rival <= rank => given = None,
-                _ if given.is_none() => {
-                    given = Some(self.give_notices(moves, rank).await);
-                    continue;
-                }
-                Some(_) => {}
-                None => break,
+    /// Our claim stands only while every other ranks after it, so no ring of waits can form.
+    async fn outwait_rivals(&self, rank: u64) -> Given {
+        let mut claim = None;
+        loop {
+            if self.first_claim().is_some_and(|rival| rival <= rank) {
+                claim = None;
+            } else if claim.as_ref().is_none_or(|(_, at)| self.host().now() - *at > PUSH_LIMIT / 2)
+            {
+                // Others take an old one for a failed mount's.
+                let given = self.give_notices(&[(Ino::ROOT, Ino::default())], rank).await;
+                claim = Some((given, self.host().now()));
+                continue;
+            } else if let Some((given, _)) =
+                claim.take_if(|_| self.caches.first_rival(|_| true).is_none())
+            {
+                return given;
             }
             self.host().sleep(LOOK_EVERY).await;
         }
-        given
     }
 }

@@ -1,0 +1,76 @@
+//! Following a directory to a name under which the kernel has another, for `cache::exchanges`.
+
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Name},
+};
+
+use super::{Filesystem, Result};
+use crate::{
+    cache::{Door, Outcome},
+    kernel::request::{Node, Op, Request},
+};
+
+impl Filesystem {
+    /// `None` if a lookup of the directory's new name is the way to move it.
+    pub(super) async fn spare_occupant(
+        &self,
+        (dir, name): &(Attr, Name),
+    ) -> Result<Option<Outcome>> {
+        let caches = &self.caches;
+        let (node, to) = (caches.own_node(dir.ino), (caches.own_node(dir.parent), name.clone()));
+        let from = caches.place_of(node);
+        let is_other = |it: &Ino| *it != dir.ino && caches.keeps_id(*it);
+        let Some(occupant) = caches.occupant((to.0, name)).filter(is_other) else {
+            return Ok(None);
+        };
+        let steps = match self.steps_to(occupant).await {
+            Err(Errno::STALE) => return Ok(None),
+            steps => steps?.unwrap_or_default(),
+        };
+        let other = caches.own_node(occupant);
+        let goal = steps.last().map(|(it, name)| (caches.own_node(it.parent), name.clone()));
+        let is_still_at =
+            |dir, place| caches.is_at_rest(dir) && caches.place_of(dir).as_ref() == place;
+        if goal.as_ref().is_none_or(|goal| *goal == to)
+            || !is_still_at(node, from.as_ref())
+            || !is_still_at(other, Some(&to))
+        {
+            return Ok(Some(Outcome::Refused));
+        }
+        if let Some(from) = from.filter(|from| goal.as_ref() == Some(from)) {
+            return Ok(Some(caches.make_exchange([(node, from), (other, to)]).await));
+        }
+        // It leaves first, unless it may be waiting for this one.
+        let is_free = goal.is_some_and(|(parent, name)| caches.occupant((parent, &name)).is_none())
+            && steps.iter().rev().skip(1).all(|step| !self.must_move(step));
+        caches.start_following(occupant);
+        Ok(is_free.then_some(Outcome::Refused))
+    }
+
+    /// Whether the request is part of an exchange by a thread of ours, or of a daemon that has crashed.
+    pub(super) fn is_for_kernel_alone(&self, request: &Request, op: &Op) -> bool {
+        match op {
+            Op::Lookup(_) => self.caches.is_exchanging(request.pid),
+            Op::Rename(args, ..) if args.flags == libc::RENAME_EXCHANGE => {
+                self.caches.door.is_thread(request.pid) || Door::is_exchanger(request.pid)
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) async fn serve_exchange(&self, request: &Request, op: Op) -> Result {
+        match op {
+            Op::Lookup(name) => {
+                let (dir, attr) = self.caches.show_side(request, &name)?;
+                self.answer_with_id(request, dir, &attr)
+            }
+            Op::Rename(args, from, to) => {
+                let places = [(request.node, &from), (Node(args.to_dir), &to)];
+                self.caches.exchange(request, places).await?;
+                self.done(request)
+            }
+            _ => Err(Errno::INVAL),
+        }
+    }
+}
