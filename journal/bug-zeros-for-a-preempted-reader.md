@@ -53,8 +53,18 @@ The first guess was that the robbed mount answered `stat` from its buffer. It do
 The first row ends with the first cure, and the others begin with it. The stall was a temporary wait in `outwait_readers`: a starved reader held a rise up for only 2 s.
 The tests are `refreshes::an_fallocate_that_finds_its_work_done_waits_for_the_kernel_of_the_node_that_did_it` in `mappings`, and the simulator's `syncs::an_fsync_that_seizes_the_token_of_an_unfinished_call_waits_for_that_kernel`.
 
-**Still open.** A mount that has kept its read token through its own changes is no watcher, so it is sent no `Refresh` at all. The simulator shows that, in
-`syncs::an_fsync_waits_for_an_unfinished_call_on_a_mount_that_never_lost_its_read_token`. Real mounts gave no old length on 192 new files. A settle would have to ask the change's author too.
+That left a mount which had kept its read token through its own changes. It was no watcher, and so was sent no `Refresh` at all.
+**So a change of content now makes its author a watcher**, before it is proposed (`watch_for_author` in `shard/src/leader/watchers.rs`). No message is new. The author's own `close` does not ask it,
+and another node's change ends the watch with its recall if the file is closed. Otherwise the next sweep does, within 10 s. Until then the first `fsync` elsewhere costs one `Refresh`, or a window if the author has died.
+
+| Option | Why not |
+|---|---|
+| A settle asks every holder of the read token | An `fsync` of a popular file would call every mount that has looked at it, and wait for any dead one. |
+| The leader remembers each file's last author | That is a watch under another name, with its own expiry to get right. |
+| The author tells the leader when its call has ended | A message for each commit. |
+
+The wait is one that an author without its token always had. `SyncElsewhere` in `crates/models` asks for that refresh at any point after a truncation's commit, and makes no circle.
+The simulator's `syncs::an_fsync_waits_for_an_unfinished_call_on_a_mount_that_never_lost_its_read_token` failed before. Real mounts never showed the bug, on 192 new files and then on 540 more.
 
 ## Beside a truncation
 

@@ -1,7 +1,7 @@
 //! Who waits for whom around the pages that programs can store into (I10).
 //!
 //! Two mounts have a file of two pages, and its end moves within the second. Programs fault, store,
-//! truncate, and open or release the last descriptor that can store. The rest is what they set off: reads,
+//! truncate, sync, and open or release the last descriptor that can store. The rest is what they set off: reads,
 //! claims, yields, write-backs, refreshes, and the knocks that lower a kernel's size.
 //!
 //! These waits are the kernel's, and no rule can change them:
@@ -171,6 +171,8 @@ pub enum Step {
         size: u8,
         is_by_name: bool,
     },
+    /// The other mount's `fsync` finds a truncation that has been committed here, and has yet to return.
+    SyncElsewhere,
     Open,
     Release,
     Fill(usize),
@@ -247,7 +249,8 @@ impl Model for Pages {
     fn actions(&self, _: &State, actions: &mut Vec<(Side, Step)>) {
         let commits =
             SIZES.map(|size| [false, true].map(|is_by_name| Step::Commit { size, is_by_name }));
-        let calls = [Step::Truncate, Step::Lengthen, Step::Open, Step::Release];
+        let calls =
+            [Step::Truncate, Step::Lengthen, Step::SyncElsewhere, Step::Open, Step::Release];
         let touches = [0, LAST_PAGE].map(|page| [Step::Fault(page), Step::Store(page)]);
         let others = WORK.iter().filter(|step| !matches!(step, Step::Commit { .. }));
         let steps =

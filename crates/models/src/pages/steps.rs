@@ -95,6 +95,11 @@ impl Pages {
                 });
             }
             Step::Commit { size, is_by_name } => self.commit(state, side, size, is_by_name)?,
+            Step::SyncElsewhere => {
+                use Truncation::{AwaitingKnock, Committing};
+                when(!matches!(mount.truncation?, AwaitingKnock | Committing))?;
+                mount.must_refresh = true;
+            }
             Step::Open => {
                 when(mount.knock.is_none() || !self.obeys(OpenAwaitsKnock))?;
                 when(!mount.can_store).and(spend(&mut state.left.opens))?;

@@ -175,6 +175,9 @@ impl Leader {
         let order = Order { cleared, promises, calm: self.calm_mark(), ..order.clone() };
         let (session, rewritten) = (order.session, order.change.rewrites());
         let is_create = matches!(order.change, Change::Create { .. });
+        if let Some(ino) = rewritten {
+            self.watch_for_author(ino, session);
+        }
         let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
         match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {
             (Some(Ok(Detail::Made { attr, .. })), _) if is_create => {

@@ -1,9 +1,9 @@
-//! Who has a file open without its token, and telling them when it has changed.
+//! Whose kernel may be behind an open file, and telling them when it has changed.
 //!
 //! A mount that has a file open holds its token or is its *watcher*. It becomes one when it is shown
-//! the file without the token, when it gives the token back with the file still open, and when it
-//! names its open files to a new leader. Like tokens, watches may be listed that have ended, and
-//! they end with the term or a revocation.
+//! the file without the token, when it gives the token back with the file still open, when it changes
+//! the content, and when it names its open files to a new leader. Like tokens, watches may be listed
+//! that have ended, and they end with the term or a revocation.
 //!
 //! So a new leader knows the watchers only once every mount has heard of its term. But a promise to
 //! withhold a file from a mount (`withholding`) also says that the mount does not have it
@@ -127,6 +127,12 @@ impl Leader {
             *session != asker && watch.shown < version && !self.is_void(*session, watch.serial)
         });
         others.map(|((_, session), _)| *session).collect()
+    }
+
+    /// The author keeps its token, but its kernel hears of the change only as the call ends. Call it
+    /// before proposing, so that whoever sees the change also finds the watch.
+    pub(super) fn watch_for_author(&self, ino: Ino, author: SessionId) {
+        self.watchers.add(ino, author, self.tokens.borrow_mut().next_serial(), false);
     }
 
     /// The author may never settle its change, so the others are refreshed soon in any case.

@@ -160,7 +160,6 @@ fn an_fsync_that_seizes_the_token_of_an_unfinished_call_waits_for_that_kernel() 
     sync_past_an_unfinished_call(true);
 }
 
-/// An open bug.
 #[test]
 fn an_fsync_waits_for_an_unfinished_call_on_a_mount_that_never_lost_its_read_token() {
     sync_past_an_unfinished_call(false);
