@@ -69,9 +69,62 @@ The price is that every shard is then refounded. Our first script did not show t
 Both tests gave `ESTALE` for the file before. On real nodes, in a quarter of an hour: three wiped disks of a shard and of the council, bad arguments, the return of the lost nodes, and a blackout of 40 with a seat missing.
 `status` had advised a write-off for three wiped disks of one group, and now says that none helps.
 
+## A node that had just joined
+
+**How it showed.** First by reading, and then in the simulator. Two of five nodes are off, a file is saved, a new node takes a replica of it, and the other three are destroyed.
+After the recovery the file gave `ESTALE`, although the new node was running. There were three causes:
+
+1. The node was given replicas before the other nodes' identities counted it.
+2. One that no identity counted was never asked. It took part only if it registered with the new council before the shards were refounded, and otherwise erased its replicas.
+3. The count was checked once that council sat, so a new machine, or a mistyped number after `--lost`, could make it up.
+
+| Option | Verdict |
+|---|---|
+| Each node syncs before it acts on a map that has a new node | Not built. A slow disk would hold up its reports, and a failover in the same map. |
+| A new field in each report says how many nodes the disk counts | Not built. It would do nothing until `baton upgrade finish`. |
+| Each disk keeps a file that lists the nodes | Not built. It needs free space, and nodes are added when disks are full. |
+| A new node waits until *every* node counts it | Not built. Five nodes with one dead could never be given a sixth. |
+| A report acknowledges a map only once the disk counts its nodes, and the planner passes a new node over until all in touch have | Chosen. No message changes. A join waits for the slowest disk's sync and one report, 0.5 s. A hung disk counts as silent after 10 s. |
+
+For the second cause, seats remember who has looked for the council there, a node that hears no council says where it listens every 4 s, and the recovery puts whom it finds into the charter's map.
+For the third, it counts before anybody promises a new life, and from level 7 identities also have a checksum of the nodes' numbers. At level 6 a wrong number after `--lost` can still make up the count.
+
+| Test | Before |
+|---|---|
+| `recovery_finds_a_running_node_that_no_other_survivor_has_heard_of` | `ESTALE` for the saved file |
+| `recovery_waits_for_a_node_that_joined_just_before_the_loss_and_is_off` | The recovery went ahead without the node. |
+| `a_new_node_is_given_nothing_while_a_node_in_touch_has_not_recorded_it` | It had a replica within 3 s. |
+
+Two first scripts were wrong. With quick disks the second passed before the fix, since the new node also took a council seat, which has every identity written at once.
+And dropping the answers to a node's reports did not keep it both ignorant and in touch. A slow disk does.
+
+## What no recovery can know
+
+Two cases remain. Both need an operator to say something untrue, and no message can show that it is.
+
+**The nodes named as lost are only cut off.** Take nodes A to E, and three runs that are alike until some moment.
+
+| Run | Then | What is required |
+|---|---|---|
+| 1 | D and E die. | A, B and C go on saving files, for as long as it lasts (promise 5). |
+| 2 | A, B and C are destroyed. An operator recovers on D and E, with a new machine. | The recovery ends, and its side saves files. That is what it is for. |
+| 3 | The link between the two sides is cut, and the operator does the same. | |
+
+A, B and C get the same messages at the same times in run 3 as in run 1, and have the same disks and clocks. So do D and E in runs 3 and 2. So in run 3 both sides save, and neither sees the other's files.
+No lease or wait helps, since run 1 has no end. A larger cluster is no different: cut its nodes off two at a time, and let it heal in between, until five are left.
+
+| Way out | Why not |
+|---|---|
+| Switch the machines off from `recover`, or ask an arbiter | It needs a channel that the cut spares. There is no other service, and such a channel can be cut too. The operator is that channel. |
+| The council renews leases only while it hears most storage nodes, and a recovery by most waits a lease out | Not built. It would stop three of twelve that are cut off all at once, but cannot help in the runs above. It needs an electorate that shrinks as nodes die, and stops every shard when half the machines are off, where today those with a majority serve. |
+| Merge the two trees when the sides meet | Both may have renamed, locked and overwritten the same files, and given out the same names. No order of those calls explains what programs were told. |
+
+What can be done is to destroy nothing. The lost nodes stop when they meet a survivor, and their disks stay as they were. Started apart from the survivors, they serve their own tree again, from which it can be copied.
+`what_cut_off_nodes_save_after_being_declared_lost_stays_on_their_disks` checks that, and passed at once. So did the runbook's steps on six real nodes. `nodes_that_were_declared_lost_but_are_only_cut_off_serve_no_old_data` shows the old answers.
+
+**A survivor is off, and every node that was in touch since it joined is lost.** D and E are off, F joins in their place, and A, B and C are destroyed. D and E then have the very disks that they would have had F never joined,
+and in that run they must recover. F cannot wait for them before it holds anything, since they may be dead. So `recover` lists the nodes that it counts before it acts, and says to start any other.
+
 ## What is left
 
-- A change that only the lost nodes had, and that touched no other shard and freed no chunk, leaves no trace, and is not listed. Nor are the names inside a lost directory.
-- Lost nodes that are in fact running, and cut off from every survivor, serve their own mounts until they meet one. To them it is a partition in which they are the majority, and so must serve.
-  To the survivors it is a loss. No message tells the two apart, so only the operator can. `nodes_that_were_declared_lost_but_are_only_cut_off_serve_no_old_data` shows it.
-- A node that joined in the last seconds before the loss and a blackout may be in no map and no identity, and then is not waited for. This was found by reading.
+A change that only the lost nodes had, and that touched no other shard and freed no chunk, leaves no trace, and is not listed. Nor are the names inside a lost directory.

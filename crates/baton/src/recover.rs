@@ -84,7 +84,8 @@ async fn recover(admin: &Admin, lost: &[NodeId], is_confirmed: bool) -> Result<(
 fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
     let mut lines = vec![format!(
         "Nodes {} are removed for good, with all that is on their disks. Make sure that they are off: \
-         if they are only cut off, their own mounts may go on, and what those save is lost.",
+         if they are only cut off, their own mounts may go on with old data, and what those save is \
+         not in the recovered tree.",
         list(lost)
     )];
     lines.extend(match damage.council {
@@ -99,6 +100,13 @@ fn costs(damage: &Damage, lost: &[NodeId]) -> Vec<String> {
                 .into(),
         ),
     });
+    if matches!(damage.council, CouncilDamage::Lost { .. }) {
+        lines.push(format!(
+            "The cluster goes on with nodes {}. If any other storage node has its disk, start it and run \
+             this again: none of these knows of it, so what only it has would be lost.",
+            list(&damage.survivors)
+        ));
+    }
     let (gone, short): (Vec<_>, Vec<_>) =
         damage.shards.keys().copied().partition(|it| damage.shards[it] == 0);
     if !short.is_empty() {

@@ -53,6 +53,7 @@ fn destroy_and_recover(cluster: &Cluster, lost: &[usize]) -> (String, Vec<String
     ));
     let (preview, rest) = printed.split_once("nothing has been changed").expect(&printed);
     assert!(preview.contains("What may be lost") && rest.contains("serves again"), "{printed}");
+    assert!(preview.contains("if they are only cut off"), "{preview}");
     cluster.sh(&format!("diff -r backup/show {}/show", other.display()));
     assert!(!cluster.sh("baton status || true").contains("fsck --repair"));
     let again = cluster.sh(&format!("baton recover --lost {names} --yes"));
@@ -68,6 +69,7 @@ fn the_runbooks_steps_recover_from_three_destroyed_council_disks() {
     let seats = numbers(&cluster.sh(list));
     let (printed, restored) = destroy_and_recover(&cluster, &seats[..3]);
     assert!(printed.contains("The council is refounded"), "{printed}");
+    assert!(printed.contains("The cluster goes on with nodes"), "{printed}");
     // Only a file whose chunk had all three copies there may have needed the backup.
     let affected = cluster.sh("cat affected.txt");
     assert_eq!(restored.len(), affected.matches("DATA LOST").count(), "{affected}");

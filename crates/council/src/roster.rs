@@ -33,6 +33,10 @@ pub struct Roster {
     agents: BTreeMap<NodeId, Heard>,
     /// How many reports there have been.
     reports: u64,
+    /// For each storage node, a version of the map that lists it.
+    listed: BTreeMap<NodeId, u64>,
+    /// A version that every node in touch has acknowledged.
+    witnessed: u64,
 }
 
 #[derive(Default)]
@@ -101,6 +105,28 @@ impl Roster {
         asked_after.is_some_and(|asked_after| last_number > asked_after)
     }
 
+    /// Brings [`Self::lacks_witnesses`] up to date.
+    pub fn call_roll(&mut self, map: &ClusterMap) {
+        let mut witnessed = map.version;
+        for (&node, info) in map.nodes.iter().filter(|(_, info)| info.stores) {
+            self.listed.entry(node).or_insert(map.version);
+            if !info.silent && info.standing != Standing::Removed {
+                witnessed = witnessed.min(self.acknowledged(node));
+            }
+        }
+        self.witnessed = self.witnessed.max(witnessed);
+    }
+
+    /// Whether the node's own disk, or that of another in touch, may not count it yet. After the loss of the
+    /// council's log, those counts are all that makes a recovery wait for it.
+    pub fn lacks_witnesses(&self, node: NodeId) -> bool {
+        self.listed.get(&node).is_some_and(|it| *it > self.witnessed.min(self.acknowledged(node)))
+    }
+
+    fn acknowledged(&self, node: NodeId) -> u64 {
+        self.last_report(node).map_or(0, |report| report.have)
+    }
+
     pub fn absences(&self, map: &ClusterMap) -> Absences {
         let silent = self.agents.iter().filter(|(node, _)| is_silent(map, node));
         silent.map(|(&node, heard)| (node, heard.silence, heard.absence)).collect()
@@ -115,6 +141,7 @@ impl Roster {
 
     /// Counts time spent listening.
     pub fn tick(&mut self, map: &ClusterMap, listened: Duration) {
+        self.call_roll(map);
         for (&node, info) in &map.nodes {
             if info.standing == Standing::Removed {
                 self.agents.remove(&node);

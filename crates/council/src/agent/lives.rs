@@ -1,20 +1,24 @@
 //! The agent's part in [refounding the council](crate::recover), and in shutting out the old one.
 
-use std::{io, rc::Rc};
+use std::{io, rc::Rc, time::Duration};
 
 use baton_host::Disk;
-use baton_wire::{Address, Call, Cast, Life, ReplicaId, Role};
+use baton_wire::{Address, Call, Cast, Life, ReplicaId, Role, timing::HOLD};
+use futures::future::join_all;
 
-use super::{Agent, Trust, disk::peers, seat::GROUP};
+use super::{Agent, Forever, Trust, disk::peers, seat::GROUP, seeds};
 use crate::{
     Error,
     founding::{DIR, read_sealed, write_sealed},
+    messages::CheckIn,
     recover::messages::{AdoptCharter, Deposition, Inquest, Outlived},
     state::{Charter, Council, Horizon},
 };
 
 const CHARTER: &str = "council/charter";
 const UNFINISHED_CHARTER: &str = "council/charter.new";
+/// Longer than an election, and well within the time for which a recovery first waits for the council.
+const UNHEARD_MAX: Duration = Duration::from_secs(4);
 
 pub fn read_charter(disk: &dyn Disk) -> io::Result<Option<Charter>> {
     read_sealed(disk, CHARTER)
@@ -50,6 +54,20 @@ impl Agent {
     /// Lost seats that were only cut off are still a majority of their own council, until they hear this.
     pub(super) fn dismiss(&self, leader: Address) {
         self.rpc.cast(leader, &Outlived(self.life()));
+    }
+
+    /// While no council answers, tells the seats where this node listens. Those that are left may have
+    /// missed its joining, and a report does not say.
+    pub(super) async fn make_itself_known(&self) -> Forever {
+        loop {
+            self.host().sleep(UNHEARD_MAX).await;
+            if self.heard.get().is_none_or(|(_, sent)| self.host().now() - sent > UNHEARD_MAX) {
+                let check_in =
+                    CheckIn { life: self.life(), endpoint: self.config.endpoint.clone() };
+                let seats = seeds(&self.config, &self.identity.borrow().peers);
+                join_all(seats.iter().map(|seat| self.rpc.call(seat.0, &check_in, HOLD))).await;
+            }
+        }
     }
 
     /// The charter that makes this replica a founder, if there is one.
@@ -93,7 +111,13 @@ impl Agent {
             horizon: identity.horizon.join(Horizon::of(map)),
             stamp: is_trusted.then_some(identity.stamp),
             is_checked: map.version > 0,
-            peers: identity.peers.clone(),
+            peers: self
+                .callers
+                .borrow()
+                .clone()
+                .into_iter()
+                .chain(identity.peers.clone())
+                .collect(),
             map: (map.version > have).then(|| map.clone()),
             seat: seat.filter(|it| is_trusted && identity.seat == Some(it.0.replica)),
             charter: self.charter.borrow().as_deref().cloned(),
@@ -109,6 +133,9 @@ impl Agent {
 
     /// The charter goes first, since the new identity has the old seat's log erased.
     async fn store(&self, charter: Charter) -> Result<(), Error> {
+        let map = charter.outcome().map;
+        // The node may have been off while the level was raised.
+        self.host().level().learn(map.level);
         let (disk, bytes) = (self.host().disk(), self.host().level().get().encode(&charter));
         let write = move || {
             write_sealed(&*disk, UNFINISHED_CHARTER, bytes)?;
@@ -116,7 +143,6 @@ impl Agent {
             disk.sync_dir(DIR)
         };
         self.host().blocking(write).await?;
-        let map = charter.outcome().map;
         let seat = charter.founders().into_iter().find(|seat| seat.node == self.host().node());
         self.charter.replace(Some(Rc::new(charter)));
         self.link.learn(&map);

@@ -13,7 +13,7 @@ mod vouch;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     rc::Rc,
 };
@@ -90,6 +90,8 @@ struct Agent {
     absences: RefCell<Absences>,
     /// The seats that have asked this one to vouch for them.
     askers: RefCell<BTreeSet<NodeId>>,
+    /// The agents that have looked for the council here, and where they listen. The map may lack some.
+    callers: RefCell<BTreeMap<NodeId, String>>,
     excused: Rc<RefCell<Excused>>,
     /// The council's log, once the node has had a seat.
     groups: OnceCell<Groups<Council>>,
@@ -124,6 +126,7 @@ pub async fn run(host: Host, config: Config) -> Result<(), Error> {
             agent.report(&nudges).boxed_local(),
             agent.keep_stamping().boxed_local(),
             agent.follow_level().boxed_local(),
+            agent.make_itself_known().boxed_local(),
         ];
         try_join_all(duties).await.map(|ends| ends[0])
     };
@@ -194,6 +197,7 @@ impl Agent {
             overdue: RefCell::default(),
             absences: RefCell::default(),
             askers: RefCell::default(),
+            callers: RefCell::default(),
             excused,
             seat: RefCell::new(None),
             on_probation: RefCell::new(None),

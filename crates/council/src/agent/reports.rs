@@ -156,7 +156,7 @@ impl Agent {
         Report {
             life: self.life(),
             stamp: self.identity.borrow().stamp,
-            have: self.version(),
+            have: self.witnessed_version(),
             capacity: space.total,
             free: space.free,
             full: load.is_some_and(|load| load.full),
@@ -165,6 +165,16 @@ impl Agent {
             copies: fresh.map(|(load, _)| load.copies.clone()),
             unverified: fresh.and_then(|(load, _)| load.unverified),
             on_probation: self.replicas_on_probation(),
+        }
+    }
+
+    /// A map is acknowledged only once the disk counts its storage nodes, since the council gives a new
+    /// node nothing until then. The roles have it meanwhile, so no failover waits for that write.
+    fn witnessed_version(&self) -> u64 {
+        let horizon = self.identity.borrow().horizon;
+        match horizon.lacks_nodes_of(self.history.borrow().map()) {
+            true => horizon.version,
+            false => self.version(),
         }
     }
 

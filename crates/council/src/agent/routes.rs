@@ -185,6 +185,9 @@ impl Routes {
                     return Err(Redirect::NotLeader(None));
                 }
                 endpoint.into_iter().for_each(|it| agent.host().introduce(from.node, it));
+                if let Some(endpoint) = endpoint.filter(|_| from.role == Role::Council) {
+                    agent.callers.borrow_mut().insert(from.node, endpoint.clone());
+                }
                 agent.answer(|leader| handler(leader, from.node, request)).await
             }
         };

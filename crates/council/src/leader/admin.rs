@@ -106,7 +106,7 @@ impl Leader {
     }
 
     pub async fn write_off(self: Rc<Self>, _: NodeId, WriteOff { trios }: WriteOff) -> Answer<()> {
-        let steps = plan::write_off(&self.council.state(), &self.roster.borrow(), &trios);
+        let steps = self.plan(|state, roster| plan::write_off(state, roster, &trios));
         if steps.is_empty() {
             return self.confirm().await;
         }

@@ -271,7 +271,7 @@ impl Leader {
                 &self.roster.borrow(),
             );
             let calm = self.calm_for.get() >= CALM_AFTER;
-            let steps = planner.plan(&self.council.state(), &self.roster.borrow(), calm);
+            let steps = self.plan(|state, roster| planner.plan(state, roster, calm));
             if !steps.is_empty() {
                 tracing::info!(steps = steps.len(), "rearranging replicas, leaders or trios");
                 tracing::debug!(?steps);

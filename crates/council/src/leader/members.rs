@@ -122,7 +122,7 @@ impl Leader {
 
     pub async fn need_trio(self: Rc<Self>, node: NodeId, need: NeedTrio) -> Answer<MapUpdate> {
         self.confirm().await?;
-        let steps = plan::trio_without(&self.council.state(), &self.roster.borrow(), &need.avoid);
+        let steps = self.plan(|state, roster| plan::trio_without(state, roster, &need.avoid));
         if !steps.is_empty() {
             self.commit(Command::Plan(steps)).await?;
         }

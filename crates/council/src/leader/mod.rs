@@ -33,7 +33,7 @@ use status::Progress;
 use crate::{
     leases::{Leases, Overdue},
     roster::{Absences, Roster},
-    state::{Command, Council},
+    state::{Command, Council, State, Step},
 };
 
 /// How long, for each node in the cluster, requests gather before they share a read-index. It
@@ -113,6 +113,13 @@ impl Leader {
 
     fn per_node(&self, time: Duration) -> Duration {
         time * self.council.state().map().nodes.len() as u32
+    }
+
+    /// A node may have joined since the last tick, so the roll is called first.
+    fn plan(&self, planner: impl FnOnce(&State, &Roster) -> Vec<Step>) -> Vec<Step> {
+        let (state, mut roster) = (self.council.state(), self.roster.borrow_mut());
+        roster.call_roll(state.map());
+        planner(&state, &roster)
     }
 
     async fn log(&self, command: Command) -> Answer<Result<(), Denied>> {

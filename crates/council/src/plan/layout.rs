@@ -44,6 +44,8 @@ pub struct Site<'a> {
     pub node: NodeId,
     pub info: &'a NodeInfo,
     absence: Duration,
+    /// It has only just joined, and a recovery could overlook whatever it was given.
+    is_unwitnessed: bool,
     rack: usize,
     /// Its capacity, relative to the mean.
     pub weight: f64,
@@ -61,7 +63,7 @@ pub struct Site<'a> {
 
 impl Site<'_> {
     pub fn is_serving(&self) -> bool {
-        self.info.is_serving()
+        self.info.is_serving() && !self.is_unwitnessed
     }
 
     pub fn takes_chunks(&self) -> bool {
@@ -267,6 +269,7 @@ fn empty_sites<'a>(state: &'a State, roster: &Roster) -> Vec<Site<'a>> {
         node,
         info,
         absence: roster.absence(node),
+        is_unwitnessed: roster.lacks_witnesses(node) && !state.holds_anything(node),
         // Release 0.1.0 stored labels as they were typed.
         rack: match crate::tidy_rack(&info.rack) {
             label if label.is_empty() => at,

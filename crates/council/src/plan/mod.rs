@@ -12,7 +12,7 @@ mod trios;
 
 use std::time::Duration;
 
-use baton_consensus::{Machine, Table};
+use baton_consensus::Table;
 use baton_wire::{
     Level, NodeId, TrioId,
     council::Soundness,

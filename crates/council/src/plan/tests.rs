@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_consensus::Machine;
 use baton_wire::{
     Level, TrioId,
     admin::Denied,
@@ -106,7 +107,8 @@ impl Model {
         }
         for (&node, &capacity) in &self.up {
             let trios = Some(held.remove(&node).unwrap_or_default());
-            self.roster.hear(node, Report { capacity, trios, ..Report::default() });
+            self.roster
+                .hear(node, Report { have: map.version, capacity, trios, ..Report::default() });
         }
         self.log(Command::Conditions(self.roster.corrections(&map))).unwrap();
     }

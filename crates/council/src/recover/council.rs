@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_rpc::Seed;
 use baton_wire::{
     Life, NodeId,
     admin::CarryOn,
-    map::{ClusterMap, DiskState, Standing},
+    map::{ClusterMap, DiskState, NodeInfo, Standing},
 };
 
 use super::{
@@ -44,6 +45,18 @@ impl Findings {
         let maps = all().filter_map(|it| it.map.as_ref()).chain([&estate.map, &self.estate.map]);
         let map = maps.max_by_key(|it| order(it)).cloned().unwrap_or_default();
         self.estate = Estate { map, ..estate };
+    }
+
+    /// Adds to the map the nodes that joined after it. One that has never had a map holds nothing.
+    fn enlist_latecomers(&mut self, seeds: &[Seed]) {
+        for (node, endpoint) in self.depositions.values().flat_map(|it| &it.peers).chain(seeds) {
+            if self.depositions.get(node).is_some_and(|said| said.horizon.version > 0) {
+                let info = self.estate.map.nodes.entry(*node).or_default();
+                if !info.stores {
+                    *info = NodeInfo { endpoint: endpoint.clone(), stores: true, ..info.clone() };
+                }
+            }
+        }
     }
 
     fn life(&self) -> Life {
@@ -88,7 +101,7 @@ impl Recovery<'_> {
         let damage = if can_go_on(&Vec::from_iter(seats.map(|it| it.0.clone()))) {
             CouncilDamage::Waiting
         } else {
-            self.require_all(map, |node| findings.depositions.contains_key(node))?;
+            self.require_everybody(&findings)?;
             CouncilDamage::Lost { behind: findings.presumed_horizon().version - map.version }
         };
         Ok((damage, findings.estate.map))
@@ -102,12 +115,13 @@ impl Recovery<'_> {
 
     pub(super) async fn refound_council(&self) -> Result<(), Refused> {
         let mut findings = self.inquire().await?;
-        self.require_all(&findings.estate.map, |node| findings.depositions.contains_key(node))?;
+        self.require_everybody(&findings)?;
         let life = Life(findings.life().0 + 1);
         let inquest = Inquest { promise: Some(life), have: findings.estate.map.version };
         let nodes = std::mem::take(&mut findings.depositions).into_keys();
         findings.add(self.ask_each(nodes, &inquest).await);
-        self.require_all(&findings.estate.map, |node| findings.depositions.contains_key(node))?;
+        findings.enlist_latecomers(self.seeds);
+        self.require_everybody(&findings)?;
 
         let adopt = AdoptCharter(self.draw_up(&findings, life)?);
         let adopted = self.ask_each(findings.depositions.into_keys(), &adopt).await;
@@ -154,6 +168,7 @@ impl Recovery<'_> {
             self.council.learn(&findings.estate.map);
             due.extend(self.survivors(&findings.estate.map).filter(|node| !asked.contains(node)));
         }
+        findings.enlist_latecomers(self.seeds);
         let map = &findings.estate.map;
         if map.version == 0 {
             return Err(Refused::NoMap);
@@ -164,12 +179,13 @@ impl Recovery<'_> {
         Ok(findings)
     }
 
-    /// How far the map had got before the council was refounded, if that was on an old one.
-    pub(super) async fn horizon(&self, map: &ClusterMap) -> Horizon {
-        let is_old = map.shards.values().any(|info| info.seats.are_unknown());
-        let inquest = Inquest { promise: None, have: u64::MAX };
-        let answers = self.ask_each(self.survivors(map).filter(|_| is_old), &inquest).await;
-        answers.into_values().flatten().map(|it| it.horizon).fold(Horizon::of(map), Horizon::join)
+    /// This comes before there is a council, which new machines could join, and so make up the count.
+    fn require_everybody(&self, findings: &Findings) -> Result<(), Refused> {
+        self.require_all(&findings.estate.map, |node| findings.depositions.contains_key(node))?;
+        match findings.horizon().unlisted(&findings.estate.map, self.lost) {
+            0 => Ok(()),
+            unlisted => Err(Refused::Unlisted(unlisted)),
+        }
     }
 
     fn require_all(&self, map: &ClusterMap, has: impl Fn(&NodeId) -> bool) -> Result<(), Refused> {

@@ -46,6 +46,8 @@ pub struct Damage {
     pub shards: BTreeMap<ShardId, usize>,
     /// The trios that have no holder left, and how many there are in all.
     pub trios: (usize, usize),
+    /// The storage nodes that it goes on with.
+    pub survivors: Vec<NodeId>,
 }
 
 impl Damage {
@@ -107,7 +109,7 @@ impl Recovery<'_> {
     pub async fn assess(&self) -> Result<Damage, Refused> {
         let (council, map) = match self.map().await {
             Ok(map) => {
-                self.check_lost(&map, self.horizon(&map).await).await?;
+                self.check_lost(&map, Horizon::of(&map)).await?;
                 (CouncilDamage::None, map)
             }
             Err(_) => self.assess_council().await?,
@@ -120,7 +122,8 @@ impl Recovery<'_> {
             // Without a council, a node that has restarted does not even open its shards.
             _ => self.stricken_by_map(&map),
         };
-        Ok(Damage { council, shards, trios: (self.lost_trios(&map).len(), map.trios.len()) })
+        let trios = (self.lost_trios(&map).len(), map.trios.len());
+        Ok(Damage { council, shards, trios, survivors: self.survivors(&map).collect() })
     }
 
     /// Gives the shards that it has refounded. They serve once their tables have been copied.

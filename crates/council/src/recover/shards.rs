@@ -12,7 +12,7 @@ use baton_wire::{
 };
 
 use super::{Recovery, Refused, can_go_on, fill_seats, removed_nodes};
-use crate::state::{Horizon, QUORUM, Refounding};
+use crate::state::{QUORUM, Refounding};
 
 /// More terms than a survivor can have missed, leaps after blackouts included.
 const TERM_LEAP: u64 = 1 << 32;
@@ -28,9 +28,6 @@ impl Recovery<'_> {
     /// It goes by the replicas' own logs, since the map may be a swap behind.
     pub(super) async fn stricken_shards(&self) -> Result<(ClusterMap, Stricken), Refused> {
         let map = self.map().await?;
-        if let unlisted @ 1.. = self.horizon(&map).await.nodes - Horizon::of(&map).nodes {
-            return Err(Refused::Unlisted(unlisted));
-        }
         let survivors = BTreeSet::from_iter(self.survivors(&map));
         let asked = survivors.iter().copied().filter(|it| map.nodes[it].disk == DiskState::Present);
         let mut answers = self.ask_each(asked, &ListRemains { map_version: map.version }).await;

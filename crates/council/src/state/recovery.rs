@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use baton_consensus::{Machine, Table};
 use baton_wire::{
-    Life, NodeId, ReplicaId, ShardId, TrioId,
+    Level, Life, NodeId, ReplicaId, ShardId, Since, TrioId, encode,
     map::{
         ClusterMap, DiskState, MapChange, NodeInfo, Origin, Seats, SessionInfo, ShardInfo,
         Standing, TrioInfo, TrioMember,
@@ -38,6 +38,9 @@ pub struct Horizon {
     pub nodes: u32,
     shards: u32,
     trios: u32,
+    /// A checksum of those nodes' numbers, so that no other node can make up the count.
+    #[serde(with = "Since::<7>")]
+    roll: Option<u32>,
 }
 
 /// The first command of a council that is founded anew.
@@ -63,27 +66,55 @@ pub struct Refounding {
 
 impl Horizon {
     pub fn of(map: &ClusterMap) -> Self {
+        let nodes = storage_nodes(map);
         Self {
             version: map.version,
-            nodes: map.nodes.values().filter(|info| info.stores).count() as u32,
+            nodes: nodes.len() as u32,
+            roll: (map.level >= Level(7)).then(|| checksum(&nodes)),
             shards: map.shards.len() as u32,
             trios: map.trios.len() as u32,
         }
     }
 
-    /// Whether the map has a shard or a trio that is beyond it, and so could be forgotten with its files.
+    /// Whether the map has a node, a shard or a trio that is beyond it, and so could be forgotten with its files.
     pub fn lacks_parts_of(self, map: &ClusterMap) -> bool {
-        map.shards.len() > self.shards as usize || map.trios.len() > self.trios as usize
+        self.lacks_nodes_of(map)
+            || map.shards.len() > self.shards as usize
+            || map.trios.len() > self.trios as usize
+    }
+
+    pub fn lacks_nodes_of(self, map: &ClusterMap) -> bool {
+        map.version > self.version
+            && map.nodes.values().filter(|info| info.stores).count() > self.nodes as usize
+    }
+
+    /// How many of its storage nodes, at least, are neither in the map nor among `others`.
+    pub fn unlisted(self, map: &ClusterMap, others: &[NodeId]) -> u32 {
+        let mut nodes = storage_nodes(map);
+        nodes.extend(others);
+        let differ = self.roll.is_some_and(|roll| roll != checksum(&nodes));
+        self.nodes.saturating_sub(nodes.len() as u32).max(differ.into())
     }
 
     pub fn join(self, other: Self) -> Self {
+        let rank = |it: Self| (it.nodes, it.version, it.roll);
+        let (nodes, _, roll) = rank(self).max(rank(other));
         Self {
             version: self.version.max(other.version),
-            nodes: self.nodes.max(other.nodes),
+            nodes,
+            roll,
             shards: self.shards.max(other.shards),
             trios: self.trios.max(other.trios),
         }
     }
+}
+
+fn storage_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
+    map.nodes.iter().filter(|(_, info)| info.stores).map(|(node, _)| *node).collect()
+}
+
+fn checksum(nodes: &BTreeSet<NodeId>) -> u32 {
+    crc32c::crc32c(&encode(nodes))
 }
 
 impl State {

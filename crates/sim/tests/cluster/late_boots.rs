@@ -3,8 +3,9 @@
 use baton_sim::{Cluster, name};
 use baton_wire::{
     Call, NodeId, ShardId,
-    admin::{GetAwaited, Safety},
+    admin::{GetAwaited, Safety, SetStanding},
     council::WatchMap,
+    map::Standing,
 };
 use baton_world::{Envelope, Verdict};
 use futures::future::{join, join_all};
@@ -211,8 +212,16 @@ fn a_new_shard_does_not_wait_for_a_founder_that_has_died() {
     tell(0, 5, async |cluster| {
         let newcomer = cluster.add(Some("rack-5".into()));
         cluster.until(|status| status.nodes.iter().filter(|it| it.info.stores).count() == 6).await;
+        // It is given nothing until it has recorded its own joining, so it must die only after that.
+        let set = async |standing| cluster.ask(SetStanding { node: newcomer, standing }).await;
+        set(Standing::Maintenance).await.unwrap();
+        cluster.world.sleep(2 * SECOND).await;
         cluster.world.power_cut(newcomer);
+        assert_eq!(cluster.status().await.shards, 5);
+        set(Standing::Active).await.unwrap();
         cluster.until(|status| status.shards == 6).await;
+        let (_, newest) = cluster.map().await.shards.pop_last().unwrap();
+        assert!(newest.seats.founders.iter().any(|it| it.node == newcomer));
         expect_service(cluster).await;
     });
 }

@@ -13,10 +13,10 @@ use baton_wire::{
     Ino, NodeId, Role, ShardId,
     admin::{GetMap, SetStanding},
     fs::{Kind, Name, RenameMode},
-    map::{ClusterMap, Seats, Standing},
+    map::{ClusterMap, Seats, Standing, VOTERS},
     timing::ORPHAN_GRACE,
 };
-use baton_world::Verdict;
+use baton_world::{DiskFaults, Envelope, Verdict};
 
 use crate::{
     disk_changes::{fill, tell},
@@ -26,6 +26,8 @@ use crate::{
 const FILES: u8 = 36;
 /// The method of the call that has the council refound shards.
 const REFOUND_SHARDS: u16 = 741;
+/// That by which an agent has its disk recorded.
+const REGISTER: u16 = 121;
 
 /// Each path, with its directory, its last name, and what that means.
 type Tree = BTreeMap<String, (Ino, Name, Ino)>;
@@ -475,6 +477,148 @@ fn recovery_keeps_a_write_that_only_a_replica_added_just_before_the_loss_has() {
             cluster.heal_and_check(3 * MINUTE).await.unwrap();
         });
     }
+}
+
+async fn join(cluster: &Cluster) -> NodeId {
+    let node = cluster.add(Some(format!("rack-{}", cluster.nodes().len())));
+    while !cluster.map().await.nodes.get(&node).is_some_and(|info| info.stores) {
+        cluster.world.sleep(MILLI).await;
+    }
+    node
+}
+
+/// Saves a file while two of the five founders are off. The other three are destroyed as soon as a new node
+/// has a replica of it, and all but that node restart. Gives those three, the new node and the file.
+async fn leave_a_file_to_a_newcomer(cluster: &Cluster) -> ([NodeId; 3], NodeId, Ino) {
+    let (world, lost) = (&cluster.world, [0, 1, 2].map(NodeId));
+    [3, 4].into_iter().for_each(|node| world.power_cut(NodeId(node)));
+    let file = cluster.mount(lost[0]).put(ROOT, &name("last"), 0, "words".into()).await.unwrap();
+    world.sleep(70 * SECOND).await;
+    let newcomer = join(cluster).await;
+    loop {
+        let holders = nodes_of(&cluster.map().await.shards[&ROOT.shard()].seats);
+        if holders.contains(&newcomer) && holders.len() == VOTERS {
+            break;
+        }
+        world.sleep(10 * MILLI).await;
+    }
+    destroy(cluster, &lost);
+    for node in cluster.nodes().into_iter().filter(|node| *node != newcomer) {
+        world.power_cut(node);
+        cluster.start(node);
+    }
+    (lost, newcomer, file)
+}
+
+/// Drops these packets for ten seconds, from when the node next asks to register.
+fn drop_as_it_registers(
+    cluster: &Cluster,
+    node: NodeId,
+    these: impl Fn(&Envelope) -> bool + 'static,
+) {
+    let (host, until) = (cluster.operator().host().clone(), Cell::new(None));
+    cluster.world.set_filter(move |it| {
+        if it.method() == REGISTER && it.from.node == node {
+            until.update(|it| it.or(Some(host.now() + 10 * SECOND)));
+        }
+        if these(it) && Some(host.now()) < until.get() { Verdict::Drop } else { Verdict::Pass }
+    });
+}
+
+fn slow_down_disk(cluster: &Cluster, node: NodeId) {
+    let latency = 3 * SECOND..3 * SECOND;
+    cluster.world.set_disk_faults(node, DiskFaults { latency, ..DiskFaults::default() });
+}
+
+#[test]
+fn recovery_waits_for_a_node_that_joined_just_before_the_loss_and_is_off() {
+    for mistyped in [&[][..], &[NodeId(99)]] {
+        tell(0, 5, async |cluster| {
+            // This one is given no replica. It only sees the other join, and is slow to record that.
+            let node = join(cluster).await;
+            cluster.ask(SetStanding { node, standing: Standing::Maintenance }).await.unwrap();
+            slow_down_disk(cluster, node);
+            let (lost, newcomer, file) = leave_a_file_to_a_newcomer(cluster).await;
+            cluster.world.power_cut(newcomer);
+            cluster.world.set_disk_faults(node, DiskFaults::default());
+            let named = [&lost, mistyped].concat();
+            assert_eq!(try_recover(cluster, &named).await, Err(Refused::Unlisted(1)));
+            cluster.start(newcomer);
+            recover(cluster, &lost).await;
+            assert_eq!(cluster.mount(cluster.add(None)).get(file).await.unwrap(), b"words");
+        });
+    }
+}
+
+#[test]
+fn recovery_finds_a_running_node_that_no_other_survivor_has_heard_of() {
+    for has_restarted in [true, false] {
+        tell(0, 5, async |cluster| {
+            let node = join(cluster).await;
+            cluster.world.sleep(5 * SECOND).await;
+            cluster.world.power_cut(node);
+            cluster.world.sleep(2 * MINUTE).await;
+            let (lost, newcomer, file) = leave_a_file_to_a_newcomer(cluster).await;
+            drop_as_it_registers(cluster, newcomer, move |it| {
+                it.method() == REGISTER && it.from.node == newcomer
+            });
+            if has_restarted {
+                cluster.world.power_cut(newcomer);
+                cluster.start(newcomer);
+            }
+            let damage = recover(cluster, &lost).await;
+            assert_eq!(
+                cluster.mount(cluster.add(None)).get(file).await.unwrap(),
+                b"words",
+                "{damage:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_new_node_is_given_nothing_while_a_node_in_touch_has_not_recorded_it() {
+    tell(0, 8, async |cluster| {
+        let seats = nodes_of(&cluster.map().await.council);
+        let slow = cluster.nodes().into_iter().find(|node| !seats.contains(node)).unwrap();
+        slow_down_disk(cluster, slow);
+        let newcomer = join(cluster).await;
+        let has_a_seat = |map: &ClusterMap| {
+            map.shards.values().flat_map(|info| &info.seats.wanted).any(|it| it.node == newcomer)
+        };
+        for _ in 0..29 {
+            let map = cluster.map().await;
+            assert!(!map.nodes[&slow].silent);
+            assert!(!has_a_seat(&map));
+            cluster.world.sleep(100 * MILLI).await;
+        }
+        // A dead node must not keep its own replacement out.
+        cluster.world.power_cut(slow);
+        cluster.world.sleep(30 * SECOND).await;
+        assert!(has_a_seat(&cluster.map().await));
+    });
+}
+
+#[test]
+fn what_cut_off_nodes_save_after_being_declared_lost_stays_on_their_disks() {
+    tell(0, 12, async |cluster| {
+        let (world, lost) = (&cluster.world, three_seats_with_the_root(&cluster.map().await));
+        let others = Vec::from_iter(cluster.nodes().into_iter().filter(|it| !lost.contains(it)));
+        world.isolate(&lost);
+        recover(cluster, &lost).await;
+        let file = cluster.mount(lost[0]).put(ROOT, &name("theirs"), 0, big(1)).await.unwrap();
+        world.heal();
+        world.sleep(2 * MINUTE).await;
+        assert!(lost.iter().any(|node| cluster.has_stopped(*node)));
+
+        cluster.nodes().into_iter().for_each(|node| world.power_cut(node));
+        lost.iter().for_each(|node| cluster.start(*node));
+        while cluster.try_carry_on(&others).await.is_err() {
+            world.sleep(SECOND).await;
+        }
+        world.sleep(30 * SECOND).await;
+        assert!(cluster.mount(lost[0]).get(file).await.unwrap() == big(1));
+    });
 }
 
 /// To the nodes that were named as lost, this is a partition in which they are the majority.
