@@ -23,7 +23,7 @@ During a purge it still does not wait for its commit: the other nodes' next read
 
 ## Before Linux 6.16
 
-[On 6.1 both tests fail](testing-on-an-old-kernel.md#what-it-found). An audit asked whether that is a departure. **It is not: it can be mended, and stays a known issue.** All of this is from reading, and nothing was built or run.
+[On 6.1 both tests fail](testing-on-an-old-kernel.md#what-it-found). An audit asked whether that is a departure. **It is not, and it has been mended.**
 
 **Is it promised?** The five promises name only `fsync` and `close`. POSIX describes `munmap` as removing a mapping, and has `msync` for saving. 79df4b7's manual says "usually", and lists the rest as a bug.
 But 181 and 192 old loads of 199 are not that, on a kernel which that manual accepts. And [D16](../docs/promises.md#the-documents) names `munmap` with no exception.
@@ -37,11 +37,37 @@ But 181 and 192 old loads of 199 are not that, on a kernel which that manual acc
 | The last reference sends `RELEASE` | That is synchronous only for `fuseblk` and virtiofs. Even there a write-back under way has a reference of its own, and drops it in the background |
 
 **The other node's load can be held.** It is old only because that node keeps a page while the owner has one that can be stored into. Both pages come by a `READ`, and the `close` comes by a `FLUSH`, and all three wait for a daemon.
-So on such a kernel the cure is to make the [claim](one-owner-of-storable-pages.md) exclude readers too, while a mapping has outlived its descriptor (`has_closed_storer`):
+So on such a kernel the [claim](one-owner-of-storable-pages.md) excludes readers too, once a mapping has outlived a descriptor (`client/src/exclusion.rs`):
 
-1. Before it answers that `FLUSH`, and any later fill, the owner logs its claim as exclusive and has the other nodes drop their pages (`purge_others`) and their read tokens.
-2. Another node's fill or `read` first makes the owner yield, as a change does now. A yield already waits until the kernel has no copy left.
-3. The claim becomes an ordinary one at the `RELEASE`, which follows the last write-back.
+1. That `FLUSH` is answered after a yield, which ends the ordinary claim.
+2. The next claim takes the write token first, and keeps it. No page is filled until the other nodes have dropped theirs.
+3. Another node's `open`, fill or `read` recalls the token, as it always did. The token goes back at the end of a yield, which waits until the kernel has no copy left.
+4. That ends with the release of the last handle that can store, which follows its last write-back.
 
-**What it would cost,** on those kernels only. A storer and a reader take turns at some milliseconds each, and readers wait about 10 s for a dead owner. A read that waits for a yield is a new edge, of the kind that deadlocked
-the first version of claims, so `crates/models/src/pages.rs` must have it first.
+| Option | Outcome |
+|---|---|
+| Log the claim as exclusive, and have the leader make its owner yield before a read | Our first plan. It needs a new record, and a new stall for reads. The write token is both already. Not built |
+| **Keep the write token** | No message or format changes, and older nodes take part as they are |
+| Do so after every `close` of a descriptor that can store | Before 6.6 every such descriptor reads through claimed pages, so each `close` would empty the cache, and an `exec` would make a database exclusive. An eBPF program now reads whether the file has a shared mapping. Without it, as on a trial node, we assume one |
+
+**What it costs,** on those kernels only, and not timed. Each such `close` makes one more local request. A storer and a reader take turns, at a few commits each, and readers wait about 10 s for a dead owner.
+
+**The model** has 5.7 million states with one such mount and 5.4 with two. It needs three more rules:
+
+| Without this rule | What happens |
+|---|---|
+| A fill first has the other mount drop its pages | K17 |
+| A truncation shares the token that its own mount keeps for pages | It waits for the token to go back, that for the yield, and that for a page which the truncation holds back |
+| A truncation that waits for other nodes gives way | Their size cannot rise past a knock, which waits for a read, that for the token, and so on as above |
+
+**What is left.** The last rule is an error: the truncation gives `EIO` once the yield has stood for 6 s, although it has been committed. Only the model has shown it. `circles::a_closed_file_with_dirty_pages_*` aims at it, and has not met it.
+To let the token go instead would bring the old load back. To refuse every such truncation before its commit would fail calls that are in no circle, since the kernel repeats one only once, and only by name.
+
+Two cases are from reading, and are not held:
+
+- Before 6.6 a `write` of a whole page puts that page within reach of mappings before any request. A store that another thread makes into it while the `write` runs shows elsewhere with that write, and not sooner.
+- If one of the node's own changes to the file gives `EIO`, the token goes back at once, and the yield follows. A newer kernel's `munmap` also stops waiting when the shard does not answer.
+
+**A crash forgot the `close`,** on every kernel, so the next daemon answered write-backs at once. It now assumes one for each handle that can store.
+
+**Tests.** The two above, `refreshes::stores_on_both_sides_of_a_close_*` and `refreshes::stores_show_once_munmap_has_returned_though_*`, under `scripts/test-old-kernel`.

@@ -21,7 +21,7 @@ Besides [K2 and K4](bug-k2-k4-on-older-kernels.md), on Debian's 6.1.0-47. The fi
 |---|---|---|
 | On healthy nodes `msync` gave `EIO`, and the log blamed a crash (`circles::a_file_that_is_resized_by_name_*`) | A truncation holds the copies back. A yield's purge found only clean pages, and forgot their twins. A request of our own through the queue was supposed to flush the copies out, but they were not in it yet. | A yield waits until the inode has no copy left, which an eBPF program reads (`kernel/witness/write_backs.rs`). So does an unlock, which could overtake them too; that was found by reading. |
 | A lengthening stood for a second, and then went on regardless (`circles::lengthening_a_file_does_not_wait_*`) | The wait for such a copy has another name in a stack. | Both are known. |
-| 181 and 192 loads of 199 were old just after another node's `munmap` ([K17](bug-k17-munmap-did-not-settle.md)) | `fuse_vma_close` waits only for the pages. It sends nothing that waits for an answer. | **Open.** The daemon has no moment at which to hold the call, but it [could hold the other node's load](bug-k17-munmap-did-not-settle.md#before-linux-616). |
+| 181 and 192 loads of 199 were old just after another node's `munmap` ([K17](bug-k17-munmap-did-not-settle.md)) | `fuse_vma_close` waits only for the pages. It sends nothing that waits for an answer. | The daemon has no moment at which to hold the call, so it [holds the other node's load](bug-k17-munmap-did-not-settle.md#before-linux-616). |
 | A trial node in a pid namespace gave `EIO` just after a crash | Before 6.5 the dead mount stays, and callers were checked for its locks although it had none. | Such a mount is passed over. |
 
 Taking the file's lock would also have shown that a truncation is over, with no eBPF. But the truncation goes on to wait for a read that waits for the yield.

@@ -106,7 +106,9 @@ impl Claim {
     /// If not, the bytes that were read must not be given to the kernel.
     pub fn lasts(&self) -> bool {
         let claims = self.file.claims.get();
-        claims.granted.is_some_and(|it| self.client.session_is(it)) && claims.number == self.number
+        claims.granted.is_some_and(|it| self.client.session_is(it))
+            && claims.number == self.number
+            && !self.file.has_lost_exclusion()
     }
 }
 
@@ -157,7 +159,11 @@ impl Client {
             it.restarts = if it.reads == 0 { restarts } else { it.restarts.max(restarts) };
             it.reads += 1;
         });
-        Ok(Some(Claim { client: self.clone(), number: file.claims.get().number, file }))
+        let claim = Claim { client: self.clone(), number: file.claims.get().number, file };
+        if claim.file.is_kept_for_pages() {
+            self.purge_others(ino).await?;
+        }
+        Ok(Some(claim))
     }
 
     /// The same before the kernel is given another size for a file that has such pages.
@@ -179,7 +185,7 @@ impl Client {
     async fn await_grant(&self, file: &Rc<File>) -> Result<bool> {
         // A yield may be waiting for a cut under the grant of a session that has ended.
         file.with_claims(|it| {
-            it.granted.take_if(|session| !self.session_is(*session));
+            it.granted.take_if(|session| !self.session_is(*session) || file.has_lost_exclusion());
             it.may_own = true;
         });
         let (mut failure, is_idle) = (None, |it: Claims| it.asking.is_none() && !it.is_yielding);
@@ -205,17 +211,24 @@ impl Client {
     async fn ask_for_claim(self, file: Rc<File>, number: u64, fails: oneshot::Sender<Errno>) {
         let asked = async {
             let (session, ino) = (self.session().await?, file.ino);
-            self.ask(ino.shard(), Query::Claim { ino, number }).await.map(|_| session)
+            let hold = self.hold_for_claim(&file).await?;
+            self.ask(ino.shard(), Query::Claim { ino, number }).await.map(|_| (session, hold))
         };
         let asked = asked.await.map_err(|error| fails.send(error)).ok();
-        file.with_claims(|it| {
-            it.asking = None;
-            // A yield that began meanwhile would answer for this claim too.
-            if let Some(session) = asked.filter(|_| it.number == number && !it.is_yielding) {
+        file.with_claims(|it| it.asking = None);
+        // A yield that began meanwhile would answer for this claim too.
+        if let Some((session, hold)) = asked
+            && file.claims.get().number == number
+            && !file.is_yielding()
+            && (hold.is_some() || !self.0.kernel.hides_stores(file.ino))
+        {
+            file.with_claims(|it| {
                 (it.granted, it.last_grant) = (Some(session), Some(Grant { session, number }));
                 it.last_read = self.0.host.now();
-            }
-        });
+            });
+            file.exclusion.replace(hold);
+            self.yield_if_token_is_wanted(&file);
+        }
     }
 
     /// Whether this mount, or the process that it took over from, has claimed the file.
@@ -231,6 +244,7 @@ impl Client {
             (it.granted, it.last_grant, it.may_own) = (None, None, false);
             it.number += u64::from(may_own);
         });
+        file.exclusion.take();
         if may_own {
             self.spawn(|client| async move {
                 file.until_claims(|it| it.asking != Some(number)).await;
@@ -282,7 +296,10 @@ impl Client {
         }
     }
 
-    fn start_yield(&self, file: &Rc<File>, Range { start, end }: Range<u64>) {
+    pub(crate) fn start_yield(&self, file: &Rc<File>, bytes: Range<u64>) {
+        // Every yield gives the write token back.
+        let Range { start, end } =
+            if file.exclusion.borrow().is_some() { 0..u64::MAX } else { bytes };
         let widen = |(from, to): (u64, u64)| (from.min(start), to.max(end));
         file.with_claims(|it| it.wanted = Some(it.wanted.map_or((start, end), widen)));
         if !file.is_yielding() {
@@ -303,6 +320,7 @@ impl Client {
 
     async fn finish_write_backs(&self, file: &Rc<File>) {
         file.until_claims(|it| it.write_backs == 0).await;
+        file.exclusion.take();
         // Otherwise the rival would wait for the write token, and meanwhile lose the pages to us again.
         self.give_back(file);
         file.changed.until(|| file.buffer.borrow().as_ref().is_none_or(|it| !it.returning)).await;

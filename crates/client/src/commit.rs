@@ -76,6 +76,7 @@ impl Client {
             }
             buffer.returning |= buffer.holds == 0;
         }
+        self.yield_if_token_is_wanted(file);
         self.seal(file);
     }
 

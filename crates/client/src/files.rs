@@ -79,6 +79,8 @@ pub(crate) struct File {
     pub(crate) contended_until: Cell<Time>,
     /// Keeps the token for a system call that may have more pieces to append.
     pub(crate) call: RefCell<Option<Hold>>,
+    /// Keeps it from the grant of an exclusive claim until its pages have been yielded.
+    pub(crate) exclusion: RefCell<Option<Hold>>,
     /// See [`Client::strip_with_writes`].
     pub(crate) strip: Cell<Strip>,
     pub(crate) freshness: Cell<Freshness>,
@@ -305,6 +307,7 @@ impl Client {
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             call: RefCell::default(),
+            exclusion: RefCell::default(),
             strip: Cell::default(),
             freshness: Cell::default(),
             claims: Cell::default(),

@@ -52,9 +52,10 @@ impl Client {
     }
 
     pub(crate) async fn hold_in_turn(&self, file: &Rc<File>) -> Result<Hold> {
-        // Whoever is waiting for the token goes first, unless a call keeps it that needs our turn.
+        // Whoever is waiting for the token goes first, unless a call or a yield keeps it that needs our turn.
         let is_staying = || {
             file.is_kept_for_call()
+                || file.is_kept_for_pages()
                 || file.buffer.borrow().as_ref().is_none_or(|it| !it.is_wanted_back)
         };
         self.wait_for_buffer(file, is_staying).await?;

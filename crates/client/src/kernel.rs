@@ -55,6 +55,11 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
+    /// Whether a program may take its stores into the file for shown before we have heard of them.
+    fn hides_stores(&self, _ino: Ino) -> bool {
+        false
+    }
+
     /// Fetches the inode's owner or place, and gives it to the kernel if that may need it.
     fn push(&self, _ino: Ino, _what: Lasting) -> LocalBoxFuture<'static, ()> {
         Box::pin(ready(()))

@@ -23,6 +23,7 @@ mod create;
 mod dating;
 mod detour;
 mod doubt;
+mod exclusion;
 mod files;
 mod handoff;
 mod handover;

@@ -283,7 +283,8 @@ impl Client {
         let Some(file) = self.file_if_open(ino) else { return Ok(()) };
         let (Freshness { unsettled, purged_under, .. }, token) =
             (file.freshness.get(), file.kept_token());
-        let may_be_old = unsettled.is_some() || self.unsaved(ino).is_some();
+        let may_be_old =
+            unsettled.is_some() || self.unsaved(ino).is_some() || file.is_kept_for_pages();
         if may_be_old && (token.is_none() || token != purged_under) {
             self.ask(ino.shard(), Query::Purge { ino }).await?;
             file.with_freshness(|it| it.purged_under = token);

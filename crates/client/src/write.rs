@@ -131,6 +131,9 @@ impl Client {
         let answer = self.change(session, file.ino, change).await;
         match answer.as_ref().ok().and_then(|answer| attr_of(answer, file.ino).ok()) {
             Some(attr) => file.buffer.borrow_mut().iter_mut().for_each(|b| b.follow(&attr)),
+            // A refusal has changed nothing, and the token must not go before the pages.
+            None if file.is_kept_for_pages()
+                && answer.as_ref().is_err_and(|it| *it != Errno::IO) => {}
             // We no longer know the size. Getting the token anew will tell us.
             None => self.give_back_now(file),
         }

@@ -11,6 +11,8 @@
 //! - A knock and that caller set the size first, and clear the last page from there on at any later time.
 //! - Until a truncation is answered no page is written back, and until its caller is done no knock lands.
 //!
+//! Where `munmap` waits for nothing, a claim is exclusive: it keeps the write token until its yield has ended.
+//!
 //! There is no clock here, so no wait is given up. Nothing fails either: that is left to [`crate::tokens`].
 
 mod steps;
@@ -22,6 +24,7 @@ use stateright::{Model, Property};
 pub const NO_CIRCLE: &str = "every call ends, with no help from a further one";
 pub const NEVER_OLD: &str = "a page that can be stored into is on one mount, and is never old";
 pub const NEVER_CROPPED: &str = "no such page is filled with bytes that the kernel may clear";
+pub const NO_READER: &str = "no other mount has a page beside that of an exclusive claim";
 
 /// More steps than all the work of any state takes.
 const STEPS_MAX: usize = 200;
@@ -67,11 +70,19 @@ pub enum Rule {
     LengtheningAwaitsKnock,
     /// But it is refused if it holds that page back.
     LengtheningGivesWay,
+    /// Under an exclusive claim a page is filled only once the other mount has dropped its own.
+    FillPurgesOther,
+    /// A truncation does not wait for a token that its own mount keeps for pages.
+    TruncationSharesToken,
+    /// It fails if it holds those pages back, and a refresh that it waits for needs the token.
+    SettlingGivesWay,
 }
 
 pub struct Pages {
     /// How many of these calls the programs make in all. They fault and store without limit.
     pub calls: Calls,
+    /// Whose claims are exclusive.
+    pub exclusive: [bool; 2],
     pub without: &'static [Rule],
 }
 
@@ -105,6 +116,7 @@ struct Mount {
     is_closed: bool,
     can_store: bool,
     is_granted: bool,
+    keeps_token: bool,
     yielding: Option<Yield>,
     knock: Option<Knock>,
     truncation: Option<Truncation>,
@@ -181,13 +193,14 @@ pub enum Step {
     Knock,
     Truncation,
     Yield,
+    Recall,
     EndTurn,
     TakeTurn(Request),
 }
 
 /// What the kernels, the mounts and the leader do by themselves. Claims come last, so that whoever has been
 /// granted one gets to use it, as the real timing sees to.
-const WORK: [Step; 13] = [
+const WORK: [Step; 14] = [
     Step::Fill(0),
     Step::Fill(1),
     Step::WriteBack(0),
@@ -200,6 +213,7 @@ const WORK: [Step; 13] = [
     Step::Yield,
     Step::EndTurn,
     Step::TakeTurn(Request::WriteToken),
+    Step::Recall,
     Step::TakeTurn(Request::Claim),
 ];
 
@@ -272,6 +286,10 @@ impl Model for Pages {
                     && !storable.as_flattened().contains(&Page::Clean { is_old: true })
             }),
             Property::always(NEVER_CROPPED, |_, state: &State| !state.has_cropped),
+            Property::always(NO_READER, |model: &Self, state: &State| {
+                !state.mounts.iter().all(|it| it.pages.iter().any(|page| page.has_bytes()))
+                    || !(0..2).any(|side| model.exclusive[side] && state.mounts[side].can_store)
+            }),
             Property::always(NO_CIRCLE, |model: &Self, state: &State| model.finishes(*state)),
             Property::sometimes(
                 "a truncation holds back a page that is wanted",

@@ -22,6 +22,12 @@ pub fn signal(pid: u32, signal: i32) {
     }
 }
 
+/// Until a daemon has, `baton dev restart` would kill its supervisor too.
+pub fn has_ended(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    status.is_empty() || status.contains("(zombie)") && status.contains("Threads:\t1\n")
+}
+
 /// Once one thread has stopped, any that is waiting in the kernel will stop before it does more.
 fn is_stopped(pid: u32) -> bool {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();

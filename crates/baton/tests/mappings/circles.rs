@@ -138,6 +138,33 @@ fn a_file_that_two_nodes_resize_at_once_while_its_storers_come_and_go_fails_no_f
     mix(1, &[store, store_after_closing, load, load, write, resize, resize_by_name]);
 }
 
+/// Each truncation holds back the pages that the other node's load may be waiting for.
+#[test]
+fn a_closed_file_with_dirty_pages_is_cut_and_lengthened_by_name_beside_another_nodes_loads() {
+    const DIRTY: usize = 64 * 4096;
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&here, vec![0; DIRTY + 2000]).unwrap();
+    finishes(move || {
+        let mapping = Mapping::to_write(&updater(&here), DIRTY);
+        let watcher = Mapping::to_read(&File::open(&there).unwrap(), DIRTY + 8);
+        thread::scope(|scope| {
+            let resizer = scope.spawn(|| {
+                for round in 1..=8 {
+                    (0..DIRTY).step_by(4096).for_each(|offset| mapping.store(offset, round));
+                    for tail in [1000, 2000] {
+                        truncate(&here, DIRTY as u64 + tail).unwrap();
+                    }
+                }
+            });
+            while !resizer.is_finished() {
+                assert_eq!(watcher.load(DIRTY), 0);
+                thread::sleep(Duration::from_micros(200));
+            }
+        });
+    });
+}
+
 /// Each node's claims compete with the others' write tokens.
 #[test]
 fn three_nodes_that_lengthen_a_file_and_store_into_its_header_all_get_their_turns() {

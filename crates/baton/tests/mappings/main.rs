@@ -24,10 +24,16 @@ use rustix::{
     mm::{MapFlags, MsyncFlags, ProtFlags},
 };
 
-use crate::common::signals::signal;
+use crate::common::signals::{has_ended, signal};
 
 /// No call takes this long unless it is stuck.
 const PATIENT: Duration = Duration::from_secs(60);
+
+/// Kills a daemon, and waits for its end.
+fn crash(pid: u32) {
+    signal(pid, libc::SIGKILL);
+    common::within(PATIENT, || has_ended(pid).then_some(()));
+}
 
 fn writer(path: &Path) -> File {
     File::options().write(true).open(path).unwrap()

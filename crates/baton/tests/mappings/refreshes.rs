@@ -16,8 +16,8 @@ use rustix::fs::FallocateFlags;
 
 use crate::{
     Mapping, PATIENT,
-    common::{Cluster, within},
-    sent, signal, truncate, updater, word_at, writer,
+    common::{Cluster, is_linux_before, within},
+    crash, sent, signal, truncate, updater, word_at, writer,
 };
 
 /// Each version is a word longer than the last.
@@ -338,6 +338,71 @@ fn stores_show_in_another_nodes_mapping_once_munmap_has_returned() {
 #[test]
 fn so_they_do_while_a_third_node_writes_the_file() {
     assert_eq!(count_old_loads(true), 0);
+}
+
+/// The page is dirty at the `close`, and is stored into again while other nodes keep reading it.
+#[test]
+fn stores_on_both_sides_of_a_close_show_to_busy_readers_once_munmap_has_returned() {
+    let cluster = Cluster::up();
+    let path = |node| cluster.mount(node).join("table");
+    fs::write(path(0), [0; 8192]).unwrap();
+    let (watcher, reader) =
+        (Mapping::to_read(&File::open(path(1)).unwrap(), 8), File::open(path(2)).unwrap());
+    let read = || {
+        let mut word = [0; 8];
+        reader.read_exact_at(&mut word, 0).unwrap();
+        u64::from_le_bytes(word)
+    };
+    let looks: [&(dyn Fn() -> u64 + Sync); 3] =
+        [&|| watcher.load(0), &read, &|| word_at(&path(3), 0)];
+    thread::scope(|scope| {
+        let storer = scope.spawn(|| {
+            for (number, look) in (1..=30).zip(looks.iter().cycle()) {
+                let file = updater(&path(0));
+                let mapping = Mapping::to_write(&file, 16);
+                mapping.store(8, number);
+                drop(file);
+                assert_eq!(look(), number - 1);
+                mapping.store(0, number);
+                drop(mapping);
+                assert_eq!(look(), number);
+            }
+        });
+        for look in looks.iter().cycle().take_while(|_| !storer.is_finished()) {
+            look();
+            thread::sleep(std::time::Duration::from_millis(2));
+        }
+    });
+}
+
+#[test]
+fn stores_show_once_munmap_has_returned_though_an_earlier_daemon_saw_the_close() {
+    let cluster = Cluster::up();
+    let start = || cluster.sh("BATON_SURVIVE_CRASHES=true baton dev restart . 0");
+    let check = |event: &str, replace_daemon: &dyn Fn()| {
+        let path = |node, number| cluster.mount(node).join(format!("{event}-{number}"));
+        let mappings = [1, 2, 3, 4].map(|number| {
+            fs::write(path(2, number), [0; 8]).unwrap();
+            (number, Mapping::to_write(&updater(&path(0, number)), 8))
+        });
+        mappings.iter().for_each(|(_, mapping)| assert_eq!(mapping.load(0), 0));
+        replace_daemon();
+        for (number, mapping) in mappings {
+            let watcher = Mapping::to_read(&File::open(path(1, number)).unwrap(), 8);
+            assert_eq!(watcher.load(0), 0);
+            mapping.store(0, number);
+            drop(mapping);
+            assert_eq!(watcher.load(0), number, "after a {event}");
+        }
+    };
+    start();
+    check("reload", &|| _ = cluster.dev("reload", &["0"]));
+    if !is_linux_before([6, 9]) {
+        check("crash", &|| {
+            crash(cluster.pid(0));
+            start();
+        });
+    }
 }
 
 /// The race showed in one file of a hundred or so.

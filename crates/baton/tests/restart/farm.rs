@@ -4,7 +4,6 @@
 //! and wait if their daemon is away. So each test has descriptors of its own, and so has its operator.
 
 use std::{
-    fs,
     ops::Deref,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
@@ -12,7 +11,7 @@ use std::{
 
 use crate::{
     SOON,
-    common::{Cluster, within},
+    common::{Cluster, signals::has_ended, within},
 };
 
 type Job = (String, mpsc::Sender<String>);
@@ -48,11 +47,7 @@ impl Farm {
     pub fn end(&self, node: usize, signal: &str) {
         let pid = self.pid(node);
         self.run(&format!("kill -{signal} {pid}"));
-        within(SOON, || {
-            let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-            let is_zombie = status.contains("(zombie)") && status.contains("Threads:\t1\n");
-            (status.is_empty() || is_zombie).then_some(())
-        });
+        within(SOON, || has_ended(pid).then_some(()));
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! `baton-models` checks who may wait for whom in all this. Try a new wait there first.
 
-use std::{ops::Range, rc::Rc, time::Duration};
+use std::{ops::Range, os::fd::AsFd, rc::Rc, time::Duration};
 
 use baton_client::Cut;
 use baton_wire::{Errno, Ino, fs::Attr};
@@ -32,6 +32,19 @@ impl Caches {
     /// Whether every page of the file has been read under a claim.
     pub fn owns_pages(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.owns_pages()) == Some(true)
+    }
+
+    /// Whether a `munmap` that waits for nothing may be the last call on some stores.
+    pub fn hides_stores(&self, ino: Ino) -> bool {
+        !self.features.waits_for_write_backs()
+            && self.with_inode(ino, |inode| inode.has_closed_storer) == Some(true)
+    }
+
+    /// Whether the file has no mapping that could store. We look only where claims can be exclusive.
+    pub async fn is_surely_unmapped(&self, ino: Ino) -> bool {
+        let Some(write_backs) = self.write_backs.get() else { return false };
+        let Some(seen) = self.door.peek(ino).await else { return false };
+        write_backs.has_shared_mapping(seen.file.as_fd()).is_ok_and(|has| !has)
     }
 
     /// Has the kernel save and drop the pages with these bytes, but for those of reads that are yet to

@@ -47,6 +47,7 @@ impl Handover {
                 inode.handles += 1;
                 inode.readers += u32::from(file.flags().reads());
                 inode.storers += u32::from(file.flags().may_store());
+                inode.has_closed_storer |= file.flags().may_store();
                 inode.is_paged |= file.flags().reads();
             } else if let Entry::Announced { ino, version } = entry
                 && let Some(inode) = inodes.get_mut(ino)

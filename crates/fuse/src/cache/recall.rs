@@ -100,6 +100,10 @@ impl Kernel for Link {
         }
     }
 
+    fn hides_stores(&self, ino: Ino) -> bool {
+        self.caches().is_some_and(|caches| caches.hides_stores(ino))
+    }
+
     fn push(&self, ino: Ino, what: Lasting) -> LocalBoxFuture<'static, ()> {
         let filesystem = self.filesystem.get().and_then(Weak::upgrade);
         Box::pin(async move {

@@ -605,13 +605,14 @@ impl Filesystem {
     /// `close` waits for this, and not for the release.
     pub(super) async fn flush(&self, request: &Request, args: &abi::FlushIn) -> Result {
         self.files.borrow_mut().entry(args.handle).and_modify(|file| file.awaits_flush = false);
-        if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.may_store()) {
-            self.caches.with_inode(request.ino, |inode| inode.has_closed_storer = true);
-        }
         if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {
             self.settle_orphans(request.ino).await;
         }
-        self.client.flush(Handle(args.handle), args.lock_owner).await?;
+        let flushed = self.client.flush(Handle(args.handle), args.lock_owner).await;
+        if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.may_store()) {
+            Box::pin(self.note_closed_storer(request.ino, flushed)).await?;
+        }
+        flushed?;
         if self.files.borrow().get(&args.handle).is_some_and(|file| file.flags.writes()) {
             self.refresh_after_appends(request.ino).await?;
         }

@@ -65,6 +65,22 @@ impl Filesystem {
         }
     }
 
+    /// Call it when a descriptor that can store has been flushed. Its mappings may outlive it.
+    pub(super) async fn note_closed_storer(&self, ino: Ino, flushed: Result) -> Result {
+        // An exclusive claim is dear, and most such files are never mapped. A later mapping takes
+        // another descriptor, and so has a `close` to come.
+        if self.caches.is_surely_unmapped(ino).await {
+            return flushed;
+        }
+        self.caches.with_inode(ino, |inode| inode.has_closed_storer = true);
+        if !self.caches.hides_stores(ino) {
+            return flushed;
+        }
+        let excluded = self.client.exclude_readers(ino);
+        flushed?;
+        excluded.await
+    }
+
     async fn until(&self, holds: impl Fn() -> bool) {
         while !holds() {
             self.host().sleep(LOOK_EVERY).await;
@@ -204,6 +220,20 @@ impl Filesystem {
             self.host().spawn(async move { _ = filesystem.bring_up_to_date(ino, Need::End).await });
         }
         settled
+    }
+
+    /// A truncation holds dirty pages back, and so an exclusive claim's token. Another node's size may be
+    /// unable to rise before a read there has had that token, and only the truncation's end lets it go.
+    pub(super) async fn unless_in_way_of_yield(
+        &self,
+        ino: Ino,
+        settled: impl Future<Output = Result>,
+    ) -> Result {
+        let stuck = self.client.until_yield_is_stuck(ino).map(|()| {
+            tracing::warn!(%ino, "EIO: another node cannot show a truncation while that holds stores back");
+            Err(Errno::IO)
+        });
+        Box::pin(race(settled, stuck)).await.into_inner()
     }
 
     /// An append that landed elsewhere than the kernel thinks has left it with the wrong size. No

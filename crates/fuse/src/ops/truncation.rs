@@ -43,7 +43,11 @@ impl Filesystem {
         if unsettled.is_watched() && !self.is_settled_later(request, args).await {
             // Other nodes' refreshes wait for their reads, and those for the write token.
             hold = None;
-            self.settle_frozen((ino, &freeze), unsettled.settle()).await?;
+            self.settle_frozen(
+                (ino, &freeze),
+                self.unless_in_way_of_yield(ino, unsettled.settle()),
+            )
+            .await?;
         }
         let attr = self.outcome((ino, &freeze), own, &mut hold).await?;
         self.answering_with(request, &attr);

@@ -67,6 +67,12 @@ impl Mount {
     }
 }
 
+impl State {
+    fn has_token(&self, side: Side) -> bool {
+        self.writer == Some(side) || self.mounts[side].keeps_token
+    }
+}
+
 fn spend(calls: &mut u8) -> Option<()> {
     calls.checked_sub(1).map(|left| *calls = left)
 }
@@ -113,7 +119,7 @@ impl Pages {
             }
             Step::Release => {
                 when(mount.can_store && !mount.is_saving()).and(spend(&mut state.left.opens))?;
-                (mount.can_store, mount.is_granted) = (false, false);
+                (mount.can_store, mount.is_granted, mount.keeps_token) = (false, false, false);
                 for page in &mut mount.pages {
                     if let Page::Reading { needs_claim } = page {
                         *needs_claim &= !self.obeys(ReleaseEndsWait);
@@ -126,6 +132,12 @@ impl Pages {
             Step::Knock => self.knock(mount, state.size)?,
             Step::Truncation => self.truncation(state, side)?,
             Step::Yield => self.yield_pages(mount)?,
+            Step::Recall => {
+                when(mount.keeps_token && mount.yielding.replace(Yield::EndingGrant).is_none())?;
+                let other = &state.mounts[1 - side];
+                let wants = |request| self.wants(other, request, state.size);
+                when(other.is_reading() || wants(Request::Claim) || wants(Request::WriteToken))?;
+            }
             Step::TakeTurn(request) => self.take_turn(state, side, request)?,
             Step::EndTurn => self.end_turn(state, side)?,
         }
@@ -137,9 +149,13 @@ impl Pages {
     }
 
     fn fill(&self, state: &mut State, side: Side, page: usize) -> Option<()> {
+        when(!state.has_token(1 - side))?;
+        if state.mounts[side].keeps_token && self.obeys(FillPurgesOther) {
+            state.mounts[1 - side].purge_unowned()?;
+        }
         let mount = &mut state.mounts[side];
         let Page::Reading { needs_claim } = mount.pages[page] else { return None };
-        when((mount.is_granted || !needs_claim) && state.writer != Some(1 - side))?;
+        when(mount.is_granted || !needs_claim)?;
         when(page != LAST_PAGE || mount.size <= state.size)?;
         if page == LAST_PAGE && mount.can_store && mount.size < state.size {
             let is_clearing =
@@ -155,13 +171,14 @@ impl Pages {
     }
 
     fn write_back(&self, state: &mut State, side: Side, page: usize) -> Option<()> {
-        let may_commit = self.goes_through(state, side) || state.turn.is_none();
+        let may_commit =
+            (self.goes_through(state, side) || state.turn.is_none()) && !state.has_token(1 - side);
         let Ok([mount, other]) = state.mounts.get_disjoint_mut([side, 1 - side]) else {
             return None;
         };
         mount.pages[page] = match mount.pages[page] {
             Page::Dirty if !mount.is_frozen() => Page::Committing,
-            Page::Committing if may_commit && state.writer != Some(1 - side) => {
+            Page::Committing if may_commit => {
                 other.outdate();
                 other.must_refresh |= !self.obeys(WriteBackAwaitsPagesOnly);
                 Page::Publishing
@@ -234,6 +251,15 @@ impl Pages {
                 None
             }
             Truncation::Settling if !other.must_refresh => Some(Truncation::RetakingToken),
+            Truncation::Settling => {
+                let is_stuck = mount.keeps_token
+                    && mount.yielding.is_some()
+                    && mount.pages.contains(&Page::Dirty);
+                let cannot_rise =
+                    other.knock.is_some() && other.is_reading() && other.size < state.size;
+                when(is_stuck && cannot_rise && self.obeys(SettlingGivesWay))?;
+                None
+            }
             Truncation::RetakingToken if has_token || mount.is_closed => {
                 Some(Truncation::PurgingLastPage)
             }
@@ -276,30 +302,42 @@ impl Pages {
                 mount.purge_around_reads().map(|()| None)?
             }
         };
+        mount.keeps_token &= mount.yielding.is_some();
         Some(())
     }
 
     /// Whether the mount's changes need not wait for the turn.
     fn goes_through(&self, state: &State, side: Side) -> bool {
         let is_yielding = state.mounts[side].yielding.is_some();
-        state.writer == Some(side) || is_yielding && self.obeys(YielderGoesThrough)
+        state.has_token(side) || is_yielding && self.obeys(YielderGoesThrough)
+    }
+
+    fn wants(&self, mount: &Mount, request: Request, size: u8) -> bool {
+        match request {
+            Request::Claim => {
+                let is_needed = mount.pages.contains(&Page::Reading { needs_claim: true })
+                    || mount.can_store && mount.size > size && self.obeys(KnockUnderClaim);
+                is_needed && !mount.is_granted
+            }
+            Request::WriteToken => {
+                mount.truncation == Some(Truncation::Committing)
+                    || mount.truncation == Some(Truncation::RetakingToken) && !mount.is_closed
+            }
+        }
     }
 
     fn take_turn(&self, state: &mut State, side: Side, request: Request) -> Option<()> {
         let (mount, other) = (&state.mounts[side], 1 - side);
+        when(self.wants(mount, request, state.size))?;
         when(match request {
             Request::Claim => {
-                let is_wanted = mount.pages.contains(&Page::Reading { needs_claim: true })
-                    || mount.can_store && mount.size > state.size && self.obeys(KnockUnderClaim);
-                is_wanted
-                    && !mount.is_granted
-                    && (state.writer != Some(other) || !self.obeys(ClaimLeavesTurn))
+                mount.yielding.is_none()
+                    && (!state.has_token(other) || !self.obeys(ClaimLeavesTurn))
             }
             Request::WriteToken => {
-                use Truncation::{Committing, RetakingToken};
-                (mount.truncation == Some(Committing)
-                    || mount.truncation == Some(RetakingToken) && !mount.is_closed)
-                    && state.writer.is_none()
+                state.writer.is_none()
+                    && !state.has_token(other)
+                    && (!mount.keeps_token || self.obeys(TruncationSharesToken))
             }
         })?;
         if request == Request::WriteToken && self.goes_through(state, side) {
@@ -316,15 +354,17 @@ impl Pages {
     fn end_turn(&self, state: &mut State, side: Side) -> Option<()> {
         let (_, request) = state.turn.take().filter(|(taker, _)| *taker == side)?;
         when(state.mounts[1 - side].yielding.is_none())?;
+        let is_overtaken = state.has_token(1 - side);
         let mount = &mut state.mounts[side];
         match request {
             // The yielder has taken the token meanwhile, so this starts again.
-            _ if state.writer == Some(1 - side) => {
+            _ if is_overtaken => {
                 when(request == Request::WriteToken || self.obeys(ClaimLeavesTurn))?
             }
             Request::Claim => {
                 let is_wanted = mount.can_store || !self.obeys(ReleaseEndsWait);
                 (state.owner, mount.is_granted) = (Some(side), is_wanted);
+                mount.keeps_token = is_wanted && self.exclusive[side];
             }
             Request::WriteToken => state.writer = Some(side),
         }

@@ -1,18 +1,38 @@
 //! With all its rules no circle of waits is possible, and without any one of them something goes wrong.
 
-use super::{Calls, NEVER_CROPPED, NEVER_OLD, NO_CIRCLE, Pages, Rule, Rule::*};
+use super::{Calls, NEVER_CROPPED, NEVER_OLD, NO_CIRCLE, NO_READER, Pages, Rule, Rule::*};
 use crate::{refute, verify};
 
 const CALLS: Calls = Calls { truncations: 2, opens: 1 };
 
 fn broken_without(without: &'static [Rule], calls: Calls) -> Option<&'static str> {
     print!("without {without:?}, ");
-    refute(Pages { calls, without })
+    refute(Pages { calls, exclusive: [false; 2], without })
 }
 
 #[test]
 fn no_circle_of_waits_is_possible_and_no_storable_page_is_old() {
-    verify(Pages { calls: CALLS, without: &[] });
+    verify(Pages { calls: CALLS, exclusive: [false; 2], without: &[] });
+}
+
+#[test]
+fn exclusive_claims_keep_readers_out_and_every_call_ends() {
+    for exclusive in [[true, false], [true, true]] {
+        verify(Pages { calls: CALLS, exclusive, without: &[] });
+    }
+}
+
+#[test]
+fn every_rule_for_exclusive_claims_is_needed() {
+    let cases: [(&[Rule], _); 3] = [
+        (&[FillPurgesOther], NO_READER),
+        (&[TruncationSharesToken], NO_CIRCLE),
+        (&[SettlingGivesWay], NO_CIRCLE),
+    ];
+    for (without, broken) in cases {
+        let model = Pages { calls: CALLS, exclusive: [true, false], without };
+        assert_eq!(refute(model), Some(broken), "{without:?}");
+    }
 }
 
 #[test]
