@@ -33,7 +33,7 @@ use std::{cell::RefCell, rc::Rc};
 
 pub use attrs::{WARMING, WARMING_LASTS, stores_xattr};
 use baton_client::{Client, Handle};
-use baton_host::{Host, Map, Task, Time};
+use baton_host::{Host, Map, Task};
 use baton_wire::{Errno, Ino, activity::Activity};
 pub use files::{OpenFile, OpenFlags};
 pub use gate::Gatekeeper;
@@ -78,8 +78,8 @@ pub struct Filesystem {
     catch_ups: RefCell<Map<Ino, lapses::CatchUp>>,
     /// Only a trial node can be without one.
     pub gatekeeper: Option<Gatekeeper>,
-    /// The directories whose moves are waiting for other mounts to follow, and since when.
-    announcing: RefCell<Vec<(Ino, Time)>>,
+    /// Each rename of ours that has given notice holds a copy.
+    movers: Rc<()>,
     turns: turns::Turns,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
@@ -124,7 +124,7 @@ impl Filesystem {
             uses: programs::Uses::default(),
             catch_ups: RefCell::default(),
             gatekeeper,
-            announcing: RefCell::default(),
+            movers: Rc::default(),
             turns: turns::Turns::default(),
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),

@@ -20,6 +20,8 @@ use crate::{
 pub const PAGE_ENTRIES: usize = 512;
 /// A lookup in a directory with at most this many entries may be answered with all of them.
 pub const SMALL_DIRECTORY: usize = 128;
+/// From level 7, a rename that has this as `cached` accepts anything but a directory. No name means the root.
+pub const NO_DIRECTORY: Ino = Ino::ROOT;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {

@@ -272,3 +272,23 @@ fn working_directories_keep_their_paths_while_another_mount_exchanges_them() {
 fn working_directories_keep_their_paths_while_they_are_looked_up_and_exchanged_between_parents() {
     exchange_working_directories(["wip/shot", "final/take"], |it| assert!(it.is_dir()));
 }
+
+/// Whoever is sent back finds the other directory under each name.
+#[test]
+fn mounts_that_all_exchange_two_directories_at_once_never_see_either_without_a_path() {
+    let cluster = Cluster::up();
+    let (tops, names) = ([0, 1, 2].map(|node| cluster.mount(node)), ["blue", "green"]);
+    names.iter().for_each(|it| fs::create_dir(tops[0].join(it)).unwrap());
+    let found = tops.each_ref().map(|top| File::open(top.join("blue")).unwrap());
+    let exchange = |top: &Path| {
+        let [a, b] = names.map(|it| top.join(it));
+        for _ in 0..15 {
+            renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
+            for shown in found.iter().map(path_of) {
+                assert!(names.iter().any(|it| shown.ends_with(it)), "{shown:?}");
+            }
+        }
+    };
+    thread::scope(|scope| tops.iter().for_each(|top| drop(scope.spawn(|| exchange(top)))));
+    assert_eq!(found.each_ref().map(path_of), tops.map(|top| top.join("green")));
+}

@@ -157,10 +157,9 @@ impl Caches {
 
     /// The directory that the thread's rename has found under this name.
     pub fn directory_at(&self, thread: u32, place: (Node, &Name)) -> Option<Ino> {
-        let nodes = self.nodes.borrow();
-        let given = nodes.given(thread, place).map(|node| nodes.ino(node));
+        let given = || self.nodes.borrow().given(thread, place).map(|node| self.ino_of(node));
         let is_dir = |ino: &Ino| self.with_inode(*ino, |it| it.told().kind) == Some(Kind::Dir);
-        nodes.residents(place).last().copied().or(given).filter(is_dir)
+        self.cached_meaning(place).or_else(given).or_else(|| self.occupant(place)).filter(is_dir)
     }
 
     /// The directory whose own id was last given this name in the kernel.

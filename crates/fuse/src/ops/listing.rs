@@ -180,7 +180,8 @@ impl Filesystem {
         if entry.kind == Kind::Dir && self.caches.is_displaced(entry.ino, (request.node, name)) {
             return None;
         }
-        let attr = self.client.cached_attr(entry.ino)?;
+        let attr =
+            self.client.cached_attr(entry.ino).filter(|it| !self.would_make_rival(it.ino))?;
         let tellable = self.caches.try_tell(&attr, self.caches.now(), Need::Reply);
         tellable.then(|| self.entry(&reply.lifetimes, request, name, Some(&attr), Occasion::Listed))
     }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use baton_client::Expected;
 use baton_wire::{
-    Errno, Ino,
+    Errno, Ino, Level,
     fs::{Attr, Kind, Name, NewInode, RenameMode},
-    shard::SMALL_DIRECTORY,
+    shard::{NO_DIRECTORY, SMALL_DIRECTORY},
 };
 use bytes::Bytes;
 use zerocopy::IntoBytes;
@@ -140,6 +140,10 @@ impl Filesystem {
                 Some(stack) => stack.is_in_rename() || may_wait && stack.is_in_unlink(),
                 None => is_in_doubt() && !is_no_rename,
             };
+        }
+        if let Some(dir) = attr.filter(|it| self.would_make_rival(it.ino)) {
+            Box::pin(self.outwait_mover(dir.ino)).await;
+            return Box::pin(self.find(request, name, may_pause)).await;
         }
         self.answer_entry(request, name, attr.as_ref(), Occasion::Found { needs_spare }, &[])?;
         self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
@@ -368,8 +372,16 @@ impl Filesystem {
         if from == to && !retry.has_no_lifetime(from) {
             return None;
         }
-        let cached =
-            |place| self.caches.cached_meaning(place).filter(|_| !retry.has_no_lifetime(place));
+        // A first try may move no directory but those of which it has given notice.
+        let is_first = !self.refusals.may_be_last_try(request.pid);
+        let none = (self.host().level().get() >= Level(7)).then_some(NO_DIRECTORY);
+        let cached = |place| {
+            let cached =
+                self.caches.cached_meaning(place).filter(|_| !retry.has_no_lifetime(place));
+            cached.or_else(|| {
+                self.caches.directory_at(request.pid, place).or(none).filter(|_| is_first)
+            })
+        };
         Some(Expected {
             victim: self.victim(request, to, &retry).filter(|_| mode == RenameMode::Replace),
             cached: [cached(from), cached(to).filter(|_| mode == RenameMode::Exchange)],

@@ -27,11 +27,15 @@ pub(super) struct Given {
     client: Client,
     host: Host,
     unsettled: Vec<(Ino, Lasting)>,
+    mover: Option<Rc<()>>,
 }
 
 impl Given {
     pub fn with(mut self, more: Option<Self>) -> Self {
-        more.into_iter().for_each(|mut it| self.unsettled.append(&mut it.unsettled));
+        if let Some(mut more) = more {
+            self.unsettled.append(&mut more.unsettled);
+            self.mover = more.mover.take();
+        }
         self
     }
 
@@ -60,6 +64,7 @@ impl Filesystem {
             client: self.client.clone(),
             host: self.host().clone(),
             unsettled: join_all(notices).await,
+            mover: (!moves.is_empty()).then(|| self.movers.clone()),
         }
     }
 

@@ -27,9 +27,6 @@ use crate::{
 };
 
 const RETRY_MAX: Duration = Duration::from_millis(100);
-/// A move of ours, and the following of another's, that have both been held up this long wait for each other.
-/// That is left for movers whose notices came late, or lapsed.
-const STALEMATE_AFTER: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// The number and version of each directory on a path. While they stay the same, none has moved.
@@ -59,10 +56,7 @@ impl Filesystem {
 
     /// Has other mounts follow our own move of these directories, while the kernel holds its locks for that.
     pub(super) async fn announce_move(&self, pushes: &[(Ino, Lasting)]) {
-        let announced: Vec<_> = pushes.iter().map(|(ino, _)| (*ino, self.host().now())).collect();
-        self.announcing.borrow_mut().extend(&announced);
         join_all(pushes.iter().map(|&(ino, what)| self.client.push(ino, what))).await;
-        self.announcing.borrow_mut().retain(|it| !announced.contains(it));
     }
 
     /// Another mount has moved this directory. A push that takes long is repeated, and must not start afresh.
@@ -71,7 +65,7 @@ impl Filesystem {
         if self.caches.keeps_id(ino) && !self.is_at_home(ino).await {
             self.caches.start_following(ino);
         }
-        self.followed(ino, |held_for| self.must_give_way(ino, held_for)).await;
+        self.followed(ino, |_| false).await;
     }
 
     async fn is_at_home(&self, ino: Ino) -> bool {
@@ -83,20 +77,14 @@ impl Filesystem {
             && self.has_name(dir.parent, &name, ino).await == Ok(true)
     }
 
-    /// Whether following this directory needs the locks of a move of ours that is itself waiting for other
-    /// mounts. In any ring of such waits, one is for a number no higher than the waiter's own. So only that
-    /// one is given up, and the other directories are still moved in time.
-    fn must_give_way(&self, ino: Ino, held_for: Duration) -> bool {
-        self.announcing.borrow().iter().any(|&(own, since)| {
-            ino == own || ino < own && held_for.min(self.host().now() - since) >= STALEMATE_AFTER
-        })
-    }
-
     /// Waits until the directory is in its place. False if the kernel's locks are not to be had.
     pub(super) async fn followed(&self, ino: Ino, gives_way: impl Fn(Duration) -> bool) -> bool {
         // The round that is under way may have begun before the news.
         let enough = self.caches.following(ino).map_or(0, |it| it.placings + 2);
-        while let Some(it) = self.caches.following(ino).filter(|it| it.placings < enough) {
+        // Once the kernel has forgotten it, a lookup may be waiting for the mover, with a lock.
+        while let Some(it) = self.caches.following(ino).filter(|it| it.placings < enough)
+            && self.caches.keeps_id(ino)
+        {
             let held_for = it.held_for(self.host().now());
             if held_for >= PUSH_LIMIT || gives_way(held_for) {
                 return false;

@@ -1,6 +1,7 @@
 //! Keeping two mounts from each waiting, with its kernel's locks, for the other to follow a move.
 //!
 //! A mover gives notice, and then looks whether it has any. The last in a ring sees one, and is sent back.
+//! Only notices for directories that its kernel has count, so it gets none of the others meanwhile.
 //!
 //! The kernel hides only one `ESTALE`. So a rename that may have had it first *claims* the turn, with a
 //! notice for the root, which reaches every mount. It does that in the first `GETATTR` of its walk, with
@@ -120,6 +121,19 @@ impl Filesystem {
             }
         }
         None
+    }
+
+    /// Whether the kernel must not get this directory yet: its mover and ours would wait for each other.
+    pub(super) fn would_make_rival(&self, dir: Ino) -> bool {
+        Rc::strong_count(&self.movers) > 1
+            && self.caches.first_rival(|ino| ino == dir).is_some()
+            && !self.caches.keeps_id(dir)
+    }
+
+    pub(super) async fn outwait_mover(&self, dir: Ino) {
+        while self.would_make_rival(dir) {
+            self.host().sleep(LOOK_EVERY).await;
+        }
     }
 
     fn first_claim(&self) -> Option<u64> {

@@ -4,10 +4,11 @@
 //! after the change its author has the news pushed to every mount whose kernel may have the inode. A kernel
 //! can keep one for hours without a word, so that is every mount, unless we know all that were ever shown it.
 //! We do for the last directories that were made in this term, which are the ones most often renamed.
+//! A mount that meets one of those between a notice and its move is given the notice before its answer.
 
 use std::{collections::BTreeSet, future::pending, rc::Rc};
 
-use baton_host::race;
+use baton_host::{Time, race};
 use baton_wire::{
     Ino, NodeId, SessionId,
     fs::{Attr, Kind},
@@ -31,6 +32,16 @@ pub struct Acquaintances {
     known_above: Option<u64>,
     /// The mounts that left their last push unanswered. When many nodes fail, the council is slow to say so.
     mute: BTreeSet<NodeId>,
+    notices: Vec<Notice>,
+}
+
+/// A notice that has not been settled, and that only some mounts were given.
+struct Notice {
+    ino: Ino,
+    number: u64,
+    to: Ino,
+    until: Time,
+    owed_to: BTreeSet<NodeId>,
 }
 
 impl Acquaintances {
@@ -39,8 +50,23 @@ impl Acquaintances {
     }
 
     fn add(&mut self, ino: Ino, node: NodeId) {
-        if self.knows_all_of(ino) && self.met.insert((ino, node)) && self.met.len() > MEETINGS_MAX {
+        if !self.knows_all_of(ino) || !self.met.insert((ino, node)) {
+            return;
+        }
+        self.notices.iter_mut().filter(|it| it.ino == ino).for_each(|it| it.owed_to.extend([node]));
+        if self.met.len() > MEETINGS_MAX {
             self.known_above = self.met.pop_first().map(|(oldest, _)| oldest.index());
+        }
+    }
+
+    fn note_push(&mut self, ino: Ino, what: Lasting, now: Time) {
+        self.notices.retain(|it| it.until > now && what != Lasting::Settled { notice: it.number });
+        if let Lasting::Moving { notice: number, to } = what
+            && self.knows_all_of(ino)
+            && self.notices.iter().all(|it| it.number != number)
+        {
+            let (until, owed_to) = (now + PUSH_LIMIT, BTreeSet::new());
+            self.notices.push(Notice { ino, number, to, until, owed_to });
         }
     }
 
@@ -59,6 +85,29 @@ impl Leader {
     pub(super) fn acquaint(&self, attr: &Attr, session: SessionId) {
         if attr.kind == Kind::Dir {
             self.acquaintances.borrow_mut().add(attr.ino, session.node);
+        }
+    }
+
+    /// Wait for this before giving the mount an answer that may show directories.
+    pub(super) async fn give_owed_notices(self: &Rc<Self>, node: NodeId) {
+        let next = || {
+            let known = self.acquaintances.borrow();
+            let is_owed = |it: &&Notice| it.owed_to.contains(&node) && it.until > self.host().now();
+            known.notices.iter().find(is_owed).map(|it| (it.ino, it.number, it.to))
+        };
+        while let Some((ino, notice, to)) = next() {
+            let given = Box::pin(self.push_to(node, ino, Lasting::Moving { notice, to }));
+            let _ = self.host().timeout(PUSH_LIMIT, given).await;
+            let mut known = self.acquaintances.borrow_mut();
+            if let Some(it) = known.notices.iter_mut().find(|it| it.number == notice) {
+                it.owed_to.remove(&node);
+            } else {
+                // Its settlement may have arrived first.
+                let leader = self.clone();
+                self.spawn(
+                    async move { leader.push_to(node, ino, Lasting::Settled { notice }).await },
+                );
+            }
         }
     }
 
@@ -83,6 +132,7 @@ impl Leader {
         ino: Ino,
         what: Lasting,
     ) -> Result<(), Refusal> {
+        self.acquaintances.borrow_mut().note_push(ino, what, self.host().now());
         let start = |node| {
             let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
             // It goes on for a mount that is no longer waited for.

@@ -94,7 +94,10 @@ impl Leader {
                             if let Some(subject) = draft.footprint.seen.first() {
                                 self.activity.count(subject, |tally| tally.queries += 1);
                             }
-                            return Ok(report.finish(outcome));
+                            let answer = report.finish(outcome);
+                            drop(draft);
+                            self.give_owed_notices(session.node).await;
+                            return Ok(answer);
                         }
                         self.propose(Command::Lift { inos }).await?;
                         (is_confirmed, has_lifted) = (true, true);

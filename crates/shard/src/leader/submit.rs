@@ -37,7 +37,9 @@ impl Leader {
                 self.changes.join_or_start(&self, (session, seq), work).await?
             }
         };
-        self.acknowledge(session, receipt).await
+        let answer = self.acknowledge(session, receipt).await?;
+        self.give_owed_notices(session.node).await;
+        Ok(answer)
     }
 
     async fn carry_out(self: Rc<Self>, submit: Submit) -> Result<Receipt, Refusal> {

@@ -3,7 +3,7 @@
 use baton_wire::{
     Errno, Ino, SessionId,
     fs::{Attr, Caller, Entry, Kind, Name, NewInode, RenameMode},
-    shard::Detail,
+    shard::{Detail, NO_DIRECTORY},
     token::WriteToken,
 };
 
@@ -234,7 +234,10 @@ fn check_kind(entry: Entry, directory: bool) -> Result<(), Errno> {
 }
 
 fn check_expected(found: Option<Entry>, expected: Option<Ino>) -> Result<(), Errno> {
-    let is_wrong = expected.is_some() && expected != found.map(|entry| entry.ino);
+    let is_wrong = match expected {
+        Some(NO_DIRECTORY) => found.is_some_and(|entry| entry.kind == Kind::Dir),
+        _ => expected.is_some() && expected != found.map(|entry| entry.ino),
+    };
     if is_wrong { Err(Errno::STALE) } else { Ok(()) }
 }
 

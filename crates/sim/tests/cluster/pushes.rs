@@ -119,3 +119,23 @@ fn a_new_owner_is_told_to_a_mount_that_the_leader_has_forgotten() {
         assert!(is_told_of(s, A, dir, Lasting::Owner).await);
     });
 }
+
+/// Otherwise it could begin a move of its own, unaware that the other is about to need its kernel's locks.
+#[test]
+fn a_mount_that_meets_a_young_directory_after_notice_of_its_move_is_given_the_notice_first() {
+    play(async |s| {
+        s.world.sleep(MINUTE).await;
+        let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
+        let notice = Lasting::Moving { notice: 1, to: ROOT };
+        assert!(!is_told_of(s, A, dir, notice).await);
+        let is_told = Rc::new(Cell::new(false));
+        let note = is_told.clone();
+        s.world.set_filter(move |packet| {
+            let is_notice = packet.request::<Push>().is_some_and(|it| it.0 == [(dir, notice)]);
+            note.update(|it| it || is_notice && packet.to.node == A);
+            Verdict::Pass
+        });
+        s.a.stat(dir).await.unwrap();
+        assert!(is_told.get());
+    });
+}
