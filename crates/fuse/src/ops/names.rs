@@ -65,9 +65,10 @@ impl Filesystem {
         }
         self.caches.follow_retry(request, name).await;
         let overtaken_by = self.overtaken_by(request, name).await;
+        let may_end_turn = self.may_end_turn(request, name).await;
         let found = self.find(request, name, true).await;
-        if found == Ok(None) {
-            self.turns.found_absent(request, name);
+        if may_end_turn && found == Ok(None) {
+            self.turns.end(request.pid);
         }
         overtaken_by.into_iter().for_each(|ino| self.caches.start_following(ino));
         self.caches.follow_ousted(place, found.unwrap_or_default());

@@ -195,7 +195,7 @@ impl Filesystem {
             && self.caches.awaits_lookup(found.ino, request, name)
     }
 
-    async fn looks_up_anew(&self, request: &Request) -> bool {
+    pub(super) async fn looks_up_anew(&self, request: &Request) -> bool {
         self.stack_of(request).await.is_some_and(|it| it.looks_up_anew())
     }
 

@@ -60,13 +60,14 @@ impl Turns {
         self.0.borrow_mut().retain(|thread, it| it.claim.is_some() || may_be_last_try(*thread));
     }
 
-    /// A second try ends if its source has gone.
-    pub fn found_absent(&self, request: &Request, name: &Name) {
-        let mut turns = self.0.borrow_mut();
+    pub fn end(&self, thread: u32) {
+        self.0.borrow_mut().remove(&thread);
+    }
+
+    fn is_source(&self, request: &Request, name: &Name) -> bool {
+        let turns = self.0.borrow();
         let names = turns.get(&request.pid).and_then(|it| it.names.as_ref());
-        if names.is_some_and(|[from, _]| (from.0, &from.1) == (request.ino, name)) {
-            turns.remove(&request.pid);
-        }
+        names.is_some_and(|[from, _]| (from.0, &from.1) == (request.ino, name))
     }
 
     fn has_claim(&self, thread: u32, rank: u64) -> bool {
@@ -136,6 +137,11 @@ impl Filesystem {
         }
     }
 
+    /// Whether a second try is over if this lookup finds nothing. One that only confirms a name is repeated.
+    pub(super) async fn may_end_turn(&self, request: &Request, name: &Name) -> bool {
+        self.turns.is_source(request, name) && self.looks_up_anew(request).await
+    }
+
     fn first_claim(&self) -> Option<u64> {
         self.caches.first_rival(|ino| ino == Ino::ROOT)
     }
@@ -157,7 +163,7 @@ impl Filesystem {
 
     async fn claim_turn(&self, thread: u32, names: Option<[(Ino, Name); 2]>) {
         let (turns, host, rank) = (self.turns.clone(), self.host().clone(), self.rank());
-        turns.0.borrow_mut().remove(&thread);
+        turns.end(thread);
         let Ok(claim) = host.timeout(CLAIM_LIMIT, self.outwait_rivals(rank)).await else { return };
         if let Some([_, to]) = &names
             && self.is_irreplaceable(to).await == Some(true)
@@ -173,7 +179,7 @@ impl Filesystem {
                 misses = if stack::is_renaming(thread) { 0 } else { misses + 1 };
             }
             if turns.has_claim(thread, rank) {
-                turns.0.borrow_mut().remove(&thread);
+                turns.end(thread);
             }
         });
     }
