@@ -211,9 +211,8 @@ None of these is shown to be beyond a daemon.
 
 - **A stalemate** with a rename that cannot be sent back: over a directory, through an overlay, by a thread that may be on its last try, or after 2 s without a turn.
 - **An exchange.** The lookup that brings one directory drops the other's name, until that is brought too. A cure might be an exchange by our own thread, which we answer without asking the shard. `jams::working_directories_keep_their_paths_*` is expected to fail.
-- **A rename or `rmdir` of the old name on this mount,** if it was past the parent before the commit. `fuse_rename_common` drops the name on `ENOENT`, so confirming it would not help. `ESTALE` would, once.
-- **A lookup of the old name that is not vouched for.** Its caller is an overlay or is hidden, or was put off until the name meant something else in the kernel. Or the mount has no notice, since it met a young directory, or changed its daemon, between the notice and the commit.
-- **A last try** that passes the new parent before the commit, and looks the name up after it, still gets a spare id.
+
+Calls of the old name or the new one that race a move have [an entry of their own](bug-k8-replies-that-took-a-path.md).
 
 ## What a tester tried
 

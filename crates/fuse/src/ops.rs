@@ -28,6 +28,7 @@ mod rights;
 mod rollback;
 mod truncation;
 mod turns;
+mod workplaces;
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -279,9 +280,7 @@ impl Filesystem {
                 Err(Errno::STALE)
             }
             Op::Lookup(name) => self.lookup(request, &name).await,
-            Op::GetAttr(args) => {
-                self.get_attr(request, &args).await.map(|()| self.caches.let_pass(request))
-            }
+            Op::GetAttr(args) => self.get_attr(request, &args).await,
             Op::SetAttr(args) => Box::pin(self.set_attr(request, &args)).await,
             Op::ReadLink => Box::pin(self.read_link(request)).await,
             Op::Symlink { name, target } => Box::pin(self.symlink(request, &name, target)).await,

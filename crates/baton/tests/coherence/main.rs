@@ -24,6 +24,7 @@ mod retries;
 mod sleepers;
 mod stalls;
 mod stopped;
+mod workplaces;
 
 use std::{
     fs::File,

@@ -20,7 +20,7 @@ const UFFDIO_REGISTER: libc::Ioctl = 0xc020_aa00;
 const UFFDIO_REGISTER_MODE_MISSING: u64 = 1;
 
 /// Starts a call, and waits until it sleeps in such a function of the kernel, and not for a reply.
-fn stuck_in<T: Send + 'static>(
+pub fn stuck_in<T: Send + 'static>(
     function: &str,
     call: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
@@ -80,6 +80,22 @@ impl Listing {
         let (mut listing, to) = (Self::of(dir), dir.join(from.file_name().unwrap()));
         listing.threads.push(stuck_in("rename", || fs::rename(from, to).unwrap()));
         listing
+    }
+
+    /// Has a thread look for a name that has gone, for as long as it is told to try again. Calls `meanwhile`
+    /// once that has had time to do harm, and then lets go of the lock.
+    pub fn outlast_lookup<T>(self, gone: PathBuf, meanwhile: impl FnOnce() -> T) -> T {
+        let looker = thread::spawn(move || {
+            within(Duration::from_secs(60), || match gone.try_exists() {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => None,
+                found => Some(found.unwrap()),
+            })
+        });
+        thread::sleep(Duration::from_millis(100));
+        let outcome = meanwhile();
+        drop(self);
+        assert!(!looker.join().unwrap());
+        outcome
     }
 }
 

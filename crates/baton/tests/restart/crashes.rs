@@ -4,13 +4,14 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::FileExt,
+    process::Command,
     thread,
     time::Duration,
 };
 
 use crate::{
     SOON,
-    common::within,
+    common::{jam::Listing, within},
     farm::Farm,
     frame::{Mapping, Shell, first_byte, lock, move_to_fresh_id, open},
 };
@@ -133,4 +134,22 @@ fn dot_dot_leads_to_the_new_parent_of_an_open_directory_that_was_moved_during_a_
     farm.run(START);
     let has = |dir, path| rustix::fs::statat(dir, path, rustix::fs::AtFlags::empty()).map(drop);
     assert_eq!([has(&shot, "../lit"), has(&kept, "../kept")], [Ok(()); 2]);
+}
+
+/// The new daemon has had no notice of the move.
+#[test]
+fn a_working_directory_that_was_moved_during_a_crash_keeps_a_path_when_its_old_name_is_looked_up() {
+    let farm = Farm::up();
+    farm.run(START);
+    farm.run("mkdir -p mnt/1/wip/shot mnt/1/final");
+    let [old, new] = ["wip/shot", "final/shot"].map(|dir| farm.mount(0).join(dir));
+    let mut idler = Command::new("sleep").arg("60").current_dir(&old).spawn().unwrap();
+    let path = || fs::read_link(format!("/proc/{}/cwd", idler.id())).unwrap();
+    let old_parent = Listing::of(&farm.mount(0).join("wip"));
+    farm.end(0, "KILL");
+    farm.run("mv mnt/1/wip/shot mnt/1/final");
+    farm.run(START);
+    let shown = [old_parent.outlast_lookup(old.clone(), path), path()];
+    idler.kill().and_then(|()| idler.wait()).unwrap();
+    assert_eq!(shown, [old, new]);
 }

@@ -79,13 +79,6 @@ impl Caches {
         Ok((dir, attr))
     }
 
-    /// Call it after answering a `GETATTR`. Its walk may be about to find a name that is to be exchanged.
-    pub fn let_pass(&self, request: &Request) {
-        if !self.notices_at(request.node).is_empty() {
-            self.await_landing(request.pid);
-        }
-    }
-
     /// Serves that thread's rename. Await nothing between this and the reply.
     pub async fn exchange(
         self: &Rc<Self>,
@@ -101,12 +94,8 @@ impl Caches {
             _ => Err(Errno::STALE),
         };
         let dirs = advance(Stage::Shown, Stage::Locked)?;
-        // A lookup does not say which directory it is to confirm, so none may span the exchange.
-        let drain = async {
-            self.all_landed().await;
-            join_all(dirs.map(|dir| self.lookups_landed(dir.ino))).await;
-        };
-        let _ = self.host.timeout(PUSH_LIMIT, drain).await;
+        join_all([0, 1].map(|side| self.drain_walks(dirs[side].ino, places[side].0))).await;
+        let _ = self.host.timeout(PUSH_LIMIT, self.all_landed()).await;
         let [moved, swapped] = advance(Stage::Locked, Stage::Exchanged)?;
         self.renamed(request, places, moved, Some(swapped));
         Ok(())

@@ -55,7 +55,7 @@ impl Handover {
                 inode.announced_version = *version;
             }
         }
-        let (twins, victims, retries) = Default::default();
+        let (victims, (twins, retries)) = (Victims::after_crash(entries), Default::default());
         Self { door, inodes, nodes, twins, victims, retries, callers }
     }
 }

@@ -12,7 +12,7 @@ use baton_wire::fs::Name;
 
 use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
 use crate::kernel::{
-    request::{Node, UNKNOWN_THREAD},
+    request::{Node, Request, UNKNOWN_THREAD},
     stack::{self, Progress},
 };
 
@@ -27,6 +27,8 @@ pub struct Gifts {
     pub names: Vec<(Place, bool)>,
     /// The longest of the lifetimes, with [`WAKE_MARGIN`] added.
     pub length: Duration,
+    /// The directory that it lets a walk pass through or enter.
+    step: Option<Node>,
 }
 
 struct Reply {
@@ -85,9 +87,23 @@ impl InHand {
 impl Caches {
     /// Follows a reply that gives no lifetime, but may move or drop a name.
     pub fn await_landing(&self, thread: u32) {
+        self.follow_reply(thread, Gifts::default());
+    }
+
+    /// Follows a reply with a directory's attributes, until the step that it may allow has been taken.
+    pub fn await_step(&self, request: &Request) {
+        self.follow_reply(request.pid, Gifts { step: Some(request.node), ..Gifts::default() });
+    }
+
+    fn follow_reply(&self, thread: u32, gifts: Gifts) {
         if self.features.drop_names && thread != UNKNOWN_THREAD {
-            self.in_hand.borrow_mut().give(thread, Gifts::default(), self.host.now());
+            self.in_hand.borrow_mut().give(thread, gifts, self.host.now());
         }
+    }
+
+    /// Ends once every thread that has been let into the directory by now has taken that step.
+    pub(super) async fn steps_taken(&self, dir: Node) {
+        self.landed_if(|step| step == Some(dir)).await;
     }
 
     /// A caller that we cannot follow is changing a name. It has the directory locked until it has finished.
@@ -150,9 +166,14 @@ impl Caches {
         }
     }
 
-    /// Ends once every reply that is in hand now has landed.
+    /// Ends once every reply about names that is in hand now has landed.
     pub async fn all_landed(&self) {
-        let tickets = self.in_hand.borrow().replies.values().map(|reply| reply.ticket).collect();
+        self.landed_if(|step| step.is_none()).await;
+    }
+
+    async fn landed_if(&self, such: impl Fn(Option<Node>) -> bool) {
+        let ticket = |it: &Reply| such(it.gifts.step).then_some(it.ticket);
+        let tickets = self.in_hand.borrow().replies.values().filter_map(ticket).collect();
         self.landed(tickets).await;
     }
 
@@ -188,7 +209,10 @@ impl Caches {
         let Some(reply) = in_hand.replies.get_mut(&thread).filter(|it| it.ticket == ticket) else {
             return false;
         };
-        let progress = stack::progress(thread);
+        let progress = match reply.gifts.step {
+            Some(_) => stack::progress_of_step(thread),
+            None => stack::progress(thread),
+        };
         // A thread on a processor shows nothing. It may have been put there just now, but acting on
         // a reply takes it microseconds, and if it is put off again in the midst, that shows.
         let now = self.host.now();

@@ -121,6 +121,11 @@ impl Nodes {
         Some(node)
     }
 
+    /// The own id of each directory.
+    pub fn directories(&self) -> Vec<Node> {
+        self.homes.values().map(|it| it.node).chain([Ino::ROOT.into()]).collect()
+    }
+
     pub fn has_directories(&self) -> bool {
         !self.homes.is_empty()
     }
@@ -154,6 +159,12 @@ impl Nodes {
 
     pub fn leavers(&self, place: u64) -> impl Iterator<Item = Ino> {
         self.leavers.get(&place).into_iter().flat_map(|inos| inos.keys().copied())
+    }
+
+    /// Whether this is the hash of the directory's home, or of one that it has left for no other yet.
+    pub fn may_be_at(&self, ino: Ino, place: u64) -> bool {
+        let has_left = || self.leavers(place).any(|it| it == ino);
+        self.home(ino).is_some_and(|(_, home)| home.map_or_else(has_left, |it| it == place))
     }
 
     pub fn vouch(&mut self, dir: Node, place: (Node, &Name)) {
@@ -451,7 +462,9 @@ impl Nodes {
     fn unplace(&mut self, ino: Ino) {
         let Some(home) = self.homes.get_mut(&ino) else { return };
         self.moved.push(ino);
-        home.lost_place = None;
+        if let Some(place) = home.lost_place.take() {
+            self.leavers.entry(place).or_default().insert(ino, LEAVER_SWEEPS);
+        }
         let Some(place) = home.place.take() else { return };
         self.leave(ino, &place);
         if let Some(residents) = self.residents.get_mut(&place) {

@@ -11,12 +11,13 @@
 //! Those locks are the old parent's and the one for all renames between directories. On a busy mount
 //! they are never free, so once a lookup has failed, walks wait outside the directories concerned.
 
-use std::{path::PathBuf, rc::Rc, time::Duration};
+use std::{path::PathBuf, pin::pin, rc::Rc, time::Duration};
 
 use baton_host::Set;
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Entry, Kind, Name},
+    timing::PUSH_LIMIT,
 };
 
 use super::{
@@ -118,6 +119,7 @@ impl Caches {
         name: Option<Name>,
     ) -> impl Future<Output = Outcome> + use<> {
         let (caches, ino, to) = (self.clone(), attr.ino, attr.parent);
+        let is_lost = self.nodes.borrow().is_lost(dir);
         let from = self.nodes.borrow_mut().uproot(dir, to);
         self.enter_homes();
         let it = Move { ino, to, name: name.clone(), shown_in: None, hushed: None };
@@ -126,9 +128,12 @@ impl Caches {
             // A lookup that has found it in the old place would move it back on waking.
             if let Some(from) = from {
                 caches.pass_lock(from).await;
+            } else if is_lost {
+                caches.pass_every_lock().await;
             }
             let attempt = || caches.look_for(dir, path.clone(), name.as_ref());
-            let mut outcome = attempt().await;
+            let mut outcome =
+                caches.between_walks(ino, from.filter(|_| name.is_some()), attempt()).await;
             // Without stacks a bar would also stop the changes that have the locks.
             if matches!(outcome, Outcome::Refused)
                 && stack::is_visible()
@@ -144,6 +149,36 @@ impl Caches {
             caches.progress.notify();
             outcome
         }
+    }
+
+    /// After a crash any directory may be the old parent. Once is enough for the last daemon's replies.
+    async fn pass_every_lock(&self) {
+        if self.places.borrow().is_past_crash {
+            return;
+        }
+        let dirs = self.nodes.borrow().directories();
+        self.name_threads
+            .run(move |it| dirs.into_iter().for_each(|dir| _ = it.pass_lock(dir)))
+            .await;
+        self.places.borrow_mut().is_past_crash = true;
+    }
+
+    /// Makes an attempt while no walk is in the old parent, unless the kernel keeps a lock from it.
+    async fn between_walks(
+        &self,
+        ino: Ino,
+        parent: Option<Node>,
+        attempt: impl Future<Output = Outcome>,
+    ) -> Outcome {
+        let mut attempt = pin!(attempt);
+        if let Some(parent) = parent {
+            let _closure = self.close(&[parent]);
+            self.drain_walks(ino, parent).await;
+            if let Ok(outcome) = self.host.timeout(PUSH_LIMIT, &mut attempt).await {
+                return outcome;
+            }
+        }
+        attempt.await
     }
 
     /// Makes the lookup, and records what the kernel has made of it.

@@ -28,6 +28,8 @@ pub struct Places {
     /// The hash of the name in each lookup that has not been answered, by its request.
     lookups: Map<u64, u64>,
     pub(super) notices: Map<u64, Notice>,
+    /// No reply of a daemon that has crashed can still move a directory.
+    pub(super) is_past_crash: bool,
     changed: Signal,
     answered: Signal,
 }
@@ -38,6 +40,8 @@ pub struct Following {
     is_due: bool,
     /// A walk has been waiting for it since the last attempt.
     is_awaited: bool,
+    /// A reply of ours may make the kernel drop its name, or has.
+    is_endangered: bool,
     /// How many rounds have left it in its place.
     pub placings: u64,
     /// Since when it has been waiting for the kernel, rather than for the cluster.
@@ -86,6 +90,16 @@ impl Caches {
     pub fn follow_for_walk(&self, ino: Ino) {
         self.start_following(ino);
         self.places.borrow_mut().followed.entry(ino).and_modify(|it| it.is_awaited = true);
+    }
+
+    /// The same for a reply that may cost the directory its name. Nobody is to enter it meanwhile.
+    pub fn endanger(&self, ino: Ino) {
+        self.start_following(ino);
+        self.places.borrow_mut().followed.entry(ino).and_modify(|it| it.is_endangered = true);
+    }
+
+    pub fn is_endangered(&self, ino: Ino) -> bool {
+        self.following(ino).is_some_and(|it| it.is_endangered)
     }
 
     /// Whether anybody is waiting for the move, so that other calls may be held up for it.
@@ -172,6 +186,12 @@ impl Caches {
         self.nodes.borrow().leavers(nodes::hash(place)).collect()
     }
 
+    /// The directory whose own id the kernel may have under this name, even if its move has begun.
+    pub fn tenant(&self, place: (Node, &Name)) -> Option<Ino> {
+        let ino = self.victims.borrow().believed(place)?;
+        self.nodes.borrow().may_be_at(ino, nodes::hash(place)).then_some(ino)
+    }
+
     /// A lookup is answered with this meaning. The kernel drops any other directory that it has there.
     pub fn follow_ousted(&self, place: (Node, &Name), meaning: Option<Ino>) {
         let nodes = self.nodes.borrow();
@@ -186,6 +206,24 @@ impl Caches {
 
     /// Ends once no lookup that has been sent by now can make the kernel drop the directory's name.
     pub async fn lookups_landed(&self, ino: Ino) {
+        self.lookups_answered(ino).await;
+        self.all_landed().await;
+    }
+
+    /// Ends once no walk that has passed `parent` is yet to be told of the directory's name there. A lookup
+    /// does not say which directory it confirms, so none may outlast a move. Close the parent first.
+    ///
+    /// This is a wait for processors and shards, so it does not count as one for the kernel's locks.
+    pub async fn drain_walks(&self, ino: Ino, parent: Node) {
+        let (since, began) = (self.following(ino).and_then(|it| it.held_since), self.host.now());
+        self.set_held(ino, false);
+        self.steps_taken(parent).await;
+        self.lookups_answered(ino).await;
+        let since = since.map(|it| it + (self.host.now() - began));
+        self.places.borrow_mut().followed.entry(ino).and_modify(|it| it.held_since = since);
+    }
+
+    async fn lookups_answered(&self, ino: Ino) {
         self.door.pass_queue().await;
         let requests: Vec<_> = {
             let (places, nodes) = (self.places.borrow(), self.nodes.borrow());
@@ -197,6 +235,5 @@ impl Caches {
             let answered = self.places.borrow().answered.wait();
             answered.await;
         }
-        self.all_landed().await;
     }
 }

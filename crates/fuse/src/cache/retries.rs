@@ -84,14 +84,19 @@ impl Retries {
         marks.filter(|(name, _)| Some(*name) == old).for_each(|mark| *mark = (hash(place), false));
     }
 
-    /// The second try is bound to fail, so the directory that it would kill is to keep its name.
-    pub fn reprieve(&mut self, thread: u32) {
-        self.0.entry(thread).and_modify(|retry| retry.doomed = None);
-    }
-
     /// Whether a second try relies on this name getting no lifetime.
     pub fn withholds(&self, place: (Node, &Name)) -> bool {
         self.0.values().flat_map(|retry| &retry.names).any(|(name, _)| *name == hash(place))
+    }
+
+    /// Whether the thread's second try is to remove this name.
+    pub fn dooms(&self, thread: u32, place: (Node, &Name)) -> bool {
+        self.0.get(&thread).and_then(|it| it.doomed).is_some_and(|it| it.0 == hash(place))
+    }
+
+    /// The directory that the second try would kill is to keep its name.
+    pub fn reprieve(&mut self, thread: u32) {
+        self.0.entry(thread).and_modify(|retry| retry.doomed = None);
     }
 
     /// Notes the answer to a thread's lookup, even if it found nothing. True if it found a directory

@@ -13,7 +13,7 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::nodes::{Nodes, hash};
-use crate::kernel::request::Node;
+use crate::{crash::Entry, kernel::request::Node};
 
 const SEEKERS_MAX: usize = 4096;
 
@@ -26,6 +26,14 @@ pub struct Victims {
 }
 
 impl Victims {
+    pub fn after_crash(entries: &[Entry]) -> Self {
+        let home = |entry: &Entry| match *entry {
+            Entry::Home { ino, place, .. } => Some((place, ino)),
+            _ => None,
+        };
+        Self { believed: entries.iter().filter_map(home).collect(), ..Self::default() }
+    }
+
     pub fn told(&mut self, place: (Node, &Name), meaning: Option<(Ino, Kind)>) {
         match meaning {
             Some((dir, Kind::Dir)) => self.believed.insert(hash(place), dir),
@@ -40,6 +48,10 @@ impl Victims {
             Some((dir, Kind::Dir)) => self.sought.insert(thread, (hash(place), dir)),
             _ => self.sought.remove(&thread),
         };
+    }
+
+    pub fn believed(&self, place: (Node, &Name)) -> Option<Ino> {
+        self.believed.get(&hash(place)).copied()
     }
 
     /// The thread is given an id that no other lookup will get, so nobody would miss it.
@@ -63,9 +75,7 @@ impl Victims {
 
     /// Forgets the directories that the kernel no longer has there, and threads that may have ended.
     pub fn sweep(&mut self, nodes: &Nodes) {
-        self.believed.retain(|place, dir| {
-            nodes.place_of(nodes.own(*dir)).is_some_and(|(at, name)| hash((*at, name)) == *place)
-        });
+        self.believed.retain(|place, dir| nodes.may_be_at(*dir, *place));
         if self.sought.len() > SEEKERS_MAX {
             self.sought.clear();
         }

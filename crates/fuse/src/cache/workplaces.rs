@@ -14,9 +14,7 @@ impl Caches {
         if !self.nodes.borrow().has_directories() || !stack::is_visible() {
             return inos;
         }
-        let connection = self.watch.borrow().connection();
-        let found = self.survey_threads.run(move |_| processes::working_directories(connection));
-        for ino in found.await.unwrap_or_default() {
+        for ino in self.working_directories().await {
             let nodes = self.nodes.borrow();
             let mut dir = Some(nodes.own(ino));
             while let Some(at) = dir.filter(|at| inos.insert(nodes.ino(*at))) {
@@ -25,6 +23,18 @@ impl Caches {
         }
         inos.remove(&Ino::ROOT);
         inos
+    }
+
+    /// Whether a thread works in this very directory, or has been let into it.
+    pub async fn is_worked_in(&self, ino: Ino) -> bool {
+        self.steps_taken(self.own_node(ino)).await;
+        self.working_directories().await.contains(&ino)
+    }
+
+    async fn working_directories(&self) -> Vec<Ino> {
+        let connection = self.watch.borrow().connection();
+        let found = self.survey_threads.run(move |_| processes::working_directories(connection));
+        found.await.unwrap_or_default()
     }
 
     /// This mount has been out of touch.

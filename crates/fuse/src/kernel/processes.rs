@@ -3,6 +3,7 @@
 //! Any of this can wait for a process that is in turn waiting for us, so it is for helper threads.
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     os::fd::{AsFd, OwnedFd, RawFd},
 };
@@ -175,14 +176,30 @@ pub fn descriptors(process: u32) -> io::Result<Vec<Descriptor>> {
 
 /// Those on this connection's mount, of every thread that we can see.
 pub fn working_directories(connection: u32) -> Vec<Ino> {
-    let threads_of = |process| numbers_in(&format!("/proc/{process}/task")).unwrap_or_default();
     let of = |thread| {
         let (path, flags) = (format!("/proc/{thread}/cwd"), AtFlags::STATX_DONT_SYNC);
         let status = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
         let is_ours = status.stx_dev_major << MINOR_BITS | status.stx_dev_minor == connection;
         is_ours.then_some(Ino(status.stx_ino))
     };
-    all().unwrap_or_default().into_iter().flat_map(threads_of).filter_map(of).collect()
+    let mut found = Vec::new();
+    with_newcomers("/proc", |process| {
+        with_newcomers(&format!("/proc/{process}/task"), |thread| found.extend(of(thread)));
+    });
+    found
+}
+
+/// Also visits those that are born meanwhile, since a parent may hand its directory down and leave it.
+fn with_newcomers(dir: &str, mut visit: impl FnMut(u32)) {
+    let mut seen = BTreeSet::new();
+    for _ in 0..WALK_TRIES {
+        let before = seen.len();
+        let listed = numbers_in(dir).unwrap_or_default();
+        listed.into_iter().filter(|it| seen.insert(*it)).for_each(&mut visit);
+        if seen.len() == before {
+            return;
+        }
+    }
 }
 
 /// The files that the process has mapped. It seems to have none if it is hidden.

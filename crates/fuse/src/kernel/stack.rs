@@ -93,9 +93,17 @@ impl Stack {
 
     /// Whether a `chdir` or a `chroot` has found its directory. Unlike `fchdir`, they try again after `ESTALE`.
     pub fn enters_path(&self) -> bool {
+        self.is_in_chdir() && self.checks_end_of_path()
+    }
+
+    pub fn is_in_chdir(&self) -> bool {
         (self.0.contains("sys_chdir+") || self.0.contains("sys_chroot+"))
-            && self.checks_end_of_path()
             && !self.0.contains(" ovl_")
+    }
+
+    /// Whether the directory is about to become the thread's working directory, by a path or a descriptor.
+    pub fn enters_directory(&self) -> bool {
+        self.0.contains("chdir+") && self.checks_end_of_path()
     }
 
     /// Whether a program is opening a path, which it would walk again after `ESTALE`.
@@ -133,6 +141,19 @@ pub fn progress(thread: u32) -> Progress {
         Some(_) => Progress::MovedOn,
         None if has_ended(thread) => Progress::MovedOn,
         None => Progress::MayBeWaking,
+    }
+}
+
+/// The same for the step that follows a check of a directory's permissions: to find a name there, and ask
+/// about it, or to enter. Neither waits for a lock while it has the name in hand.
+pub fn progress_of_step(thread: u32) -> Progress {
+    let signs = [" link_path_walk", " path_lookupat", " path_openat", " lookup_one", "chdir+"];
+    match (state(thread), caller::read(thread, "stack")) {
+        (Some('R'), Some(stack)) if signs.iter().any(|it| stack.contains(it)) => {
+            Progress::MayBeWaking
+        }
+        (Some('R'), _) => Progress::NoSign,
+        _ => Progress::MovedOn,
     }
 }
 

@@ -67,7 +67,7 @@ impl Filesystem {
                 self.caches.outwait_overshoot(request.ino).await;
             }
             let attr = self.attr_for(request, need).await?;
-            if !must_wait() {
+            if !self.await_name(request).await && !must_wait() {
                 return self.answer_with_attr(request, attr);
             }
         }
@@ -112,6 +112,9 @@ impl Filesystem {
         attr.allocated = attr.allocated.max(self.caches.storable_bytes(attr.ino).min(attr.size));
         self.caches.telling_attr(request.node, &attr);
         self.caches.note_caller(attr.ino, request.pid);
+        if attr.kind == Kind::Dir {
+            self.caches.await_step(request);
+        }
         self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
     }
 

@@ -180,6 +180,10 @@ impl Filesystem {
         if entry.kind == Kind::Dir && self.caches.is_displaced(entry.ino, (request.node, name)) {
             return None;
         }
+        // The kernel would drop that directory's name.
+        if self.caches.tenant((request.node, name)).is_some_and(|it| it != entry.ino) {
+            return None;
+        }
         let attr =
             self.client.cached_attr(entry.ino).filter(|it| !self.would_make_rival(it.ino))?;
         let tellable = self.caches.try_tell(&attr, self.caches.now(), Need::Reply);

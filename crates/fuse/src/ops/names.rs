@@ -89,8 +89,11 @@ impl Filesystem {
     async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result<Option<Ino>> {
         let since = self.caches.now();
         let found = self.client.lookup(request.ino, name).await?;
-        if let Some((dir, attr)) = self.former_meaning(request, name, found.map(|it| it.ino)).await
-        {
+        let former = match self.former_meaning(request, name, found.map(|it| it.ino)).await {
+            None => self.keep_workplace(request, name, found).await?,
+            former => former,
+        };
+        if let Some((dir, attr)) = former {
             self.answer_with_id(request, dir, &attr)?;
             return Ok(Some(attr.ino));
         }
@@ -275,6 +278,7 @@ impl Filesystem {
         let files = self.caches.files_at(request, place);
         let removed =
             self.client.remove(request.ino, name, directory, victim, request.caller).await;
+        let removed = self.keep_workplaces(request, &[place], removed).await;
         if removed == Err(Errno::STALE) && directory {
             self.caches.expect_retry(request, &[place], true).await;
         }
@@ -313,6 +317,7 @@ impl Filesystem {
             Some(expected) => self.client.rename(from, to, mode, expected, request.caller).await,
             None => Err(Errno::STALE),
         };
+        let renamed = self.keep_workplaces(request, &places, renamed).await;
         if renamed == Err(Errno::STALE) {
             self.caches.expect_retry(request, &places, mode == RenameMode::Replace).await;
             self.turns.sent_back(request.pid, [from, to]);

@@ -155,22 +155,29 @@ impl Filesystem {
         }
     }
 
-    /// Sends back an `O_PATH` open that had passed the new parent before the commit. It then waits there.
+    /// A call that had passed the new parent before the commit is about to get a spare id. An `O_PATH` open
+    /// is sent back now, and any other if it would stay there, even if the program is then given that error.
     pub(super) async fn keep_path_out_of_spares(
         &self,
         request: &Request,
         name: &Name,
         ino: Ino,
     ) -> Result {
-        let would_stay = self.caches.notices_at(request.node).iter().any(|it| it.1 == ino)
+        if self.caches.notices_at(request.node).iter().any(|it| it.1 == ino)
             && self.caches.is_displaced(ino, (request.node, name))
+            && self.caches.keeps_id(ino)
             && !self.caches.door.is_thread(request.pid)
-            && !self.refusals.may_be_last_try(request.pid)
-            && self
-                .stack_of(request)
-                .await
-                .is_some_and(|it| it.opens_path_only() && it.looks_up_anew());
-        if would_stay { Err(Errno::STALE) } else { Ok(()) }
+            && let Some(stack) = self.stack_of(request).await
+            && stack.looks_up_anew()
+        {
+            if stack.opens_path_only() {
+                return Err(Errno::STALE);
+            }
+            if stack.opens_path() || stack.is_in_chdir() {
+                self.refusals.end_call(request.pid);
+            }
+        }
+        Ok(())
     }
 
     /// The directory that had this name when the caller began, if the kernel would otherwise drop it.

@@ -1,0 +1,89 @@
+//! Keeping our replies from taking a working directory's name, for `cache::workplaces`.
+//!
+//! `getcwd` fails in a directory whose name the kernel has dropped. It does that for a lookup that finds
+//! anything else there, unless the error is `EINTR` or `ENOMEM`, and for a change that gives `ENOENT`.
+//! So each such reply is first put to [`Filesystem::would_strand`]. Its call is otherwise answered as of
+//! before the move, if a notice vouches for that, or told to try again.
+
+use baton_wire::{
+    Errno, Ino,
+    fs::{Attr, Kind, Name},
+    timing::PUSH_LIMIT,
+};
+
+use super::{Filesystem, Result};
+use crate::kernel::request::{Node, Request};
+
+impl Filesystem {
+    /// Whether the directory lives on, and a program works there. If not, none enters it before the
+    /// kernel has it under its true name again.
+    async fn would_strand(&self, ino: Ino) -> bool {
+        if !self.caches.keeps_id(ino)
+            || matches!(self.client.stat(ino).await, Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }))
+        {
+            return false;
+        }
+        self.caches.endanger(ino);
+        // While the kernel keeps a lock, every try would fail alike.
+        self.caches.following(ino).is_some_and(|it| it.held_for(self.host().now()) < PUSH_LIMIT)
+            && self.caches.is_worked_in(ino).await
+    }
+
+    /// Call it before a lookup is told what it has found. Gives what to confirm the name with instead.
+    pub(super) async fn keep_workplace(
+        &self,
+        request: &Request,
+        name: &Name,
+        found: Option<Attr>,
+    ) -> Result<Option<(Node, Attr)>> {
+        let (caches, place) = (&self.caches, (request.node, name));
+        let Some(ino) = caches.tenant(place) else { return Ok(None) };
+        let is_same = found.is_some_and(|it| it.ino == ino);
+        if is_same && (!caches.is_displaced(ino, place) || caches.is_arriving(ino, place)) {
+            // A second try's spare id would take the name. Without one the call can only be refused again.
+            let is_doomed = caches.retries.borrow().dooms(request.pid, place);
+            if is_doomed && Box::pin(self.would_strand(ino)).await {
+                caches.retries.borrow_mut().reprieve(request.pid);
+            }
+            return Ok(None);
+        }
+        // Our own thread may have to pass, to bring a directory to this name or below it.
+        if caches.door.is_thread(request.pid) && found.is_some_and(|it| it.kind == Kind::Dir) {
+            return Ok(None);
+        }
+        let stack = self.stack_of(request).await;
+        if stack.as_ref().is_some_and(|it| it.looks_up_anew())
+            || !Box::pin(self.would_strand(ino)).await
+        {
+            return Ok(None);
+        }
+        // The shard has the last word on a change.
+        let is_change = stack.is_some_and(|it| it.looks_up_name_to_change() || it.is_in_unlink());
+        is_change.then(|| caches.show_vouched(request, name)).flatten().map(Some).ok_or(Errno::INTR)
+    }
+
+    /// The outcome to give for a change of these names. After `ESTALE` the kernel walks to them again.
+    pub(super) async fn keep_workplaces<T>(
+        &self,
+        request: &Request,
+        places: &[(Node, &Name)],
+        outcome: Result<T>,
+    ) -> Result<T> {
+        if matches!(outcome, Err(Errno::NOENT)) {
+            for ino in places.iter().filter_map(|place| self.caches.tenant(*place)) {
+                if Box::pin(self.would_strand(ino)).await {
+                    return Err(Errno::STALE);
+                }
+            }
+            self.caches.await_landing(request.pid);
+        }
+        outcome
+    }
+
+    /// Has a `chdir` wait while its directory may lack a name. True if it has waited, and must look again.
+    pub(super) async fn await_name(&self, request: &Request) -> bool {
+        self.caches.is_endangered(request.ino)
+            && self.stack_of(request).await.is_some_and(|it| it.enters_directory())
+            && Box::pin(self.followed(request.ino, |_| false)).await
+    }
+}
