@@ -71,3 +71,4 @@ Two cases are from reading, and are not held:
 **A crash forgot the `close`,** on every kernel, so the next daemon answered write-backs at once. It now assumes one for each handle that can store.
 
 **Tests.** The two above, `refreshes::stores_on_both_sides_of_a_close_*` and `refreshes::stores_show_once_munmap_has_returned_though_*`, under `scripts/test-old-kernel`.
+All four fail on 6.1 with 0.2.0's daemon, and pass on 6.1 and 6.12. So that races on several cores could show, `circles` also ran once on a new kernel, with a build that made claims exclusive there, and passed.
