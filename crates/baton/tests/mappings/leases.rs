@@ -15,7 +15,7 @@ use crate::{
     Mapping,
     common::{Cluster, is_linux_before},
     lapses::{NODE, look_after},
-    sent, signal, truncate, writer,
+    sent, signal, truncate, updater, writer,
 };
 
 /// Makes a file, and gives its paths on the holder's node and on another.
@@ -75,6 +75,19 @@ fn each_kind_of_change_on_another_node_breaks_a_read_lease_before_it_returns() {
         // The holder never gives the lease up, and the change succeeds all the same.
         change(&there);
         assert!(!has_lease(&file), "change {number}");
+    }
+}
+
+#[test]
+fn a_munmap_that_follows_the_close_breaks_a_read_lease_on_another_node_before_it_returns() {
+    let cluster = Cluster::up();
+    for round in 0..10 {
+        let [here, there] = make(&cluster, &round.to_string());
+        let mapping = Mapping::to_write(&updater(&there), 8);
+        let file = leased(&here);
+        mapping.store(0, 1);
+        drop(mapping);
+        assert!(!has_lease(&file), "round {round}");
     }
 }
 

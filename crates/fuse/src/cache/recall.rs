@@ -87,10 +87,15 @@ impl Kernel for Link {
     }
 
     fn purge(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
-        match self.caches() {
-            Some(caches) => Box::pin(caches.purge_unowned(ino)),
-            None => Box::pin(async {}),
-        }
+        let (caches, filesystem) = (self.caches(), self.filesystem.get().and_then(Weak::upgrade));
+        Box::pin(async move {
+            if let Some(caches) = caches {
+                caches.purge_unowned(ino).await;
+            }
+            if let Some(filesystem) = filesystem {
+                filesystem.announce_stores(ino).await;
+            }
+        })
     }
 
     fn yield_pages(&self, ino: Ino, bytes: Range<u64>) -> LocalBoxFuture<'static, ()> {

@@ -20,17 +20,25 @@ impl Filesystem {
     /// again from the old pages.
     pub(super) async fn announce_changes(&self, ino: Ino) -> Result {
         let version = self.caches.refreshed_version(ino);
-        if !self.caches.is_announced(ino, version)
-            && self.caches.may_be_leased(ino)
-            && rustix::process::geteuid().is_root()
-        {
-            Box::pin(self.break_read_leases(ino)).await?;
+        if !self.caches.is_announced(ino, version) && Box::pin(self.break_read_leases(ino)).await? {
+            Box::pin(self.await_lease_holders(ino)).await;
         }
         self.caches.note_announced(ino, version);
         Ok(())
     }
 
-    async fn break_read_leases(&self, ino: Ino) -> Result {
+    /// Call it after the purge for another node's write-back, which is all that a `munmap` there waits for.
+    /// A mapping has many write-backs, so none waits for a holder.
+    pub async fn announce_stores(&self, ino: Ino) {
+        // A failure has been logged, and the refresh that follows the commit tries again.
+        let _ = self.break_read_leases(ino).await;
+    }
+
+    /// Gives whether some holder has yet to give its lease up.
+    async fn break_read_leases(&self, ino: Ino) -> Result<bool> {
+        if !self.caches.may_be_leased(ino) || !rustix::process::geteuid().is_root() {
+            return Ok(false);
+        }
         // Beside a writer there is no read lease. And the change may be that writer's own, with its answer
         // still on the way, which must not cost it a write lease.
         let bars_leases = |handle| {
@@ -42,9 +50,10 @@ impl Filesystem {
         if has_writer() {
             self.caches.door.pass_queue().await;
         }
-        if has_writer() || !self.caches.break_leases(ino).await? {
-            return Ok(());
-        }
+        Ok(!has_writer() && self.caches.break_leases(ino).await?)
+    }
+
+    async fn await_lease_holders(&self, ino: Ino) {
         let give_up = self.host().now() + BREAK_TIME;
         // After a lapse the writer has gone on without us.
         while self.host().now() < give_up
@@ -53,7 +62,6 @@ impl Filesystem {
         {
             self.host().sleep(LOOK_EVERY).await;
         }
-        Ok(())
     }
 
     /// Serves the `open` that breaks leases. A refresh waits for that, so it must wait for nothing.
