@@ -251,7 +251,8 @@ impl Makings {
         let filesystem = Filesystem::new(client.clone(), caches.clone(), holders, gatekeeper);
         filesystem.start_witness(options.is_trial)?;
         link.attach_filesystem(&filesystem);
-        let session = Session::new(connection, filesystem.clone());
+        let session =
+            Session::new(connection, filesystem.clone(), options.restrictions.is_read_only());
         Ok(Mount { session, filesystem, caches, client, mountpoint })
     }
 }

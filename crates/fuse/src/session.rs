@@ -38,6 +38,8 @@ pub struct Session {
 
 struct Server {
     filesystem: Rc<Filesystem>,
+    /// The kernel knows that only as a flag of one mount, which a bind mount can drop.
+    is_read_only: bool,
     follower: Rc<Follower>,
     /// How many requests have been begun and not finished.
     unfinished: Cell<usize>,
@@ -46,9 +48,9 @@ struct Server {
 }
 
 impl Session {
-    pub fn new(connection: Connection, filesystem: Rc<Filesystem>) -> Self {
+    pub fn new(connection: Connection, filesystem: Rc<Filesystem>, is_read_only: bool) -> Self {
         let (follower, unfinished, waiting, parked) = Default::default();
-        let server = Rc::new(Server { filesystem, follower, unfinished, waiting });
+        let server = Rc::new(Server { filesystem, is_read_only, follower, unfinished, waiting });
         Self { connection, server, parked }
     }
 
@@ -96,6 +98,7 @@ impl Server {
         }
         if self.filesystem.answer_taker(&request, &op)
             || self.filesystem.answer_lease_breaker(&request, &op)
+            || self.is_read_only && self.filesystem.refuse_change(&request, &op)
         {
             return;
         }

@@ -134,6 +134,17 @@ fn the_options_in_fstab_are_honoured_through_reloads_and_crashes_or_refused() {
 }
 
 #[test]
+fn a_read_only_node_refuses_changes_through_a_bind_mount_that_lacks_the_flag() {
+    let script = r#"
+        mount_baton -o ro; mkdir bound; mount --bind mnt/5 bound; mount -o remount,bind,rw bound
+        fails Read-only tee -a bound/plate </dev/null; fails Read-only chmod 0 bound/plate
+        fails Read-only touch bound/new; fails Read-only mkdir bound/new
+        fails Read-only ln bound/plate bound/new; fails Read-only mv bound/plate bound/new
+        fails Read-only rm bound/plate; grep master bound/plate; umount bound"#;
+    run(&Cluster::up_with(&["--mounts", "6"]), &format!("{WORKSTATION}{script}"));
+}
+
+#[test]
 fn mount_options_that_are_added_to_the_settings_bind_the_mount_that_a_restart_takes_over() {
     let script = r#"
         baton dev restart . 5; exec 7<mnt/5/plate

@@ -33,7 +33,7 @@ impl Restrictions {
         Self { read_only: has("ro"), no_exec: has("noexec"), no_symlinks: has("nosymfollow") }
     }
 
-    pub(super) fn is_read_only(self) -> bool {
+    pub fn is_read_only(self) -> bool {
         self.read_only
     }
 

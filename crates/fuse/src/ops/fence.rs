@@ -101,6 +101,16 @@ impl Filesystem {
         outcome
     }
 
+    /// For a read-only node. Handles are let through: one that can write is older than that setting, and
+    /// may have stores to save.
+    pub fn refuse_change(&self, request: &Request, op: &Op) -> bool {
+        let is_change = author(op) == Some(Author::Caller);
+        if is_change {
+            self.caches.device.fail(request.unique, Errno(libc::EROFS));
+        }
+        is_change
+    }
+
     /// From now on the file's writers fail. The loss is recorded before anything is awaited.
     pub(super) async fn lose_stores(&self, ino: Ino, cause: Errno) {
         self.client.lose_writes(ino, cause);
