@@ -14,8 +14,9 @@ use rustix::fs::inotify;
 use crate::{
     Mapping,
     common::{Cluster, is_linux_before},
+    crash,
     lapses::{NODE, look_after},
-    sent, signal, truncate, updater, writer,
+    sent, truncate, updater, writer,
 };
 
 /// Makes a file, and gives its paths on the holder's node and on another.
@@ -166,7 +167,7 @@ fn a_read_lease_outlasts_its_daemon_and_is_broken_by_the_next() {
     cluster.dev("reload", &[&NODE.to_string()]);
     assert!(has_lease_after_a_read(&file));
     if !is_linux_before([6, 9]) {
-        signal(cluster.pid(NODE), libc::SIGKILL);
+        crash(cluster.pid(NODE));
         cluster.sh(&start);
         assert!(has_lease_after_a_read(&file));
     }
