@@ -61,3 +61,17 @@ So this is a choice between two wrong answers, and not an impossibility. We kept
 ## Write leases
 
 A write lease is broken in the same way if its descriptor is read-only. Another node's reads break nothing.
+
+## What a tester tried
+
+Seventeen kinds of change, and nine calls that must break nothing, each met six kinds of holder, such as one on a read-only mount. Then three writers ran against six caching holders for 165 s,
+most of it through reloads, pauses, cuts and restarts. In 800,000 checks no cache lacked a saved change, and no quiet file lost its lease. Three things were wrong:
+
+| Find | Cause | Now |
+|---|---|---|
+| A lease outlasted another node's `munmap` by a moment, if the `close` had come first | That waits only for a purge, and only a refresh broke leases | A purge breaks them too. It waits for no holder, which could cost a second for each write-back. The refresh that follows may break a new lease once more |
+| A read-only node wrote to the tree, through a bind mount that root had remounted `rw` | `ro` had become a flag of the mount alone | The daemon gives `EROFS` too. A read-only file system would have no lease broken |
+| A lease outlasts another node's `syncfs` by a moment | A barrier waits for commits and not for refreshes, and only the first is promised | The manual no longer says that a lease covers every saved change. Settling there was not tried: the flusher sleeps on the barrier meanwhile |
+
+The tests of the first two failed before: `leases::a_munmap_that_follows_the_close_breaks_a_read_lease_on_another_node_before_it_returns`, and `mounting::a_read_only_node_refuses_changes_through_a_bind_mount_that_lacks_the_flag` in `guards`.
+Before Linux 6.16 the purge can come when another node first uses a page of a writable mapping, so a lease can then be broken with no change, as by a local writer's `open`. That was not run.
