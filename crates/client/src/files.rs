@@ -73,6 +73,8 @@ pub(crate) struct File {
     pub(crate) buffer: RefCell<Option<Buffer>>,
     /// How many [`Hold`]s there are, counting those whose token has been lost.
     pub(crate) holds: Cell<usize>,
+    /// One of them is waiting for a write, which must therefore not wait for the token to go back.
+    pub(crate) is_hold_lent: Cell<bool>,
     /// The highest [`View::write_floor`](baton_wire::shard::View) that has been seen.
     pub(crate) write_floor: Cell<u64>,
     /// The leader found rival writers, so the token is not worth asking for until then.
@@ -304,6 +306,7 @@ impl Client {
             syncs: Gate::new(u32::MAX.into()),
             buffer: RefCell::default(),
             holds: Cell::default(),
+            is_hold_lent: Cell::default(),
             write_floor: Cell::default(),
             contended_until: Cell::default(),
             call: RefCell::default(),

@@ -28,6 +28,25 @@ impl Hold {
     pub fn lasts(&self) -> bool {
         self.file.buffer.borrow().as_ref().is_some_and(|it| it.token == self.token && !it.returning)
     }
+
+    /// Makes a write under this hold, ahead of whoever is waiting for the token. One at a time.
+    pub async fn lend_to<T>(&self, write: impl Future<Output = T>) -> T {
+        struct Loan<'a>(&'a File);
+        impl Drop for Loan<'_> {
+            fn drop(&mut self) {
+                self.0.is_hold_lent.set(false);
+            }
+        }
+        self.file.is_hold_lent.set(true);
+        let _loan = Loan(&self.file);
+        write.await
+    }
+}
+
+impl File {
+    fn is_held(&self) -> bool {
+        self.buffer.borrow().as_ref().is_some_and(|it| it.holds > 0 && !it.returning)
+    }
 }
 
 impl Drop for Hold {
@@ -56,6 +75,7 @@ impl Client {
         let is_staying = || {
             file.is_kept_for_call()
                 || file.is_kept_for_pages()
+                || file.is_hold_lent.get() && file.is_held()
                 || file.buffer.borrow().as_ref().is_none_or(|it| !it.is_wanted_back)
         };
         self.wait_for_buffer(file, is_staying).await?;
@@ -65,8 +85,7 @@ impl Client {
     /// The same for a write-back. It joins any hold that there is, whose owner may be waiting for
     /// its pages, as a truncation does.
     pub(crate) async fn hold_for_pages(&self, file: &Rc<File>) -> Result<Hold> {
-        let is_held = file.buffer.borrow().as_ref().is_some_and(|it| it.holds > 0 && !it.returning);
-        if is_held { self.take_hold(file).await } else { self.hold_in_turn(file).await }
+        if file.is_held() { self.take_hold(file).await } else { self.hold_in_turn(file).await }
     }
 
     async fn take_hold(&self, file: &Rc<File>) -> Result<Hold> {

@@ -26,6 +26,7 @@ use rustix::{
 };
 
 use crate::{
+    Mapping,
     common::{Cluster, signals::signal},
     pages::{checked_length, pattern, write_durably, writer},
 };
@@ -154,10 +155,17 @@ fn append_under_a_stalled_reader(
     });
 }
 
-/// The append takes its offset before the truncation, and wakes once a `sendfile` has locked that page.
+/// Who sends the `READ` of the page that a writer is to wait for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Filler {
+    Sendfile,
+    Fault,
+}
+
+/// The append takes its offset before the truncation, and wakes once a `sendfile` is waiting for that page.
 fn overshoot_under_a_stalled_sendfile(
     (here, there): (&Path, &Path),
-    daemon: u32,
+    (daemon, filler): (u32, Filler),
     (cpu, tracepoint): (&CpuSet, u64),
 ) {
     fs::write(there, [1; 1600]).unwrap();
@@ -166,7 +174,7 @@ fn overshoot_under_a_stalled_sendfile(
     // The first write asks for attributes. The change of mode then takes the daemon's token.
     (&appender).write_all(&[1]).and_then(|()| appender.sync_data()).unwrap();
     rustix::fs::fchmod(&cutter, Mode::RWXU).unwrap();
-    let may_wake = AtomicBool::new(false);
+    let (mapping, may_wake) = (Mapping::new(&reader, 1), AtomicBool::new(false));
     let (armed, is_armed) = mpsc::channel();
     let (start, may_start) = mpsc::channel();
     thread::scope(|scope| {
@@ -198,6 +206,13 @@ fn overshoot_under_a_stalled_sendfile(
         thread::sleep(STEP);
         signal(daemon, libc::SIGCONT);
         thread::sleep(14 * STEP);
+        if filler == Filler::Fault {
+            // SAFETY: it only faults the page in. Unlike a load it raises no signal if that fails.
+            scope.spawn(|| unsafe {
+                libc::madvise(mapping.address as _, 1, libc::MADV_POPULATE_READ)
+            });
+            thread::sleep(STEP);
+        }
         start.send(()).unwrap();
         thread::sleep(STEP);
         may_wake.store(true, SeqCst);
@@ -277,5 +292,14 @@ fn a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing() {
 
 #[test]
 fn a_stalled_sendfile_gets_no_zeros_from_an_append_that_overshoots_a_truncation() {
-    in_rounds(overshoot_under_a_stalled_sendfile);
+    in_rounds(|paths, daemon, stall| {
+        overshoot_under_a_stalled_sendfile(paths, (daemon, Filler::Sendfile), stall);
+    });
+}
+
+#[test]
+fn a_stalled_sendfile_gets_no_zeros_from_a_fault_beside_an_append_that_overshoots() {
+    in_rounds(|paths, daemon, stall| {
+        overshoot_under_a_stalled_sendfile(paths, (daemon, Filler::Fault), stall);
+    });
 }

@@ -83,6 +83,21 @@ fn a_file_that_is_read_while_two_nodes_truncate_it_does_not_stall() {
 }
 
 #[test]
+fn sendfile_does_not_fail_while_two_nodes_rewrite_and_truncate_the_file() {
+    let cluster = Cluster::up();
+    let paths = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&paths[1], [1; 16_000]).unwrap();
+    let (reader, null) = (File::open(&paths[0]).unwrap(), writer("/dev/null".as_ref()));
+    let send = |_| _ = rustix::fs::sendfile(&null, &reader, Some(&mut 0), 1 << 14).unwrap();
+    let rewrite = |node: usize, size| {
+        let mut file = writer(&paths[node]);
+        file.write_all(&vec![1; size as usize]).and_then(|()| file.set_len(size)).unwrap();
+    };
+    repeat(&[&send, &send, &|size| rewrite(0, size), &|size| rewrite(1, 1 + size / 4)]);
+    assert!(!cluster.log(0).contains("truncated and written"));
+}
+
+#[test]
 fn a_file_that_is_read_and_lengthened_while_another_node_truncates_it_does_not_stall() {
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
@@ -171,12 +186,6 @@ fn an_appender_that_gets_no_cpu_for_seconds_uncovers_no_zeros() {
                 let was_appending = !is_done.load(SeqCst);
                 match sent(&reader, 0, 1 << 14) {
                     Ok(bytes) => assert!(!bytes.contains(&0)),
-                    // The appender may have woken to find its page locked by this call.
-                    Err(error)
-                        if was_appending && cluster.log(0).contains("truncated and written") =>
-                    {
-                        assert_eq!(error.raw_os_error(), Some(libc::EIO));
-                    }
                     // On a busy machine the appender may outlast the daemon's patience.
                     Err(error) if was_appending && began.elapsed() >= DAEMON_WAITS => {
                         assert_eq!(error.raw_os_error(), Some(libc::EIO));

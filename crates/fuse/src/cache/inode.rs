@@ -17,7 +17,9 @@ use baton_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{aliases::Aliases, ends::Ends, falls::Falls, freeze::Refreshes};
+use super::{
+    aliases::Aliases, ends::Ends, falls::Falls, freeze::Refreshes, overshoots::Overshoots,
+};
 use crate::kernel::request::UNKNOWN_THREAD;
 
 /// A place in the order of this mount's own changes.
@@ -204,9 +206,8 @@ pub struct Inode {
     pub page_reads: u64,
     #[serde(skip)]
     pub falls: Falls,
-    /// Writers that are about to take the kernel's size beyond the file's.
     #[serde(skip)]
-    pub overshoots: u32,
+    pub overshoots: Overshoots,
     /// The lowest offset from which a cached page may have been padded with zeros.
     padded_from: Option<u64>,
     /// A size that is to be told once a purge has finished.
@@ -276,7 +277,7 @@ impl Inode {
             has_cached_handle: false,
             page_reads: 0,
             falls: Falls::default(),
-            overshoots: 0,
+            overshoots: Overshoots::default(),
             padded_from: None,
             incoming: 0,
             newest: Content::of(&attr),
@@ -609,15 +610,10 @@ impl Inode {
         self.late.filter(|late| late.sizes.0 < least || late.sizes.1 > most)
     }
 
-    /// The thread of a writer that has been answered, and may be waiting for these pages.
-    pub fn writer_of(&self, pages: &Range<u64>) -> Option<u32> {
+    /// A writer that has been answered, and may be waiting for these pages.
+    pub fn writer_of(&self, pages: &Range<u64>) -> Option<Late> {
         let late = self.late?;
-        (late.drops_from < pages.end && pages.start < late.sizes.1).then_some(late.thread)
-    }
-
-    /// Whether no size beyond `end` is on its way to the kernel, but for a writer's.
-    pub fn is_to_end_by(&self, end: u64) -> bool {
-        self.told.size.max(self.incoming) <= end
+        (late.drops_from < pages.end && pages.start < late.sizes.1).then_some(late)
     }
 
     pub fn landed(&mut self, late: Late) {

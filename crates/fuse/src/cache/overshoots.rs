@@ -1,34 +1,68 @@
 //! Keeping readers from the padding over which a writer raises the size by itself.
 //!
 //! Once answered, a writer drops its pages and at once takes the kernel's size to its own end, so we cannot
-//! wait for readers in between. If the file were shorter by then, a read of one of those pages would have
-//! to be given padding, since the writer waits for it. So the write token is held until the writer has woken.
+//! wait for readers in between. So **no read is padded below that end until the writer has raised the size.**
+//! Such a read is held. If the writer is waiting for its page, it must [give way](Caches::give_way), which its
+//! program may see as an error. The rest of this file makes that rare.
 //!
-//! That leaves an append that took its offset from a size which another node had cut already. It *overshoots*
-//! the file's end whatever we do. Every `read` is therefore made to ask for attributes and is held there,
-//! and those under way are let finish.
+//! The write token is held from before the write is placed until the writer has woken, so the file stays long
+//! enough. That leaves an append that took its offset from a size which another node had cut already, and a write
+//! that let go of the token to wait for other nodes. If those *overshoot* the file's end, the kernel is first
+//! given the true size, every `read` is held at its attributes, and those under way are let finish.
 
-use std::rc::Rc;
+use std::{collections::VecDeque, ops::Range, rc::Rc};
 
 use baton_client::Hold;
-use baton_wire::Ino;
+use baton_wire::{Errno, Ino, fs::Attr};
 
-use super::{Caches, Inode, pages::KNOCK_PATIENCE, readers::Sleepers};
+use super::{
+    Caches, Inode, STEP_LIMIT, Tick, WAKE_MARGIN, inode::Late, pages::KNOCK_PATIENCE,
+    readers::Sleepers,
+};
+use crate::kernel::{aside::set_policy, caller, census::Suspect};
+
+/// What a read ends with if it must give way. The kernel is never told this number.
+pub const IN_THE_WAY: Errno = Errno::AGAIN;
 
 /// How many rounds the reads under way get. Faults and `sendfile` cannot be held, and could go on for ever.
 const DRAIN_TRIES: usize = 8;
+/// How many of a file's readers are let finish. Any others may have to give way.
+const READERS_MAX: usize = 64;
+
+/// What an inode records for this.
+#[derive(Clone, Debug, Default)]
+pub struct Overshoots {
+    /// Writers that are about to take the kernel's size beyond the file's.
+    writers: u32,
+    /// The end of a call that is dropping padding before it is answered.
+    padding_barred_below: u64,
+    /// The threads that have begun a cached `read`.
+    pub(super) readers: VecDeque<u32>,
+    signs: Option<Box<Signs>>,
+}
+
+/// What can show that a writer has raised the size, although the file's lock cannot be had.
+#[derive(Clone, Copy, Debug)]
+struct Signs {
+    late: Late,
+    /// How many writes its thread had returned from.
+    writes: Option<u64>,
+    /// The count of resizes, if the kernel's size was below the writer's end. Until that moves, nobody else
+    /// takes the size beyond the one that was told.
+    resizes: Option<u64>,
+}
 
 /// Keep it until the writer has woken.
 pub struct Shield {
     caches: Rc<Caches>,
     ino: Ino,
-    _hold: Option<Hold>,
-    overshoots: bool,
+    _hold: Hold,
+    /// The file's attributes, if the writer overshoots.
+    overshot: Option<Box<Attr>>,
 }
 
 impl Shield {
-    /// Call it once the write has been recorded as late.
-    pub fn keep_for_writer(self) {
+    fn keep_for_writer(self) {
         let (caches, ino) = (self.caches.clone(), self.ino);
         let late = caches.with_inode(ino, |inode| inode.late()).flatten();
         self.caches.host.clone().spawn(async move {
@@ -44,10 +78,20 @@ impl Shield {
 
 impl Drop for Shield {
     fn drop(&mut self) {
-        if self.overshoots {
-            self.caches.with_inode(self.ino, |it| it.overshoots = it.overshoots.saturating_sub(1));
+        if self.overshot.is_some() {
+            self.caches.with_overshoots(self.ino, |it| it.writers = it.writers.saturating_sub(1));
             self.caches.progress.notify();
         }
+    }
+}
+
+/// While it lives, no read is padded below a call's end. That call has the file's lock, so there is one at most.
+pub(super) struct PaddingBar<'a>(&'a Caches, Ino);
+
+impl Drop for PaddingBar<'_> {
+    fn drop(&mut self) {
+        self.0.with_overshoots(self.1, |it| it.padding_barred_below = 0);
+        self.0.progress.notify();
     }
 }
 
@@ -58,37 +102,139 @@ impl Caches {
         self.with_inode(ino, is_read) == Some(true)
     }
 
-    /// Call it before the purge for a write that the kernel takes to end at `end`.
-    pub async fn shield_readers(self: &Rc<Self>, ino: Ino, end: u64) -> Shield {
-        let hold = self.client.hold(ino).await.ok();
-        let overshoots =
-            hold.is_none() || !self.client.stat(ino).await.is_ok_and(|attr| attr.size >= end);
-        let shield = Shield { caches: self.clone(), ino, _hold: hold, overshoots };
-        if overshoots {
-            self.with_inode(ino, |inode| inode.overshoots += 1);
+    /// For a write that the kernel takes to end at `end`, to a file that is held with these attributes.
+    pub fn shield(self: &Rc<Self>, hold: Hold, attr: &Attr, end: u64) -> Shield {
+        let (ino, overshot) = (attr.ino, (attr.size < end).then(|| Box::new(*attr)));
+        if overshot.is_some() {
+            self.with_overshoots(ino, |it| it.writers += 1);
             self.device.drop_attr(ino.into());
-            self.drain_reads(ino).await;
         }
-        shield
+        Shield { caches: self.clone(), ino, _hold: hold, overshot }
+    }
+
+    /// Records a write of these bytes. Await nothing between its purge, this and its reply.
+    pub fn answering_write(
+        &self,
+        ino: Ino,
+        bytes: Range<u64>,
+        thread: u32,
+        shield: Option<Shield>,
+    ) {
+        let (now, overshot) = (self.tick(), shield.as_ref().and_then(|it| it.overshot.as_deref()));
+        self.with_inode(ino, |inode| {
+            let was_below = inode.largest_size() < bytes.end;
+            inode.wrote(bytes, thread, now);
+            if overshot.is_some() || shield.is_none() && inode.is_paged {
+                inode.note_signs(overshot.filter(|_| was_below), now);
+            }
+        });
+        if let Some(shield) = shield {
+            shield.keep_for_writer();
+        }
+    }
+
+    /// Whether this writer, which is held up, has surely raised the size already.
+    pub(super) async fn has_raised(&self, ino: Ino, late: Late) -> bool {
+        let signs = self.with_overshoots(ino, |it| it.signs.as_deref().copied()).flatten();
+        let Some(Signs { writes, resizes, .. }) = signs.filter(|it| it.late == late) else {
+            return false;
+        };
+        if resizes.is_some()
+            && let Some(seen) = self.door.peek(ino).await
+            && self.with_inode(ino, |it| {
+                Some(it.size_check().resizes) == resizes
+                    && it.told().size < late.drops().end
+                    && seen.size >= late.drops().end
+            }) == Some(true)
+        {
+            return true;
+        }
+        // The look may be behind the thread's `execve`, and that be waiting for us.
+        let look = self.survey_threads.run(move |_| caller::finished_writes(late.thread()));
+        let now = self.host.timeout(WAKE_MARGIN, look).await.ok().flatten().flatten();
+        writes.zip(now).is_some_and(|(before, now)| before != now)
+    }
+
+    /// Fails a read so that whoever waits for its pages can go on, and drops them at once.
+    ///
+    /// A page's first read is nearly always read-ahead, whose failure no program sees. The reader then starts
+    /// afresh if the page has gone. If it locks the page first, it sends a read whose failure it does see.
+    pub async fn give_way(self: &Rc<Self>, ino: Ino, pages: Range<u64>, unique: u64) {
+        tracing::warn!(%ino, "a read may fail: the file is being truncated and written at once");
+        let _disturbance = self.disturb(ino);
+        let job = self.bypass_threads.run(move |device| {
+            // Or the reader that the reply wakes could take this CPU.
+            set_policy(0, libc::SCHED_FIFO, 1);
+            device.fail(unique, Errno::IO);
+            device.drop_pages(ino, pages.start, pages.end - pages.start);
+            set_policy(0, libc::SCHED_OTHER, 0);
+        });
+        job.await;
+    }
+
+    pub(super) fn bar_padding(&self, ino: Ino, end: u64) -> PaddingBar<'_> {
+        self.with_overshoots(ino, |it| it.padding_barred_below = end);
+        PaddingBar(self, ino)
+    }
+
+    pub fn may_pad_from(&self, ino: Ino, end: u64) -> bool {
+        self.with_overshoots(ino, |it| end < it.padding_barred_below) != Some(true)
+    }
+
+    /// Holds a read of these pages, which ends at `end`, until no bar is in its way. The call that has set the
+    /// bar may be waiting for a reader that sleeps behind this read.
+    pub async fn outwait_bar(&self, ino: Ino, pages: Range<u64>, end: u64) -> Result<(), Errno> {
+        let _held = self.hold_read(ino, pages);
+        let lifted = self.progress.until(|| self.may_pad_from(ino, end));
+        self.host.timeout(STEP_LIMIT, lifted).await.map_err(|_| IN_THE_WAY)
     }
 
     pub fn is_overshot(&self, ino: Ino) -> bool {
-        self.with_inode(ino, |inode| inode.overshoots > 0) == Some(true)
+        self.with_overshoots(ino, |it| it.writers > 0) == Some(true)
     }
 
     pub async fn outwait_overshoot(&self, ino: Ino) {
         self.progress.until(|| !self.is_overshot(ino)).await;
     }
 
-    async fn drain_reads(&self, ino: Ino) {
+    /// Call it as a cached `read` is given its attributes.
+    pub fn note_reader(&self, ino: Ino, thread: u32) {
+        self.with_overshoots(ino, |Overshoots { readers, .. }| {
+            if !readers.contains(&thread) {
+                readers.truncate(READERS_MAX - 1);
+                readers.push_front(thread);
+            }
+        });
+    }
+
+    pub async fn drain_reads(&self, ino: Ino) {
         let count = || self.with_inode(ino, |inode| inode.page_reads);
+        let readers = self.with_overshoots(ino, |it| std::mem::take(&mut it.readers));
+        let suspects = Vec::from_iter(readers.into_iter().flatten().map(Suspect::new));
         for _ in 0..DRAIN_TRIES {
             let (was_calm, before) = (self.last_held_read(ino).is_none(), count());
-            self.take_census(ino, Sleepers::Unheld).await;
+            self.follow_suspects(ino, suspects.clone(), Sleepers::Unheld, false).await;
             self.door.pass_queue().await;
             if was_calm && count() == before {
                 return;
             }
         }
+    }
+
+    fn with_overshoots<T>(&self, ino: Ino, action: impl FnOnce(&mut Overshoots) -> T) -> Option<T> {
+        self.with_inode(ino, |inode| action(&mut inode.overshoots))
+    }
+}
+
+impl Inode {
+    /// Call it once a write has been recorded. `told` is what the kernel has, if that is below the writer's end.
+    fn note_signs(&mut self, told: Option<&Attr>, now: Tick) {
+        let resizes = told.map(|attr| {
+            self.cut(attr, now);
+            self.size_check().resizes
+        });
+        let signs =
+            |late: Late| Signs { late, writes: caller::finished_writes(late.thread()), resizes };
+        self.overshoots.signs = self.late().map(signs).map(Box::new);
     }
 }

@@ -16,7 +16,9 @@ use baton_wire::{Errno, Ino, fs::Attr, timing::PATIENCE};
 use bytes::Bytes;
 use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
-use super::{Caches, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late};
+use super::{
+    Caches, IN_THE_WAY, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late,
+};
 use crate::{
     kernel::{caller, stack},
     ops::OpenFlags,
@@ -26,9 +28,6 @@ use crate::{
 const INLINE_PURGE_MAX: u64 = 4 << 20;
 /// How long a knock may take before we peek at what it has done. This doubles each time.
 pub(super) const KNOCK_PATIENCE: Duration = Duration::from_millis(1);
-
-/// How often padding is dropped before a write is answered. Only a mapping keeps bringing it back.
-const PADDING_TRIES: usize = 64;
 
 /// What to do about a writer that has been answered, and has yet to raise the kernel's size.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,7 +121,6 @@ impl Caches {
         attr: &Attr,
         pages: Range<u64>,
         end: u64,
-        reader: u32,
     ) -> Result<bool, Errno> {
         let (ino, now) = (attr.ino, self.tick());
         self.with_inode(ino, |inode| inode.cut(attr, now));
@@ -169,29 +167,14 @@ impl Caches {
             {
                 return Ok(!is(&|inode| inode.may_reach_past(end)));
             }
-            // A writer that is waiting for this read will drop its pages before it raises the size.
+            // A writer may be waiting for this read, and raise the size as soon as it has dropped the pages.
+            // Whoever has sent the read, any other reader could have the padding in hand by then.
             let writer = || self.with_inode(ino, |inode| inode.writer_of(&pages)).flatten();
-            if let Some(thread) = writer().filter(|thread| is_held_up(*thread)) {
-                if pages.end - pages.start > rustix::param::page_size() as u64 {
-                    // It may drop only some. This is read-ahead, so each page is asked for again.
-                    return Err(Errno::AGAIN);
-                }
-                // It does both at once, so a reader could have the padding in hand as the size rises. Only
-                // a fault checks its page again, and an error would kill its program.
-                if stack::is_outside_fault(reader) {
-                    tracing::warn!(%ino, "a read may fail: the file is being truncated and written at once");
-                    return Err(Errno::IO);
-                }
-                // It goes through its pages upwards. If it waits for a later one, it has passed this by.
-                let may_have_passed = || {
-                    let drops = self.with_inode(ino, |it| it.late()).flatten().map(Late::drops);
-                    drops.is_some_and(|drops| self.has_held_read(ino, pages.end..drops.end))
-                };
-                if !may_have_passed() && self.push_size(ino, 0, Writer::HeldUp).await {
-                    if may_have_passed() {
-                        continue;
-                    }
-                    return Ok(writer() == Some(thread) && is(&|inode| inode.is_to_end_by(end)));
+            if let Some(late) = writer().filter(|late| is_held_up(late.thread())) {
+                if self.has_raised(ino, late).await {
+                    self.with_inode(ino, |inode| inode.landed(late));
+                } else if writer() == Some(late) {
+                    return Err(IN_THE_WAY);
                 }
             }
         };
@@ -430,8 +413,8 @@ impl Caches {
 
     async fn purge_padding(self: &Rc<Self>, ino: Ino, end: u64) {
         let padding = || self.with_inode(ino, |inode| inode.take_padding_below(end)).flatten();
-        let mut turn = None;
-        for _ in 0..PADDING_TRIES {
+        let (mut turn, mut bar) = (None, None);
+        loop {
             self.may_grow(ino, end).await;
             let mut padded = padding();
             if padded.is_none() {
@@ -442,10 +425,12 @@ impl Caches {
             // New reads now stop at their attributes. They do so too if another task has the turn, and
             // that may be waiting for an `fallocate` to let a size land.
             let is_awaited = self.with_inode(ino, |it| it.is_allocating && it.settling);
-            if turn.is_none() && is_awaited != Some(true) {
-                turn = Some(self.turn(ino).await);
+            if bar.is_none() && is_awaited != Some(true) {
+                turn.replace(self.turn(ino).await);
             }
-            self.purge_written(ino, from, 0).await;
+            // Faults and `sendfile` ask for none, and would bring the padding back for ever.
+            bar.get_or_insert_with(|| self.bar_padding(ino, end));
+            Box::pin(self.purge_around_reads(ino, from..u64::MAX, Duration::MAX)).await;
         }
     }
 
@@ -506,6 +491,7 @@ impl Caches {
             if inode.readers == 0 {
                 (inode.is_paged, inode.has_cached_handle) = (false, false);
                 inode.falls.purged_for = None;
+                inode.overshoots.readers = Default::default();
             }
         });
         self.note_use(ino, false);

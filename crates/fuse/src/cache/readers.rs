@@ -157,7 +157,7 @@ impl Caches {
     }
 
     /// Ends once every cached read that is under way has settled on its length, but for sleepers.
-    pub(super) async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
+    async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
         let with_idle = sleepers == Sleepers::Refused || self.is_read_beyond(ino, sleepers);
         let suspects = loop {
             match self.survey_threads.run(move |_| census::suspects(with_idle)).await {
@@ -166,6 +166,17 @@ impl Caches {
                 _ => self.host.sleep(LOOK_EVERY).await,
             }
         };
+        self.follow_suspects(ino, suspects, sleepers, with_idle).await
+    }
+
+    /// The same for the reads of these threads alone.
+    pub(super) async fn follow_suspects(
+        &self,
+        ino: Ino,
+        suspects: Vec<Suspect>,
+        sleepers: Sleepers,
+        with_idle: bool,
+    ) -> bool {
         let has_failed = &Cell::new(false);
         let follow = async |mut suspect: Suspect| {
             while !has_failed.get() {

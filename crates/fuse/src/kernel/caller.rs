@@ -84,6 +84,20 @@ pub fn progress(thread: u32) -> Option<(bool, u64)> {
     Some((fields.starts_with('R'), fields.split(' ').nth(USER_TIME_FIELD)?.parse().ok()?))
 }
 
+/// How many calls like `read` and `sendfile` it has returned from. Those of an `io_uring` do not count.
+pub fn finished_reads(thread: u32) -> Option<u64> {
+    io_count(thread, "syscr: ")
+}
+
+/// The same for calls like `write`.
+pub fn finished_writes(thread: u32) -> Option<u64> {
+    io_count(thread, "syscw: ")
+}
+
+fn io_count(thread: u32, label: &str) -> Option<u64> {
+    read(thread, "io")?.lines().find_map(|it| it.strip_prefix(label))?.parse().ok()
+}
+
 /// By their numbers in `linux/capability.h`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Capability {

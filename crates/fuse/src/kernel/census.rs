@@ -53,11 +53,14 @@ pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
         }
     }
     threads.retain(|it| with_idle || caller::state(*it).is_some_and(|state| state != State::Idle));
-    let suspect = |thread| Suspect { thread, counts: None, looks_on_cpu: 0 };
-    Ok(threads.into_iter().map(suspect).collect())
+    Ok(threads.into_iter().map(Suspect::new).collect())
 }
 
 impl Suspect {
+    pub fn new(thread: u32) -> Self {
+        Self { thread, counts: None, looks_on_cpu: 0 }
+    }
+
     pub fn look(&mut self, file: FileId) -> Sight {
         self.try_look(file).unwrap_or(Sight::Cleared)
     }
@@ -78,7 +81,7 @@ impl Suspect {
             return (is_in(&WAITS_FOR_PAGES) && may_be_reading(thread, file))
                 .then_some(Sight::Asleep);
         }
-        let (reads, (_, ticks)) = (finished_reads(thread), caller::progress(thread)?);
+        let (reads, (_, ticks)) = (caller::finished_reads(thread), caller::progress(thread)?);
         let (reads_at_first, ticks_at_first) = *self.counts.get_or_insert((reads, ticks));
         (reads == reads_at_first && ticks < ticks_at_first + TICKS_OUTSIDE).then_some(Sight::Awake)
     }
@@ -106,11 +109,6 @@ impl Drop for Visit {
 
 fn has_exited(thread: u32) -> bool {
     stack::state(thread).is_none_or(|state| matches!(state, 'Z' | 'X'))
-}
-
-/// How many calls like `read` and `sendfile` it has returned from. Those of an `io_uring` do not count.
-fn finished_reads(thread: u32) -> Option<u64> {
-    caller::read(thread, "io")?.lines().find_map(|it| it.strip_prefix("syscr: "))?.parse().ok()
 }
 
 /// False if the sleeping thread's call surely reads another file, or the same through another mount.

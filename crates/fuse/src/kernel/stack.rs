@@ -193,12 +193,6 @@ fn sleeps_on_page(stack: &str) -> bool {
     waits.iter().any(|function| stack.contains(function))
 }
 
-/// Whether the thread can be seen, and is not asleep in a fault on a file's page.
-pub fn is_outside_fault(thread: u32) -> bool {
-    caller::read(thread, "stack")
-        .is_some_and(|it| !it.is_empty() && !it.contains(" filemap_fault+"))
-}
-
 /// Whether this process can see threads' stacks.
 pub fn is_visible() -> bool {
     caller::read(std::process::id(), "stack").is_some()

@@ -68,6 +68,9 @@ impl Filesystem {
             }
             let attr = self.attr_for(request, need).await?;
             if !self.await_name(request).await && !must_wait() {
+                if need == Need::Pages {
+                    self.caches.note_reader(request.ino, request.pid);
+                }
                 return self.answer_with_attr(request, attr);
             }
         }

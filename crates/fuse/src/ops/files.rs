@@ -5,7 +5,7 @@
 
 use std::{ops::Range, rc::Rc, time::Duration};
 
-use baton_client::{Access, Claim, Contact, Handle, Stake};
+use baton_client::{Access, Claim, Contact, Handle, Hold, Stake};
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, CAPABILITIES, SetAttr, Strip, XattrMode},
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Filesystem, Result, programs::Use};
 use crate::{
-    cache::{Inode, Need},
+    cache::{IN_THE_WAY, Inode, Need, Shield},
     kernel::{
         abi::{self, flag},
         caller,
@@ -245,7 +245,14 @@ impl Filesystem {
         let _reading = is_paged.then(|| self.page_reads.begin(args.handle, request));
         let (parts, may_fill_mapping) = if is_paged {
             let read = async || self.read_pages(request, args).await;
-            (self.watch_pages(request.ino, read).await?, false)
+            match self.watch_pages(request.ino, read).await {
+                Err(IN_THE_WAY) => {
+                    let pages = args.offset..args.offset + u64::from(args.size);
+                    Box::pin(self.caches.give_way(request.ino, pages, request.unique)).await;
+                    return Ok(());
+                }
+                parts => (parts?, false),
+            }
         } else {
             self.guard_buffer(request, self.read_direct(request.ino, args)).await?
         };
@@ -358,21 +365,24 @@ impl Filesystem {
     async fn may_end_at(&self, request: &Request, args: &abi::IoIn, end: u64) -> Result<bool> {
         let ino = request.ino;
         let overruns = || self.caches.with_inode(ino, |i| i.may_reach_past(end)) == Some(true);
+        let pages = args.offset..args.offset + u64::from(args.size);
+        if !self.caches.may_pad_from(ino, end) {
+            return self.caches.outwait_bar(ino, pages, end).await.map(|()| false);
+        }
         if !overruns() {
             return Ok(true);
         }
         let since = self.caches.now();
         let attr = self.client.stat(ino).await?;
-        let pages = args.offset..args.offset + u64::from(args.size);
         let held = self.caches.hold_read(ino, pages.clone());
         let is_that_short = |inode: &mut Inode| {
             !inode.supersedes(&attr, since) && inode.size_for(&attr, since) <= end
         };
         let may_end = match self.caches.with_inode(ino, is_that_short) {
-            Some(true) => self.caches.shrink(&attr, pages, end, request.pid).await?,
+            Some(true) => self.caches.shrink(&attr, pages, end).await?,
             _ => !overruns(),
         };
-        Ok(may_end && !held.was_spared())
+        Ok(may_end && !held.was_spared() && self.caches.may_pad_from(ino, end))
     }
 
     pub(super) async fn write(
@@ -399,7 +409,13 @@ impl Filesystem {
         let file = self.drop_privileges(request, args.handle, unprivileged).await?;
         // The kernel's offset for an append is only its own idea of the size.
         let place = async |data| self.place((request, args), data, ends, file.direct).await;
+        let mut hold = None;
+        let will_settle = || asks_for_sync || self.client.is_mapped_elsewhere(ino);
         let appended = match file.direct {
+            true if self.caches.needs_shield(ino) && !will_settle() => {
+                let hold = hold.insert(Box::pin(self.client.hold(ino)).await?);
+                Box::pin(hold.lend_to(place(data))).await?
+            }
             true => place(data).await?,
             false => Box::pin(self.write_cached(request, args, data, place)).await?,
         };
@@ -414,29 +430,45 @@ impl Filesystem {
         let is_synchronous =
             asks_for_sync || !self.will_be_flushed(request, args) || !self.barriers.cover().await;
         if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
+            // Other nodes' refreshes may need the token.
+            hold = None;
             let has_sequel = Box::pin(self.is_sure_of_sequel(request, args)).await;
             synced = self.client.sync_piece(handle, has_sequel).await;
         }
+        // So may whatever the source of a copy is waiting for.
+        hold.take_if(|_| self.caches.gate_may_be_shut());
         self.catch_up_with_source(request.pid).await;
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         let mut shield = None;
         if file.direct {
             if synced.is_ok() && self.caches.needs_shield(ino) {
-                shield = Some(Box::pin(self.caches.shield_readers(ino, args.offset + len)).await);
+                shield = Box::pin(self.shield_readers(ino, args.offset + len, hold)).await.ok();
             }
             let ends = (args.offset + len, appended.unwrap_or(args.offset) + len);
             self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends).await?;
         }
         synced?;
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
-        let now = self.caches.tick();
-        self.caches
-            .with_inode(ino, |inode| inode.wrote(args.offset..args.offset + len, request.pid, now));
-        if let Some(shield) = shield {
-            shield.keep_for_writer();
-        }
+        self.caches.answering_write(ino, args.offset..args.offset + len, request.pid, shield);
         self.answer(request, &written)
+    }
+
+    /// Call it before the purge for a write that the kernel takes to end at `end`. If it fails, reads may too.
+    async fn shield_readers(&self, ino: Ino, end: u64, hold: Option<Hold>) -> Result<Shield> {
+        let hold = match hold.filter(Hold::lasts) {
+            Some(hold) => hold,
+            None => self.client.hold(ino).await?,
+        };
+        let since = self.caches.now();
+        let attr = self.client.stat(ino).await?;
+        let shield = self.caches.shield(hold, &attr, end);
+        if attr.size < end {
+            // Then only the last page can be in the writer's way.
+            self.tellable(attr, since, Need::End).await?;
+            self.caches.drain_reads(ino).await;
+        }
+        Ok(shield)
     }
 
     /// Whether a `FLUSH` is sure to follow this write. An `io_uring` can have a file open with no
