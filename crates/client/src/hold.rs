@@ -63,6 +63,12 @@ impl Drop for Hold {
 }
 
 impl Client {
+    /// Whether this mount has the file's write token, and nobody has asked for it.
+    pub fn has_write_token_unasked(&self, ino: Ino) -> bool {
+        self.file_if_open(ino)
+            .is_some_and(|file| file.buffer.borrow().as_ref().is_some_and(|it| !it.is_wanted_back))
+    }
+
     /// Takes the file's write token, however many rivals there are.
     pub async fn hold(&self, ino: Ino) -> Result<Hold> {
         let file = self.file(ino);

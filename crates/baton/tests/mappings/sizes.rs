@@ -29,7 +29,7 @@ use rustix::{
 
 use crate::{
     Mapping, PATIENT,
-    common::{Cluster, within},
+    common::{Cluster, is_linux_before, within},
     finishes, sent, signal, truncate, updater, writer,
 };
 
@@ -95,6 +95,31 @@ fn sendfile_does_not_fail_while_two_nodes_rewrite_and_truncate_the_file() {
     };
     repeat(&[&send, &send, &|size| rewrite(0, size), &|size| rewrite(1, 1 + size / 4)]);
     assert!(!cluster.log(0).contains("truncated and written"));
+}
+
+/// Many of these appends take their offset from a size that has been cut already.
+#[test]
+fn no_reader_fails_while_its_node_appends_and_another_truncates() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("file"));
+    fs::write(&there, [1; 100]).unwrap();
+    let (reader, far) = (File::open(&here).unwrap(), writer(&there));
+    let appender = File::options().append(true).open(&here).unwrap();
+    let read = |_| {
+        let mut bytes = [0; 4096];
+        let len = reader.read_at(&mut bytes, 0).unwrap();
+        assert!(len >= 100 && !bytes[..len].contains(&0));
+    };
+    let append = |_| (&appender).write_all(&[1; 300]).unwrap();
+    let cut = |_| far.set_len(100).unwrap();
+    // An open bug: some of those have a writer wait for a page before it raises the size, and that page's read fails.
+    if is_linux_before([7, 3]) {
+        return repeat(&[&read, &append, &cut]);
+    }
+    let mapping = Mapping::to_read(&reader, 4096);
+    let load = |_| assert_eq!(mapping.load(0), u64::from_ne_bytes([1; 8]));
+    let send = |_| assert!(!sent(&reader, 0, 4096).unwrap().contains(&0));
+    repeat(&[&read, &load, &send, &append, &cut]);
 }
 
 #[test]

@@ -7,19 +7,17 @@
 //!
 //! The write token is held from before the write is placed until the writer has woken, so the file stays long
 //! enough. That leaves an append that took its offset from a size which another node had cut already, and a write
-//! that let go of the token to wait for other nodes. If those *overshoot* the file's end, the kernel is first
-//! given the true size, every `read` is held at its attributes, and those under way are let finish.
+//! that let go of the token to wait for other nodes. If those *overshoot* the file's end, we raise the size
+//! ahead of the writer, so that most kernels have it wait for no page until its own raise is behind it. For the
+//! others every `read` is held at its attributes, and those under way are let finish.
 
 use std::{collections::VecDeque, ops::Range, rc::Rc};
 
 use baton_client::Hold;
-use baton_wire::{Errno, Ino, fs::Attr};
+use baton_wire::{Errno, Ino};
 
-use super::{
-    Caches, Inode, STEP_LIMIT, Tick, WAKE_MARGIN, inode::Late, pages::KNOCK_PATIENCE,
-    readers::Sleepers,
-};
-use crate::kernel::{aside::set_policy, caller, census::Suspect};
+use super::{Caches, Inode, STEP_LIMIT, inode::Late, pages::KNOCK_PATIENCE, readers::Sleepers};
+use crate::kernel::{aside::set_policy, caller, census::Suspect, stack};
 
 /// What a read ends with if it must give way. The kernel is never told this number.
 pub const IN_THE_WAY: Errno = Errno::AGAIN;
@@ -38,18 +36,8 @@ pub struct Overshoots {
     padding_barred_below: u64,
     /// The threads that have begun a cached `read`.
     pub(super) readers: VecDeque<u32>,
-    signs: Option<Box<Signs>>,
-}
-
-/// What can show that a writer has raised the size, although the file's lock cannot be had.
-#[derive(Clone, Copy, Debug)]
-struct Signs {
-    late: Late,
-    /// How many writes its thread had returned from.
-    writes: Option<u64>,
-    /// The count of resizes, if the kernel's size was below the writer's end. Until that moves, nobody else
-    /// takes the size beyond the one that was told.
-    resizes: Option<u64>,
+    /// The last writer that the file may be too short for, and how many writes its thread had returned from.
+    counted: Option<Box<(Late, u64)>>,
 }
 
 /// Keep it until the writer has woken.
@@ -57,8 +45,7 @@ pub struct Shield {
     caches: Rc<Caches>,
     ino: Ino,
     _hold: Hold,
-    /// The file's attributes, if the writer overshoots.
-    overshot: Option<Box<Attr>>,
+    pub overshoots: bool,
 }
 
 impl Shield {
@@ -78,7 +65,7 @@ impl Shield {
 
 impl Drop for Shield {
     fn drop(&mut self) {
-        if self.overshot.is_some() {
+        if self.overshoots {
             self.caches.with_overshoots(self.ino, |it| it.writers = it.writers.saturating_sub(1));
             self.caches.progress.notify();
         }
@@ -102,14 +89,27 @@ impl Caches {
         self.with_inode(ino, is_read) == Some(true)
     }
 
-    /// For a write that the kernel takes to end at `end`, to a file that is held with these attributes.
-    pub fn shield(self: &Rc<Self>, hold: Hold, attr: &Attr, end: u64) -> Shield {
-        let (ino, overshot) = (attr.ino, (attr.size < end).then(|| Box::new(*attr)));
-        if overshot.is_some() {
+    pub fn shield(self: &Rc<Self>, ino: Ino, hold: Hold, overshoots: bool) -> Shield {
+        if overshoots {
             self.with_overshoots(ino, |it| it.writers += 1);
             self.device.drop_attr(ino.into());
         }
-        Shield { caches: self.clone(), ino, _hold: hold, overshot }
+        Shield { caches: self.clone(), ino, _hold: hold, overshoots }
+    }
+
+    pub fn may_rise_under_pages(&self, ino: Ino, end: u64) -> bool {
+        let may_rise =
+            |it: &mut Inode| (it.is_paged || it.has_cached_handle) && it.least_size() < end;
+        self.with_inode(ino, may_rise) == Some(true)
+    }
+
+    /// Call it last before a write is answered that may overshoot. A size that is too high does no harm: whoever
+    /// goes beyond the true end sends a read, and is held.
+    pub async fn raise_ahead_of_writer(self: &Rc<Self>, ino: Ino, end: u64) {
+        let _bar = self.keep_padding_out(ino, None, end).await;
+        let now = self.tick();
+        self.with_inode(ino, |inode| inode.grow(end, now));
+        self.raise_size(ino).await;
     }
 
     /// Records a write of these bytes. Await nothing between its purge, this and its reply.
@@ -120,12 +120,12 @@ impl Caches {
         thread: u32,
         shield: Option<Shield>,
     ) {
-        let (now, overshot) = (self.tick(), shield.as_ref().and_then(|it| it.overshot.as_deref()));
+        let now = self.tick();
         self.with_inode(ino, |inode| {
-            let was_below = inode.largest_size() < bytes.end;
             inode.wrote(bytes, thread, now);
-            if overshot.is_some() || shield.is_none() && inode.is_paged {
-                inode.note_signs(overshot.filter(|_| was_below), now);
+            if shield.as_ref().map_or(inode.is_paged, |shield| shield.overshoots) {
+                inode.overshoots.counted =
+                    inode.late().zip(caller::finished_writes(thread)).map(Box::new);
             }
         });
         if let Some(shield) = shield {
@@ -135,24 +135,15 @@ impl Caches {
 
     /// Whether this writer, which is held up, has surely raised the size already.
     pub(super) async fn has_raised(&self, ino: Ino, late: Late) -> bool {
-        let signs = self.with_overshoots(ino, |it| it.signs.as_deref().copied()).flatten();
-        let Some(Signs { writes, resizes, .. }) = signs.filter(|it| it.late == late) else {
-            return false;
-        };
-        if resizes.is_some()
-            && let Some(seen) = self.door.peek(ino).await
-            && self.with_inode(ino, |it| {
-                Some(it.size_check().resizes) == resizes
-                    && it.told().size < late.drops().end
-                    && seen.size >= late.drops().end
-            }) == Some(true)
-        {
-            return true;
-        }
+        let counted = self.with_overshoots(ino, |it| it.counted.as_deref().copied()).flatten();
+        let before = counted.filter(|(writer, _)| *writer == late).map(|(_, writes)| writes);
+        let has_size = self.door.peek(ino).await.is_some_and(|it| it.size >= late.drops().end);
+        let look = self.survey_threads.run(move |_| {
+            has_size && stack::waits_at_end_of_write(late.thread())
+                || before.is_some() && caller::finished_writes(late.thread()) > before
+        });
         // The look may be behind the thread's `execve`, and that be waiting for us.
-        let look = self.survey_threads.run(move |_| caller::finished_writes(late.thread()));
-        let now = self.host.timeout(WAKE_MARGIN, look).await.ok().flatten().flatten();
-        writes.zip(now).is_some_and(|(before, now)| before != now)
+        matches!(self.host.timeout(STEP_LIMIT, look).await, Ok(Some(true)))
     }
 
     /// Fails a read so that whoever waits for its pages can go on, and drops them at once.
@@ -223,18 +214,5 @@ impl Caches {
 
     fn with_overshoots<T>(&self, ino: Ino, action: impl FnOnce(&mut Overshoots) -> T) -> Option<T> {
         self.with_inode(ino, |inode| action(&mut inode.overshoots))
-    }
-}
-
-impl Inode {
-    /// Call it once a write has been recorded. `told` is what the kernel has, if that is below the writer's end.
-    fn note_signs(&mut self, told: Option<&Attr>, now: Tick) {
-        let resizes = told.map(|attr| {
-            self.cut(attr, now);
-            self.size_check().resizes
-        });
-        let signs =
-            |late: Late| Signs { late, writes: caller::finished_writes(late.thread()), resizes };
-        self.overshoots.signs = self.late().map(signs).map(Box::new);
     }
 }

@@ -18,6 +18,7 @@ use futures::{StreamExt, channel::oneshot, stream::FuturesUnordered};
 
 use super::{
     Caches, IN_THE_WAY, Inode, Need, STEP_LIMIT, Tick, WAKE_MARGIN, door::Seen, inode::Late,
+    overshoots::PaddingBar,
 };
 use crate::{
     kernel::{caller, stack},
@@ -173,7 +174,7 @@ impl Caches {
             if let Some(late) = writer().filter(|late| is_held_up(late.thread())) {
                 if self.has_raised(ino, late).await {
                     self.with_inode(ino, |inode| inode.landed(late));
-                } else if writer() == Some(late) {
+                } else if writer() == Some(late) && is_held_up(late.thread()) {
                     return Err(IN_THE_WAY);
                 }
             }
@@ -412,25 +413,45 @@ impl Caches {
     }
 
     async fn purge_padding(self: &Rc<Self>, ino: Ino, end: u64) {
+        if let padded @ Some(_) = self.padding_left(ino, end).await {
+            Box::pin(self.keep_padding_out(ino, padded, end)).await;
+        }
+    }
+
+    /// Where the caller must purge from. `None` if no page is padded below `end`, even in a reader's hand.
+    async fn padding_left(self: &Rc<Self>, ino: Ino, end: u64) -> Option<u64> {
         let padding = || self.with_inode(ino, |inode| inode.take_padding_below(end)).flatten();
-        let (mut turn, mut bar) = (None, None);
+        self.may_grow(ino, end).await;
+        if let padded @ Some(_) = padding() {
+            return padded;
+        }
+        self.outwait_readers(ino, end).await;
+        padding()
+    }
+
+    /// Leaves no padding below `end` for as long as the result is kept.
+    pub(super) async fn keep_padding_out(
+        self: &Rc<Self>,
+        ino: Ino,
+        mut padded: Option<u64>,
+        end: u64,
+    ) -> (PaddingBar<'_>, Option<Turn<'_>>) {
+        // New reads now stop at their attributes. They do so too if another task has the turn, and
+        // that may be waiting for an `fallocate` to let a size land.
+        let is_awaited = self.with_inode(ino, |it| it.is_allocating && it.settling) == Some(true);
+        let turn = if is_awaited { None } else { Some(self.turn(ino).await) };
+        // A knock would wait for the reads that are barred.
+        self.may_grow(ino, end).await;
+        // Faults and `sendfile` ask for no attributes, and could bring the padding back for ever.
+        let bar = self.bar_padding(ino, end);
         loop {
-            self.may_grow(ino, end).await;
-            let mut padded = padding();
+            if let Some(from) = padded {
+                self.purge_around_reads(ino, from..u64::MAX, Duration::MAX).await;
+            }
+            padded = self.padding_left(ino, end).await;
             if padded.is_none() {
-                self.outwait_readers(ino, end).await;
-                padded = padding();
+                return (bar, turn);
             }
-            let Some(from) = padded else { return };
-            // New reads now stop at their attributes. They do so too if another task has the turn, and
-            // that may be waiting for an `fallocate` to let a size land.
-            let is_awaited = self.with_inode(ino, |it| it.is_allocating && it.settling);
-            if bar.is_none() && is_awaited != Some(true) {
-                turn.replace(self.turn(ino).await);
-            }
-            // Faults and `sendfile` ask for none, and would bring the padding back for ever.
-            bar.get_or_insert_with(|| self.bar_padding(ino, end));
-            Box::pin(self.purge_around_reads(ino, from..u64::MAX, Duration::MAX)).await;
         }
     }
 

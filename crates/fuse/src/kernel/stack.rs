@@ -179,6 +179,16 @@ pub fn waits_to_clear(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(is_there) && state(thread) == Some('D')
 }
 
+/// Whether the thread sleeps in the last step of a write past the page cache, which drops the written pages
+/// after the size has been raised. The drops that come before that are made by other functions.
+pub fn waits_at_end_of_write(thread: u32) -> bool {
+    let Some(stack) = caller::read(thread, "stack") else { return false };
+    let mut frames = stack.lines().skip_while(|it| !it.contains(" invalidate_inode_pages2_range+"));
+    let writes = [" fuse_direct_write_iter+", " fuse_file_write_iter+"];
+    frames.nth(1).is_some_and(|frame| writes.iter().any(|function| frame.contains(function)))
+        && caller::read(thread, "stack").as_ref() == Some(&stack)
+}
+
 pub fn is_renaming(thread: u32) -> bool {
     caller::read(thread, "stack").is_some_and(|stack| Stack(stack).is_in_rename())
 }

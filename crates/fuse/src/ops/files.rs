@@ -447,6 +447,13 @@ impl Filesystem {
             }
             let ends = (args.offset + len, appended.unwrap_or(args.offset) + len);
             self.caches.purge_for_write(ino, (wrong_from, wrong_len), ends).await?;
+            let may_overshoot = match &shield {
+                Some(shield) => shield.overshoots,
+                None => ends.0 > ends.1 || !self.client.has_write_token_unasked(ino),
+            };
+            if synced.is_ok() && may_overshoot && self.caches.may_rise_under_pages(ino, ends.0) {
+                Box::pin(self.caches.raise_ahead_of_writer(ino, ends.0)).await;
+            }
         }
         synced?;
         // Only now may the door tell the larger size: a page padded with zeros could lie within it.
@@ -462,9 +469,9 @@ impl Filesystem {
         };
         let since = self.caches.now();
         let attr = self.client.stat(ino).await?;
-        let shield = self.caches.shield(hold, &attr, end);
+        let shield = self.caches.shield(ino, hold, attr.size < end);
         if attr.size < end {
-            // Then only the last page can be in the writer's way.
+            // The reads that are under way need the true size to finish.
             self.tellable(attr, since, Need::End).await?;
             self.caches.drain_reads(ino).await;
         }
