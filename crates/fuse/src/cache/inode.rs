@@ -93,6 +93,11 @@ impl Late {
         self.drops_from..self.sizes.1
     }
 
+    /// It may also drop those of its call's earlier pieces, and the page at the kernel's old size.
+    pub fn may_drop(self) -> Range<u64> {
+        if self.drops().is_empty() { self.drops() } else { 0..self.sizes.1 }
+    }
+
     pub fn is_truncation(self) -> bool {
         self.is_truncation
     }
@@ -545,6 +550,12 @@ impl Inode {
         self.grow(end, now);
         self.ends.raised(end);
         self.landing = Some((thread, self.landing.map_or(end, |(_, earlier)| earlier.max(end))));
+        self.may_have_written(start..end, thread, now);
+    }
+
+    /// The same if it is unknown whether the writer will do that.
+    pub fn may_have_written(&mut self, Range { start, end }: Range<u64>, thread: u32, now: Tick) {
+        self.ceiling = self.ceiling.max(end);
         let (sizes, drops_from) = ((u64::MAX, end), start);
         self.late = Some(Late {
             thread,
@@ -613,7 +624,7 @@ impl Inode {
     /// A writer that has been answered, and may be waiting for these pages.
     pub fn writer_of(&self, pages: &Range<u64>) -> Option<Late> {
         let late = self.late?;
-        (late.drops_from < pages.end && pages.start < late.sizes.1).then_some(late)
+        (late.may_drop().start < pages.end && pages.start < late.sizes.1).then_some(late)
     }
 
     pub fn landed(&mut self, late: Late) {

@@ -133,6 +133,18 @@ impl Caches {
         }
     }
 
+    /// Call it before a write is failed that may be the next piece of this one's call. The kernel then raises the
+    /// size for the pieces that it has had, though the file may have been cut since.
+    pub async fn failing_write_after(self: &Rc<Self>, ino: Ino, piece: Late) {
+        let end = piece.drops().end;
+        if self.with_inode(ino, |inode| inode.largest_size() < end) == Some(true) {
+            self.purge_padding(ino, end).await;
+            self.with_inode(ino, |inode| inode.ends.told(end));
+        }
+        let now = self.tick();
+        self.with_inode(ino, |inode| inode.may_have_written(piece.drops(), piece.thread(), now));
+    }
+
     /// Whether this writer, which is held up, has surely raised the size already.
     pub(super) async fn has_raised(&self, ino: Ino, late: Late) -> bool {
         let counted = self.with_overshoots(ino, |it| it.counted.as_deref().copied()).flatten();

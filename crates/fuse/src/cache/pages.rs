@@ -174,7 +174,10 @@ impl Caches {
             if let Some(late) = writer().filter(|late| is_held_up(late.thread())) {
                 if self.has_raised(ino, late).await {
                     self.with_inode(ino, |inode| inode.landed(late));
-                } else if writer() == Some(late) && is_held_up(late.thread()) {
+                } else if writer() == Some(late)
+                    && is_held_up(late.thread())
+                    && (late.drops().start < pages.end || has_had_time())
+                {
                     return Err(IN_THE_WAY);
                 }
             }
@@ -283,7 +286,7 @@ impl Caches {
             // waiting for a page that we are still fetching, or holding.
             let Some((is_runnable, ticks)) = caller::progress(late.thread()) else { continue };
             let may_wait_for_held_page = || {
-                self.has_held_read(ino, late.drops())
+                self.has_held_read(ino, late.may_drop())
                     && caller::is_held_up(late.thread()) == Some(true)
                     || late.is_truncation() && stack::waits_to_clear(late.thread())
             };
@@ -412,7 +415,7 @@ impl Caches {
         Ok(())
     }
 
-    async fn purge_padding(self: &Rc<Self>, ino: Ino, end: u64) {
+    pub(super) async fn purge_padding(self: &Rc<Self>, ino: Ino, end: u64) {
         if let padded @ Some(_) = self.padding_left(ino, end).await {
             Box::pin(self.keep_padding_out(ino, padded, end)).await;
         }

@@ -391,13 +391,32 @@ impl Filesystem {
         args: &abi::IoIn,
         data: Bytes,
     ) -> Result {
-        let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
-        self.activity.borrow_mut().bytes_written += len;
-        let written = abi::SizeOut { size: args.size, padding: 0 };
+        let ino = request.ino;
+        self.activity.borrow_mut().bytes_written += u64::from(args.size);
         if args.io_flags & flag::WRITE_CACHE != 0 {
             return self.write_back(request, args, data).await;
         }
         let _writing = self.caches.begin_write(ino);
+        let earlier = self.caches.with_inode(ino, |inode| inode.late()).flatten();
+        let outcome = self.write_piece(request, args, data).await;
+        if outcome.is_err()
+            && self.files.borrow().get(&args.handle).is_some_and(|file| file.direct)
+            && let Some(piece) = earlier.filter(|it| !it.drops().is_empty())
+            && (piece.thread(), piece.drops().end) == (request.pid, args.offset)
+        {
+            Box::pin(self.caches.failing_write_after(ino, piece)).await;
+        }
+        outcome
+    }
+
+    async fn write_piece(
+        self: &Rc<Self>,
+        request: &Request,
+        args: &abi::IoIn,
+        data: Bytes,
+    ) -> Result {
+        let (ino, handle, len) = (request.ino, Handle(args.handle), u64::from(args.size));
+        let written = abi::SizeOut { size: args.size, padding: 0 };
         // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let asks_for_sync = args.flags as i32 & libc::O_DSYNC != 0;
         if !asks_for_sync {
