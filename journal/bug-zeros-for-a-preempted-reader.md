@@ -71,20 +71,48 @@ The simulator's `syncs::an_fsync_waits_for_an_unfinished_call_on_a_mount_that_ne
 **An append that overshoots.** It took its offset from a size that another node had just cut, so on waking it drops its pages and raises the size beyond the file's end. If a `READ` has one of those pages locked,
 the writer waits for it. No right answer is safe then: bytes can only be padded, and the writer raises the size straight after the unlock, with no request. Waiting is a deadlock. That leaves prevention, or an error.
 
-For `read` we void the attributes, hold each `GETATTR`, and take censuses until no read is under way, eight at most. That makes such an append take 0.1 to 0.2 s. `sendfile` and `splice` ask nothing first, so their `READ` fails with `EIO`,
-as does that of any `read` which gets through. With one node truncating flat out and three readers, 480 appends failed no `read`, and 160 failed 52 calls of `sendfile` in 15 million.
-Some of those errors are probably needless: we cannot tell a writer that has yet to raise the size from one that is waiting in its next call.
+The first cure failed that `READ`, unless it was a fault's, which was padded. That was wrong twice. A `sendfile` could take the fault's page and stall, and got zeros. And a `sendfile` failed beside any truncating rewrite.
+
+**Now no read is padded below a writer's end until that writer has raised the size** (`overshoots.rs`). The rest keeps that from failing anything:
+
+| Step | Why |
+|---|---|
+| The write token is held from before the write is placed | It was taken afterwards, so a truncation could come between, and plain writes overshot too. That was the rewrite's `EIO`. |
+| We raise the size ahead of a writer that may overshoot | Our 7.3 waits for a page before its raise only if that lengthens the file. Its other wait comes after the raise. |
+| A writer that is held up has finished if its stack shows that other wait, or its count of writes has moved | The file's lock cannot show it, since the writer still has that, or has it again. |
+| While a call drops padding, reads that would bring it back are held | The purge gave up after 64 tries, and could leave a padded page. This was found by reading. |
+| Only threads that have begun a cached `read` of the file are let finish | Up to eight censuses of the whole machine made the appends slow. This saves errors and decides no answer, so it may rest on a `GETATTR`. |
+
+Two more ways to padding were found by reading, and are mended with no test. A writer may wait for a page below its last piece, and was taken to have finished after a second of that.
+And when a later piece fails, the kernel still raises the size for the earlier ones.
+
+One node appended 300 bytes every millisecond beside two readers, while another cut the file to 100 bytes every 4 ms. These are appends, and then failed reads, from one run of 4 s each, with a dev build on a loaded machine:
+
+| | `sendfile` | `read` | Faults | Faults, open for writing too |
+|---|---|---|---|---|
+| The first cure | 40, 95 | 32, 0 | 30, 0 | 370, 0 |
+| No padding, with the size *lowered* before the reply | 146, 450 | 1,082, 0 | 161, 367 | 128, 266 |
+| The size raised ahead, where the writer is known to overshoot | 207, 0 | 708, 0 | 232, 0 | 165, 171 |
+| **And wherever no token keeps the file from being cut** | 172, 0 | 751, 0 | 243, 0 | 202, 0 |
+
+The last column's files get no hold, since other nodes' stores would wait for it. So their writes pay for a rise if they lengthen the file without its token.
+
+**What failed.** The second row is the commit "Pad no read under a writer that has yet to raise the size". A low size was to prove the writer's raise, and keep readers to one page. But it made every such write lengthen the file.
+It counted on *giving way*: a failed read-ahead is seen by no program, if its page is dropped before the reader locks it. That won most races for `sendfile` in one trace, and stays as the last resort. It does little for faults.
+In the trace they sent no read-ahead, and a fault whose own read has failed locks the page for its second and last try before the writer has woken.
 
 **A sleeper.** A reader can sleep with the padded page in hand, behind a `READ` of the next page that began before the truncation. The rise waits for it. If that `READ` would raise the size itself, it fails.
 If it needs a token or a claim from a node that waits for the rise, the wait lasts until that is seized or the `READ` gives up. This was found by reading, and has no test.
 
 ## What is left
 
-A fault's `READ` is still given padding when an overshooting writer waits for it, since a fault checks its page again, and an error would be a `SIGBUS` for a valid address. A `sendfile` or `splice` could take that page
-between the unlock and the writer's drop, and then stall. This was found by reading, and has no test. Failing faults too would close it.
+No wrong bytes are known. But from Linux 6.18 or so `fuse_direct_io` drops a write's pages just before the raise, whatever the size, and stable kernels have that patch. A patch of 2026 moves the drop behind the raise.
+In between, a `sendfile` or a fault that an overshooting writer waits for must give way, and so may get `EIO` or `SIGBUS`. That is from the patches: no such kernel was run.
+On any kernel the same goes for a writer that is starved while its node loses the write token. A gate that held `sendfile` for one file would let faults be padded again.
 
 **Tests.** `coherence`: `stalls::a_sendfile_that_stalls_with_the_last_page_gets_no_zeros` failed in 3 runs of 3 before. `a_stalled_sendfile_gets_no_zeros_from_an_append_that_overshoots_a_truncation` failed in 3 runs of 8 before it got its error. Two more there stall a `read`, and `a_pipe_that_keeps_the_last_page_does_not_keep_the_file_from_growing` needs the census.
-`mappings`: `sizes::a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros` stops the reader at an arbitrary instruction.
+`a_stalled_sendfile_gets_no_zeros_from_a_fault_beside_an_append_that_overshoots` failed in 2 runs of 11 while faults were padded.
+`mappings`: `sizes::sendfile_does_not_fail_while_two_nodes_rewrite_and_truncate_the_file` and `no_reader_fails_while_its_node_appends_and_another_truncates` allow no error. `a_reader_that_is_preempted_while_the_file_grows_gets_no_zeros` stops the reader at an arbitrary instruction.
 
 ## What a tester tried
 
