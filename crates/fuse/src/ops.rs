@@ -169,6 +169,7 @@ impl Filesystem {
                 self.caches.note_announced(ino, 0);
             }
         }
+        self.caches.inherit_writers();
         self.caches.review_stakes(&self.client);
         self.files.replace(from.files);
         self.listings.replace(from.listings);
@@ -215,6 +216,7 @@ impl Filesystem {
             self.caches.heard_from(&request);
         }
         self.end_call_before(&request, &op);
+        let locked = self.locked_by(&request, &op);
         if let Err(error) = self.within_fence(&request, op).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::STALE {
@@ -227,6 +229,7 @@ impl Filesystem {
                 self.activity.borrow_mut().failures += 1;
             }
         }
+        locked.for_each(|ino| self.caches.note_unlocked(ino));
         if !is_ours {
             self.client.note_use();
             self.caches.renewer.note_use();

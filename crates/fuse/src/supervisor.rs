@@ -14,6 +14,7 @@
 mod alarm;
 mod appenders;
 mod ending;
+mod holders;
 pub mod kept;
 mod purger;
 mod succession;
@@ -35,6 +36,7 @@ use std::{
 pub use appenders::HOLD_APPENDS;
 use baton_host::Time;
 use baton_wire::{Ino, fs::Kind};
+pub use holders::Holder;
 pub use kept::Kept;
 use rustix::{
     process::{Pid, PidfdFlags, pidfd_open},
@@ -112,12 +114,15 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
     alarm.relax();
     let is_in_place =
         || mount::connection_at(&mountpoint).map_or(true, |it| it == Some(connection));
+    let cannot_keep = |error: &_| tracing::error!(%error, "cannot keep the mount");
     if let Some(listening) = &keeper
         && device.is_connected()
-        && let Some(handover) = legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
+        && let Some((handover, ready_at)) =
+            legacy(shared, &device, process.as_ref().map(|it| (daemon, it)))
+        && warden.hold_appends_for_successor(shared).inspect_err(cannot_keep).is_ok()
     {
         warden.fail_its_waiters(table);
-        warden.hold_appends(table);
+        thread::sleep(ready_at - now());
         if let Some(successor) =
             listening.pass_on(&device, is_in_place, (&handover, &warden.kept), stand_in)
         {
@@ -142,7 +147,13 @@ pub fn supervise(stand_in: Command) -> io::Result<()> {
 }
 
 /// It returns once the daemon has gone.
-fn watch_over(table: &Table, device: &Device, purger: &Purger, warden: &mut Warden, alarm: &Alarm) {
+fn watch_over(
+    table: &'static Table,
+    device: &Device,
+    purger: &Purger,
+    warden: &mut Warden,
+    alarm: &Alarm,
+) {
     let (mut held_for, mut purged_for, mut purged_at) = (None, None, Time(0));
     loop {
         while let Ok(kept) = Kept::receive(io::stdin()) {
@@ -174,7 +185,8 @@ fn watch_over(table: &Table, device: &Device, purger: &Purger, warden: &mut Ward
         // Ahead of time, since each file takes a thread, and then again for those that have been opened since.
         let stage = (sure_until, sure_until <= now);
         if !is_sure && held_for.replace(stage) != Some(stage) || has_just_lapsed {
-            warden.hold_appends(table);
+            // The purge must not wait for them.
+            warden.hold_appends(table, Some(heard_until).filter(|end| *end > now));
         }
         if !alarm.wait() {
             break;
@@ -200,18 +212,21 @@ fn drop_attributes(ledger: &crash::Pages, device: &Device) {
     }
 }
 
-/// The handover that the daemon left, or else one that is made from its ledger.
-fn legacy(shared: &Shared, device: &Device, daemon: Option<(u32, &OwnedFd)>) -> Option<Vec<u8>> {
+/// The handover that the daemon left, or else one that is made from its ledger, and when it may be passed on.
+fn legacy(
+    shared: &Shared,
+    device: &Device,
+    daemon: Option<(u32, &OwnedFd)>,
+) -> Option<(Vec<u8>, Time)> {
     if let Some(handover) = shared.handover().ok()? {
-        return Some(handover);
+        return Some((handover, Time(0)));
     }
     let salvaged = crash::salvage(&shared.table().ledger, device, daemon, now());
     let failed = |error: &_| tracing::error!(%error, "cannot keep the mount through this crash");
     let handover = salvaged.inspect_err(failed).ok()??;
     tracing::warn!("the daemon has crashed; its mount is being kept for the next");
     // The successor cannot take back lifetimes that it does not know of, so they must be over.
-    thread::sleep(Time(shared.table().window_end.load(SeqCst)) - now());
-    Some(handover.encode())
+    Some((handover.encode(), Time(shared.table().window_end.load(SeqCst))))
 }
 
 fn now() -> Time {

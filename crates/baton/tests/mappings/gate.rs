@@ -20,7 +20,7 @@ use crate::{
         gate::{await_lapse, is_open},
         within,
     },
-    lapses::{LINGER, NODE, Paused, look_after},
+    lapses::{LINGER, NODE, Paused, look_after, supervisor},
     sent, signal, updater, writer,
 };
 
@@ -169,7 +169,7 @@ fn an_append_during_a_lapse_to_a_file_that_nobody_reads_leaves_the_position_at_t
     assert_eq!(log.stream_position().unwrap(), 9);
 }
 
-/// The supervisor has threads for 1,024 files.
+/// About as many as the supervisor can hold in time on a busy machine.
 const FILES: usize = 1030;
 
 #[test]
@@ -229,6 +229,130 @@ fn an_append_that_a_lapse_has_not_held_back_is_refused_only_if_the_end_has_moved
         append(&logs[FILES - 1])
     });
     assert_eq!([held, unmoved, moved].map(Result::unwrap), [6, 3, 6]);
+}
+
+/// Waits until so many threads of this process are in that system call, and gives them.
+fn await_calls(process: u32, call: libc::c_long, count: usize) -> Vec<i32> {
+    let is_in_call = |thread: &fs::DirEntry| {
+        let found = fs::read_to_string(thread.path().join("syscall"));
+        found.is_ok_and(|it| it.starts_with(&format!("{call} ")))
+    };
+    within(PATIENT, || {
+        let threads = fs::read_dir(format!("/proc/{process}/task")).unwrap().flatten();
+        let ids = threads.filter(is_in_call).filter_map(|it| it.file_name().to_str()?.parse().ok());
+        Some(Vec::from_iter(ids)).filter(|ids| ids.len() == count)
+    })
+}
+
+/// Runs `calls` on a thread until that waits for the stopped daemon, and then `resume`.
+fn begin_before<T: Send>(calls: impl FnOnce() -> T + Send, resume: impl FnOnce()) -> T {
+    let (sender, began) = std::sync::mpsc::channel();
+    thread::scope(|scope| {
+        let calling = scope.spawn(move || {
+            sender.send(fs::canonicalize("/proc/thread-self").unwrap()).unwrap();
+            calls()
+        });
+        let stack = began.recv().unwrap().join("stack");
+        within(PATIENT, || fs::read_to_string(&stack).unwrap().contains(" fuse_").then_some(()));
+        resume();
+        calling.join().unwrap()
+    })
+}
+
+#[test]
+fn an_append_to_the_last_of_many_files_waits_through_a_lapse_and_is_not_refused() {
+    baton_os::raise_file_limit();
+    let scene = Scene::new();
+    let open = |path| File::options().append(true).create(true).open(path).unwrap();
+    let _others =
+        Vec::from_iter((1..FILES).map(|it| open(scene.here.with_extension(it.to_string()))));
+    let [mut log, mut rival] = [scene.here.clone(), scene.there.clone()].map(open);
+    let paused = Paused::new(scene.cluster.pid(NODE));
+    await_calls(supervisor(&scene.cluster), libc::SYS_removexattr, FILES);
+    rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+    begin_before(|| log.write_all(b"est"), || drop(paused)).unwrap();
+    assert_eq!(log.stream_position().unwrap(), 9);
+}
+
+/// The supervisor is killed during a lapse, so nothing keeps an append from the old end.
+fn check_append_with_no_holder(change: impl FnOnce(&File), expected: &[u8]) {
+    let scene = Scene::new();
+    let mut log = File::options().append(true).open(&scene.here).unwrap();
+    let (rival, supervisor) = (writer(&scene.there), supervisor(&scene.cluster));
+    let paused = Paused::new(scene.cluster.pid(NODE));
+    await_calls(supervisor, libc::SYS_removexattr, 1);
+    signal(supervisor, libc::SIGKILL);
+    let threads = || fs::read_dir(format!("/proc/{supervisor}/task")).unwrap().count();
+    within(PATIENT, || (threads() == 1).then_some(()));
+    change(&rival);
+    rival.sync_data().unwrap();
+    begin_before(|| append_past_a_refusal(&log, b"est"), || drop(paused));
+    assert_eq!(log.stream_position().unwrap(), expected.len() as u64);
+    assert_eq!(fs::read(&scene.here).unwrap(), expected);
+}
+
+#[test]
+fn an_append_whose_holder_was_killed_is_right_or_refused() {
+    check_append_with_no_holder(|rival| rival.write_all_at(b"new", 3).unwrap(), b"oldnewest");
+}
+
+#[test]
+fn an_append_whose_holder_was_killed_is_right_or_refused_after_a_truncation() {
+    check_append_with_no_holder(|rival| rival.set_len(1).unwrap(), b"oest");
+}
+
+/// The crash fails the holder's call, which the daemon had read, and the append behind it goes ahead.
+#[test]
+fn an_append_that_a_crash_lets_go_during_a_lapse_is_right_or_refused() {
+    let scene = Scene::new();
+    let start = format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}");
+    scene.cluster.sh(&start);
+    let mut log = File::options().append(true).open(&scene.here).unwrap();
+    scene.cluster.dev("isolate", &[&NODE.to_string()]);
+    await_calls(supervisor(&scene.cluster), libc::SYS_removexattr, 1);
+    fs::write(&scene.there, "oldnew").unwrap();
+    // In one script, since each child closes its copy of the log, and that takes a daemon.
+    let daemon = scene.cluster.pid(NODE);
+    let script = format!("kill -KILL {daemon}; baton dev heal . {NODE}; {start}");
+    let crash = || drop(scene.cluster.sh(&script));
+    begin_before(|| append_past_a_refusal(&log, b"est"), crash);
+    assert_eq!(log.stream_position().unwrap(), 9);
+}
+
+/// `first` has the file's lock from before the lapse, and its thread appends before the holder has woken.
+fn check_append_that_overtakes_its_holder(first: fn(&File), append: fn(&File, &[u8])) {
+    let scene = Scene::new();
+    let mut log = File::options().append(true).open(&scene.here).unwrap();
+    let (rival, supervisor) = (writer(&scene.there), supervisor(&scene.cluster));
+    let paused = Paused::new(scene.cluster.pid(NODE));
+    let calls = || {
+        first(&log);
+        append(&log, b"est");
+    };
+    begin_before(calls, || {
+        let holder = await_calls(supervisor, libc::SYS_removexattr, 1)[0];
+        rival.write_all_at(b"new", 3).and_then(|()| rival.sync_data()).unwrap();
+        // SAFETY: the structure is valid when zeroed, and outlives the call.
+        let demoted =
+            unsafe { libc::sched_setscheduler(holder, libc::SCHED_IDLE, &std::mem::zeroed()) };
+        assert_eq!(demoted, 0);
+        drop(paused);
+    });
+    assert_eq!(log.stream_position().unwrap(), 9);
+}
+
+#[test]
+fn an_append_straight_after_an_fsync_that_spans_a_lapse_leaves_the_right_position() {
+    check_append_that_overtakes_its_holder(
+        |log| log.sync_data().unwrap(),
+        |mut log, bytes| log.write_all(bytes).unwrap(),
+    );
+}
+
+#[test]
+fn an_append_straight_after_a_failed_call_that_spans_a_lapse_is_right_or_refused() {
+    let fail = |log: &File| assert!(rustix::fs::fremovexattr(log, "system.absent").is_err());
+    check_append_that_overtakes_its_holder(fail, append_past_a_refusal);
 }
 
 /// They are spread over the shards, some of which [`NODE`] leads.

@@ -4,11 +4,14 @@
 //! notice. So each open file is then *doubted* until it has been refreshed. The supervisor knows when the
 //! oldest doubt falls due, and has the [gate](crate::kernel::gate) shut from then until the last has gone.
 
+mod writers;
+
 use std::ops::Range;
 
-use baton_host::{Map, Set, Time};
+use baton_host::{Map, Time};
 use baton_wire::Ino;
 
+use self::writers::Writers;
 use super::{Caches, Tick};
 use crate::{kernel::request::UNKNOWN_THREAD, supervisor::Uses};
 
@@ -20,10 +23,7 @@ pub struct Doubts {
     /// The open files for which a refresh has replaced a doubted size by another. The range has the bytes
     /// that the latest lapse has hidden.
     moved: Map<Ino, Range<u64>>,
-    /// The open files to which a program here appends.
-    appended: Set<Ino>,
-    /// Those whose appends have been let go before the refresh, in the latest lapse.
-    let_go: Set<Ino>,
+    writers: Map<Ino, Writers>,
     /// For each thread that has been answered since a file was doubted, the least that its size was then.
     callers: Map<Ino, Map<u32, u64>>,
 }
@@ -53,6 +53,10 @@ impl Caches {
                 let sizes = (inode.least_size(), inode.largest_size());
                 doubts.files.entry(*ino).or_insert(Doubt { since, sizes }).since = since;
                 doubts.callers.remove(ino);
+                if let Some(writers) = doubts.writers.get_mut(ino) {
+                    writers.doubt(watch.heard_until());
+                    self.publish_due(*ino, writers);
+                }
                 watch.doubt_from(Some(*doubts.due.get_or_insert(watch.heard_until())));
             }
         }
@@ -70,6 +74,10 @@ impl Caches {
         if sizes != (size, size) || doubts.moved.contains_key(&ino) {
             doubts.moved.insert(ino, sizes.0..size);
         }
+        if let Some(writers) = doubts.writers.get_mut(&ino) {
+            writers.refreshed(sizes, size, self.host.now());
+            self.publish_due(ino, writers);
+        }
         self.end_doubt(&mut doubts, ino);
     }
 
@@ -77,8 +85,6 @@ impl Caches {
     pub(super) fn forget_doubt(&self, ino: Ino) {
         let mut doubts = self.doubts.borrow_mut();
         doubts.moved.remove(&ino);
-        doubts.appended.remove(&ino);
-        doubts.let_go.remove(&ino);
         doubts.callers.remove(&ino);
         self.end_doubt(&mut doubts, ino);
     }
@@ -95,20 +101,24 @@ impl Caches {
 
     /// Tells the supervisor what the file is open for. Call it as each handle comes and goes, and for each append.
     pub fn note_use(&self, ino: Ino, appends: bool) {
-        let (appended, mut watch) =
-            (&mut self.doubts.borrow_mut().appended, self.watch.borrow_mut());
-        if appends {
-            appended.insert(ino);
-        }
+        let (all, mut watch) = (&mut self.doubts.borrow_mut().writers, self.watch.borrow_mut());
         self.with_inode(ino, |inode| {
             if inode.handles == 0 {
+                all.remove(&ino);
                 return inode.watch_slot.take().map_or((), |slot| watch.remove(slot));
             }
             inode.watch_slot = inode.watch_slot.or_else(|| watch.add(ino));
             let writing = inode.storers > 0 || inode.handles > inode.readers;
-            let (reading, appending) = (inode.readers > 0, writing && appended.contains(&ino));
+            let mut uses = Uses { reading: inode.readers > 0, writing, appending: false };
+            if writing {
+                let writers = all.entry(ino).or_insert_with(|| Writers::new(self.host.now()));
+                writers.append |= appends;
+                uses.appending = writers.append;
+            } else {
+                all.remove(&ino);
+            }
             if let Some(slot) = inode.watch_slot {
-                watch.set_uses(slot, Uses { reading, writing, appending });
+                watch.set_uses(slot, uses);
             }
         });
     }
@@ -163,21 +173,5 @@ impl Caches {
 
     pub fn gate_may_be_shut(&self) -> bool {
         !self.watch.borrow().is_gate_open() || self.doubts_due().is_some() || !self.is_in_touch()
-    }
-
-    /// The supervisor's hold on the file's appends is about to end.
-    pub fn note_hold(&self, ino: Ino, has_lasted: bool) {
-        let let_go = &mut self.doubts.borrow_mut().let_go;
-        match !has_lasted && self.with_inode(ino, |inode| inode.handles > 0) == Some(true) {
-            true => let_go.insert(ino),
-            false => let_go.remove(&ino),
-        };
-    }
-
-    /// Whether an append may have taken this for the file's end because a lapse did not hold it back.
-    pub fn may_have_slipped_through(&self, ino: Ino, offset: u64) -> bool {
-        self.doubts.borrow().let_go.contains(&ino)
-            && (self.may_be_behind(ino)
-                || self.hidden_bytes(ino).is_some_and(|it| it.contains(&offset)))
     }
 }

@@ -5,7 +5,7 @@
 //! pieces into which the kernel has cut a call. `/proc` often shows the rest. Where it does not, we
 //! do what is right for every call that could have sent the request, or else refuse.
 
-use std::sync::LazyLock;
+use std::{rc::Rc, sync::LazyLock};
 
 use baton_client::{Handle, Piece};
 use baton_wire::{Errno, Ino};
@@ -57,7 +57,7 @@ impl Filesystem {
     /// Makes a write that does not come from a mapping. If it may have been an append, this gives
     /// the offset that it got.
     pub(super) async fn place(
-        &self,
+        self: &Rc<Self>,
         (request, args): (&Request, &abi::IoIn),
         data: Bytes,
         ends: Ends,
@@ -71,7 +71,9 @@ impl Filesystem {
         if sequel.is_none() {
             self.client.end_call(ino);
         }
-        let has_slipped = self.caches.may_have_slipped_through(ino, args.offset)
+        // A trial node with no gate holds nothing back, and would refuse appends at every reload.
+        let has_slipped = self.gatekeeper.is_some()
+            && self.caches.may_have_slipped_through(ino, args.offset)
             || self.client.may_have_missed_end(ino, args.offset).await?;
         let at_offset = async || {
             self.client.end_call(ino);
@@ -178,7 +180,7 @@ impl Filesystem {
     }
 
     /// Tells the kernel where the file ends now, so that the same call will work next time.
-    async fn refuse<T>(&self, ino: Ino, is_direct: bool) -> Result<T> {
+    async fn refuse<T>(self: &Rc<Self>, ino: Ino, is_direct: bool) -> Result<T> {
         tracing::warn!(
             %ino,
             "ESTALE: cannot tell where a write belongs: another node has moved the file's end, or \
@@ -186,6 +188,7 @@ impl Filesystem {
         );
         // A write through the page cache may hold the lock of a page that would have to go.
         if is_direct {
+            self.catch_up_before_unlocking(ino).await;
             self.tell_end(ino).await?;
         }
         Err(Errno::STALE)

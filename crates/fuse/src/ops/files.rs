@@ -457,6 +457,9 @@ impl Filesystem {
         // So may whatever the source of a copy is waiting for.
         hold.take_if(|_| self.caches.gate_may_be_shut());
         self.catch_up_with_source(request.pid).await;
+        if file.direct {
+            self.catch_up_before_unlocking(ino).await;
+        }
         // A write through the page cache may hold a page's lock. Whatever it leaves wrong goes
         // with the next `GETATTR`, which the kernel sends before it reads again.
         let mut shield = None;
@@ -651,12 +654,13 @@ impl Filesystem {
         Some(self.caches.door.peek(ino).await?.size)
     }
 
-    pub(super) async fn fsync(&self, request: &Request, handle: u64) -> Result {
+    pub(super) async fn fsync(self: &Rc<Self>, request: &Request, handle: u64) -> Result {
         // The caller has the file's lock.
         self.caches.with_inode(request.ino, Inode::locked_again);
         self.settle_orphans(request.ino).await;
         self.client.sync(Handle(handle)).await?;
         self.refresh_after_appends(request.ino).await?;
+        self.catch_up_before_unlocking(request.ino).await;
         self.done(request)
     }
 

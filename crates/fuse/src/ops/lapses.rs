@@ -18,9 +18,10 @@ use super::{Filesystem, Result};
 use crate::{
     cache::{Inode, STEP_LIMIT},
     kernel::{
+        abi::flag,
         call::Call,
         reckoning::{Origin, range_from_end},
-        request::Request,
+        request::{Node, Op, Request},
     },
     supervisor::LEAD,
 };
@@ -87,23 +88,53 @@ impl Filesystem {
         if sure_until <= self.host().now() + LEAD {
             self.host().sleep_until(sure_until).await;
         }
-        let has_caught_up = self.catch_up_holding_a_lock(ino).await;
-        self.caches.note_hold(ino, has_caught_up);
+        self.catch_up_holding_a_lock(ino).await;
         Err(Errno::NOTSUP)
     }
 
-    /// This wait is bounded too, since a refresh can be behind a call that wants the lock. False if it has
-    /// been given up.
-    pub(super) async fn catch_up_holding_a_lock(self: &Rc<Self>, ino: Ino) -> bool {
+    /// Call it before answering a call that has the file's lock, and no page's. The next append may get that
+    /// lock ahead of the supervisor.
+    pub(super) async fn catch_up_before_unlocking(self: &Rc<Self>, ino: Ino) {
+        if self.gatekeeper.is_some() && self.caches.end_may_be_old(ino) {
+            Box::pin(self.catch_up_holding_a_lock(ino)).await;
+        }
+    }
+
+    /// The files whose locks the request's caller has: its own, and those that it names.
+    pub(super) fn locked_by(
+        &self,
+        request: &Request,
+        op: &Op,
+    ) -> impl Iterator<Item = Ino> + use<> {
+        let own = |node| Some(self.caches.ino_of(node)).filter(|ino| node == Node::from(*ino));
+        let at = |dir, name| self.caches.files_at(request, (dir, name));
+        let (own, named) = match op {
+            Op::Write(io, _) if io.io_flags & flag::WRITE_CACHE != 0 => (None, Vec::new()),
+            Op::Write(..)
+            | Op::Fsync { .. }
+            | Op::Fallocate(_)
+            | Op::SetAttr(_)
+            | Op::SetXattr { .. } => (own(request.node), Vec::new()),
+            Op::Link(node, _) => (own(*node), Vec::new()),
+            Op::Remove { name, directory: false } => (None, at(request.node, name)),
+            Op::Rename(args, from, to) => {
+                (None, [at(request.node, from), at(Node(args.to_dir), to)].concat())
+            }
+            _ => (None, Vec::new()),
+        };
+        own.into_iter().chain(named)
+    }
+
+    /// This wait is bounded too, since a refresh can be behind a call that wants the lock.
+    pub(super) async fn catch_up_holding_a_lock(self: &Rc<Self>, ino: Ino) {
         let is_open = || self.caches.with_inode(ino, |inode| inode.handles > 0) == Some(true);
         while is_open() && self.caches.may_be_behind(ino) {
             if self.client.await_contact().await.is_err()
                 || self.host().timeout(HOLD_LIMIT, self.catch_up_with(ino)).await != Ok(Ok(()))
             {
-                return false;
+                return;
             }
         }
-        true
     }
 
     /// The kernel turns `SEEK_END` into an offset by its own size, and asks nothing first. If that may have

@@ -3,62 +3,120 @@
 //! An append takes that size for its offset without asking, and passes no gate. Its bytes would land at
 //! the true end all the same, but no reply can correct the descriptor's position. It takes the file's lock
 //! first, though. So a thread of ours takes that lock with a call which the daemon answers only once it
-//! has refreshed the file. That is done for every file that is open for writing, since `RWF_APPEND` makes an
+//! has refreshed the file. That is done for other files that are open for writing too, since `RWF_APPEND` makes an
 //! append of any write.
+//!
+//! Only a sleeping thread can keep that lock, so each file takes one. Each [records](super::holders) when it
+//! came. Where none came in time, the daemon refuses an append whose offset is not the true end.
 
 use std::{
+    fs,
     os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd},
-    sync::mpsc,
+    path::Path,
+    sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use baton_host::Map;
+use baton_host::{Map, Time};
 use baton_wire::Ino;
 use rustix::thread::UnshareFlags;
 
-use super::now;
+use super::{
+    holders::{Holder, THREAD_NAME},
+    now,
+    table::Table,
+};
 use crate::kernel::processes;
 
 /// The call is the removal of this attribute, which no file has.
 pub const HOLD_APPENDS: &str = "system.baton.hold-appends";
-/// Each file takes a thread. An append to any other can leave its position too low (X12).
-const FILES_MAX: usize = 1024;
+/// How many files are held besides those that are known to be appended to. It spares a first `RWF_APPEND`
+/// its refusal, and is about what can be started within [`LEAD`](super::LEAD).
+const OTHERS_MAX: usize = 1024;
 const STACK: usize = 64 * 1024;
-const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// A stack and one for signals, each with its guard.
+const MAPPINGS_PER_THREAD: usize = 4;
+/// Holders take one in so many of the threads that there can be. The purge and the next daemon need some too.
+const SHARE: usize = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
-#[derive(Default)]
-pub struct Appenders(Map<Ino, JoinHandle<()>>);
+pub struct Appenders {
+    holders: Map<Ino, JoinHandle<()>>,
+    holders_max: usize,
+    /// Each holder has a copy until it is on record.
+    on_the_way: Arc<()>,
+}
+
+impl Default for Appenders {
+    fn default() -> Self {
+        let (holders, on_the_way) = Default::default();
+        Self { holders, holders_max: threads_max() / SHARE, on_the_way }
+    }
+}
 
 impl Appenders {
-    pub fn hold(&mut self, door: BorrowedFd, mut files: impl Iterator<Item = Ino>) {
-        self.0.retain(|_, holder| !holder.is_finished());
+    /// It starts no holder after `until`.
+    pub fn hold(&mut self, door: BorrowedFd, table: &'static Table, until: Option<Time>) {
+        self.holders.retain(|_, holder| !holder.is_finished());
         let (entered, have_entered) = mpsc::channel::<()>();
-        let start = |ino| {
+        for (slot, ino) in table.appended_files().chain(table.written_files().take(OTHERS_MAX)) {
+            if self.holders.len() >= self.holders_max || until.is_some_and(|it| it <= now()) {
+                break;
+            }
+            if self.holders.contains_key(&ino) {
+                continue;
+            }
             let (door, entered) = (door.as_raw_fd(), entered.clone());
-            let holder = thread::Builder::new().name("hold-appends".into()).stack_size(STACK);
-            holder.spawn(move || {
+            let on_the_way = self.on_the_way.clone();
+            let hold = move || {
                 // SAFETY: the door is borrowed until `entered` has been dropped.
                 let is_inside = enter(unsafe { BorrowedFd::borrow_raw(door) });
                 drop(entered);
-                is_inside.and_then(|()| take_lock(ino));
-            })
-        };
-        let _has_all = files.all(|ino| {
-            self.0.contains_key(&ino)
-                || self.0.len() < FILES_MAX && start(ino).map(|it| self.0.insert(ino, it)).is_ok()
-        });
+                let Some(file) = is_inside.and_then(|()| open(ino)) else { return };
+                let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
+                table.with_holder((slot, ino), Holder::this_thread(now()), || {
+                    drop(on_the_way);
+                    let _always_fails = rustix::fs::removexattr(path, HOLD_APPENDS);
+                });
+            };
+            match thread::Builder::new().name(THREAD_NAME.into()).stack_size(STACK).spawn(hold) {
+                Ok(holder) => self.holders.insert(ino, holder),
+                Err(_) => break,
+            };
+            // At real-time priority it would not get this processor until the last had been started.
+            thread::yield_now();
+        }
         drop(entered);
         let _all_have_been_dropped = have_entered.recv();
+    }
+
+    /// Waits until every holder is on record, or it is too late for that.
+    pub fn await_records(&self, until: Time) {
+        while Arc::strong_count(&self.on_the_way) > 1 && now() < until {
+            thread::sleep(LOOK_EVERY);
+        }
     }
 
     /// A call that no daemon has read would end with this process, and let its file's appends go.
     pub fn outwait(&self, limit: Duration) {
         let give_up = now() + limit;
-        while self.0.values().any(|holder| !holder.is_finished()) && now() < give_up {
+        while self.holders.values().any(|holder| !holder.is_finished()) && now() < give_up {
             thread::sleep(LOOK_EVERY);
         }
     }
+}
+
+/// The lowest of the machine's limits, and those of our control groups.
+fn threads_max() -> usize {
+    let read = |path: &Path| fs::read_to_string(path).ok()?.trim().parse::<usize>().ok();
+    let setting = |name| read(&Path::new("/proc/sys").join(name));
+    let by_mappings = setting("vm/max_map_count").map(|it| it / MAPPINGS_PER_THREAD);
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let group = Path::new(groups.lines().find_map(|it| it.strip_prefix("0::/")).unwrap_or(""));
+    let of_group = |group| read(&Path::new("/sys/fs/cgroup").join(group).join("pids.max"));
+    let limits = [by_mappings, setting("kernel/pid_max"), setting("kernel/threads-max")];
+    limits.into_iter().chain(group.ancestors().map(of_group)).flatten().min().unwrap_or(usize::MAX)
 }
 
 /// Makes the door this thread's working directory, and leaves it no descriptor. If it had the connection,
@@ -72,17 +130,15 @@ fn enter(door: BorrowedFd) -> Option<()> {
     }
 }
 
-fn take_lock(ino: Ino) -> Option<()> {
+fn open(ino: Ino) -> Option<OwnedFd> {
     /// Linux's `FILEID_INO64_GEN`: an id in two halves, and a generation.
     const KIND: u32 = 0x81;
     let handle = [12, KIND, (ino.0 >> 32) as u32, ino.0 as u32, 0];
     let flags = libc::O_PATH | libc::O_CLOEXEC;
     // The kernel has the inode, so this asks the daemon nothing.
     // SAFETY: the handle begins with the length of its rest, and outlives the call.
-    let file = unsafe {
+    unsafe {
         let fd = libc::syscall(libc::SYS_open_by_handle_at, libc::AT_FDCWD, &handle, flags);
-        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32))?
-    };
-    let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
-    rustix::fs::removexattr(path, HOLD_APPENDS).ok()
+        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32))
+    }
 }

@@ -19,6 +19,7 @@ use rustix::{
 };
 use zerocopy::IntoBytes;
 
+use super::holders::Holder;
 use crate::crash::Pages;
 
 /// It works even when an upgrade has replaced the file that this process was started from.
@@ -56,6 +57,10 @@ pub struct Table {
     pub slots: [AtomicU64; SLOTS],
     /// The bits of each slot's [`Uses`].
     uses: [AtomicU8; SLOTS],
+    /// For each slot, one more than the time from which an append may have found an old end, or 0.
+    dues: [AtomicU64; SLOTS],
+    /// Each slot's [`Holder`], or 0.
+    holders: [AtomicU64; SLOTS],
 }
 
 /// What programs here have a file open for.
@@ -88,25 +93,61 @@ impl Table {
     pub fn set_uses(&self, slot: u32, Uses { reading, writing, appending }: Uses) {
         let bits = u8::from(reading) | u8::from(writing) << 1 | u8::from(appending) << 2;
         self.uses[slot as usize].store(bits, SeqCst);
+        if !writing {
+            self.set_due(slot, None);
+        }
+    }
+
+    pub fn set_due(&self, slot: u32, due: Option<Time>) {
+        self.dues[slot as usize].store(due.map_or(0, |due| due.0 + 1), SeqCst);
+    }
+
+    /// Records the holder for as long as `hold` runs, unless the slot has passed to another file.
+    pub fn with_holder(&self, (slot, ino): (u32, Ino), holder: Holder, hold: impl FnOnce()) {
+        let record = &self.holders[slot as usize];
+        record.store(holder.0, SeqCst);
+        if self.slots[slot as usize].load(SeqCst) == ino.0 {
+            hold();
+        }
+        let _may_be_anothers = record.compare_exchange(holder.0, 0, SeqCst, SeqCst);
+    }
+
+    pub fn forget_holder(&self, slot: u32) {
+        self.holders[slot as usize].store(0, SeqCst);
+    }
+
+    /// The slot's holder, if it came before any other node could go on without this one.
+    pub fn timely_holder(&self, slot: u32) -> Option<Holder> {
+        let due = self.dues[slot as usize].load(SeqCst).wrapping_sub(1);
+        let due = Time(due.min(self.heard_until.load(SeqCst)));
+        Some(Holder(self.holders[slot as usize].load(SeqCst)))
+            .filter(|holder| holder.0 != 0 && holder.came_at() < due)
+    }
+
+    pub fn timely_holders(&self) -> impl Iterator<Item = (Ino, Holder)> {
+        self.written_files().filter_map(|(slot, ino)| Some((ino, self.timely_holder(slot)?)))
     }
 
     pub fn read_files(&self) -> impl Iterator<Item = Ino> {
-        self.files(|uses| uses.reading)
+        self.files(|uses| uses.reading).map(|(_, ino)| ino)
     }
 
-    /// Those that are known to be appended to come first, and then again among the rest.
-    pub fn written_files(&self) -> impl Iterator<Item = Ino> {
-        self.files(|uses| uses.appending).chain(self.files(|uses| uses.writing))
+    pub fn appended_files(&self) -> impl Iterator<Item = (u32, Ino)> {
+        self.files(|uses| uses.appending)
     }
 
-    fn files(&self, is_wanted: fn(Uses) -> bool) -> impl Iterator<Item = Ino> {
-        let used = self.slots.iter().zip(&self.uses).take(self.slots_used());
+    pub fn written_files(&self) -> impl Iterator<Item = (u32, Ino)> {
+        self.files(|uses| uses.writing)
+    }
+
+    fn files(&self, is_wanted: fn(Uses) -> bool) -> impl Iterator<Item = (u32, Ino)> {
+        let used = (0..).zip(&self.slots).zip(&self.uses).take(self.slots_used());
         let wanted = used.filter(move |(_, bits)| {
             let bits = bits.load(SeqCst);
             let [reading, writing, appending] = [0, 1, 2].map(|bit| bits >> bit & 1 != 0);
             is_wanted(Uses { reading, writing, appending })
         });
-        wanted.map(|(slot, _)| slot.load(SeqCst)).filter(|&ino| ino != 0).map(Ino)
+        wanted.map(|((slot, ino), _)| (slot, Ino(ino.load(SeqCst)))).filter(|(_, ino)| ino.0 != 0)
     }
 }
 

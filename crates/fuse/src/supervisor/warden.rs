@@ -1,14 +1,16 @@
 //! Holding calls back. Only the supervisor opens the gate: a daemon could be stopped between
 //! its look at the clock and that call.
 
-use std::{os::fd::BorrowedFd, sync::atomic::Ordering::SeqCst};
+use std::{io, os::fd::BorrowedFd, sync::atomic::Ordering::SeqCst};
 
+use baton_host::Time;
 use baton_wire::timing::PATIENCE;
 
 use super::{
     appenders::Appenders,
+    holders::Holders,
     kept::{DOOR, GATE, Kept},
-    table::Table,
+    table::{Shared, Table},
 };
 use crate::kernel::gate::Gate;
 
@@ -58,10 +60,18 @@ impl Warden {
         }
     }
 
-    pub fn hold_appends(&mut self, table: &Table) {
+    pub fn hold_appends(&mut self, table: &'static Table, until: Option<Time>) {
         if let Some(door) = self.kept.get(DOOR) {
-            self.appenders.hold(door, table.written_files());
+            self.appenders.hold(door, table, until);
         }
+    }
+
+    /// Call it once the daemon has gone. It tells the next which files have been held in time.
+    pub fn hold_appends_for_successor(&mut self, shared: &'static Shared) -> io::Result<()> {
+        let table = shared.table();
+        self.hold_appends(table, None);
+        self.appenders.await_records(Time(table.heard_until.load(SeqCst)));
+        Holders::write(&shared.file, table.timely_holders())
     }
 
     /// The mount has been passed on.

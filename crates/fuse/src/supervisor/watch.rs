@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::{
     MOUNTPOINT_VARIABLE, Supervisor,
+    holders::{Holder, Holders},
     kept::{CONNECTION, Kept, TABLE},
     table::{Shared, THIS_BINARY, Uses},
 };
@@ -33,6 +34,7 @@ pub struct Watch {
     kept: Kept,
     free: Vec<u32>,
     ledger: Ledger,
+    inherited: Holders,
     process: Option<Process>,
 }
 
@@ -63,6 +65,8 @@ impl Watch {
         mountpoint: &Path,
         mut kept: Kept,
     ) -> io::Result<Self> {
+        let last_table = kept.get(TABLE).map(|it| Holders::read(&it.try_clone_to_owned()?.into()));
+        let inherited = last_table.transpose()?.unwrap_or_default();
         let shared = Shared::create()?;
         let connection = mount::connection_at(mountpoint)?.unwrap_or(0);
         shared.table().connection.store(connection.into(), SeqCst);
@@ -73,7 +77,8 @@ impl Watch {
         kept.iter().for_each(|(name, fd)| Kept::deposit(name, Some(fd)));
         let mountpoint = mountpoint.to_owned();
         let (ledger, free) = (Ledger::default(), Vec::new());
-        let mut watch = Self { how, device, mountpoint, shared, kept, free, ledger, process: None };
+        let mut watch =
+            Self { how, device, mountpoint, shared, kept, free, ledger, inherited, process: None };
         watch.ensure_supervisor()?;
         Ok(watch)
     }
@@ -136,9 +141,26 @@ impl Watch {
         self.shared.table().set_uses(slot, uses);
     }
 
+    pub fn set_due(&self, slot: u32, due: Option<Time>) {
+        self.shared.table().set_due(slot, due);
+    }
+
+    pub fn timely_holder(&self, slot: u32) -> Option<Holder> {
+        self.shared.table().timely_holder(slot)
+    }
+
+    pub fn forget_holder(&self, slot: u32) {
+        self.shared.table().forget_holder(slot);
+    }
+
+    pub fn take_inherited_holders(&mut self) -> Holders {
+        std::mem::take(&mut self.inherited)
+    }
+
     pub fn remove(&mut self, slot: u32) {
         self.set_uses(slot, Uses::default());
         self.shared.table().slots[slot as usize].store(0, SeqCst);
+        self.forget_holder(slot);
         self.free.push(slot);
     }
 
