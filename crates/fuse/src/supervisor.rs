@@ -185,8 +185,9 @@ fn watch_over(
         // Ahead of time, since each file takes a thread, and then again for those that have been opened since.
         let stage = (sure_until, sure_until <= now);
         if !is_sure && held_for.replace(stage) != Some(stage) || has_just_lapsed {
-            // The purge must not wait for them.
-            warden.hold_appends(table, Some(heard_until).filter(|end| *end > now));
+            // Neither the gate nor the purge must wait for them.
+            let until = [heard_until - LEAD, heard_until].into_iter().find(|it| *it > now);
+            warden.hold_appends(table, until);
         }
         if !alarm.wait() {
             break;

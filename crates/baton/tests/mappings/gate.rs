@@ -259,14 +259,35 @@ fn begin_before<T: Send>(calls: impl FnOnce() -> T + Send, resume: impl FnOnce()
     })
 }
 
+/// The scene's file here and there, and enough others, opened before it, to make [`FILES`].
+fn last_of_many_logs(scene: &Scene, others_append: bool) -> ([File; 2], Vec<File>) {
+    baton_os::raise_file_limit();
+    let open = |path: &Path, append| {
+        File::options().write(true).append(append).create(true).open(path).unwrap()
+    };
+    let other = |it: usize| open(&scene.here.with_extension(it.to_string()), others_append);
+    let others = Vec::from_iter((1..FILES).map(other));
+    ([open(&scene.here, true), open(&scene.there, true)], others)
+}
+
+/// It races the other node's append, so its position may be low.
+#[test]
+fn an_append_from_before_a_lapse_is_not_refused_though_many_files_are_open() {
+    let scene = Scene::new();
+    let ([mut log, mut rival], _others) = last_of_many_logs(&scene, false);
+    let paused = Paused::new(scene.cluster.pid(NODE));
+    let resume = || {
+        rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();
+        drop(paused);
+    };
+    begin_before(|| log.write_all(b"est"), resume).unwrap();
+    assert_eq!(fs::read(&scene.here).unwrap(), b"oldnewest");
+}
+
 #[test]
 fn an_append_to_the_last_of_many_files_waits_through_a_lapse_and_is_not_refused() {
-    baton_os::raise_file_limit();
     let scene = Scene::new();
-    let open = |path| File::options().append(true).create(true).open(path).unwrap();
-    let _others =
-        Vec::from_iter((1..FILES).map(|it| open(scene.here.with_extension(it.to_string()))));
-    let [mut log, mut rival] = [scene.here.clone(), scene.there.clone()].map(open);
+    let ([mut log, mut rival], _others) = last_of_many_logs(&scene, true);
     let paused = Paused::new(scene.cluster.pid(NODE));
     await_calls(supervisor(&scene.cluster), libc::SYS_removexattr, FILES);
     rival.write_all(b"new").and_then(|()| rival.sync_data()).unwrap();

@@ -6,14 +6,15 @@
 //! has refreshed the file. That is done for other files that are open for writing too, since `RWF_APPEND` makes an
 //! append of any write.
 //!
-//! Only a sleeping thread can keep that lock, so each file takes one. Each [records](super::holders) when it
-//! came. Where none came in time, the daemon refuses an append whose offset is not the true end.
+//! Only a sleeping thread can keep that lock, so each file takes one. We [record](super::holders) when
+//! each is seen there. Where none was in time, the daemon refuses an append whose offset is not the true end.
 
 use std::{
+    collections::VecDeque,
     fs,
     os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd},
     path::Path,
-    sync::{Arc, mpsc},
+    sync::mpsc,
     thread::{self, JoinHandle},
     time::Duration,
 };
@@ -22,11 +23,7 @@ use baton_host::{Map, Time};
 use baton_wire::Ino;
 use rustix::thread::UnshareFlags;
 
-use super::{
-    holders::{Holder, THREAD_NAME},
-    now,
-    table::Table,
-};
+use super::{holders::THREAD_NAME, now, table::Table};
 use crate::kernel::processes;
 
 /// The call is the removal of this attribute, which no file has.
@@ -44,14 +41,14 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 pub struct Appenders {
     holders: Map<Ino, JoinHandle<()>>,
     holders_max: usize,
-    /// Each holder has a copy until it is on record.
-    on_the_way: Arc<()>,
+    /// The slots and files whose holders have not been seen at the lock.
+    unseen: VecDeque<(u32, Ino)>,
 }
 
 impl Default for Appenders {
     fn default() -> Self {
-        let (holders, on_the_way) = Default::default();
-        Self { holders, holders_max: threads_max() / SHARE, on_the_way }
+        let (holders, unseen) = Default::default();
+        Self { holders, holders_max: threads_max() / SHARE, unseen }
     }
 }
 
@@ -68,15 +65,13 @@ impl Appenders {
                 continue;
             }
             let (door, entered) = (door.as_raw_fd(), entered.clone());
-            let on_the_way = self.on_the_way.clone();
             let hold = move || {
                 // SAFETY: the door is borrowed until `entered` has been dropped.
                 let is_inside = enter(unsafe { BorrowedFd::borrow_raw(door) });
                 drop(entered);
                 let Some(file) = is_inside.and_then(|()| open(ino)) else { return };
                 let path = format!("/proc/thread-self/fd/{}", file.as_raw_fd());
-                table.with_holder((slot, ino), Holder::this_thread(now()), || {
-                    drop(on_the_way);
+                table.with_holder((slot, ino), || {
                     let _always_fails = rustix::fs::removexattr(path, HOLD_APPENDS);
                 });
             };
@@ -84,18 +79,33 @@ impl Appenders {
                 Ok(holder) => self.holders.insert(ino, holder),
                 Err(_) => break,
             };
+            self.unseen.push_back((slot, ino));
             // At real-time priority it would not get this processor until the last had been started.
             thread::yield_now();
+            while self.look_at_next(table) {}
         }
         drop(entered);
         let _all_have_been_dropped = have_entered.recv();
     }
 
-    /// Waits until every holder is on record, or it is too late for that.
-    pub fn await_records(&self, until: Time) {
-        while Arc::strong_count(&self.on_the_way) > 1 && now() < until {
-            thread::sleep(LOOK_EVERY);
+    /// Waits until every holder has been seen at its lock, or it is too late for that.
+    pub fn await_holders(&mut self, table: &Table, until: Time) {
+        while !self.unseen.is_empty() && now() < until {
+            if !self.look_at_next(table) {
+                thread::sleep(LOOK_EVERY);
+            }
         }
+    }
+
+    /// True if that leaves one fewer to look at.
+    fn look_at_next(&mut self, table: &Table) -> bool {
+        let Some((slot, ino)) = self.unseen.pop_front() else { return false };
+        let is_done = table.look_at_holder(slot)
+            || self.holders.get(&ino).is_none_or(JoinHandle::is_finished);
+        if !is_done {
+            self.unseen.push_back((slot, ino));
+        }
+        is_done
     }
 
     /// A call that no daemon has read would end with this process, and let its file's appends go.

@@ -10,6 +10,8 @@ use baton_host::{Map, Time};
 use baton_wire::Ino;
 use zerocopy::IntoBytes;
 
+use crate::kernel::stack;
+
 pub const THREAD_NAME: &str = "hold-appends";
 /// No thread id has more.
 const THREAD_BITS: u32 = 22;
@@ -19,7 +21,7 @@ const MILLISECOND: u64 = 1_000_000;
 const LIST_MARK: u64 = u64::from_le_bytes(*b"holders1");
 type Pair = [u64; 2];
 
-/// A thread that has gone for a file's lock, and when. It is one word, and never 0.
+/// A thread that has gone for a file's lock, and when it was seen there. It is one word, and never 0.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Holder(pub(super) u64);
 
@@ -27,18 +29,39 @@ impl Holder {
     /// Release 0.2.0 holds appends too, but leaves no list. To distrust it would fail calls at an upgrade.
     const UNLISTED: Self = Self(u64::MAX);
 
-    pub(super) fn this_thread(now: Time) -> Self {
-        let thread = rustix::thread::gettid().as_raw_nonzero().get() as u64;
-        Self(now.0.div_ceil(MILLISECOND) << THREAD_BITS | thread)
+    /// It has yet to be seen.
+    pub(super) fn this_thread() -> Self {
+        Self(u64::MAX << THREAD_BITS | rustix::thread::gettid().as_raw_nonzero().get() as u64)
     }
 
-    pub(super) fn came_at(self) -> Time {
+    /// `None` if it has not got to the lock. It cannot note that itself: it could stall before its call.
+    pub(super) fn look(self) -> Option<Self> {
+        let seen = || super::now().0.div_ceil(MILLISECOND) << THREAD_BITS;
+        self.is_at_lock().then(|| Self(self.0.min(seen() | u64::from(self.thread()))))
+    }
+
+    /// Whether its call has the lock, or sleeps in the queue for it. Linux may leave out the frames of that
+    /// sleep. A trial node that sees no stacks assumes so.
+    fn is_at_lock(self) -> bool {
+        let Ok(frames) = fs::read_to_string(format!("/proc/self/task/{}/stack", self.thread()))
+        else {
+            return !stack::is_visible();
+        };
+        let top = frames.lines().find(|frame| !frame.contains("down_write"));
+        frames.contains(" fuse_removexattr+") || top.is_some_and(|it| it.contains("removexattr"))
+    }
+
+    pub(super) fn seen_at(self) -> Time {
         Time((self.0 >> THREAD_BITS) * MILLISECOND)
+    }
+
+    pub(super) fn thread(self) -> u32 {
+        (self.0 % (1 << THREAD_BITS)) as u32
     }
 
     /// One that has been killed has let the lock go, with no chance to say so.
     pub fn is_waiting(self) -> bool {
-        let name = || fs::read_to_string(format!("/proc/{}/comm", self.0 % (1 << THREAD_BITS)));
+        let name = || fs::read_to_string(format!("/proc/{}/comm", self.thread()));
         self == Self::UNLISTED || name().is_ok_and(|name| name.trim_end() == THREAD_NAME)
     }
 }

@@ -103,25 +103,32 @@ impl Table {
     }
 
     /// Records the holder for as long as `hold` runs, unless the slot has passed to another file.
-    pub fn with_holder(&self, (slot, ino): (u32, Ino), holder: Holder, hold: impl FnOnce()) {
-        let record = &self.holders[slot as usize];
+    pub fn with_holder(&self, (slot, ino): (u32, Ino), hold: impl FnOnce()) {
+        let (record, holder) = (&self.holders[slot as usize], Holder::this_thread());
         record.store(holder.0, SeqCst);
         if self.slots[slot as usize].load(SeqCst) == ino.0 {
             hold();
         }
-        let _may_be_anothers = record.compare_exchange(holder.0, 0, SeqCst, SeqCst);
+        let clear = |found| (Holder(found).thread() == holder.thread()).then_some(0);
+        let _may_be_anothers = record.fetch_update(SeqCst, SeqCst, clear);
+    }
+
+    /// True if the slot's holder has got to the lock. The time is then on record.
+    pub fn look_at_holder(&self, slot: u32) -> bool {
+        let look = |found| Some(Some(Holder(found)).filter(|_| found != 0)?.look()?.0);
+        self.holders[slot as usize].fetch_update(SeqCst, SeqCst, look).is_ok()
     }
 
     pub fn forget_holder(&self, slot: u32) {
         self.holders[slot as usize].store(0, SeqCst);
     }
 
-    /// The slot's holder, if it came before any other node could go on without this one.
+    /// The slot's holder, if it was seen at the lock before any other node could go on without this one.
     pub fn timely_holder(&self, slot: u32) -> Option<Holder> {
         let due = self.dues[slot as usize].load(SeqCst).wrapping_sub(1);
         let due = Time(due.min(self.heard_until.load(SeqCst)));
         Some(Holder(self.holders[slot as usize].load(SeqCst)))
-            .filter(|holder| holder.0 != 0 && holder.came_at() < due)
+            .filter(|holder| holder.0 != 0 && holder.seen_at() < due)
     }
 
     pub fn timely_holders(&self) -> impl Iterator<Item = (Ino, Holder)> {

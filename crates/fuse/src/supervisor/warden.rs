@@ -63,6 +63,7 @@ impl Warden {
     pub fn hold_appends(&mut self, table: &'static Table, until: Option<Time>) {
         if let Some(door) = self.kept.get(DOOR) {
             self.appenders.hold(door, table, until);
+            until.inspect(|until| self.appenders.await_holders(table, *until));
         }
     }
 
@@ -70,7 +71,7 @@ impl Warden {
     pub fn hold_appends_for_successor(&mut self, shared: &'static Shared) -> io::Result<()> {
         let table = shared.table();
         self.hold_appends(table, None);
-        self.appenders.await_records(Time(table.heard_until.load(SeqCst)));
+        self.appenders.await_holders(table, Time(table.heard_until.load(SeqCst)));
         Holders::write(&shared.file, table.timely_holders())
     }
 
