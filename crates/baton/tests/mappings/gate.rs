@@ -326,15 +326,14 @@ fn an_append_whose_holder_was_killed_is_right_or_refused_after_a_truncation() {
 #[test]
 fn an_append_that_a_crash_lets_go_during_a_lapse_is_right_or_refused() {
     let scene = Scene::new();
-    let start = format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}");
-    scene.cluster.sh(&start);
+    scene.cluster.sh(&format!("BATON_SURVIVE_CRASHES=true baton dev restart . {NODE}"));
     let mut log = File::options().append(true).open(&scene.here).unwrap();
     scene.cluster.dev("isolate", &[&NODE.to_string()]);
     await_calls(supervisor(&scene.cluster), libc::SYS_removexattr, 1);
     fs::write(&scene.there, "oldnew").unwrap();
-    // In one script, since each child closes its copy of the log, and that takes a daemon.
-    let daemon = scene.cluster.pid(NODE);
-    let script = format!("kill -KILL {daemon}; baton dev heal . {NODE}; {start}");
+    // One script does both, since a new child closes its copy of the log, and that takes a daemon. The
+    // supervisor then starts a stand-in.
+    let script = format!("kill -KILL {}; baton dev heal . {NODE}", scene.cluster.pid(NODE));
     let crash = || drop(scene.cluster.sh(&script));
     begin_before(|| append_past_a_refusal(&log, b"est"), crash);
     assert_eq!(log.stream_position().unwrap(), 9);
@@ -683,7 +682,7 @@ fn a_file_stays_gated_through_a_reload_and_a_crash() {
     scene.cluster.dev("reload", &[&NODE.to_string()]);
     scene.await_open_gate();
     assert_eq!(scene.after_growth(b"new", || sent(&file, 3, 100)).unwrap(), b"new");
-    signal(scene.cluster.pid(NODE), libc::SIGKILL);
+    crate::crash(scene.cluster.pid(NODE));
     scene.cluster.sh(&start);
     scene.await_open_gate();
     assert_eq!(scene.after_growth(b"est", || sent(&file, 6, 100)).unwrap(), b"est");
