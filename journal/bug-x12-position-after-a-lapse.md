@@ -70,3 +70,35 @@ Six busy loops on four cores did not show it in 150 tries. The tests' `signal` n
 The trial `a_pause_of_five_seconds_costs_no_error` failed with seed 3882029792: the paused node, which holds thousands of files open, gave one append `ESTALE` just after it was resumed.
 It had passed three times with that refusal. By reading, the cause is the refusal for a node with over 1,024 files open for writing; the failure was not repeated. A short pause must fail no call, so that refusal is gone.
 Files that have been appended to are still held first. An append to one beyond the limit can again leave its position too low, and its two tests are expected to fail. A cure must hold every file, with no thread for each.
+
+## Distrust by default
+
+The undo was right, but not its last sentence. That refusal had one flag for the whole mount. So, by reading, it also hit a file that *was* held, whose append had taken the lock before the pause.
+That is a [race of two appends](bug-x12-position-after-racing-appends.md), and must go on. The deeper mistake was that every append was trusted unless a note said otherwise, and notes can be lost.
+
+Now a file's appends are distrusted from when its doubt falls due, until its lock has been given up after the refresh (`cache/lapse/writers.rs`). Meanwhile one that is not at the true end gives `ESTALE`.
+The one exception takes evidence: the supervisor saw the file's *holder* at the lock, in its kernel stack, before the doubt fell due, and that thread still lives. Then whoever has the lock began earlier.
+The supervisor leaves the list of those at the end of its table, so the next daemon has it after a crash too, with no change to the handover.
+
+| Option | Result |
+|---|---|
+| Hold writes at the gate | Only `FAN_PRE_ACCESS` covers them. It needs `SB_I_ALLOW_HSM`, by which a file system opts in, and we know of no kernel whose FUSE does. |
+| `io_uring`, or anything else with no thread | Not built. `fuse_direct_write_iter` takes the lock and then the size, and asks nothing first. A task must sleep with that lock, and a ring's workers are threads too. |
+| A thread for every file that is open for writing | Not built. The trial has 20,000, which at 97 µs each take 2 s, of a lead of 100 ms. The default `vm.max_map_count` allows about 16,000. |
+| **A thread for every file that is known to be appended to**, up to a third of what the machine allows, and for 1,024 others | Chosen. That is 5,460 by default. One that comes late still makes later appends wait. The limits now decide between a wait and an error, and never make an answer wrong. |
+| The holder notes the time itself | The commit "Refuse an append after a lapse unless it was held in time". It could stall between the note and its call. |
+
+| Test, in `mappings gate::an_append_*` | Position before | Now |
+|---|---|---|
+| `that_a_lapse_has_not_held_back_*`, `that_is_not_held_back_between_two_daemons_*` | 3 | 6 |
+| `that_a_crash_lets_go_*`, `whose_holder_was_killed_*` | 6 | 9 |
+| the last, after a truncation, which no refusal used to cover | 6 | 4 |
+| `to_the_last_of_many_files_*` | no holder came | 9, with no error |
+
+`from_before_a_lapse_*` makes the trial's case on purpose: an append that is under way as a node with 1,030 open files stops.
+
+**An append that overtakes its holder.** Linux lets a new call take a free lock ahead of a waiter that has yet to wake. So a write or `fsync` that spans the lapse is now answered only after the refresh, and
+any other call that gives the lock up earlier voids the holder's record. That is by reading: the two tests `straight_after_*` passed before the change too.
+
+**Not covered.** A supervisor of 0.2.0 leaves no list, so the one reload that upgrades from it trusts its holders, as that release does. Otherwise an upgrade would fail racing appends.
+A trial node with no gate refuses nothing, as before.

@@ -339,7 +339,7 @@ fn an_append_that_a_crash_lets_go_during_a_lapse_is_right_or_refused() {
     assert_eq!(log.stream_position().unwrap(), 9);
 }
 
-/// `first` has the file's lock from before the lapse, and its thread appends before the holder has woken.
+/// `first` has the file's lock from before the lapse, and its thread appends while the holder is slow to wake.
 fn check_append_that_overtakes_its_holder(first: fn(&File), append: fn(&File, &[u8])) {
     let scene = Scene::new();
     let mut log = File::options().append(true).open(&scene.here).unwrap();

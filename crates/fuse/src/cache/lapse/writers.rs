@@ -1,7 +1,7 @@
 //! Whether an append can have taken an old end for its offset, after a lapse.
 //!
 //! It is assumed that it can, from when the file's doubt falls due. Only two things clear it. One is that
-//! a [holder](crate::supervisor::HOLD_APPENDS) came to the file's lock in time and is still waiting, so that
+//! a [holder](crate::supervisor::HOLD_APPENDS) was seen at the file's lock in time and is still waiting, so that
 //! whoever has the lock began earlier. The other is that the lock has been given up since the refresh.
 
 use std::ops::RangeInclusive;
