@@ -41,7 +41,7 @@ pub enum Change {
         /// As in [`Change::Remove`]: what must be replaced, if anything is to happen.
         victim: Option<Ino>,
         /// What the two names must mean, if the sender's kernel will move that meaning to the other
-        /// name with a lifetime still running. Otherwise the rename gives `ESTALE`.
+        /// name with a lifetime still running, or if notice of a move was given by it. Otherwise the rename gives `ESTALE`.
         cached: [Option<Ino>; 2],
         caller: Caller,
     },

@@ -10,7 +10,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::fs::{AtFlags, CWD, Mode, RenameFlags, mkdirat, renameat_with, unlinkat};
+use rustix::{
+    fs::{AtFlags, CWD, Mode, RenameFlags, mkdirat, renameat_with, unlinkat},
+    mount::{MountFlags, UnmountFlags, mount, unmount},
+};
 
 use crate::{
     common::{
@@ -273,22 +276,47 @@ fn working_directories_keep_their_paths_while_they_are_looked_up_and_exchanged_b
     exchange_working_directories(["wip/shot", "final/take"], |it| assert!(it.is_dir()));
 }
 
-/// Whoever is sent back finds the other directory under each name.
 #[test]
-fn mounts_that_all_exchange_two_directories_at_once_never_see_either_without_a_path() {
+fn a_mount_on_a_directory_stays_there_while_another_node_exchanges_that() {
     let cluster = Cluster::up();
-    let (tops, names) = ([0, 1, 2].map(|node| cluster.mount(node)), ["blue", "green"]);
+    let [here, there] = directory(&cluster, 0);
+    ["blue", "green"].iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+    let found = ["blue", "green"].map(|it| File::open(here.join(it)).unwrap());
+    for name in ["blue", "green"] {
+        mount("tmpfs", here.join(name), "tmpfs", MountFlags::empty(), None).unwrap();
+        fs::write(here.join(name).join("was"), name).unwrap();
+    }
+    renameat_with(CWD, there.join("blue"), CWD, there.join("green"), RenameFlags::EXCHANGE)
+        .unwrap();
+    for (dir, [old, new]) in found.iter().zip([["blue", "green"], ["green", "blue"]]) {
+        assert_eq!(path_of(dir), here.join(new));
+        assert_eq!(fs::read_to_string(here.join(new).join("was")).unwrap(), old);
+        unmount(here.join(new), UnmountFlags::DETACH).unwrap();
+    }
+}
+
+/// Whoever is sent back finds other directories under its names. A mount that fell two exchanges behind
+/// would have three in a ring, and must drop one's name.
+#[test]
+fn working_directories_that_several_mounts_exchange_at_once_always_have_a_path() {
+    let cluster = Cluster::up();
+    let (tops, names) = ([0, 1, 2, 3].map(|node| cluster.mount(node)), ["blue", "green", "red"]);
     names.iter().for_each(|it| fs::create_dir(tops[0].join(it)).unwrap());
-    let found = tops.each_ref().map(|top| File::open(top.join("blue")).unwrap());
-    let exchange = |top: &Path| {
-        let [a, b] = names.map(|it| top.join(it));
-        for _ in 0..15 {
-            renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap();
-            for shown in found.iter().map(path_of) {
-                assert!(names.iter().any(|it| shown.ends_with(it)), "{shown:?}");
-            }
+    let _idlers = tops.each_ref().map(|top| names.map(|it| Program::within(&top.join(it))));
+    let found = tops.each_ref().map(|top| names.map(|it| File::open(top.join(it)).unwrap()));
+    let check = || {
+        for shown in found.as_flattened().iter().map(path_of) {
+            assert!(names.iter().any(|it| shown.ends_with(it)), "{shown:?}");
         }
     };
-    thread::scope(|scope| tops.iter().for_each(|top| drop(scope.spawn(|| exchange(top)))));
-    assert_eq!(found.each_ref().map(path_of), tops.map(|top| top.join("green")));
+    let exchange = &|node: usize| {
+        let [a, b] = [node, (node + 1) % 3].map(|it| tops[node].join(names[it]));
+        (0..15).for_each(|_| renameat_with(CWD, &a, CWD, &b, RenameFlags::EXCHANGE).unwrap());
+    };
+    while_checking(&[&check], || {
+        thread::scope(|scope| (0..3).for_each(|node| drop(scope.spawn(move || exchange(node)))));
+    });
+    for dir in found.as_flattened() {
+        assert_eq!(fs::metadata(path_of(dir)).unwrap().ino(), dir.metadata().unwrap().ino());
+    }
 }

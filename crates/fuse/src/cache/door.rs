@@ -267,15 +267,23 @@ impl Door {
         dir: Node,
         [from, to]: [(PathBuf, Name); 2],
     ) -> impl Future<Output = Option<()>> + 'static {
+        let mountpoint = self.mountpoint.clone();
         self.run(&self.exchangers, move |held, way| {
-            as_visitor(way, || {
-                let (old, new) = (held.walk(&from.0)?, held.walk(&to.0)?);
+            let (old, new) = as_visitor(way, || held.walk(&from.0).zip(held.walk(&to.0)))?;
+            let exchange = || {
                 let how = RenameFlags::EXCHANGE;
                 lock(way).exchangers.insert(this_thread(), dir);
-                let outcome = rustix::fs::renameat_with(old, &*from.1.0, new, &*to.1.0, how);
+                let outcome = rustix::fs::renameat_with(&old, &*from.1.0, &new, &*to.1.0, how);
                 lock(way).exchangers.remove(&this_thread());
-                outcome.ok()
-            })
+                outcome
+            };
+            match as_visitor(way, exchange) {
+                // The kernel renames nothing that is a mount point in the caller's namespace.
+                Err(rustix::io::Errno::BUSY) => {
+                    mount::without(&mountpoint, || as_visitor(way, exchange))?.ok()
+                }
+                outcome => outcome.ok(),
+            }
         })
     }
 

@@ -258,6 +258,21 @@ pub fn incarnation(connection: u32) -> Option<u64> {
     Some(fs::metadata(format!("/sys/class/bdi/0:{connection}")).ok()?.ino())
 }
 
+/// Runs a job on a thread whose own namespace has neither this mount nor any below it. That takes root.
+pub fn without<T: Send>(mountpoint: &Path, job: impl FnOnce() -> T + Send) -> Option<T> {
+    use rustix::mount::{MountPropagationFlags as Sharing, UnmountFlags};
+    let apart = || {
+        // SAFETY: the call touches no memory, and the table of descriptors stays shared.
+        (unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0).then_some(())?;
+        rustix::mount::mount_change("/", Sharing::PRIVATE | Sharing::REC).ok()?;
+        rustix::mount::unmount(mountpoint, UnmountFlags::DETACH).ok()?;
+        Some(job())
+    };
+    std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, apart).ok()?.join().ok()?
+    })
+}
+
 /// A handle on a mount's root, through a copy that is attached nowhere and so keeps nothing busy.
 pub fn detached_copy(root: &OwnedFd) -> Option<OwnedFd> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE

@@ -309,7 +309,7 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
-        let mut notices = self.try_turn(request, &moves).await;
+        let notices = self.try_turn(request, &moves).await;
         let expected = self.expected(request, places, mode).filter(|_| notices.is_some());
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
@@ -324,7 +324,7 @@ impl Filesystem {
         } else {
             self.refusals.end_call(request.pid);
         }
-        let ((moved, other), notices) = (renamed?, notices.as_mut().ok_or(Errno::STALE)?);
+        let (moved, other) = renamed?;
         let swapped = other.filter(|_| mode == RenameMode::Exchange);
         // With no await since the answer: a recall of the new name must find the lifetime that moves there.
         let entries = [moved].into_iter().chain(other).map(|entry| entry.ino);
@@ -337,7 +337,7 @@ impl Filesystem {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
             let moved = dirs.iter().map(|it| self.caches.own_node(*it));
             let _closure = self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir])));
-            self.announce_move(&Vec::from_iter(dirs.iter().map(|it| notices.take(*it)))).await;
+            self.announce_move(&dirs).await;
         }
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;

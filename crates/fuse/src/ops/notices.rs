@@ -22,7 +22,8 @@ use crate::kernel::request::{Node, Request};
 const NOTICE_LASTS: Duration = Duration::from_secs(30);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-/// Our own notices of a rename, and what settles each. Those that are left have come to nothing.
+/// Our own notices of a rename, and what settles each. That lets the next mover go, so it comes only
+/// once every mount has followed. One that fell two moves behind might have to drop a name.
 pub(super) struct Given {
     client: Client,
     host: Host,
@@ -37,12 +38,6 @@ impl Given {
             self.mover = more.mover.take();
         }
         self
-    }
-
-    /// What to push for a directory that has been moved.
-    pub fn take(&mut self, ino: Ino) -> (Ino, Lasting) {
-        let at = self.unsettled.iter().position(|it| it.0 == ino);
-        at.map_or((ino, Lasting::Place), |at| self.unsettled.swap_remove(at))
     }
 }
 

@@ -55,8 +55,8 @@ impl Filesystem {
     }
 
     /// Has other mounts follow our own move of these directories, while the kernel holds its locks for that.
-    pub(super) async fn announce_move(&self, pushes: &[(Ino, Lasting)]) {
-        join_all(pushes.iter().map(|&(ino, what)| self.client.push(ino, what))).await;
+    pub(super) async fn announce_move(&self, dirs: &[Ino]) {
+        join_all(dirs.iter().map(|dir| self.client.push(*dir, Lasting::Place))).await;
     }
 
     /// Another mount has moved this directory. A push that takes long is repeated, and must not start afresh.

@@ -299,6 +299,20 @@ fn a_directory_other_than_the_expected_victim_is_not_removed() {
 }
 
 #[test]
+fn a_rename_that_expects_no_directory_moves_any_file_and_no_directory() {
+    let mut shard = Shard::new();
+    let (dir, caller, mode) = (Ino::ROOT, ROOT_USER, baton_wire::fs::RenameMode::Replace);
+    let (victim, cached) = (None, [Some(baton_wire::shard::NO_DIRECTORY), None]);
+    for (label, kind, error) in [("d", Kind::Dir, Some(Errno::STALE)), ("f", Kind::File, None)] {
+        shard.make(dir, label, kind, caller);
+        let (name, to_name, to_dir, to_seq) = (name(label), name("new"), dir, 0);
+        let rename =
+            Change::Rename { dir, name, to_dir, to_name, to_seq, mode, victim, cached, caller };
+        assert_eq!(shard.change(rename).err(), error);
+    }
+}
+
+#[test]
 fn sticky_and_setgid_directories() {
     let mut shard = Shard::new();
     shard.chmod(Ino::ROOT, 0o3777);
