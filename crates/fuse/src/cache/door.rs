@@ -58,6 +58,8 @@ struct Way {
     knockers: Map<u32, Ino>,
     /// The threads whose lookups are to move directories, and which.
     bringers: Map<u32, Node>,
+    /// The threads that walk only to give a directory back its name.
+    restorers: Set<u32>,
     /// The threads that are exchanging two directories, and the first of those.
     exchangers: Map<u32, Node>,
     held: Option<Arc<Held>>,
@@ -226,9 +228,17 @@ impl Door {
 
     /// Walks to a path below the root. True if anything was found there.
     pub fn look_up(&self, path: PathBuf) -> impl Future<Output = bool> + 'static {
-        let found = self
-            .run(&self.walkers, move |held, way| as_visitor(way, || held.walk(&path)).map(drop));
+        let found = self.run(&self.walkers, move |held, way| {
+            lock(way).restorers.insert(this_thread());
+            let found = as_visitor(way, || held.walk(&path));
+            lock(way).restorers.remove(&this_thread());
+            found.map(drop)
+        });
         async move { found.await.is_some() }
+    }
+
+    pub fn is_restorer(&self, thread: u32) -> bool {
+        lock(&self.way).restorers.contains(&thread)
     }
 
     /// Looks a directory up in `parent`, and gives whether it was found. Without a name it uses a hidden one,

@@ -98,11 +98,14 @@ impl Caches {
         Renaming(self, places)
     }
 
+    pub fn is_renaming(&self, place: (Node, &Name)) -> bool {
+        self.renames.borrow().as_flattened().contains(&nodes::hash(place))
+    }
+
     /// Whether the kernel is not about to move the directory already.
     pub fn is_at_rest(&self, dir: Node) -> bool {
-        let place = self.place_of(dir).map(|(parent, name)| nodes::hash((parent, &name)));
         !self.moves.borrow().contains_key(&dir)
-            && !place.is_some_and(|place| self.renames.borrow().as_flattened().contains(&place))
+            && !self.place_of(dir).is_some_and(|(parent, name)| self.is_renaming((parent, &name)))
     }
 
     pub async fn at_rest(&self, dir: Node) {

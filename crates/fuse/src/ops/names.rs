@@ -145,6 +145,13 @@ impl Filesystem {
                 None => is_in_doubt() && !is_no_rename,
             };
         }
+        if let Some(dir) = attr.filter(|it| it.kind == Kind::Dir)
+            && self.caches.door.is_restorer(request.pid)
+            && self.is_in_motion(&(Attr { parent: request.ino, ..dir }, name.clone()))
+        {
+            // For this error the kernel drops no name.
+            return Err(Errno::NOMEM);
+        }
         if let Some(dir) = attr.filter(|it| self.would_make_rival(it.ino)) {
             Box::pin(self.outwait_mover(dir.ino)).await;
             return Box::pin(self.find(request, name, may_pause)).await;

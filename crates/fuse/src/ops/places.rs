@@ -168,8 +168,13 @@ impl Filesystem {
         // A lookup that was to confirm the old name makes the kernel drop whatever name the directory
         // has by then. `getcwd` fails until that is looked up again.
         caches.lookups_landed(ino).await;
-        caches.door.look_up(path_along(&steps)).await;
-        Ok(true)
+        let is_found = caches.door.look_up(path_along(&steps)).await;
+        Ok(is_found || !steps.iter().any(|step| self.is_in_motion(step)))
+    }
+
+    /// Whether the kernel may be behind on this name, so that a lookup would take it from a directory.
+    pub(super) fn is_in_motion(&self, step @ (dir, name): &(Attr, Name)) -> bool {
+        self.must_move(step) || self.caches.is_renaming((self.caches.own_node(dir.parent), name))
     }
 
     pub(super) fn must_move(&self, (dir, name): &(Attr, Name)) -> bool {
