@@ -207,11 +207,7 @@ This was taken for a departure. But our thread can walk a copy of the mount that
 
 ### What is open
 
-None of these is shown to be beyond a daemon.
-
-- **A stalemate** with a rename that cannot be sent back: over a directory, through an overlay, by a thread that may be on its last try, or after 2 s without a turn.
-- **An exchange.** The lookup that brings one directory drops the other's name, until that is brought too. A cure might be an exchange by our own thread, which we answer without asking the shard. `jams::working_directories_keep_their_paths_*` is expected to fail.
-
+Exchanges, and the renames that could not take turns, were [mended later](bug-k8-exchanges-and-stalemates.md).
 Calls of the old name or the new one that race a move have [an entry of their own](bug-k8-replies-that-took-a-path.md).
 
 ## What a tester tried

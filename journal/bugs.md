@@ -67,6 +67,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [K6](bug-k6-large-appends-are-torn.md): large appends were torn
 - [K7](bug-k7-old-pages-out-of-touch.md): a node that was out of touch served old mapped bytes
 - [K8](bug-k8-dot-dot-is-the-old-parent.md): in a directory that another node had moved, `..` was the old parent
+- [K8](bug-k8-exchanges-and-stalemates.md): exchanges, and two movers that waited for each other
 - [K8](bug-k8-replies-that-took-a-path.md): our own replies took a working directory's path
 - [K9](bug-k9-zeros-behind-a-starved-appender.md): `sendfile` gave zeros when an appender woke late
 - [K10](bug-k10-crossed-write-backs.md): two nodes with dirty mapped pages stalled for 5 s
