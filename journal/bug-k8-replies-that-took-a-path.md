@@ -28,7 +28,7 @@ Rules 2 to 4 rest on a `GETATTR`: of the directory itself, of its old parent, an
 **Cost.** Each `GETATTR` of a directory notes its thread. A call that loses a race for a live directory's name waits for a `stat` and a scan of `/proc`. In 20 s of `baton check run calm` there were 38 scans, with a median of 73 ms and at most 218 ms.
 That was the dev profile, with five nodes on four saturated cores of a machine that ran seven other jobs. No call was sent back from a spare id, and none failed.
 
-**Tests.** The six in `coherence/workplaces.rs` failed before. Rule 3 has none that did: nothing holds a thread between finding a name and asking about it. Nor has rule 2.
+**Tests.** The first six in `coherence/workplaces.rs` failed before. Rule 3 has none that did: nothing holds a thread between finding a name and asking about it. Nor has rule 2.
 
 **Found by a test.** After a crash the daemon has only the hash of a directory's place, so it did not wait for the old parent's lock. A listing that the last daemon had answered then moved the directory back to its old name.
 The first such move now passes the lock of every directory, once, and waits for any that is kept. `crashes::a_working_directory_that_was_moved_during_a_crash_*` failed before.
@@ -41,4 +41,14 @@ The first such move now passes the lock of every directory, once, and waits for 
 - Once the kernel has [kept a lock](bug-k8-dot-dot-is-the-old-parent.md#what-no-daemon-can-mend-a-lock-that-is-kept) for 2 s, the name is dropped after all. Otherwise every lookup of it would fail for as long.
 - A program that is [hidden from the daemon](../docs/limits.md) is not seen to work anywhere.
 - A directory that is only open, with nobody working there, can show as deleted in `/proc/self/fd` until its move has been followed.
-- A lookup that fails with `EIO` drops the name too, with or without a move, until the next survey. `EINTR` would make programs try for ever.
+
+## A departure: a lookup that must fail
+
+If the name's shard cannot be reached, a lookup that is to confirm it ends with `EIO`. By the source that was read, the kernel drops the name, with no move at all, until the next survey. Only three replies would keep it:
+
+- The same id may be an old answer, and `O_PATH`, `mkdir` and `readlink` ask nothing more. That breaks promise 4.
+- `EINTR` makes Python, Go and Rust try again for the whole outage. So a cut-off node would hang, as it would with no reply.
+- `ENOMEM` is false, and so only trades one wrong error for another.
+
+`workplaces::a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up` was written to show that, and passes on Linux 7.3. There the `EIO` goes from `fuse_dentry_revalidate` to the caller, and the name stays.
+Which release changed that is not known. The test is expected to fail on older ones, and has not been run there.

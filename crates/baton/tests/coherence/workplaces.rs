@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use baton_wire::timing::WINDOW;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::{
@@ -184,4 +185,22 @@ fn what_may_be_a_last_try_to_enter_or_open_a_directory_during_its_move_gets_a_pa
     assert_path_after_last_try(&cluster, 0, enter_alone, |()| env::current_dir().unwrap());
     assert_path_after_last_try(&cluster, 1, |new| fs::File::open(new).unwrap(), |it| path_of(&it));
     assert_path_after_last_try(&cluster, 2, handle, |it| path_of(&it));
+}
+
+/// A departure on older kernels, which drop a name whose lookup gives `EIO`.
+#[test]
+fn a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up() {
+    let cluster = Cluster::up();
+    let tops @ [here, _] = &[4, 1].map(|node| cluster.mount(node));
+    let idler = workplace(tops, false);
+    let parent = Listing::of(&here.join("wip"));
+    let name = here.join("wip/shot");
+    let caller = stuck_in("filename_create", || fs::create_dir(name));
+    cluster.dev("isolate", &["4"]);
+    thread::sleep(2 * WINDOW);
+    drop(parent);
+    let (error, shown) = (caller.join().unwrap().unwrap_err(), idler.path(here));
+    cluster.dev("heal", &[]);
+    assert_eq!(error.raw_os_error(), Some(libc::EIO));
+    assert_eq!(shown, Path::new("wip/shot"));
 }
