@@ -34,6 +34,7 @@ pub struct Config {
     pub mount: Option<PathBuf>,
     #[serde(default, deserialize_with = "typed::parsed")]
     pub mount_options: Restrictions,
+    pub snapshots: Option<PathBuf>,
     pub data_dir: PathBuf,
     #[serde(rename = "disk_cache_gib")]
     pub disk_cache: Option<Size<GIB>>,
@@ -92,13 +93,14 @@ impl Config {
         data_dir: PathBuf,
         seeds: BTreeMap<u32, Endpoint>,
     ) -> Self {
-        let (mount, mount_options, disk_cache, rack, http, credentials, memory) =
+        let (mount, mount_options, snapshots, disk_cache, rack, http, credentials, memory) =
             Default::default();
         Self {
             endpoint,
             listen,
             mount,
             mount_options,
+            snapshots,
             data_dir,
             disk_cache,
             rack,
@@ -126,7 +128,11 @@ impl Config {
     pub fn for_node(text: &str, path: &Path) -> Result<Self> {
         let config = Self::from_text(text, path)?;
         let typed = Self::parse(text)?;
-        for (key, value) in [("data_dir", Some(typed.data_dir)), ("mount", typed.mount)] {
+        for (key, value) in [
+            ("data_dir", Some(typed.data_dir)),
+            ("mount", typed.mount),
+            ("snapshots", typed.snapshots),
+        ] {
             ensure!(
                 value.is_none_or(|it| !it.as_os_str().is_empty()),
                 "cannot use {}: at line {}, the path is empty; write \".\" for this file's directory",
@@ -145,9 +151,9 @@ impl Config {
             let dir = path.parent().unwrap_or(&path);
             let paths =
                 [("data_dir", &mut config.data_dir), ("credentials", &mut config.credentials)];
-            for (key, path) in
-                paths.into_iter().chain(config.mount.as_mut().map(|it| ("mount", it)))
-            {
+            let mounts = [("mount", &mut config.mount), ("snapshots", &mut config.snapshots)];
+            let mounts = mounts.into_iter().filter_map(|(key, path)| Some((key, path.as_mut()?)));
+            for (key, path) in paths.into_iter().chain(mounts) {
                 let resolved = resolve(dir, path);
                 let checked = typed::check_path(path, &resolved);
                 checked.map_err(|why| anyhow!("at line {}, {why}", line_of(key, text)))?;
@@ -169,6 +175,7 @@ impl Config {
             ("endpoint", Some(self.endpoint.to_string()), ""),
             ("listen", Some(self.listen.to_string()), ""),
             ("mount", self.mount.as_deref().map(path), "/mnt/baton"),
+            ("snapshots", self.snapshots.as_deref().map(path), "/mnt/baton-snapshots"),
             ("data_dir", Some(path(&self.data_dir)), ""),
             ("rack", self.rack.clone().map(|it| it.0), "rack-1"),
             ("http", self.http.map(|address| address.0.to_string()), "127.0.0.1:7449"),

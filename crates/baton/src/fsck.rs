@@ -122,9 +122,11 @@ fn print(report: &Report, shown: usize) {
     let Report { files, directories, orphans, chunks, shards, shards_compared, .. } = *report;
     let [files, directories, orphans, chunks] =
         [files, directories, orphans, chunks].map(HumanCount);
-    let [named, garbage] = [report.chunk_bytes, report.garbage_bytes].map(HumanBytes);
+    let [named, pinned, garbage] =
+        [report.chunk_bytes, report.snapshot_bytes, report.garbage_bytes].map(HumanBytes);
     println!("namespace  {files} files, {directories} directories, {orphans} unlinked but kept");
     println!("chunks     {chunks} holding {named}; {garbage} of garbage awaits collection");
+    println!("snapshots  {pinned} of those chunks are only in snapshots");
     println!("shards     {shards}, of which {shards_compared} had their replicas compared\n");
     for problem in report.problems.iter().take(shown) {
         println!("{problem}");

@@ -15,6 +15,7 @@ mod members;
 mod node;
 mod places;
 mod recover;
+mod snapshot;
 mod status;
 mod top;
 mod tree;
@@ -70,6 +71,9 @@ enum Command {
     CarryOn(carry_on::Args),
     /// After three or more disks are destroyed, refound what has lost its majority
     Recover(recover::Args),
+    /// Take, list, mount and delete snapshots of the whole tree
+    #[command(subcommand)]
+    Snapshot(snapshot::Verb),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Fill this node's cache with a tree, ahead of a job
@@ -112,6 +116,7 @@ fn main() -> ExitCode {
         Command::Members(verb) => members::run(verb),
         Command::CarryOn(args) => carry_on::run(&args),
         Command::Recover(args) => recover::run(&args),
+        Command::Snapshot(verb) => snapshot::run(&verb),
         Command::Import(args) => tree::import::run(&args),
         Command::Warm(args) => tree::warm::run(&args),
         Command::Manual(args) => manual::write(Cli::command(), &args),

@@ -100,6 +100,12 @@ impl Settings {
 }
 
 fn check_places(config: &Config) -> Result<()> {
+    if let Some(snapshots) = &config.snapshots {
+        let mount =
+            config.mount.as_deref().context("only a node that mounts can show snapshots")?;
+        places::check_apart(mount, snapshots)?;
+        places::check(&config.data_dir, &config.credentials, Some(snapshots))?;
+    }
     places::check(&config.data_dir, &config.credentials, config.mount.as_deref())
 }
 
@@ -134,6 +140,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     baton_os::raise_file_limit();
     baton_os::withstand_memory_pressure();
     config.mount.as_deref().map_or(Ok(()), baton_fuse::seal)?;
+    config.snapshots.as_deref().map_or(Ok(()), places::make_directory)?;
     if let Some(lack) = powers::lack().filter(|_| config.mount.is_some()) {
         tracing::info!("this node {lack}. {}", powers::GIVEN_UP);
     }
@@ -164,6 +171,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             let supervisor = successor::supervisor(args, &text, node.owner)?;
             io::Result::Ok(baton_fuse::Options {
                 mountpoint,
+                snapshots: config.snapshots.clone(),
                 restrictions: config.mount_options,
                 // The service has not started if only its predecessor has.
                 on_mounted: if is_stand_in { || {} } else { report_ready },

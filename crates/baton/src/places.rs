@@ -58,20 +58,32 @@ pub fn check(data_dir: &Path, credentials: &Path, mount: Option<&Path>) -> Resul
     Ok(())
 }
 
+pub fn check_apart(mount: &Path, snapshots: &Path) -> Result<()> {
+    let tree = Walk::to(mount, None)?.end;
+    ensure!(
+        !tree.starts_with(Walk::to(snapshots, Some(&tree))?.end),
+        "one of the mounts at {} and {} would be inside the other; choose places side by side",
+        mount.display(),
+        snapshots.display()
+    );
+    Ok(())
+}
+
 /// Unlike `stat`, this asks no daemon about a mount point.
 pub fn exists(path: &Path) -> bool {
     !fs::read_link(path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
 }
 
+pub fn make_directory(path: &Path) -> Result<()> {
+    let made = if exists(path) { Ok(()) } else { fs::create_dir_all(path) };
+    made.with_context(|| format!("cannot use {} as a mount point", path.display()))
+}
+
 /// Makes the directory if it is missing, and seals it.
 pub fn make_mount_point(path: &Path) -> Result<()> {
-    let make = || {
-        if !exists(path) {
-            fs::create_dir_all(path)?;
-        }
-        baton_fuse::seal(path)
-    };
-    make().with_context(|| format!("cannot use {} as a mount point", path.display()))
+    make_directory(path)?;
+    baton_fuse::seal(path)
+        .with_context(|| format!("cannot use {} as a mount point", path.display()))
 }
 
 /// A path, resolved as the kernel would. What does not exist yet is taken for a directory.

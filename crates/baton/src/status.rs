@@ -134,6 +134,7 @@ fn print(status: &Status, of_mounts: &[String], all: bool) {
         status.shards,
         status.trios_by_copies.iter().sum::<usize>()
     );
+    println!("Past    {}", crate::snapshot::describe(status.snapshots));
     println!("Format  level {}", status.level);
     println!("Scrub   {}", scrub(status));
     if let Some(cap) = status.rebuild_cap {
@@ -298,6 +299,7 @@ fn advice(status: &Status) -> Vec<String> {
             |node| node.info.standing == Standing::Draining,
             "draining. `baton drain NODE` shows progress, and finishes the removal.",
         ),
+        crate::snapshot::advice(status),
         Stage::of(status).advice(),
         (!status.steady).then(|| copying(status)),
     ];
@@ -388,6 +390,12 @@ pub fn to_json(status: &Status) -> serde_json::Value {
         "awaits_repair": status.awaits_repair,
         "needed_disks": status.needed_disks,
         "unverified_seconds": status.unverified().and_then(known_seconds),
+        "snapshots": {
+            "named": status.snapshots.named,
+            "scheduled": status.snapshots.scheduled,
+            "pinned_bytes": status.snapshots.pinned,
+            "lacks_room": status.snapshots.lacks_room,
+        },
         "rebuild": {
             "bytes_left": status.bytes_to_copy,
             "bytes_per_second": status.copy_rate,

@@ -8,6 +8,7 @@ mod faults;
 mod operator;
 mod process;
 mod scenario;
+mod snapshots;
 mod syncs;
 mod trial;
 

@@ -15,7 +15,7 @@ mod locks;
 mod logs;
 mod mapping;
 mod names;
-mod saves;
+pub mod saves;
 mod site;
 
 use std::fs;

@@ -197,6 +197,11 @@ impl Client {
         &self.0.rpc
     }
 
+    /// It shares this mount's map, connections and cache of chunks.
+    pub fn snapshot_reader(&self) -> baton_snapshot::Reader {
+        baton_snapshot::Reader::new(self.0.rpc.clone(), self.0.map.clone(), self.0.chunks.clone())
+    }
+
     fn spawn<F: Future<Output = ()> + 'static>(&self, task: impl FnOnce(Self) -> F) {
         self.0.host.spawn(task(self.clone()));
     }

@@ -22,6 +22,7 @@ mod messages;
 mod plan;
 mod racks;
 pub mod recover;
+mod retention;
 mod roster;
 mod state;
 

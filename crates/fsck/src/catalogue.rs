@@ -1,6 +1,9 @@
-//! Every chunk that a file names. It is the one thing that a survey must hold in full, so it is packed.
+//! Every chunk that a file or a snapshot names. It is the one thing that a survey must hold in full, so it is packed.
 
 use baton_wire::{ChunkId, Ino, fs::ChunkRef};
+
+/// In place of the file, for a chunk that only snapshots name. No inode has this number.
+pub const SNAPSHOTS: Ino = Ino(0);
 
 /// In the order of their names, each with the file that has it.
 #[derive(Default)]
@@ -8,7 +11,7 @@ pub struct Catalogue(Vec<(ChunkRef, Ino)>);
 
 impl Catalogue {
     pub fn new(mut chunks: Vec<(ChunkRef, Ino)>) -> Self {
-        chunks.sort_unstable_by_key(|(chunk, _)| chunk.id);
+        chunks.sort_unstable_by_key(|(chunk, file)| (chunk.id, *file == SNAPSHOTS));
         chunks.dedup_by_key(|(chunk, _)| chunk.id);
         Self(chunks)
     }

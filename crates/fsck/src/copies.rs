@@ -18,8 +18,11 @@ use baton_wire::{
 use futures::future::join_all;
 
 use crate::{
-    Checker, NODES_PER_JOB, Problem, Progress, Report, catalogue::Catalogue, is_silent,
-    namespace::Namespace, scan::Used,
+    Checker, NODES_PER_JOB, Problem, Progress, Report,
+    catalogue::{Catalogue, SNAPSHOTS},
+    is_silent,
+    namespace::Namespace,
+    scan::Used,
 };
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -62,6 +65,11 @@ struct Tally {
 fn holders(info: &TrioInfo) -> impl Iterator<Item = (NodeId, bool)> {
     let members = info.members.iter().map(|member| (member.node, member.complete));
     members.chain(info.leaving.iter().map(|node| (*node, false)))
+}
+
+/// Whether only snapshots have the chunk, and the file that has it or wrote it.
+fn file_of((chunk, user): (ChunkRef, Ino)) -> (bool, Ino) {
+    if user == SNAPSHOTS { (true, chunk.id.ino) } else { (false, user) }
 }
 
 impl Checker<'_> {
@@ -137,10 +145,17 @@ impl Checker<'_> {
 
     /// A chunk without a good copy costs its file nothing if the damage is in blocks that the file
     /// no longer names, or in different blocks of each copy.
-    pub async fn try_blocks(&self, map: &ClusterMap, used: &Used, shortfalls: &mut Shortfalls) {
+    pub async fn try_blocks(
+        &self,
+        map: &ClusterMap,
+        catalogue: &Catalogue,
+        used: &Used,
+        shortfalls: &mut Shortfalls,
+    ) {
         let damaged = shortfalls.0.iter_mut().filter(|(_, it)| it.good == 0 && it.has_remains);
         let tries = Vec::from_iter(damaged.map(async |(id, tally)| {
-            for &Blocks { chunk, first, end } in used.get(id).into_iter().flatten() {
+            let used = catalogue.get(*id).and_then(|(_, user)| used.get(&(*id, user)));
+            for &Blocks { chunk, first, end } in used.into_iter().flatten() {
                 for first in first..end {
                     let block = Blocks { chunk, first, end: first + 1 };
                     if let Err(unheard) = self.find_block(map, block).await {
@@ -297,16 +312,17 @@ impl Shortfalls {
     }
 
     pub fn files(&self, catalogue: &Catalogue) -> impl Iterator<Item = Ino> {
-        self.0.keys().filter_map(|id| catalogue.get(*id)).map(|(_, ino)| ino)
+        self.0.keys().filter_map(|id| catalogue.get(*id)).map(|it| file_of(it).1)
     }
 
     /// One problem for each file, the worst files first.
     pub fn describe(&self, catalogue: &Catalogue, namespace: &Namespace) -> Vec<Problem> {
         // The fewest copies of any chunk, and the bytes that are lost or out of reach.
-        let mut files: BTreeMap<Ino, (usize, u64, u64)> = BTreeMap::new();
+        let mut files: BTreeMap<(bool, Ino), (usize, u64, u64)> = BTreeMap::new();
         for (id, tally) in &self.0 {
             let Some((chunk, ino)) = catalogue.get(*id) else { continue };
-            let (copies, lost, unreachable) = files.entry(ino).or_insert((COPIES, 0, 0));
+            let (copies, lost, unreachable) =
+                files.entry(file_of((chunk, ino))).or_insert((COPIES, 0, 0));
             *copies = tally.good.min(*copies);
             if tally.good == 0 && !tally.is_readable {
                 *(if tally.unheard == 0 { lost } else { unreachable }) += u64::from(chunk.len);
@@ -314,9 +330,11 @@ impl Shortfalls {
         }
         let mut files: Vec<_> = files.into_iter().collect();
         files.sort_by_key(|(_, (copies, lost, _))| (*copies, *lost == 0));
-        let describe = |(ino, (copies, lost, unreachable))| {
+        let describe = |((is_past, ino), (copies, lost, unreachable))| {
             let path = namespace.path(ino);
+            let path = if is_past { format!("<snapshots of {path}>") } else { path };
             match copies {
+                0 if lost > 0 && is_past => Problem::LostFromSnapshots { path, ino, bytes: lost },
                 0 if lost > 0 => Problem::LostData { path, ino, bytes: lost },
                 0 if unreachable > 0 => Problem::UnreachableData { path, ino, bytes: unreachable },
                 COPIES => Problem::Mended { path, ino },

@@ -151,7 +151,7 @@ impl Checker<'_> {
         let mut stock = self.take_stock(&map, &catalogue).await;
         stock.keep_common(&earlier.stock);
         let mut shortfalls = self.recount_copies(&map, &catalogue, earlier.shortfalls).await;
-        self.try_blocks(&map, &used, &mut shortfalls).await;
+        self.try_blocks(&map, &catalogue, &used, &mut shortfalls).await;
         let suspects = Set::default();
         Ok(Survey { namespace, catalogue, suspects, flaws, is_unsettled, shortfalls, stock })
     }
@@ -195,6 +195,8 @@ impl Survey {
         let mut report = self.namespace.census();
         report.chunks = self.catalogue.all().len() as u64;
         report.chunk_bytes = self.catalogue.all().iter().map(|(it, _)| u64::from(it.len)).sum();
+        let pinned = self.catalogue.all().iter().filter(|(_, user)| *user == catalogue::SNAPSHOTS);
+        report.snapshot_bytes = pinned.map(|(it, _)| u64::from(it.len)).sum();
         report.problems.extend(self.flaws.iter().map(|flaw| self.namespace.describe(flaw)));
         report.problems.extend(self.shortfalls.describe(&self.catalogue, &self.namespace));
         self.stock.add_to(&mut report);

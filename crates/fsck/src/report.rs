@@ -14,6 +14,8 @@ pub struct Report {
     pub chunks: u64,
     /// Of one copy of each chunk.
     pub chunk_bytes: u64,
+    /// The part of that which only snapshots name.
+    pub snapshot_bytes: u64,
     /// In copies of chunks that nothing names, whether or not they count as leaked yet.
     pub garbage_bytes: u64,
     pub shards: u64,
@@ -29,12 +31,19 @@ impl Report {
 }
 
 /// A path is relative to the mount, or starts with `<inode N>` if it does not lead to the root.
+/// `<snapshots of PATH>` stands for what only snapshots have of a file.
 /// Control characters and bytes that are not UTF-8 appear as `\xNN`, and a backslash is doubled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "problem", rename_all = "snake_case")]
 pub enum Problem {
     /// Reading this file gives an error: every holder of some chunk has said that it has no good copy.
     LostData {
+        path: String,
+        ino: Ino,
+        bytes: u64,
+    },
+    /// The same for what only snapshots have of a file. The tree itself has lost nothing.
+    LostFromSnapshots {
         path: String,
         ino: Ino,
         bytes: u64,
@@ -120,6 +129,9 @@ impl fmt::Display for Problem {
         match self {
             Self::LostData { path, bytes, .. } => {
                 write!(f, "{path}: DATA LOST: there is no good copy of {bytes} bytes")
+            }
+            Self::LostFromSnapshots { path, bytes, .. } => {
+                write!(f, "{path}: there is no good copy of {bytes} bytes; delete those snapshots")
             }
             Self::UnreachableData { path, bytes, .. } => {
                 write!(f, "{path}: {bytes} bytes can only be on stores that do not answer")

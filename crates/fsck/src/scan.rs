@@ -19,6 +19,7 @@ use bytes::Bytes;
 
 use crate::{
     Checker, Error, NODES_PER_SCAN,
+    catalogue::SNAPSHOTS,
     namespace::Namespace,
     sieve::{Roll, Sieve},
 };
@@ -36,7 +37,7 @@ pub struct Reading {
 }
 
 /// The blocks that the watched files name. The rest of a chunk was overwritten or cut off.
-pub type Used = BTreeMap<ChunkId, Vec<Blocks>>;
+pub type Used = BTreeMap<(ChunkId, Ino), Vec<Blocks>>;
 
 impl Reading {
     pub fn watching(files: Set<Ino>) -> Self {
@@ -46,13 +47,15 @@ impl Reading {
     pub fn add(&mut self, records: Vec<Record>, roll: &mut Roll) {
         for record in records {
             self.sieve.add(&record, roll, &self.namespace);
-            if let Record::Chunk { ino, chunk, skip, len } = record {
-                self.chunks.push((chunk, ino));
-                if self.namespace.watches(ino) {
-                    self.used
-                        .entry(chunk.id)
-                        .or_default()
-                        .extend(Blocks::covering(chunk, skip, len));
+            if let Record::Chunk { ino, chunk, skip, len }
+            | Record::Pinned { ino, chunk, skip, len } = record
+            {
+                let is_present = matches!(record, Record::Chunk { .. });
+                let (user, file) = if is_present { (ino, ino) } else { (SNAPSHOTS, chunk.id.ino) };
+                self.chunks.push((chunk, user));
+                if self.namespace.watches(file) {
+                    let used = self.used.entry((chunk.id, user)).or_default();
+                    used.extend(Blocks::covering(chunk, skip, len));
                 }
             }
             self.namespace.add(record);

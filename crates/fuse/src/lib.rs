@@ -9,6 +9,7 @@
 //! - `life` is how that begins and ends, and `handover` what one daemon leaves to the next.
 //! - `crash` makes up for a handover that was never written.
 //! - `dead_mounts` deals with the programs that still use a mount which no daemon has taken over.
+//! - `snapshots` is a second, read-only mount, which needs only `kernel`.
 //! - `supervisor` is a second process, which shuts the gate and drops mapped pages when this one goes
 //!   silent, and keeps the mount between two daemons.
 //!
@@ -25,6 +26,7 @@ mod kernel;
 mod life;
 mod ops;
 mod session;
+mod snapshots;
 mod supervisor;
 
 pub use barrier::holder::{HOLDER_COMMAND, hold_barriers};
@@ -38,4 +40,5 @@ pub use kernel::{
 };
 pub use life::{Options, Order, serve, vet_mount};
 pub use ops::{WARMING, WARMING_LASTS, stores_xattr};
+pub use snapshots::SnapshotMount;
 pub use supervisor::{Kept, Supervisor, supervise};

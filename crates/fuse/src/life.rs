@@ -1,6 +1,12 @@
 //! How a daemon's mount begins, afresh or from its predecessor, and how it ends.
 
-use std::{io, path::PathBuf, rc::Rc, thread, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    rc::Rc,
+    thread,
+    time::Duration,
+};
 
 use baton_client::Client;
 use baton_host::{Either, Host, race};
@@ -24,6 +30,7 @@ use crate::{
     },
     ops::{Filesystem, Gatekeeper, Holders, vet_witness},
     session::Session,
+    snapshots::SnapshotMount,
     supervisor::{self, Inheritance, Kept, Supervisor, Watch, kept},
 };
 
@@ -44,6 +51,8 @@ const LEAVE_LIMIT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Options {
     pub mountpoint: PathBuf,
+    /// Where to show the snapshots, if anywhere.
+    pub snapshots: Option<PathBuf>,
     pub restrictions: Restrictions,
     /// It is called once the tree is there, and its calls will be served.
     pub on_mounted: fn(),
@@ -85,6 +94,7 @@ pub async fn serve(
     let estate = Estate::last_of(dead_mounts::owner(options.supervisor.owner, &mountpoint));
     descent::watch(estate.and_then(|it| it.births()).as_deref());
     let Options { only_inherit, on_mounted, .. } = options;
+    let (snapshots, restrictions) = (options.snapshots.take(), options.restrictions);
     let deposited = std::mem::take(&mut options.deposited);
     let inherited = supervisor::inherit(&options.supervisor, &mountpoint, deposited)?;
     // The machine may have no fanotify group to spare, which must not cost it a mount that has one.
@@ -104,8 +114,22 @@ pub async fn serve(
             Either::Right(done) => halt(done),
         },
     };
+    let snapshots = match snapshots {
+        Some(path) => show_snapshots(&mount.client, &path, restrictions).await,
+        None => None,
+    };
     on_mounted();
-    mount.obey(orders).await
+    mount.obey(orders, snapshots).await
+}
+
+/// The tree may have programs waiting on it, so it is served even if this fails.
+async fn show_snapshots(
+    client: &Client,
+    path: &Path,
+    restrictions: Restrictions,
+) -> Option<SnapshotMount> {
+    let mount = SnapshotMount::new(client.snapshot_reader(), None, path, restrictions).await;
+    mount.inspect_err(|error| tracing::error!(%error, "cannot show the snapshots")).ok()
 }
 
 /// Fails if [`serve`] would refuse to mount, or to take over the mount that is there. It changes nothing.
@@ -266,7 +290,11 @@ struct Mount {
 }
 
 impl Mount {
-    async fn obey(mut self, mut orders: Receiver<Order>) -> io::Result<()> {
+    async fn obey(
+        mut self,
+        mut orders: Receiver<Order>,
+        snapshots: Option<SnapshotMount>,
+    ) -> io::Result<()> {
         let _upkeep = (self.filesystem.start_upkeep(), self.filesystem.start_placing());
         let host = self.caches.host.clone();
         let _catching_up = host.spawn_owned(self.filesystem.clone().catch_up_after_lapses());
@@ -275,7 +303,7 @@ impl Mount {
         let keeping = self.filesystem.clone().keep_gate().map(|ended| drop(failure.send(ended)));
         let _keeping = host.spawn_owned(keeping);
         let mut has_failed = has_failed.map(|ended| ended.unwrap_or(Ok(())));
-        loop {
+        let done = loop {
             let serving = race(self.session.run(), &mut has_failed).map(Either::into_inner);
             match race(serving, next(&mut orders)).await {
                 Either::Left(unmounted) => {
@@ -284,7 +312,7 @@ impl Mount {
                 }
                 Either::Right(Order::Ping(done)) => drop(done.send(Ok(()))),
                 Either::Right(Order::HandOver(done)) => match self.hand_over().await {
-                    Ok(()) => halt(done),
+                    Ok(()) => break done,
                     Err(error) => {
                         self.session.carry_on();
                         let _ = done.send(Err(error));
@@ -292,14 +320,16 @@ impl Mount {
                 },
                 Either::Right(Order::Stop(done)) => {
                     self.stop().await;
-                    halt(done);
+                    break done;
                 }
                 Either::Right(Order::Quit(done)) => {
                     self.caches.purge_last_pages().await;
-                    halt(done);
+                    break done;
                 }
             }
-        }
+        };
+        drop(snapshots);
+        halt(done)
     }
 
     async fn hand_over(&mut self) -> io::Result<()> {

@@ -8,6 +8,7 @@
 pub mod pages;
 pub mod probation;
 pub mod rename;
+pub mod snapshot;
 pub mod tokens;
 
 use std::{fmt::Debug, hash::Hash};

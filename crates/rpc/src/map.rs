@@ -8,7 +8,7 @@ use std::{
 
 use baton_host::{Host, Signal, Time};
 use baton_wire::{
-    ShardId,
+    NodeId, ShardId,
     council::WatchMap,
     map::{ClusterMap, MapUpdate, News, Standing},
     timing::{CUT_OFF, HOLD},
@@ -73,6 +73,15 @@ impl MapWatch {
 
     pub fn is_cut_off(&self) -> bool {
         self.0.heard.get().is_none_or(|heard| self.0.rpc.host().now() - heard > CUT_OFF)
+    }
+
+    /// The map's leader, unless that has just failed: then any member, which may know better.
+    pub fn guess_leader(&self, shard: ShardId, failed: Option<NodeId>) -> Option<NodeId> {
+        let map = self.get();
+        let info = map.shards.get(&shard)?;
+        let members = &info.seats.members;
+        let any = members.get(self.0.rpc.host().random_below(members.len() as u64) as usize);
+        info.leader.filter(|node| Some(*node) != failed).or(any.map(|member| member.node))
     }
 
     pub fn update(&self, update: MapUpdate) {

@@ -24,7 +24,7 @@ call!(600, Shard, Sight => Result<Sighted, Refusal>);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sighted {
     pub sighting: Sighting,
-    /// The highest expiry number that the shard has logged. It is there for snapshots.
+    /// The highest expiry number that the shard has logged. Nothing needs it: the prepare checks again.
     pub expiry: u64,
 }
 
@@ -60,7 +60,8 @@ pub struct Finish {
     pub shard: ShardId,
     pub txn: TxnId,
     pub commit: Option<u64>,
-    /// The highest expiry number that the coordinator had logged when it decided. It is there for snapshots.
+    /// The highest expiry number that the coordinator had logged when it decided. The participant
+    /// logs that first, so that no snapshot has what follows from the outcome without the outcome.
     pub expiry: u64,
 }
 call!(602, Shard, Finish => Result<(), Refusal>);

@@ -17,6 +17,7 @@ use baton_wire::{
     map::{ClusterMap, ShardInfo},
     recovery::{ListRemains, Mend},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
+    snapshot::{AwaitSnapshot, ReadPast},
     timing::{HOLD, PULSE_EVERY},
     token::{Push, Recall, RecallWrite, Refresh, YieldPages},
 };
@@ -180,6 +181,12 @@ impl ShardRole {
         self.route(move |f, e: &Explain| is(Role::Admin, f, e.ino.shard()), Leader::explain);
         self.route(move |f, l: &Locate| is(Role::Admin, f, l.ino.shard()), Leader::locate);
         self.route(move |from, b: &GetBusy| is(Role::Admin, from, b.shard), Leader::busy);
+        let shard_of = move |from, ask: &AwaitSnapshot| is(Role::Admin, from, ask.shard);
+        self.route_at_once(shard_of, Leader::await_snapshot);
+        let shard_of = |from: Address, ask: &ReadPast| {
+            matches!(from.role, Role::Mount | Role::Admin).then(|| ask.ino.shard())
+        };
+        self.route_at_once(shard_of, Leader::read_past);
         let shard_of = move |from, Relayed(d): &_| is(Role::Shard, from, d.request.header().shard);
         self.route_at_once(shard_of, |leader, Relayed(detour)| leader.detour(detour));
     }

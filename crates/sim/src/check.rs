@@ -5,6 +5,7 @@ mod frames;
 mod liveness;
 mod names;
 mod search;
+mod snapshots;
 
 use std::fmt;
 
@@ -32,8 +33,10 @@ impl fmt::Display for Violation {
 }
 
 pub fn check(history: &History, expectations: &[Expectation]) -> Vec<Violation> {
+    snapshots::add_as_reads(history);
     let calls = history.calls.borrow();
     let verdicts = [
+        ("snapshots", snapshots::are_whole_and_never_change(history)),
         ("intact bytes", files::bytes_are_intact(history)),
         ("atomic names", names::are_linearizable(history)),
         ("coherent files", files::are_linearizable(history)),

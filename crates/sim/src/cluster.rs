@@ -1,10 +1,18 @@
 //! A cluster of the shipped roles in a simulated world.
 
-use std::{cell::RefCell, collections::BTreeMap, fmt::Display, ops::Deref, rc::Rc, time::Duration};
+use std::{
+    cell::{OnceCell, RefCell},
+    collections::BTreeMap,
+    fmt::Display,
+    ops::Deref,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_council::{Founder, Succession, recover::Recovery};
 use baton_host::{Either, Host, race};
 use baton_rpc::{CouncilLink, Rpc, Seed};
+use baton_snapshot::Reader;
 use baton_wire::{
     Call, NodeId, Role,
     admin::{Abandon, CarryOn, Denied, GetMap, GetStatus, Safety, Status},
@@ -24,6 +32,8 @@ use crate::{Mount, custody::Custody, history::History};
 
 /// Where the operator's commands run.
 const OPERATOR: NodeId = NodeId(1000);
+/// Where those about snapshots do.
+pub const DARKROOM: NodeId = NodeId(1001);
 const START_LIMIT: Duration = Duration::from_secs(30);
 const LAST_WORDS: Duration = Duration::from_millis(500);
 const RESIGN_LIMIT: Duration = Duration::from_secs(1);
@@ -46,6 +56,7 @@ pub struct Parts {
     stops: Rc<RefCell<Vec<(NodeId, String)>>>,
     operator: Rpc,
     council: CouncilLink,
+    reader: OnceCell<Reader>,
 }
 
 struct Node {
@@ -119,6 +130,7 @@ impl Cluster {
             stops,
             operator,
             council,
+            reader: OnceCell::new(),
         }));
         for rack in racks {
             cluster.add(Some(rack));
@@ -286,6 +298,21 @@ impl Cluster {
         let map = *self.ask(GetMap).await;
         self.council.observe(&map);
         map
+    }
+
+    /// What `baton snapshot` uses, but with nothing cached.
+    pub async fn snapshots(&self) -> Reader {
+        let map =
+            if self.reader.get().is_none() { self.map().await } else { ClusterMap::default() };
+        let start = || {
+            let rpc = Rpc::new(self.world.host(DARKROOM, Role::Admin));
+            Reader::for_command(rpc.clone(), CouncilLink::new(rpc, &self.seeds), &map, 0)
+        };
+        self.reader.get_or_init(start).afresh()
+    }
+
+    pub async fn has_any_session_expired(&self) -> bool {
+        self.map().await.sessions.values().any(|info| info.expiry > 0)
     }
 
     pub async fn status(&self) -> Status {

@@ -4,12 +4,16 @@ use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
     fmt,
+    ops::Range,
     time::Duration,
 };
 
 use baton_wire::{Errno, Ino, NodeId, fs::Attr};
 
-use crate::model::{file::FileOp, names::NameOp};
+use crate::{
+    model::{file::FileOp, names::NameOp},
+    photographer::Picture,
+};
 
 /// One life of one node's mount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +80,14 @@ pub enum FrameOp {
     },
 }
 
+/// One snapshot.
+#[derive(Default)]
+pub struct Photo {
+    /// From the request to its success, if the operator saw that.
+    pub taking: Option<Range<Duration>>,
+    pub readings: Vec<Result<Picture, Errno>>,
+}
+
 #[derive(Default)]
 pub struct History {
     pub calls: RefCell<Vec<Call>>,
@@ -84,6 +96,9 @@ pub struct History {
     pub roots: RefCell<Vec<Ino>>,
     pub files: RefCell<BTreeMap<Ino, Vec<FileEvent>>>,
     pub frames: RefCell<Vec<Event<FrameOp>>>,
+    pub photos: RefCell<BTreeMap<u64, Photo>>,
+    /// The size of each shared file's cells.
+    pub units: RefCell<BTreeMap<Ino, usize>>,
     /// The tag of every inode whose attributes have been seen.
     pub tags: RefCell<BTreeMap<Ino, u32>>,
     last_number: Cell<u32>,

@@ -13,6 +13,7 @@ mod kernel;
 pub mod model;
 mod mount;
 mod nemesis;
+mod photographer;
 mod plan;
 mod run;
 mod workload;
@@ -20,6 +21,7 @@ mod workload;
 pub use check::Violation;
 pub use cluster::{Cluster, Tuning};
 pub use mount::{DISCONNECTED, Mount, name};
+pub use photographer::{Picture, picture};
 pub use plan::{
     ABSENCES, ATTRITIONS, BAD_SYNCS, BLACKOUTS, MISHAPS, NEW_RELEASES, OPERATIONS, Plan, TURMOILS,
     Trouble, UPGRADES, UPHEAVALS,

@@ -281,9 +281,9 @@ impl Nemesis {
         }
         self.world.sleep(long).await;
         self.mend_everything();
-        match self.cluster.map().await.expiry {
-            0 => Ok(Expectation::new(except, PROMISED, PROMISED)),
-            _ => Err(Violation::new("healthy leases", "a healthy node's session expired")),
+        match self.cluster.has_any_session_expired().await {
+            false => Ok(Expectation::new(except, PROMISED, PROMISED)),
+            true => Err(Violation::new("healthy leases", "a healthy node's session expired")),
         }
     }
 

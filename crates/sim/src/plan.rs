@@ -20,6 +20,8 @@ pub struct Plan {
     pub idle: Duration,
     pub trouble: Trouble,
     pub tuning: Tuning,
+    /// An operator takes, reads and deletes snapshots throughout.
+    pub has_snapshots: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +129,7 @@ impl Plan {
             trouble,
             // Cramped limits make calls fail, which not every trouble allows.
             tuning: if rng.chance(cramped) && may_fail { Tuning::Cramped } else { Tuning::Shipped },
+            has_snapshots: rng.chance(0.4),
         }
     }
 }

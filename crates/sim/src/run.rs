@@ -3,13 +3,18 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Either, race};
-use baton_wire::{Errno, Ino, NodeId, fs::Kind};
-use futures::future::{join, join_all};
+use baton_wire::{Errno, Ino, Level, NodeId, Role, fs::Kind};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 
 use crate::{
-    Cluster, Plan, Violation,
+    Cluster, Plan, Trouble, Violation,
     check::{Expectation, check},
+    cluster::DARKROOM,
     nemesis::Nemesis,
+    photographer,
     workload::{Pace, Program, Workload},
 };
 
@@ -70,9 +75,19 @@ async fn exercise(
             node = if rng.chance(0.25) { node } else { rng.pick(&nodes) };
             let mut program = Program::new(cluster, node, pace);
             program.only_watches = number >= *count;
-            programs.push(world.run_on(cluster.operator().host(), program.run(workload.clone())));
+            programs.push(
+                world
+                    .run_on(cluster.operator().host(), program.run(workload.clone()).boxed_local()),
+            );
         }
         workloads.push(workload);
+    }
+    if plan.has_snapshots {
+        if plan.trouble == Trouble::NewRelease {
+            world.install(DARKROOM, Level(Level::NEWEST.0 + 1));
+        }
+        let operating = photographer::run(Program::new(cluster, NodeId(0), pace));
+        programs.push(world.run_on(&world.host(DARKROOM, Role::Admin), operating.boxed_local()));
     }
     let expectations = nemesis.cause(plan.trouble).await?;
     pace.stop();
@@ -106,5 +121,5 @@ async fn audit(cluster: &Cluster, pace: &Rc<Pace>, workloads: &Workloads) -> Res
             workload.audit(&mut Program::new(cluster, node, pace)).await?;
         }
     }
-    Ok(())
+    photographer::audit(cluster).await
 }

@@ -13,6 +13,7 @@ use baton_wire::{Errno, Ino, NodeId, fs::Kind};
 use baton_world::Rng;
 use futures::future::LocalBoxFuture;
 
+pub use self::{frames::UNIT as FRAME_UNIT, names::NAMES_MAX};
 use crate::{
     Cluster, DISCONNECTED, Mount,
     history::{Event, is_failure},
@@ -157,6 +158,10 @@ impl Program {
             let pause = self.cluster.world.sleep(self.rng.duration(Duration::ZERO..longest));
             race(pause, self.pace.changed.wait()).await;
         }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.pace.stopped.get()
     }
 
     pub fn now(&self) -> Duration {

@@ -5,9 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Level, NodeId, SessionId, TrioId, call,
+    Level, NodeId, SessionId, Since, TrioId, call,
     council::{Led, Unverified, Usage},
     map::{ClusterMap, NodeInfo, Standing},
+    snapshot,
 };
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,6 +48,8 @@ pub struct Status {
     pub copy_rate: u64,
     pub rebuild_cap: Option<u64>,
     pub nodes: Vec<NodeStatus>,
+    #[serde(with = "Since::<7>")]
+    pub snapshots: snapshot::Summary,
 }
 
 /// The state of the worst-off data, best first.

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Asks a shard's leader for the next page of all that it holds: inodes by number, then names, then
-/// chunks, then transactions. Each page is read at one moment, but the shard goes on changing between pages.
+/// chunks, then snapshots' chunks, then transactions. Each page is read at one moment, but the shard goes on changing between pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scan {
     pub shard: ShardId,
@@ -46,6 +46,13 @@ pub enum Record {
     },
     /// A transaction that is prepared here may yet change this inode, or a name of it.
     Pending(Ino),
+    /// As `Chunk`, for an extent that only snapshots have.
+    Pinned {
+        ino: Ino,
+        chunk: ChunkRef,
+        skip: u32,
+        len: u32,
+    },
 }
 
 /// Asks any replica for the index that it has applied, and a hash of its state at that index.

@@ -35,6 +35,7 @@ impl Errno {
     pub const NXIO: Self = Self(libc::ENXIO);
     pub const PERM: Self = Self(libc::EPERM);
     pub const RANGE: Self = Self(libc::ERANGE);
+    pub const ROFS: Self = Self(libc::EROFS);
     pub const STALE: Self = Self(libc::ESTALE);
 }
 

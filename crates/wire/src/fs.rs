@@ -124,9 +124,20 @@ pub enum Data {
     },
 }
 
+/// Something to lay over a file's extents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piece {
+    Data(Extent),
+    Hole(u64, u64),
+}
+
 impl Data {
     pub fn whole(chunk: ChunkRef) -> Self {
         Self::Chunk { chunk, skip: 0, len: chunk.len }
+    }
+
+    pub fn inline_size(&self) -> u64 {
+        if matches!(self, Self::Inline(_)) { self.size() } else { 0 }
     }
 
     pub fn size(&self) -> u64 {

@@ -19,6 +19,7 @@ pub mod map;
 mod printable;
 pub mod recovery;
 pub mod shard;
+pub mod snapshot;
 pub mod store;
 pub mod times;
 pub mod timing;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Level, Life, NodeId, ProjectId, ReplicaId, SessionId, ShardId, Since, TrioId,
     fs::{ChunkRef, Timestamp},
+    snapshot::Schedule,
 };
 
 /// The voters in each Raft group, and so the fewest storage nodes that can keep the promises.
@@ -27,7 +28,7 @@ pub struct ClusterMap {
     pub council: Seats,
     pub shards: BTreeMap<ShardId, ShardInfo>,
     pub trios: BTreeMap<TrioId, TrioInfo>,
-    /// How many sessions have expired so far.
+    /// How many sessions have expired so far, and how many snapshots have been taken.
     pub expiry: u64,
     /// The expiries up to this number have settled: their tokens and locks may pass on.
     pub expiry_settled: u64,
@@ -36,9 +37,11 @@ pub struct ClusterMap {
     /// Every node that may take part speaks this level.
     pub level: Level,
     pub life: Life,
-    // This release keeps and passes on the rest, but neither sets them nor acts on them.
     /// Each under an expiry number that expires nobody.
     pub snapshots: BTreeMap<u64, Snapshot>,
+    #[serde(with = "Since::<7>")]
+    pub schedule: Schedule,
+    // This release keeps and passes on the rest, but neither sets them nor acts on them.
     pub quotas: BTreeMap<ProjectId, Quota>,
     /// In place of [`WINDOW`](crate::timing::WINDOW).
     pub window: Option<Duration>,
@@ -202,6 +205,7 @@ pub enum MapChange {
     Window(Option<Duration>),
     /// Drops a node whose last expiry has settled.
     Forget(NodeId),
+    Schedule(Schedule),
 }
 
 /// Brings a map up to date. Its parts travel encoded and marked, so that the council encodes each only once.
@@ -288,6 +292,7 @@ impl ClusterMap {
                 self.expiry = self.expiry.max(number);
                 set(&mut self.snapshots, number, snapshot);
             }
+            MapChange::Schedule(schedule) => self.schedule = schedule,
             MapChange::Quota(project, quota) => set(&mut self.quotas, project, quota),
             MapChange::Window(window) => self.window = window,
             MapChange::Forget(node) => {
@@ -307,6 +312,10 @@ impl ClusterMap {
             *self = base;
         }
         changes.into_iter().for_each(|change| self.apply(change));
+    }
+
+    pub fn snapshot_named(&self, name: &str) -> Option<u64> {
+        self.snapshots.iter().find(|(_, it)| it.name == name).map(|(number, _)| *number)
     }
 
     pub fn has_expired(&self, session: SessionId) -> bool {

@@ -209,7 +209,7 @@ pub struct Condemn {
 }
 call!(202, Shard, Condemn => Result<Vec<ChunkId>, Refusal>);
 
-/// A store asks for the next page of these trios' chunks that this shard's files name. The shard has
+/// A store asks for the next page of these trios' chunks that this shard's files name, in snapshots too. The shard has
 /// no index by trio, so it reads through all its chunks, and most pages are empty.
 ///
 /// First it logs that it takes no new chunk of those trios that was begun with an older map than the

@@ -7,7 +7,7 @@ use baton_wire::{
     council, encode,
     fs::ChunkRef,
     map::{ClusterMap, MapChange, MapUpdate},
-    recovery, shard, store, token,
+    recovery, shard, snapshot, store, token,
 };
 
 #[test]
@@ -28,6 +28,8 @@ fn fuzz_messages() {
         values!(bytes => council::Nudge, council::DiskFailed, council::StoreLoad,
             council::DiskRolledBack, council::Pulse, shard::Doubt);
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
+        calls!(bytes => snapshot::TakeSnapshot, snapshot::DropSnapshot, snapshot::SetSchedule,
+            snapshot::ReportPinned, snapshot::AwaitSnapshot, snapshot::ReadPast);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);

@@ -1,7 +1,7 @@
 //! The layout of every public message and reply.
 
 use baton_golden::{calls, check_messages, types};
-use baton_wire::{activity, admin, audit, council, map, recovery, shard, store, token};
+use baton_wire::{activity, admin, audit, council, map, recovery, shard, snapshot, store, token};
 
 #[test]
 fn golden_public_messages() {
@@ -48,6 +48,12 @@ fn golden_public_messages() {
         shard::ListNamed,
         shard::Detour,
         shard::ResignShards,
+        snapshot::TakeSnapshot,
+        snapshot::DropSnapshot,
+        snapshot::SetSchedule,
+        snapshot::ReportPinned,
+        snapshot::AwaitSnapshot,
+        snapshot::ReadPast,
         store::DeleteChunks,
         store::PutChunk,
         store::ReadBlocks,

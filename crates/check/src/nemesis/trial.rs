@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use super::cluster::Cluster;
 use super::process::Process;
 use super::scenario::{Blow, CALM, Timing};
-use super::{Args, Scenario, faults, operator};
+use super::{Args, Scenario, faults, operator, snapshots};
 use crate::clock::Clock;
 use crate::episode::{Episode, Fault, TOLERATED};
 use crate::history::{History, Line, Writer};
@@ -115,13 +115,16 @@ impl Trial<'_> {
         let is_over = || self.args.scenario == Scenario::Soak && Instant::now() > end;
         let rounds = plan.chunk_by(|_, next| matches!(next.timing, Timing::Into(_)));
         // Whatever ends the faults early, everything is still read back.
-        let struck = rounds.take_while(|_| !is_over()).try_for_each(|together| {
-            match together[0].timing {
-                Timing::OnceSafe => operator::await_safety(&self.cluster)?,
-                _ => thread::sleep(CALM),
-            }
-            self.strike_together(together)
-        });
+        let strike = || {
+            rounds.take_while(|_| !is_over()).try_for_each(|together| {
+                match together[0].timing {
+                    Timing::OnceSafe => operator::await_safety(&self.cluster)?,
+                    _ => thread::sleep(CALM),
+                }
+                self.strike_together(together)
+            })
+        };
+        let (struck, taken) = snapshots::take_during(&self.cluster, strike)?;
         thread::sleep(CALM);
         let render = render.stop()?;
         let ended = struck.and(stop_all(std::mem::take(&mut self.recorders())));
@@ -132,11 +135,13 @@ impl Trial<'_> {
         );
         let audited =
             finish_all(self.on_every_node(|node| self.record("audit", node, |baton| baton))?);
+        let history = History::load(&[self.cluster.path("history")])?;
         Ok(vec![
             finding(RAN_TO_ITS_END, ended),
             rendered,
             finding("every node can read everything afterwards", audited),
             finding("fsck finds no damage", self.cluster.fsck()),
+            finding(snapshots::PROMISE, snapshots::check(&self.cluster, &taken, &history)),
         ])
     }
 

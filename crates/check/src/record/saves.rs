@@ -25,7 +25,7 @@ pub fn dir(node: u32) -> String {
     format!("saved{node}")
 }
 
-fn path(Saved { node, version, size }: Saved) -> String {
+pub fn path(Saved { node, version, size }: Saved) -> String {
     format!("{}/{version}-{size}", dir(node))
 }
 

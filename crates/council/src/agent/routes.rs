@@ -82,6 +82,10 @@ impl Agent {
         routes.add(&[Role::Admin], Leader::refound_shards);
         routes.add(&[Role::Admin], Leader::note_repair);
         routes.add(&[Role::Admin], Leader::set_rebuild_cap);
+        routes.add(&[Role::Admin], Leader::take_snapshot);
+        routes.add(&[Role::Admin], Leader::drop_snapshot);
+        routes.add(&[Role::Admin], Leader::set_schedule);
+        routes.add(&[Role::Shard], Leader::report_pinned);
 
         let routes = Rc::new(routes);
         let relayer = routes.clone();

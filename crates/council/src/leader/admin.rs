@@ -185,6 +185,7 @@ impl Leader {
             &self.roster.borrow(),
             &self.progress.borrow(),
             self.host().node(),
+            self.summarize_snapshots(),
         )
     }
 

@@ -78,6 +78,7 @@ impl Leader {
             self.log_stamps().boxed_local(),
             self.steer_council().boxed_local(),
             self.follow_plan().boxed_local(),
+            self.follow_schedule().boxed_local(),
         ])
         .await;
     }

@@ -10,6 +10,7 @@ mod levels;
 mod members;
 mod recovery;
 mod sessions;
+mod snapshots;
 mod status;
 
 use std::{
@@ -55,6 +56,7 @@ pub struct Leader {
     crash_loops: RefCell<CrashLoops>,
     usage: Cell<Usage>,
     progress: RefCell<Progress>,
+    pinned: snapshots::Pinned,
     /// The read-index that requests are gathering for, until it is taken.
     gathering: Rc<Cell<Option<ReadIndex>>>,
     /// Notices up to this version have settled for every session.
@@ -91,6 +93,7 @@ impl Leader {
             crash_loops: RefCell::default(),
             usage,
             progress,
+            pinned: Default::default(),
             gathering,
             settled,
             nearly_settled: Cell::new(None),

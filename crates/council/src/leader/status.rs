@@ -9,6 +9,7 @@ use baton_wire::{
     admin::{NodeStatus, Safety, Status},
     council::Soundness,
     map::{ClusterMap, DiskState, ShardInfo, Standing, VOTERS},
+    snapshot::Summary,
     store::COPIES,
 };
 
@@ -65,6 +66,7 @@ pub fn status(
     roster: &Roster,
     progress: &Progress,
     council_leader: NodeId,
+    snapshots: Summary,
 ) -> Status {
     let map = state.map();
     let in_touch = |node: &NodeId| map.nodes.get(node).is_some_and(|info| !info.silent);
@@ -136,6 +138,7 @@ pub fn status(
         awaits_repair: map.awaits_repair(),
         rebuild_cap: map.rebuild_cap,
         nodes: node_statuses(state, roster, &short_trios),
+        snapshots,
     }
 }
 

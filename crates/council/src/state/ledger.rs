@@ -63,6 +63,7 @@ impl Row {
                 return [&b"S"[..], &number.to_be_bytes()].concat();
             }
             Self::Map(MapChange::Quota(ProjectId(project), _)) => (b'Q', *project),
+            Self::Map(MapChange::Schedule(_)) => (b'P', 0),
             Self::Map(MapChange::Window(_)) => (b'W', 0),
             // After the rows that it undoes.
             Self::Map(MapChange::Forget(NodeId(node))) => (b'x', *node),
@@ -205,6 +206,17 @@ impl<'a> Writer<'a> {
 
     pub fn change(&mut self, change: MapChange) {
         self.write(Row::Map(change));
+    }
+
+    /// Their rows only keep their numbers from being used again, which a later snapshot does too.
+    pub fn forget_dropped_snapshots(&mut self) {
+        let [from, to] =
+            [0, self.map().expiry].map(|it| Row::Map(MapChange::Snapshot(it, None)).key());
+        for (key, value) in self.table.range(&from, &to, usize::MAX) {
+            if matches!(Level::decode(&value), Ok(Row::Map(MapChange::Snapshot(_, None)))) {
+                self.table.delete(&key);
+            }
+        }
     }
 
     pub fn set_disk(&mut self, node: NodeId, stamp: Stamp) {

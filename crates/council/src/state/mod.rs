@@ -9,6 +9,7 @@ mod placement;
 mod recovery;
 mod requests;
 mod sessions;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,8 @@ use baton_host::Signal;
 use baton_wire::{
     Level, NodeId, ReplicaId, SessionId, ShardId, TrioId,
     admin::Denied,
-    map::{MapChange, Standing, VOTERS},
+    map::{MapChange, Snapshot, Standing, VOTERS},
+    snapshot::Schedule,
 };
 #[cfg(test)]
 pub use ledger::Row;
@@ -71,6 +73,9 @@ pub enum Command {
     Refound(Box<Charter>),
     /// Each shard comes with the index of the origin that the repair came after.
     Repaired(Vec<(ShardId, u64)>),
+    TakeSnapshot(Snapshot),
+    DropSnapshots(Vec<u64>),
+    SetSchedule(Schedule),
 }
 
 /// One decision of the planner.
@@ -188,6 +193,9 @@ impl Writer<'_> {
             Command::RefoundShards(orders) => self.refound_shards(orders),
             Command::Refound(charter) => self.refound(*charter),
             Command::Repaired(shards) => self.note_repair(&shards),
+            Command::TakeSnapshot(snapshot) => self.take_snapshot(snapshot),
+            Command::DropSnapshots(numbers) => self.drop_snapshots(&numbers),
+            Command::SetSchedule(schedule) => self.change(MapChange::Schedule(schedule)),
             Command::Abandon(nodes) => self.abandon(&nodes),
             Command::MarkWrittenOff(trios) => {
                 trios.into_iter().for_each(|trio| self.mark_written_off(trio));

@@ -218,6 +218,7 @@ impl Writer<'_> {
                 ShardInfo { seats, term, leader: None, preferred },
             ));
         }
+        self.suspect_snapshots();
         // The shards may have forgotten any session's locks, tokens, receipts and condemned chunks.
         for node in Vec::from_iter(self.map().sessions.keys().copied()) {
             self.expire_latest(node);
@@ -246,6 +247,9 @@ impl Writer<'_> {
         self.set_counters(map.version.saturating_add(leap.into()), last_serial);
         settings(&map).for_each(|change| self.change(change));
         self.change(MapChange::Life(life));
+        if horizon.version > map.version {
+            self.suspect_snapshots();
+        }
         disks.into_iter().for_each(|(node, stamp)| self.set_disk(node, stamp));
         written_off.into_iter().for_each(|trio| self.mark_written_off(trio));
 
@@ -325,6 +329,7 @@ fn settings(map: &ClusterMap) -> impl Iterator<Item = MapChange> {
     single
         .into_iter()
         .chain(snapshots)
+        .chain((map.schedule != Default::default()).then_some(MapChange::Schedule(map.schedule)))
         .chain(quotas)
         .chain(map.forgotten_through.map(MapChange::Forget))
 }

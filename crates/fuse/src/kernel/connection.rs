@@ -7,6 +7,7 @@ use tokio::io::{Interest, unix::AsyncFd};
 use zerocopy::IntoBytes;
 
 use super::{
+    abi::feature::{FLOCK_LOCKS, POSIX_LOCKS},
     device::Device,
     init::{self, Features},
     request::{self, Op},
@@ -28,14 +29,25 @@ impl Connection {
         Ok(Self { device, buffer: vec![0; BUFFER_LEN].into() })
     }
 
-    /// Answers the kernel's first request.
-    pub async fn negotiate(&mut self) -> io::Result<Features> {
+    /// Answers the kernel's first request, and declines these features.
+    async fn answer_init(&mut self, declined: u32) -> io::Result<Features> {
         let first = self.next().await?.and_then(request::decode);
         let Some((request, Op::Init { offer, more_flags })) = first else {
             return Err(io::Error::other("the kernel did not begin with INIT"));
         };
-        let (answer, features) = init::negotiate(&offer, more_flags)?;
+        let (mut answer, features) = init::negotiate(&offer, more_flags)?;
+        answer.flags &= !declined;
         self.device.get_ref().reply(request.unique, answer.as_bytes());
+        Ok(features)
+    }
+
+    /// Locks on what cannot change are left to each kernel.
+    pub async fn negotiate_for_snapshots(&mut self) -> io::Result<()> {
+        self.answer_init((POSIX_LOCKS | FLOCK_LOCKS) as u32).await.map(drop)
+    }
+
+    pub async fn negotiate(&mut self) -> io::Result<Features> {
+        let features = self.answer_init(0).await?;
         // Nobody has the root locked yet: they would have had to ask for its attributes first.
         let drop_names = self.device().pass_lock(baton_wire::Ino::ROOT.into());
         if !drop_names {

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use baton_wire::{
     Errno,
-    fs::{Attr, Kind, Lock, LockFamily, LockMode, SetAttr, SetTime, Timestamp},
+    fs::{Attr, Caller, Kind, Lock, LockFamily, LockMode, SetAttr, SetTime, Timestamp},
 };
+use bytes::Bytes;
+use zerocopy::IntoBytes;
 
 use super::abi::{self, flag, set};
 
@@ -81,6 +83,35 @@ pub fn entry_out(
 
 pub fn without_lifetimes(entry: &abi::EntryOut) -> abi::EntryOut {
     entry_out(entry.node, entry.attr, Duration::ZERO, Duration::ZERO)
+}
+
+/// The room that a name takes in a listing, with `plus` for its attributes too.
+pub fn dirent_len(name_len: usize, plus: bool) -> usize {
+    let attrs = if plus { size_of::<abi::EntryOut>() } else { 0 };
+    (attrs + size_of::<abi::Dirent>() + name_len).next_multiple_of(8)
+}
+
+pub fn push_dirent(listing: &mut Vec<u8>, name: &[u8], ino: u64, kind: Kind, next: u64) {
+    let dirent =
+        abi::Dirent { ino, next, name_len: name.len() as u32, kind: type_bits(kind) >> 12 };
+    listing.extend_from_slice(dirent.as_bytes());
+    listing.extend_from_slice(name);
+    listing.resize(listing.len().next_multiple_of(8), 0);
+}
+
+/// Those that the caller may know of.
+pub fn xattr_names(xattrs: &[(Bytes, Bytes)], caller: Caller) -> Vec<u8> {
+    let shown = xattrs.iter().filter(|(name, _)| caller.uid == 0 || !name.starts_with(b"trusted."));
+    shown.flat_map(|(name, _)| name.iter().copied().chain([0])).collect()
+}
+
+/// A caller with no room is asking how much it needs.
+pub fn within(bytes: Vec<u8>, room: u32) -> Result<Vec<u8>, Errno> {
+    match room as usize {
+        0 => Ok(abi::SizeOut { size: bytes.len() as u32, padding: 0 }.as_bytes().into()),
+        room if room < bytes.len() => Err(Errno::RANGE),
+        _ => Ok(bytes),
+    }
 }
 
 pub fn set_attr(args: &abi::SetAttrIn) -> SetAttr {

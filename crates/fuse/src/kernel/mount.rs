@@ -30,9 +30,10 @@ use rustix::{
 use super::{device::Device, restrictions::Restrictions, sleeve::Sleeve};
 
 pub(super) const TYPE: &str = "fuse.baton";
+const SNAPSHOTS_TYPE: &str = "fuse.baton-snapshot";
 const TABLE: &str = "/proc/self/mountinfo";
 const HELPER: &str = "fusermount3";
-const HELPER_OPTIONS: &str = "default_permissions,fsname=baton,subtype=baton";
+const HELPER_OPTIONS: &str = "default_permissions,fsname=baton";
 /// The most mounts of ours that are removed from one path.
 const STACKED_MAX: usize = 16;
 
@@ -54,11 +55,29 @@ pub fn mount(
 ) -> io::Result<Device> {
     let fd = match Sleeve::of(path) {
         _ if geteuid().is_root() => mount_directly(path, restrictions, must_stay)?,
-        Some(sleeve) => sleeve.mount(|path| mount_by_helper(path, restrictions))?,
-        None => mount_by_helper(path, restrictions)?,
+        Some(sleeve) => sleeve.mount(|path| mount_by_helper(path, TYPE, restrictions))?,
+        None => mount_by_helper(path, TYPE, restrictions)?,
     };
     rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
     Ok(Device::new(fd))
+}
+
+/// Mounts read-only, in place of any snapshots that a process which has ended left at this resolved path.
+pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<Device> {
+    unmount_snapshots(path)?;
+    let mount = if geteuid().is_root() { mount_on_top } else { mount_by_helper };
+    let fd = mount(path, SNAPSHOTS_TYPE, restrictions.and_read_only())?;
+    rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
+    Ok(Device::new(fd))
+}
+
+/// It is no error if there are none.
+pub fn unmount_snapshots(path: &Path) -> io::Result<()> {
+    match type_at(path)?.as_deref() {
+        Some(SNAPSHOTS_TYPE) if geteuid().is_root() => detach(path),
+        Some(SNAPSHOTS_TYPE) => run(Command::new(HELPER).args(["-uz", "--"]).arg(path)),
+        _ => Ok(()),
+    }
 }
 
 fn mount_directly(
@@ -153,14 +172,15 @@ pub(super) fn detach(path: &Path) -> io::Result<()> {
         .map_err(|error| explain(error, "unmount", path))
 }
 
-fn mount_by_helper(path: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
+fn mount_by_helper(path: &Path, kind: &str, restrictions: Restrictions) -> io::Result<OwnedFd> {
     if connection_at(path)?.is_some() {
         return Err(io::Error::other(format!(
             "a dead mount is in the way. Stop the programs that use it, and run `{HELPER} -uz {}`",
             path.display()
         )));
     }
-    let options = format!("{restrictions},{HELPER_OPTIONS}");
+    let subtype = kind.trim_start_matches("fuse.");
+    let options = format!("{restrictions},{HELPER_OPTIONS},subtype={subtype}");
     // Other users are let in only where /etc/fuse.conf allows it.
     ask_helper(path, &format!("{options},allow_other")).or_else(|_| ask_helper(path, &options))
 }

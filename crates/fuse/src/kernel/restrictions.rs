@@ -37,6 +37,10 @@ impl Restrictions {
         self.read_only
     }
 
+    pub(super) fn and_read_only(self) -> Self {
+        Self { read_only: true, ..self }
+    }
+
     pub(super) fn flags(self) -> MountFlags {
         let mut flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
         flags.set(MountFlags::RDONLY, self.read_only);

@@ -206,27 +206,12 @@ impl Filesystem {
             self.caches.device.drop_attr(request.node);
         }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;
-        self.answer_within(request, value, room)
+        self.answer(request, &convert::within(value.to_vec(), room)?[..])
     }
 
     pub(super) async fn list_xattrs(&self, request: &Request, room: u32) -> Result {
-        let mut list = Vec::new();
-        for (name, _) in self.client.xattrs(request.ino).await?.iter() {
-            if request.caller.uid == 0 || !name.starts_with(b"trusted.") {
-                list.extend_from_slice(name);
-                list.push(0);
-            }
-        }
-        self.answer_within(request, &list, room)
-    }
-
-    /// A caller with no room is asking how much it needs.
-    fn answer_within(&self, request: &Request, bytes: &[u8], room: u32) -> Result {
-        match room as usize {
-            0 => self.answer(request, &abi::SizeOut { size: bytes.len() as u32, padding: 0 }),
-            room if room < bytes.len() => Err(Errno::RANGE),
-            _ => self.answer(request, bytes),
-        }
+        let list = convert::xattr_names(&self.client.xattrs(request.ino).await?, request.caller);
+        self.answer(request, &convert::within(list, room)?[..])
     }
 
     /// Inodes come from no fixed table, so a block's worth of space is reported as one.

@@ -207,8 +207,7 @@ impl<'a> Reply<'a> {
     }
 
     fn entry_len(&self, name_len: usize) -> usize {
-        let attrs = if self.attrs_at.is_some() { size_of::<abi::EntryOut>() } else { 0 };
-        (attrs + size_of::<abi::Dirent>() + name_len).next_multiple_of(8)
+        convert::dirent_len(name_len, self.attrs_at.is_some())
     }
 
     fn has_room_for(&self, name: &Name) -> bool {
@@ -221,16 +220,11 @@ impl<'a> Reply<'a> {
     }
 
     fn push(&mut self, attrs: abi::EntryOut, name: &Name, entry: &Entry, next: u64) {
-        let end = self.bytes.len() + self.entry_len(name.0.len());
         if let Some(attrs_at) = &mut self.attrs_at {
             attrs_at.push(self.bytes.len());
             self.bytes.extend_from_slice(attrs.as_bytes());
         }
-        let (name_len, kind) = (name.0.len() as u32, convert::type_bits(entry.kind) >> 12);
-        let dirent = abi::Dirent { ino: entry.ino.0, next, name_len, kind };
-        self.bytes.extend_from_slice(dirent.as_bytes());
-        self.bytes.extend_from_slice(&name.0);
-        self.bytes.resize(end, 0);
+        convert::push_dirent(&mut self.bytes, &name.0, entry.ino.0, entry.kind, next);
     }
 
     fn send(self, request: &Request) {

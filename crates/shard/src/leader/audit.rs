@@ -25,7 +25,8 @@ use crate::state::{
 const PAGE_RECORDS: usize = 1024;
 
 impl Leader {
-    /// Goes through the inodes, then the names, then the extents, then the intents. The cursor is the last key read.
+    /// Goes through the inodes, then the names, then the extents, then their old versions, then the intents.
+    /// The cursor is the last key read.
     pub async fn scan(self: Rc<Self>, scan: Scan) -> Result<Scanned, Refusal> {
         self.confirm().await?;
         let after = if scan.from.is_empty() { Space::Inode.key() } else { Key::stored(&scan.from) };
@@ -38,10 +39,18 @@ impl Leader {
                 Some(Record::Name { dir, name: named.0, entry: named.1 })
             })
         } else if Space::Extent.contains(after) {
-            self.page(Space::Extent, after, Some(Space::Intent), |ino, data: Data| match data {
+            self.page(Space::Extent, after, Some(Space::Version), |ino, data: Data| match data {
                 Data::Chunk { chunk, skip, len } => Some(Record::Chunk { ino, chunk, skip, len }),
                 Data::Inline(_) => None,
             })
+        } else if Space::Version.contains(after) {
+            let (found, last) = self.records().past_data(after, PAGE_RECORDS);
+            let records = found.into_iter().filter_map(|(ino, data)| match data {
+                Data::Chunk { chunk, skip, len } => Some(Record::Pinned { ino, chunk, skip, len }),
+                Data::Inline(_) => None,
+            });
+            let next = Bytes::copy_from_slice(last.unwrap_or(Space::Intent.key()).as_slice());
+            Scanned { records: records.collect(), next: Some(next) }
         } else if Space::Intent.contains(after) {
             self.page(Space::Intent, after, None, |_, intent: Intent| {
                 Vec::from_iter(intent.inodes().map(Record::Pending))

@@ -63,12 +63,14 @@ impl Leader {
         self.spawn(self.clone().reap_orphans());
         self.spawn(self.clone().discard_unused_orphans());
         self.spawn(self.clone().chase_intents());
+        self.spawn(self.clone().prune_snapshots());
+        self.spawn(self.clone().report_pinned());
         self.spawn(self.clone().tidy());
         self.spawn(self.clone().mark_calm());
         self.spawn(self.clone().hand_over());
     }
 
-    /// Logs each expiry as soon as the map shows it, and again when it has settled.
+    /// Logs each expiry as soon as the map shows it, and again when it has settled. Snapshots ride along.
     pub(super) async fn follow_expiries(self: Rc<Self>) -> Result<(), Refusal> {
         loop {
             let changed = self.map.changed().wait();
@@ -88,13 +90,16 @@ impl Leader {
 
     fn next_expiry_command(&self) -> Option<Command> {
         let (map, logged) = (self.map.get(), self.records().expiries());
-        if map.expiry > logged.fenced {
+        let (records, snapshots) = (self.records(), Vec::from_iter(map.snapshots.keys().copied()));
+        if map.expiry > logged.fenced
+            || records.snapshots_after(&snapshots, map.expiry) != records.snapshots()
+        {
             let unlogged = map.sessions.iter().filter(|(_, info)| info.expiry > logged.fenced);
             let sessions = unlogged.map(|(&node, info)| Expired {
                 session: SessionId { node, incarnation: info.expired_through },
                 number: info.expiry,
             });
-            return Some(Command::fence(map.expiry, sessions.collect()));
+            return Some(Command::fence(map.expiry, sessions.collect(), snapshots));
         }
         let through = map.expiry_settled.min(logged.fenced);
         (through > logged.released).then_some(Command::Settle { through })

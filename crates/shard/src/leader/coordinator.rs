@@ -12,7 +12,7 @@ use std::{
 
 use baton_host::{Either, Map, Time, race};
 use baton_wire::{
-    Call, Ino, NodeId, SessionId, ShardId,
+    Call, Ino, SessionId, ShardId,
     map::ShardInfo,
     shard::{Change, Refusal},
 };
@@ -328,20 +328,11 @@ impl Leader {
                     Some(answer @ (Ok(_) | Err(Refusal::Fenced))) => return answer,
                     Some(Err(Refusal::Working | Refusal::Advancing)) => continue,
                     Some(Err(Refusal::NotLeader(Some(hint)))) => Some(hint),
-                    _ => self.guess_leader(shard, next),
+                    _ => self.map.guess_leader(shard, next),
                 };
                 self.host().sleep(RETRY).await;
             }
         };
         self.host().timeout(patience, asking).await.unwrap_or(Err(Refusal::Unavailable))
-    }
-
-    /// The map's leader, unless that has just failed: then any member, which may know better.
-    fn guess_leader(&self, shard: ShardId, failed: Option<NodeId>) -> Option<NodeId> {
-        let map = self.map.get();
-        let info = map.shards.get(&shard)?;
-        let members = &info.seats.members;
-        let any = members.get(self.host().random_below(members.len() as u64) as usize);
-        info.leader.filter(|node| Some(*node) != failed).or(any.map(|member| member.node))
     }
 }

@@ -16,6 +16,7 @@ mod participant;
 mod pushes;
 mod query;
 mod recall;
+mod snapshots;
 mod steering;
 mod submit;
 mod tokens;
@@ -286,7 +287,7 @@ impl Leader {
     }
 
     fn records(&self) -> Records<'_> {
-        Records(self.group.table())
+        Records::of(self.group.table())
     }
 
     /// A draft to read or rehearse in. It is never committed.

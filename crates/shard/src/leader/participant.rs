@@ -120,6 +120,7 @@ impl Leader {
             // never have seen the intent, must not give it.
             return self.confirm().await;
         }
+        self.know_expiry(expiry).await;
         let leader = self.clone();
         let logging =
             async move { leader.propose(Command::Finish { txn, commit, expiry }).await.map(drop) };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use baton_wire::{
     Errno, Ino, SessionId,
-    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Kind, Timestamp},
+    fs::{CHUNK_MAX, Data, Extent, FILE_SIZE_MAX, Kind, Piece, Timestamp},
     shard::Detail,
     times::{NANOS_PER_SECOND, Written},
     token::{Token, WriteToken},
@@ -12,7 +12,7 @@ use baton_wire::{
 
 use super::{
     draft::{Draft, Halt},
-    extents::{Piece, Splice},
+    extents::Splice,
     inode::Writer,
 };
 

@@ -5,11 +5,11 @@
 //! or changes it, and the change is not answered. So it is as atomic as a small one, and the
 //! shard's other files carry on.
 
-use baton_wire::Ino;
+use baton_wire::{Ino, fs::Piece};
 
 use super::{
     draft::Draft,
-    extents::{self, Piece},
+    extents,
     records::{Records, Space},
 };
 

@@ -286,9 +286,9 @@ impl<'a> Draft<'a> {
             extents::splice(self.records, self.index, inode, splice, self.cut_max);
             self.outcome.left_cut = inode.has_cut;
         }
-        for (ino, loaded) in self.inodes.iter_mut().filter(|(_, loaded)| loaded.dirty) {
+        for loaded in self.inodes.values_mut().filter(|loaded| loaded.dirty) {
             loaded.inode.changed_at = self.index;
-            self.records.put(Space::Inode.of(*ino), &loaded.inode);
+            self.records.put_inode(&loaded.inode);
         }
         for (key, value) in self.writes {
             match value {

@@ -2,15 +2,14 @@
 //!
 //! Extents never overlap and never reach beyond the file's size, unless it has a cut. Each chunk
 //! has a count of the extents and waiting pieces that name it, and joins the garbage when that
-//! falls to zero.
+//! falls to zero, unless a snapshot has pinned it.
 
 use std::collections::BTreeMap;
 
 use baton_wire::{
     ChunkId, Ino, NodeId, SessionId, TrioId,
-    fs::{CHUNK_MAX, ChunkRef, Data, Extent, Layout},
+    fs::{CHUNK_MAX, ChunkRef, Data, Extent, Layout, Piece},
 };
-use serde::{Deserialize, Serialize};
 
 use super::{
     inode::Inode,
@@ -35,12 +34,6 @@ struct Weight {
     inline: u64,
 }
 
-#[derive(Serialize, Deserialize)]
-pub enum Piece {
-    Data(Extent),
-    Hole(u64, u64),
-}
-
 /// Pieces to lay over a file, in order.
 pub struct Splice {
     pub ino: Ino,
@@ -53,24 +46,31 @@ pub struct Splice {
 pub type Count = (u64, TrioId, u32);
 
 impl Records<'_> {
-    /// The chunk as the extents that name it describe it.
+    /// The chunk as the present extents that name it describe it.
     pub fn named(self, id: ChunkId) -> Option<ChunkRef> {
         self.get::<Count>(count_key(id)).map(|(_, trio, len)| ChunkRef { id, trio, len })
     }
 
-    /// The first `limit` chunks behind `after` that anything names.
+    /// The first `limit` chunks behind `after` that anything names, now or in a snapshot.
     pub fn named_after(self, after: Option<ChunkId>, limit: usize) -> Vec<ChunkRef> {
-        let all = Space::Chunk.key();
-        let counts =
-            self.scan::<Count>(after.map_or(all, |it| count_key(it).next()), all.end(), limit);
-        counts
-            .into_iter()
-            .map(|(key, (_, trio, len))| ChunkRef { id: counted(key), trio, len })
-            .collect()
+        let counts = [Space::Chunk, Space::Pin].into_iter().flat_map(|space| {
+            let from = after.map_or(space.key(), |it| chunk_key(space, it).next());
+            self.scan::<Count>(from, space.key().end(), limit)
+        });
+        let mut chunks = Vec::from_iter(counts.map(|(key, (_, trio, len))| ChunkRef {
+            id: counted(key),
+            trio,
+            len,
+        }));
+        chunks.sort_by_key(|ChunkRef { id, .. }| (id.ino, id.session, id.seq));
+        chunks.dedup();
+        chunks.truncate(limit);
+        chunks
     }
 
+    /// Now or in a snapshot.
     pub fn is_named(self, chunk: ChunkId) -> bool {
-        self.has(count_key(chunk))
+        self.has(count_key(chunk)) || self.is_pinned(chunk)
     }
 
     /// The extents from `from` on: those within `len` bytes, and some more, within bounds.
@@ -91,7 +91,7 @@ impl Records<'_> {
                     return layout;
                 }
                 weight.extents += 1;
-                weight.inline += inline_size(&extent.data);
+                weight.inline += extent.data.inline_size();
                 layout.extents.push(extent);
             }
             match batch.last() {
@@ -269,7 +269,7 @@ impl<'a> Editor<'a> {
 
     fn tally(&mut self, data: &Data, sign: i64) {
         self.parts += sign;
-        self.inline += sign * inline_size(data) as i64;
+        self.inline += sign * data.inline_size() as i64;
         self.allocated += sign * data.size() as i64;
         self.count(data, sign);
     }
@@ -296,12 +296,16 @@ impl<'a> Editor<'a> {
         for (chunk, (ChunkRef { trio, len, .. }, change)) in self.counts {
             let key = count_key(chunk);
             let count = self.records.get::<Count>(key).map_or(0, |(count, ..)| count);
-            match count.saturating_add_signed(change) {
-                0 => {
-                    self.records.delete(key);
-                    reclaim::enqueue_garbage(self.records, index, chunk, trio);
-                }
-                count => self.records.put(key, &(count, trio, len)),
+            let new_count = count.saturating_add_signed(change);
+            match new_count {
+                0 => self.records.delete(key),
+                _ => self.records.put(key, &(new_count, trio, len)),
+            }
+            if count.min(new_count) == 0 && self.records.is_pinned(chunk) {
+                let sign = i64::from(count > 0) - i64::from(new_count > 0);
+                self.records.count_pinned_bytes(sign * i64::from(len));
+            } else if new_count == 0 {
+                reclaim::enqueue_garbage(self.records, index, chunk, trio);
             }
         }
     }
@@ -315,10 +319,6 @@ fn merge(first: &Extent, second: &Extent) -> Option<Extent> {
     })
 }
 
-fn inline_size(data: &Data) -> u64 {
-    if matches!(data, Data::Inline(_)) { data.size() } else { 0 }
-}
-
 fn to_extent((key, data): (Key, Data)) -> Extent {
     Extent { offset: key.number(1), data }
 }
@@ -328,7 +328,11 @@ fn extent_key(ino: Ino, offset: u64) -> Key {
 }
 
 fn count_key(chunk: ChunkId) -> Key {
-    Space::Chunk.of(chunk.ino).and_session(chunk.session).and(chunk.seq)
+    chunk_key(Space::Chunk, chunk)
+}
+
+pub fn chunk_key(space: Space, chunk: ChunkId) -> Key {
+    space.of(chunk.ino).and_session(chunk.session).and(chunk.seq)
 }
 
 fn counted(key: Key) -> ChunkId {

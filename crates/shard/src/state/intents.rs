@@ -12,6 +12,7 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::{
+    Outcome,
     draft::{Draft, Footprint, Stall},
     records::{Key, Records, Space},
     steps::{self, MOVE_LOCK, Step},
@@ -116,6 +117,13 @@ impl Records<'_> {
         intents.into_iter().map(|(key, intent)| (TxnId::from_key(key), intent))
     }
 
+    /// The inodes that a transaction may yet change in this snapshot.
+    pub fn claimed_in(self, snapshot: u64) -> Vec<Ino> {
+        let is_older = |txn: TxnId| self.birth(txn.key(Space::Intent)) < Some(snapshot);
+        let steps = self.intents().filter(|(txn, _)| is_older(*txn)).flat_map(|(_, it)| it.steps);
+        steps.filter_map(|step| step.claim()).map(|(ino, _)| ino).collect()
+    }
+
     pub fn decisions(self) -> impl Iterator<Item = (TxnId, Decision)> + use<> {
         let decisions = self.under(Space::Decision.key(), usize::MAX);
         decisions.into_iter().map(|(key, decision)| (TxnId::from_key(key), decision))
@@ -159,23 +167,41 @@ pub fn prepare(draft: &mut Draft, prepare: Prepare) {
     draft.put(prepare.txn.key(Space::Intent), &intent);
 }
 
-pub fn finish(draft: &mut Draft, txn: TxnId, commit: Option<u64>) {
-    let Some(Intent { vote, now, steps }) = draft.records.intent(txn) else { return };
+/// `decided_at` is the expiry number that the coordinator had logged when it decided. A commit belongs
+/// to every later snapshot, including those that this shard has taken meanwhile.
+pub fn finish(mut draft: Draft, txn: TxnId, commit: Option<u64>, decided_at: u64) -> Outcome {
+    let Draft { records, shard, index, .. } = draft;
+    let Some(intent) = records.intent(txn) else { return draft.commit() };
+    let Intent { vote, ref steps, .. } = intent;
     let commits = commit == Some(vote.index) && vote.outcome.is_ok();
     draft.delete(txn.key(Space::Intent));
-    set_claims(draft, &steps, false);
+    set_claims(&mut draft, steps, false);
     draft.outcome.freed.extend(steps.iter().filter_map(Step::claim).map(|(ino, _)| ino));
-    match (is_birth(&steps), commits, vote.outcome) {
-        (true, false, Ok(Some(unborn))) => draft.remove(unborn.ino),
-        (false, true, _) => {
-            draft.now = now;
-            // The claims have kept true whatever the vote rested on.
-            let result = steps::run(draft, &steps);
-            if !matches!(result, Ok(Ok(_))) {
-                tracing::error!(?txn, ?steps, ?result, "a committed transaction did not apply");
-            }
-        }
+    let is_due = commits && !is_birth(steps);
+    match vote.outcome {
+        _ if is_due => carry_out(&mut draft, txn, &intent),
+        Ok(Some(unborn)) if is_birth(steps) && !commits => draft.remove(unborn.ino),
         _ => {}
+    }
+    let outcome = draft.commit();
+    if is_due && decided_at < records.keeping().latest && !cfg!(sabotage = "late-commits") {
+        // Each has the claims, since the coordinator had logged the number that came with the vote.
+        for snapshot in records.snapshots().into_iter().filter(|it| decided_at < *it) {
+            let mut draft = Draft::new(records.at(snapshot), shard, index);
+            set_claims(&mut draft, steps, false);
+            carry_out(&mut draft, txn, &intent);
+            draft.commit();
+        }
+    }
+    outcome
+}
+
+fn carry_out(draft: &mut Draft, txn: TxnId, Intent { now, steps, .. }: &Intent) {
+    draft.now = *now;
+    // The claims have kept true whatever the vote rested on.
+    let result = steps::run(draft, steps);
+    if !matches!(result, Ok(Ok(_))) {
+        tracing::error!(?txn, ?steps, ?result, "a committed transaction did not apply");
     }
 }
 

@@ -17,10 +17,13 @@ pub mod intents;
 pub mod locks;
 mod namespace;
 pub mod owners;
+mod past;
 pub mod promises;
+mod reading_past;
 pub mod reclaim;
 pub mod records;
 pub mod sessions;
+mod snapshots;
 pub mod steps;
 #[cfg(test)]
 mod tests;
@@ -67,7 +70,7 @@ pub enum Command {
     Fence {
         through: u64,
         sessions: Vec<Expired>,
-        /// Reserved for the numbers of the map's snapshots.
+        /// The numbers of all the snapshots in the map that has reached `through`, in order.
         #[serde(with = "Since::<6>")]
         snapshots: Vec<u64>,
         /// Reserved for the map's floor under forgotten nodes.
@@ -106,11 +109,13 @@ pub enum Command {
     Mend(Box<Mending>),
     /// Promises to withhold a file from a mount that has closed it.
     Withhold { ino: Ino, promise: promises::Promise },
+    /// Removes some of the versions that only dropped snapshots had.
+    Prune,
 }
 
 impl Command {
-    pub fn fence(through: u64, sessions: Vec<Expired>) -> Self {
-        Self::Fence { through, sessions, snapshots: Vec::new(), forgotten_through: None }
+    pub fn fence(through: u64, sessions: Vec<Expired>, snapshots: Vec<u64>) -> Self {
+        Self::Fence { through, sessions, snapshots, forgotten_through: None }
     }
 }
 
@@ -134,14 +139,17 @@ impl Machine for ShardMachine {
     type Outcome = Outcome;
 
     fn apply(&self, table: &Table, index: u64, command: Command) -> Outcome {
-        let mut draft = Draft::new(Records(table), self.0, index);
+        let mut draft = Draft::new(Records::of(table), self.0, index);
         match command {
             Command::MakeRoot { now } => make_root(&mut draft, now),
             Command::Change(order) => change::apply(&mut draft, &order),
             Command::Prepare(prepare) => intents::prepare(&mut draft, *prepare),
-            Command::Finish { txn, commit, .. } => intents::finish(&mut draft, txn, commit),
+            Command::Finish { txn, commit, expiry } => {
+                return intents::finish(draft, txn, commit, expiry);
+            }
             Command::Forget { txns } => intents::forget(draft.records, &txns),
-            Command::Fence { through, sessions, .. } => {
+            Command::Fence { through, sessions, snapshots, .. } => {
+                snapshots::follow(draft.records, &snapshots, through);
                 sessions::fence(&draft, through, &sessions);
             }
             Command::Settle { through } => sessions::settle(&mut draft, through),
@@ -164,6 +172,7 @@ impl Machine for ShardMachine {
             }
             Command::Mend(mending) => fixes::apply(&mut draft, &mending),
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
+            Command::Prune => snapshots::prune(draft.records, index),
         }
         draft.commit()
     }

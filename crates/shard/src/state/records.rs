@@ -12,7 +12,7 @@ use baton_wire::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::inode::Inode;
+use super::{inode::Inode, past::Slot};
 
 /// The kinds of record, each with the numbers in its key. They are stored: never renumber them.
 #[derive(Clone, Copy)]
@@ -57,9 +57,21 @@ pub enum Space {
     Cut = 18,
     /// Trio: the least `seq` that a new chunk of it may have. Few trios have one.
     TrioFloor = 19,
+    /// The numbers of the snapshots that are kept.
+    Snapshots = 20,
+    /// The latest of those, and what they all cost.
+    Keeping = 21,
+    /// Space, inode, number, last snapshot: an old version of a record.
+    Version = 22,
+    /// Last snapshot, birth, space, inode, number: there is such a version.
+    Lifespan = 23,
+    /// As `Chunk`: how many old versions name that chunk.
+    Pin = 24,
+    /// Snapshot: it has been dropped, and pruning has reached this key.
+    Dropped = 25,
 }
 
-const NUMBERS_MAX: usize = 4;
+const NUMBERS_MAX: usize = 5;
 /// One more than the longest key, which leaves room for [`Key::end`] and [`Key::next`].
 const KEY_CAPACITY: usize = 1 + 8 * NUMBERS_MAX + 1;
 
@@ -142,15 +154,28 @@ pub struct Born<T> {
 
 /// Typed access to a table. A value that cannot be decoded poisons it and reads as absent.
 #[derive(Clone, Copy)]
-pub struct Records<'a>(pub &'a Table);
+pub struct Records<'a> {
+    pub(super) table: &'a Table,
+    pub(super) snapshot: Option<u64>,
+}
 
-impl Records<'_> {
+impl<'a> Records<'a> {
+    pub fn of(table: &'a Table) -> Self {
+        Self { table, snapshot: None }
+    }
+
+    /// Reads and writes single records as this snapshot has them. Scans, and the spaces that no
+    /// snapshot has, still show the present, and writes to those spaces are dropped.
+    pub fn at(self, snapshot: u64) -> Self {
+        Self { snapshot: Some(snapshot), ..self }
+    }
+
     pub fn get<T: DeserializeOwned>(self, key: Key) -> Option<T> {
-        self.decode(&self.0.get(key.as_slice())?)
+        self.decode(&self.value(key)?)
     }
 
     pub fn has(self, key: Key) -> bool {
-        self.0.get(key.as_slice()).is_some()
+        self.value(key).is_some()
     }
 
     pub fn put(self, key: Key, value: &impl Serialize) {
@@ -158,22 +183,50 @@ impl Records<'_> {
     }
 
     pub fn encode(self, record: &impl Serialize) -> Vec<u8> {
-        let level = self.0.level();
-        let birth = if level > Level::UNMARKED { self.expiries().fenced } else { 0 };
-        level.encode(&Born { birth, record })
+        let birth = if self.table.level() > Level::UNMARKED { self.expiries().fenced } else { 0 };
+        self.encode_born(birth, record)
+    }
+
+    pub(super) fn encode_born(self, birth: u64, record: &impl Serialize) -> Vec<u8> {
+        self.table.level().encode(&Born { birth, record })
     }
 
     pub fn birth(self, key: Key) -> Option<u64> {
-        self.decode_born::<()>(&self.0.get(key.as_slice())?).map(|born| born.birth)
+        self.birth_of(&self.value(key)?)
+    }
+
+    pub(super) fn birth_of(self, value: &[u8]) -> Option<u64> {
+        self.decode_born::<()>(value).map(|born| born.birth)
     }
 
     pub fn put_encoded(self, key: Key, value: Vec<u8>) {
+        match (self.snapshot, Slot::of(key)) {
+            (Some(snapshot), Some(slot)) => {
+                Self::of(self.table).revise(snapshot, slot, Some(value.into()));
+            }
+            (Some(_), None) => {}
+            (None, slot) => {
+                slot.inspect(|slot| self.preserve(key, *slot));
+                self.store(key, value);
+            }
+        }
+    }
+
+    /// With no regard for snapshots.
+    pub(super) fn store(self, key: Key, value: Vec<u8>) {
         // The table may keep the value for long, so it should not keep spare capacity too.
-        self.0.put(key.as_slice(), value.into_boxed_slice());
+        self.table.put(key.as_slice(), value.into_boxed_slice());
     }
 
     pub fn delete(self, key: Key) {
-        self.0.delete(key.as_slice());
+        match (self.snapshot, Slot::of(key)) {
+            (Some(snapshot), Some(slot)) => Self::of(self.table).revise(snapshot, slot, None),
+            (Some(_), None) => {}
+            (None, slot) => {
+                slot.inspect(|slot| self.preserve(key, *slot));
+                self.table.delete(key.as_slice());
+            }
+        }
     }
 
     /// The first `limit` records with `from <= key < to`.
@@ -181,7 +234,7 @@ impl Records<'_> {
         if from.as_slice() >= to.as_slice() {
             return Vec::new();
         }
-        let records = self.0.range(from.as_slice(), to.as_slice(), limit);
+        let records = self.table.range(from.as_slice(), to.as_slice(), limit);
         records.iter().filter_map(|(k, v)| Some((Key::stored(k), self.decode(v)?))).collect()
     }
 
@@ -192,14 +245,14 @@ impl Records<'_> {
 
     /// The last record with `from <= key < to`.
     pub fn last<T: DeserializeOwned>(self, from: Key, to: Key) -> Option<(Key, T)> {
-        let (key, value) = self.0.last_in(from.as_slice(), to.as_slice())?;
+        let (key, value) = self.table.last_in(from.as_slice(), to.as_slice())?;
         Some((Key::stored(&key), self.decode(&value)?))
     }
 
-    /// Deletes the records with `from <= key < to`.
+    /// Deletes the records with `from <= key < to`, in a space that no snapshot has.
     pub fn clear(self, from: Key, to: Key) {
-        for (key, _) in self.0.range(from.as_slice(), to.as_slice(), usize::MAX) {
-            self.0.delete(&key);
+        for (key, _) in self.table.range(from.as_slice(), to.as_slice(), usize::MAX) {
+            self.table.delete(&key);
         }
     }
 
@@ -240,11 +293,18 @@ impl Records<'_> {
         stored.flatten().unwrap_or_default()
     }
 
-    fn decode<T: DeserializeOwned>(self, value: &[u8]) -> Option<T> {
+    fn value(self, key: Key) -> Option<Bytes> {
+        match self.snapshot.and_then(|snapshot| Some((snapshot, Slot::of(key)?))) {
+            Some((snapshot, slot)) => self.value_in(snapshot, key, slot),
+            None => self.table.get(key.as_slice()),
+        }
+    }
+
+    pub(super) fn decode<T: DeserializeOwned>(self, value: &[u8]) -> Option<T> {
         self.decode_born(value).map(|born| born.record)
     }
 
     fn decode_born<T: DeserializeOwned>(self, value: &[u8]) -> Option<Born<T>> {
-        Level::decode(value).map_err(|error| self.0.reject("a shard's record", error)).ok()
+        Level::decode(value).map_err(|error| self.table.reject("a shard's record", error)).ok()
     }
 }

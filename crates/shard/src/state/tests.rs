@@ -4,6 +4,7 @@ mod fuzz;
 mod golden;
 mod heirs;
 mod owners;
+mod snapshots;
 
 use std::collections::BTreeSet;
 
@@ -35,7 +36,7 @@ impl Shard {
     }
 
     fn records(&self) -> Records<'_> {
-        Records(&self.table)
+        Records::of(&self.table)
     }
 
     fn inode(&self, ino: Ino) -> Inode {
@@ -275,7 +276,7 @@ fn a_change_that_reaches_the_log_after_its_fence_has_no_effect() {
     let mut shard = Shard::new();
     let ino = shard.make(Ino::ROOT, "f", Kind::File, ROOT_USER);
     let order = shard.rehearse(unlink("f", ROOT_USER));
-    shard.apply(Command::fence(1, vec![Expired { session: SESSION, number: 1 }]));
+    shard.apply(Command::fence(1, vec![Expired { session: SESSION, number: 1 }], Vec::new()));
     assert!(shard.apply(Command::Change(order)).receipt.is_none());
     assert_eq!(shard.inode(ino).attr.nlink, 1);
 }
@@ -421,7 +422,7 @@ fn a_session_is_released_although_its_node_has_expired_again() {
     for incarnation in 1..=6 {
         let number = u64::from(incarnation);
         let sessions = vec![Expired { session: life(incarnation), number }];
-        shard.apply(Command::fence(number, sessions));
+        shard.apply(Command::fence(number, sessions, Vec::new()));
         shard.apply(Command::Settle { through: number - 1 });
         assert!(!shard.records().is_released(life(incarnation)), "released before it settled");
         assert!(shard.records().is_released(life(incarnation.saturating_sub(1))));
@@ -456,9 +457,9 @@ fn a_record_has_the_level_of_the_entry_that_wrote_it_and_from_6_on_a_birth() {
         shard.table.apply(&ShardMachine(ShardId(0)), index, &level.encode(&command)).unwrap();
         shard.table.get(key.as_slice()).unwrap_or_default()
     };
-    stored_after(Level(5), Command::fence(3, Vec::new()));
+    stored_after(Level(5), Command::fence(3, Vec::new(), Vec::new()));
     assert_eq!(stored_after(Level(5), Command::Calm { through: 9 }), [9][..]);
-    assert_eq!(Records(&shard.table).birth(key), Some(0));
+    assert_eq!(Records::of(&shard.table).birth(key), Some(0));
     assert_eq!(stored_after(Level(6), Command::Calm { through: 9 }), [0x86, 0, 3, 9][..]);
-    assert_eq!(Records(&shard.table).birth(key), Some(3));
+    assert_eq!(Records::of(&shard.table).birth(key), Some(3));
 }

@@ -4,7 +4,10 @@
 //! one that was saved must be seen from then on, and one that was buffered and never saved may be
 //! lost, but can never land later. That second rule is the fence.
 
-use super::search::{Fate, Step, linearize};
+use super::{
+    search::{Fate, Step, linearize},
+    snapshots::PHOTOGRAPHER,
+};
 use crate::{
     cells::GARBAGE,
     history::{Event, FileEvent, History, is_failure},
@@ -61,12 +64,15 @@ fn step(this: &FileEvent, all: &[FileEvent]) -> Option<Step<FileOp>> {
     let answers = all.iter().map(|other| &other.event).filter(|other| other.error.is_none());
     let fenced_by = error.and_then(|_| answers.filter(is_successor).map(|other| other.end).min());
     let mut changes = all.iter().filter(|other| !File::only_observes(&other.event.op));
+    let passes_writers = matches!(op, FileOp::Size(_)) || actor == PHOTOGRAPHER;
     let fate = match &op {
         FileOp::Read(_) | FileOp::Size(_) if error.is_some() => return None,
-        FileOp::Read(row) if changes.any(|change| shows_own_unsaved(&this.event, row, change)) => {
+        FileOp::Read(row)
+            if changes.clone().any(|change| shows_own_unsaved(&this.event, row, change)) =>
+        {
             return None;
         }
-        FileOp::Size(_) if changes.any(|change| is_buffered_during(&this.event, change)) => {
+        _ if passes_writers && changes.any(|change| is_buffered_during(&this.event, change)) => {
             return None;
         }
         FileOp::Read(_) | FileOp::Size(_) => Fate::Certain,
@@ -84,7 +90,7 @@ fn shows_own_unsaved(read: &Event<FileOp>, row: &[u32], change: &FileEvent) -> b
         && change.event.op.id().is_some_and(|id| row.contains(&id))
 }
 
-/// `stat` recalls no writer, so it promises nothing about a write until that is saved.
+/// `stat` and a snapshot recall no writer, so they promise nothing about a write until that is saved.
 fn is_buffered_during(stat: &Event<FileOp>, change: &FileEvent) -> bool {
     change.event.start < stat.end && change.saved.is_none_or(|saved| saved > stat.start)
 }

@@ -34,9 +34,9 @@ impl Nemesis {
     }
 
     pub(super) async fn expect_no_harm(&self) -> Result<Expectation, Violation> {
-        match self.cluster.map().await.expiry {
-            0 => Ok(Expectation::new(Vec::new(), PROMISED, PROMISED)),
-            _ => Err(Violation::new("healthy leases", "a session did not survive its handover")),
+        match self.cluster.has_any_session_expired().await {
+            false => Ok(Expectation::new(Vec::new(), PROMISED, PROMISED)),
+            true => Err(Violation::new("healthy leases", "a session did not survive its handover")),
         }
     }
 

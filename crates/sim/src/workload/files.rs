@@ -32,7 +32,9 @@ pub struct Shared {
 impl Shared {
     pub async fn new(program: &mut Program, dir: Ino, units: &[usize]) -> Result<Self, Errno> {
         let ino = program.make(dir, &program.number().to_string(), Kind::File).await?;
-        Ok(Self { ino, unit: program.rng.pick(units) })
+        let unit = program.rng.pick(units);
+        program.cluster.history.units.borrow_mut().insert(ino, unit);
+        Ok(Self { ino, unit })
     }
 
     pub fn offset(self, cell: usize) -> u64 {

@@ -13,7 +13,7 @@ use super::{Program, Workload, failure};
 use crate::{cells, history::FrameOp, name};
 
 const LINGER: Duration = Duration::from_secs(6);
-const UNIT: usize = 6000;
+pub const UNIT: usize = 6000;
 /// In cells: empty, kept in the shard, and stored in a chunk.
 const SIZES: [usize; 5] = [0, 1, 3, 4, 7];
 

@@ -16,6 +16,8 @@ use crate::{
 
 /// How many of the latest directories and files are in play.
 const RECENT: usize = 4;
+/// A directory has at most this many names, which are numbers from 0.
+pub const NAMES_MAX: u8 = 4;
 
 pub struct Races {
     roots: Vec<Ino>,
@@ -53,7 +55,13 @@ impl Races {
         }
         program.cluster.history.roots.replace(roots.clone());
         let (dirs, files, hot) = Default::default();
-        Ok(Self { roots, names: program.rng.within(2..5) as u8, dirs, files, hot })
+        Ok(Self {
+            roots,
+            names: program.rng.within(2..u64::from(NAMES_MAX) + 1) as u8,
+            dirs,
+            files,
+            hot,
+        })
     }
 
     fn any_dir(&self, program: &mut Program) -> Ino {

@@ -21,7 +21,7 @@ use futures::future::join;
 use crate::script::{MILLI, MINUTE, ROOT, SECOND, big};
 
 /// Where the first chunk's image starts in a segment, and a little more.
-const FIRST_IMAGE: u64 = 16 * 1024 + 100;
+pub const FIRST_IMAGE: u64 = 16 * 1024 + 100;
 
 /// A cluster with one file, of one chunk, whose three holders are the majority of no Raft group.
 struct Scene {
@@ -153,7 +153,7 @@ impl Scene {
     }
 }
 
-fn segments(cluster: &Cluster, node: NodeId) -> Vec<String> {
+pub fn segments(cluster: &Cluster, node: NodeId) -> Vec<String> {
     let paths = cluster.world.files(node).into_iter().map(|(path, _)| path);
     paths.filter(|path| path.starts_with("store/segments/")).collect()
 }
@@ -491,6 +491,21 @@ fn the_status_is_not_safe_while_a_chunk_is_only_on_two_nodes_that_are_away() {
         away.into_iter().for_each(|node| cluster.world.kill(node));
         cluster.world.clear_filter();
         assert_ne!(scene.safety_after(180).await, Safety::Safe);
+    });
+}
+
+#[test]
+fn a_repair_waits_for_a_chunk_of_a_snapshot_that_only_absent_nodes_have() {
+    play(async |scene, cluster| {
+        let snapshot = cluster.snapshots().await.take("before").await.unwrap();
+        scene.mount.truncate(scene.ino, 0).await.unwrap();
+        let away = scene.restart_one_and_lose_two(FILES_AND_ROLL).await;
+        assert_eq!(scene.safety_after(180).await, Safety::Unavailable);
+        cluster.start(away[0]);
+        cluster.until(|status| status.safety == Safety::Safe).await;
+        cluster.world.kill(away[0]);
+        let picture = baton_sim::picture(&cluster.snapshots().await, snapshot).await.unwrap();
+        assert!(picture["/f"].bytes == big(1));
     });
 }
 

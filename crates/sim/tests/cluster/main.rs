@@ -25,6 +25,7 @@ mod rollbacks;
 mod script;
 mod seeds;
 mod slow_links;
+mod snapshots;
 mod space;
 mod succession;
 mod syncs;

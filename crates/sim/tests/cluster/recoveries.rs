@@ -167,6 +167,22 @@ fn recovery_refounds_a_shard_on_its_one_or_two_survivors() {
 }
 
 #[test]
+fn recovery_keeps_a_snapshot_and_marks_it_as_suspect() {
+    tell(3, 12, async |cluster| {
+        let (lost, _) = prepare(cluster, |map| nodes_of_a_shard(map, 3)).await;
+        let reader = cluster.snapshots().await;
+        let root = baton_snapshot::Frozen::root_of(reader.take("before").await.unwrap());
+        let listed = reader.children(root).await.unwrap();
+        destroy(cluster, &lost);
+        recover(cluster, &lost).await;
+        reader.take("after").await.unwrap();
+        assert_eq!(reader.children(root).await, Ok(listed));
+        let snapshots = cluster.map().await.snapshots.into_values();
+        assert_eq!(Vec::from_iter(snapshots.map(|it| it.is_suspect)), [true, false]);
+    });
+}
+
+#[test]
 fn recovery_from_three_destroyed_council_disks_costs_no_file_whose_chunks_survive() {
     for (seed, has_blackout) in [(0, false), (1, true)] {
         tell(seed, 12, async |cluster| {

@@ -110,6 +110,6 @@ impl Stage {
     }
 
     pub async fn expiries(&self) -> u64 {
-        self.map().await.expiry
+        self.map().await.sessions.values().map(|info| u64::from(info.expired_through)).sum()
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_sim::name;
-use baton_wire::NodeId;
+use baton_wire::{NodeId, snapshot::DropSnapshot};
 use bytes::Bytes;
 
 use crate::script::{MINUTE, ROOT, SECOND, Stage, play_once};
@@ -57,6 +57,9 @@ fn after_an_hour_of_churn_and_deleting_everything_disk_use_is_near_its_start() {
         let before = used(stage);
         for file in files.keys() {
             stage.a.remove(ROOT, file, false).await.unwrap();
+        }
+        for snapshot in stage.map().await.snapshots.into_keys() {
+            stage.ask(DropSnapshot(snapshot)).await;
         }
         stage.world.sleep(3 * MINUTE).await;
         let after = used(stage);

@@ -7,6 +7,7 @@ use baton_wire::{
     Role,
     activity::{Activity, BUCKETS, ShardTraffic, Times, Work},
     admin::{NodeStatus, Status},
+    snapshot::Summary,
 };
 use rustix::time::{ClockId, clock_gettime};
 
@@ -106,6 +107,14 @@ pub fn of_cluster(status: &Status) -> String {
     figures.into_iter().for_each(|(name, help, value)| page.gauge(name, help, value));
     page.gauge("baton_capacity_bytes", "Room for files, after three copies.", status.usage.total);
     page.gauge("baton_free_bytes", "What is left of that.", status.usage.free);
+    let Summary { named, scheduled, pinned, lacks_room } = status.snapshots;
+    page.gauge("baton_snapshots", "Named and scheduled snapshots.", named + scheduled);
+    page.gauge("baton_snapshot_bytes", "What only snapshots keep.", pinned);
+    page.gauge(
+        "baton_snapshots_lack_room",
+        "1 while full disks stop the schedule.",
+        u8::from(lacks_room),
+    );
     page.gauge("baton_rebuild_bytes", "Still to be copied.", status.bytes_to_copy);
     let known = status.unverified().filter(|unverified| !unverified.may_be_older);
     page.gauge(

@@ -3,7 +3,7 @@
 use baton_golden::{calls, check_messages, check_stored, types};
 use baton_wire::{
     ChunkId, TrioId,
-    fs::{Data, Entry, Name},
+    fs::{Data, Entry, Name, Piece},
 };
 
 use crate::{
@@ -11,10 +11,11 @@ use crate::{
     state::{
         Command,
         change::Receipt,
-        extents::{Count, Piece},
+        extents::Count,
         inode::Inode,
         intents::{Decision, Intent},
         locks::Locks,
+        past::{Keeping, Version},
         records::{Born, Xattrs},
         sessions::{Expiries, Fence, Floors},
     },
@@ -39,6 +40,8 @@ fn golden_shard_entries_and_records() {
         Intent,
         Decision,
         Piece,
+        Keeping,
+        Version,
     ]);
 }
 

@@ -44,7 +44,9 @@ fn log(shard: &mut Shard, ino: Ino, (node, event): (u32, Event)) {
         }
         Event::Cancel => submit(Change::CancelLock { ino, ticket }),
         Event::Overtake => Command::Overtake { ino, ticket },
-        Event::Fence => Command::fence(through, vec![Expired { session, number: through }]),
+        Event::Fence => {
+            Command::fence(through, vec![Expired { session, number: through }], Vec::new())
+        }
         // The latest expiry is left unsettled.
         Event::Settle => Command::Settle { through: through.saturating_sub(2) },
     });

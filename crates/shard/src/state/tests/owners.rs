@@ -49,7 +49,7 @@ impl Shard {
     }
 
     fn release(&mut self, session: SessionId) {
-        self.apply(Command::fence(1, vec![Expired { session, number: 1 }]));
+        self.apply(Command::fence(1, vec![Expired { session, number: 1 }], Vec::new()));
         self.apply(Command::Settle { through: 1 });
     }
 }

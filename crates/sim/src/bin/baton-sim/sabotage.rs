@@ -18,7 +18,7 @@ const NEED_MISHAPS: [&str; 3] = ["needed-disk", "probation", "swap-report"];
 const EXPECTED_FAILURES: &str = include_str!("../../../../../expected-failures.txt");
 
 /// Each switch, and what it removes.
-const SWITCHES: [(&str, &str); 14] = [
+const SWITCHES: [(&str, &str); 15] = [
     ("fence", "the check that a change's session has not expired"),
     ("recall", "the recall of read tokens before a change"),
     ("promise", "the keeping of promises to withhold things from a mount"),
@@ -27,6 +27,10 @@ const SWITCHES: [(&str, &str); 14] = [
     ("hand-over", "the members' proof of their copies before a former holder drops its own"),
     ("absent-disk", "the keeping of the disks of nodes that an operator goes on without"),
     ("vouch", "the stores' doubts about their copies"),
+    (
+        "late-commits",
+        "the adding of a transaction to the snapshots that were taken while it finished",
+    ),
     ("old-pages", "the check that a page of the state file is the last that was written"),
     ("page-cache", "the dropping of cached pages before a file is recovered"),
     (NEED_MISHAPS[0], "the refusal to void a disk that a group or a trio needs"),

@@ -1,0 +1,140 @@
+//! `baton snapshot`, and what `status` says of snapshots.
+
+mod mount;
+mod schedule;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use baton_snapshot::Reader;
+use baton_wire::{
+    admin::Status,
+    map::{ClusterMap, Snapshot},
+    snapshot::{self, Declined, DropSnapshot, Summary},
+};
+use indicatif::HumanBytes;
+use serde_json::json;
+
+use crate::admin::{Admin, Target};
+
+/// For what is read ahead. The kernel keeps what has been read.
+const CACHE_BYTES: u64 = 128 << 20;
+/// `status` warns once less than one part in this many is free...
+const WARN_BELOW_FREE_SHARE: u64 = 5;
+/// ...if snapshots keep more than one part in this many.
+const WARN_ABOVE_PINNED_SHARE: u64 = 100;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  baton snapshot create before-cleanup
+  baton snapshot list
+  baton snapshot mount before-cleanup /mnt/then     `umount /mnt/then` ends it
+  baton snapshot delete before-cleanup")]
+pub enum Verb {
+    /// Take a snapshot of the whole tree, and keep it until it is deleted
+    Create(Named),
+    /// List the snapshots, oldest first
+    List {
+        #[command(flatten)]
+        target: Target,
+        /// Print one JSON array
+        #[arg(long)]
+        json: bool,
+    },
+    /// Delete a snapshot, and free the space that only it was keeping
+    Delete(Named),
+    /// Mount a snapshot read-only, with the permissions that the tree had
+    Mount(mount::Args),
+    /// Show or change how often snapshots are taken unasked, and how many of those are kept
+    Schedule(schedule::Args),
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The snapshot's name
+    name: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(verb: &Verb) -> Result<ExitCode> {
+    match verb {
+        Verb::Create(Named { name, target }) => target.run(async |admin| {
+            let taken = reader(&admin).await?.take(name).await;
+            taken.with_context(|| format!("cannot take the snapshot {name:?}"))?;
+            println!("Took the snapshot {name}.");
+            Ok(())
+        })?,
+        Verb::List { target, json } => list(&target.run(async |admin| map(&admin).await)?, *json),
+        Verb::Delete(Named { name, target }) => target.run(async |admin| {
+            admin.ask(&DropSnapshot(number_of(name, &map(&admin).await?)?)).await?;
+            println!("Deleted the snapshot {name}.");
+            Ok(())
+        })?,
+        Verb::Mount(args) => return mount::run(args),
+        Verb::Schedule(args) => schedule::run(args)?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Fails if the cluster can have no snapshots.
+async fn map(admin: &Admin) -> Result<ClusterMap> {
+    let map = admin.map().await?;
+    ensure!(map.level >= snapshot::LEVEL, Declined::OldLevel);
+    Ok(map)
+}
+
+pub async fn reader(admin: &Admin) -> Result<Reader> {
+    Ok(Reader::for_command(
+        admin.rpc.clone(),
+        admin.council.clone(),
+        &map(admin).await?,
+        CACHE_BYTES,
+    ))
+}
+
+pub fn number_of(name: &str, map: &ClusterMap) -> Result<u64> {
+    map.snapshot_named(name)
+        .with_context(|| format!("there is no snapshot {name:?}; see `baton snapshot list`"))
+}
+
+fn list(map: &ClusterMap, as_json: bool) {
+    let time =
+        |it: &Snapshot| jiff::Timestamp::from_second(it.taken.secs).unwrap_or_default().to_string();
+    let snapshots = map.snapshots.values();
+    if as_json {
+        let describe = |it: &Snapshot| json!({ "name": it.name, "taken": time(it), "scheduled": it.is_scheduled, "suspect": it.is_suspect });
+        return println!("{:#}", serde_json::Value::from_iter(snapshots.map(describe)));
+    }
+    let width = snapshots.clone().map(|it| it.name.chars().count()).max().unwrap_or(0);
+    for it in snapshots {
+        let kind = if it.is_scheduled { "scheduled" } else { "named" };
+        let doubt = if it.is_suspect { "; a recovery may have lost parts of it" } else { "" };
+        println!("{:width$}  {}  {kind}{doubt}", it.name, time(it));
+    }
+}
+
+pub fn describe(Summary { named, scheduled, pinned, .. }: Summary) -> String {
+    format!("{named} named and {scheduled} scheduled snapshots keep {}", HumanBytes(pinned))
+}
+
+pub fn advice(status: &Status) -> Option<String> {
+    let (Summary { named, pinned, lacks_room, .. }, usage) = (status.snapshots, status.usage);
+    let is_dear = usage.free < usage.total / WARN_BELOW_FREE_SHARE
+        && pinned > usage.total / WARN_ABOVE_PINNED_SHARE;
+    let warning = match lacks_room {
+        true => "Disks are nearly full, so no snapshot is taken by the schedule, and scheduled \
+                 ones are dropped early to free space."
+            .into(),
+        false if is_dear => format!(
+            "Space is running low, and snapshots keep {}. Once disks are nearly full, the oldest \
+             scheduled ones are dropped.",
+            HumanBytes(pinned)
+        ),
+        false => return None,
+    };
+    let of_named = " Deleting a file frees nothing while a named snapshot has it; see `baton \
+                    snapshot list`.";
+    Some(warning + if named > 0 { of_named } else { "" })
+}

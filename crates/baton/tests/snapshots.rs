@@ -1,0 +1,149 @@
+//! Snapshots on real mounts, as an operator and an artist use them.
+
+mod common;
+
+use std::{ops::Deref, process::Command, time::Duration};
+
+use common::{Cluster, small::Small, within};
+
+/// Every kind of file, in `mnt/0/show`.
+const FILL: &str = "
+    mkdir -p mnt/0/show/{shots/{a,b},many,empty} && cd mnt/0/show
+    head -c 9500000 /dev/urandom > shots/a/plate.exr
+    printf patch | dd of=shots/a/plate.exr bs=1 seek=4194302 conv=notrunc status=none
+    echo scene > shots/b/scene && ln shots/b/scene twin && ln -s shots/b latest && mkfifo pipe
+    truncate -s 20M sparse && echo end >> sparse && touch nothing $'odd \\xff name'
+    setfattr -n user.take -v 7 shots/b/scene && chown 1234:5678 shots/b/scene && chmod 640 twin
+    (cd many && seq 600 | xargs touch)
+    cd ../../..";
+
+/// Shell functions: all that can be seen of a tree, a command that must fail with some words, and an artist.
+const HELPERS: &str = r#"
+    export LC_ALL=C
+    describe() (
+        cd "$1"
+        find . -printf '%p %y %m %U %G %n %s %T@ %l\n' | sort
+        find . -type f -exec sha256sum {} + | sort
+        getfattr -d shots/b/scene
+    )
+    refused() {
+        local words=$1 said; shift
+        if said=$("$@" 2>&1); then echo "$* succeeded" >&2; return 1; fi
+        grep -qF -- "$words" <<< "$said" || { echo "$* said: $said" >&2; return 1; }
+    }
+    artist() { setpriv --reuid 1234 --regid 1234 --clear-groups "$@"; }"#;
+
+/// Unmounts the snapshots in the cluster's directory when it is dropped.
+struct Studio<'a>(&'a Cluster);
+
+impl Studio<'_> {
+    #[track_caller]
+    fn sh(&self, script: &str) -> String {
+        self.0.sh(&format!("{HELPERS}\n{script}"))
+    }
+
+    fn pinned_bytes(&self) -> u64 {
+        common::load::status(self.0)["snapshots"]["pinned_bytes"].as_u64().unwrap()
+    }
+}
+
+impl Drop for Studio<'_> {
+    fn drop(&mut self) {
+        for place in ["then", "past"] {
+            let _ = Command::new("umount").args(["-clq", place]).current_dir(self.0.dir()).output();
+        }
+    }
+}
+
+#[test]
+fn a_mounted_snapshot_has_the_tree_as_it_was_after_rm_and_the_death_of_two_nodes() {
+    let cluster = Cluster::up();
+    let studio = Studio(&cluster);
+    studio.sh(FILL);
+    studio.sh("describe mnt/1/show > before
+        baton snapshot create monday
+        echo changed > mnt/2/show/twin && rm -r mnt/2/show && touch mnt/2/later");
+    cluster.dev("kill", &["3"]);
+    cluster.dev("kill", &["4"]);
+    studio.sh("baton snapshot mount monday then
+        [ \"$(ls then)\" = show ]
+        describe then/show | diff before -
+        cp then/show/sparse copy && cmp copy then/show/sparse && [ $(stat -c %b copy) -lt 100 ]
+        flock then/show/twin true
+        refused 'Read-only file system' touch then/show/twin
+        refused 'Read-only file system' rm then/show/twin
+        umount then");
+}
+
+#[test]
+fn an_artist_copies_a_file_back_from_a_nodes_snapshots_under_its_old_permissions() {
+    let cluster = Cluster::up();
+    let studio = Studio(&cluster);
+    studio.sh(r#"sed -i "s,^# snapshots = .*,snapshots = \"$PWD/past\"," conf/0/node.toml"#);
+    cluster.dev("reload", &["0"]);
+    studio.sh(r#"[ -z "$(ls past)" ]
+        install -d -o 1234 mnt/1/work && artist sh -c 'echo one > mnt/1/work/scene'
+        for file in secret shared; do echo $file > mnt/1/$file; chmod 600 mnt/1/$file; done
+        setfacl -m u:1234:r mnt/1/shared
+        baton snapshot create monday
+        artist sh -c 'echo two > mnt/1/work/scene' && chmod 644 mnt/1/secret
+        baton snapshot create tuesday
+        artist rm mnt/1/work/scene"#);
+    let shows =
+        |names| within(Duration::from_secs(20), || (studio.sh("ls past") == names).then_some(()));
+    shows("monday\ntuesday\n");
+    studio.sh(
+        r#"artist cp past/monday/work/scene mnt/0/work/ && [ "$(cat mnt/2/work/scene)" = one ]
+        refused 'Permission denied' artist cat past/monday/secret
+        artist cat past/tuesday/secret past/monday/shared
+        [ ! past/monday/work/scene -ef past/tuesday/work/scene ]
+        refused 'Read-only file system' rmdir past/monday
+        baton snapshot delete monday"#,
+    );
+    shows("tuesday\n");
+    cluster.dev("reload", &["0"]);
+    assert_eq!(studio.sh("cat past/tuesday/work/scene"), "two\n");
+    cluster.dev("kill", &["0"]);
+    cluster.dev("up", &[]);
+    shows("tuesday\n");
+    cluster.dev("down", &[]);
+    assert_eq!(studio.sh("grep -c \"$PWD/past\" /proc/self/mountinfo || true"), "0\n");
+}
+
+#[test]
+fn bad_requests_about_snapshots_are_refused_and_change_nothing() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(r#"baton snapshot create one
+        (baton snapshot list --json; baton snapshot schedule) > before
+        grep -q 'every 5m, keeping 24 recent, 48 hourly and 30 daily' before
+        refused 'of that name already' baton snapshot create one
+        refused 'letters, digits' baton snapshot create ../up
+        refused 'no snapshot "two"' baton snapshot delete two
+        refused 'no snapshot "two"' baton snapshot mount two then
+        refused 'not empty' baton snapshot mount one conf
+        refused 'Not a directory' baton snapshot mount one before
+        refused 'with its unit' baton snapshot schedule --every 5
+        refused 'at least one recent' baton snapshot schedule --recent 0
+        (baton snapshot list --json; baton snapshot schedule) | diff before -
+        [ ! -e then ]
+        sed -i "s,^# snapshots = .*,snapshots = \"$PWD/mnt/0/past\"," conf/0/node.toml
+        refused 'side by side' baton reload -c conf/0/node.toml"#);
+}
+
+#[test]
+fn a_full_cluster_deletes_what_a_named_snapshot_has_and_gets_the_space_with_the_snapshot() {
+    let cluster = Small::up(&[128; 5]);
+    let studio = Studio(cluster.deref());
+    studio.sh("head -c 1M /dev/urandom > frame && mkdir mnt/0/out
+        for n in $(seq 400); do cp frame mnt/0/out/$n 2> /dev/null || break; done
+        [ $n -lt 400 ]
+        baton snapshot create full && rm -r mnt/1/out");
+    let patience = Duration::from_secs(60);
+    within(patience, || (studio.pinned_bytes() > 100 << 20).then_some(()));
+    studio.sh("(baton status || true) | grep 'frees nothing while a named snapshot has it'
+        baton snapshot mount full then && cmp frame then/out/1 && baton fsck --quick
+        baton snapshot delete full");
+    within(patience, || (studio.pinned_bytes() == 0).then_some(()));
+    studio.sh("refused 'Stale file handle' cat then/out/2");
+    within(patience, || studio.sh("cp frame mnt/2/again || echo full").is_empty().then_some(()));
+}

@@ -1,0 +1,163 @@
+//! Takes and drops snapshots: for operators, by the schedule, and when disks run short of room.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use baton_consensus::NotLeader;
+use baton_wire::{
+    NodeId, ShardId,
+    map::Snapshot,
+    snapshot::{self, Declined, DropSnapshot, ReportPinned, SetSchedule, Summary, TakeSnapshot},
+};
+
+use super::{Answer, Leader};
+use crate::{
+    retention,
+    state::{Command, QUORUM},
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// After one snapshot has been dropped for room, its space gets this long to come back.
+const RECLAIM_TIME: Duration = Duration::from_secs(4);
+
+/// Some free space: one part in `share` of a disk, but no more than `most` bytes.
+struct Margin {
+    share: u64,
+    most: u64,
+}
+
+/// Less than the read cache leaves free, and more than a store does.
+const FOR_CHUNKS: Margin = Margin { share: 13, most: 8 << 30 };
+/// What the shards leave free.
+const FOR_METADATA: Margin = Margin { share: 40, most: 1 << 30 };
+
+/// The bytes that each shard keeps only for snapshots, as it last told this leader.
+#[derive(Default)]
+pub struct Pinned(RefCell<BTreeMap<ShardId, u64>>);
+
+impl Leader {
+    pub async fn take_snapshot(
+        self: Rc<Self>,
+        _: NodeId,
+        TakeSnapshot { name, after }: TakeSnapshot,
+    ) -> Answer<Result<u64, Declined>> {
+        self.confirm().await?;
+        let taken = self.host().wall_clock();
+        let new = Snapshot { name, taken, is_scheduled: false, is_suspect: false };
+        let answer = || {
+            let state = self.council.state();
+            match (snapshot::check_name(&new.name), state.map().snapshot_named(&new.name)) {
+                (Ok(()), Some(number)) if number > after => Some(Ok(number)),
+                (checked, _) => checked.and(state.may_take(&new)).err().map(Err),
+            }
+        };
+        if answer().is_none() {
+            self.commit(Command::TakeSnapshot(new.clone())).await?;
+        }
+        answer().ok_or(NotLeader)
+    }
+
+    pub async fn drop_snapshot(self: Rc<Self>, _: NodeId, asked: DropSnapshot) -> Answer<()> {
+        self.confirm().await?;
+        let Some(Snapshot { name, .. }) =
+            self.council.state().map().snapshots.get(&asked.0).cloned()
+        else {
+            return Ok(());
+        };
+        tracing::info!(name, "an operator is deleting a snapshot");
+        self.commit(Command::DropSnapshots(vec![asked.0])).await
+    }
+
+    pub async fn set_schedule(
+        self: Rc<Self>,
+        _: NodeId,
+        SetSchedule(schedule): SetSchedule,
+    ) -> Answer<Result<(), Declined>> {
+        self.confirm().await?;
+        if self.council.state().map().level < snapshot::LEVEL {
+            return Ok(Err(Declined::OldLevel));
+        }
+        if schedule.check().is_ok() && self.council.state().map().schedule != schedule {
+            tracing::info!(?schedule, "an operator has changed the schedule of snapshots");
+            self.commit(Command::SetSchedule(schedule)).await?;
+        }
+        Ok(schedule.check())
+    }
+
+    pub async fn report_pinned(self: Rc<Self>, _: NodeId, report: ReportPinned) -> Answer<()> {
+        if self.council.state().map().shards.contains_key(&report.shard) {
+            self.pinned.0.borrow_mut().insert(report.shard, report.bytes);
+        }
+        Ok(())
+    }
+
+    pub(super) fn summarize_snapshots(&self) -> Summary {
+        if self.host().level().get() < snapshot::LEVEL {
+            return Summary::default();
+        }
+        let state = self.council.state();
+        let map = state.map();
+        let scheduled = map.snapshots.values().filter(|it| it.is_scheduled).count();
+        Summary {
+            named: map.snapshots.len() - scheduled,
+            scheduled,
+            pinned: self.pinned.0.borrow().values().copied().fold(0, u64::saturating_add),
+            lacks_room: self.lacks_room(),
+        }
+    }
+
+    pub(super) async fn follow_schedule(&self) {
+        let since = self.host().now();
+        loop {
+            self.host().sleep(LOOK_EVERY).await;
+            let Summary { lacks_room, pinned, .. } = self.summarize_snapshots();
+            if lacks_room && pinned > 0 {
+                self.drop_oldest_scheduled().await;
+            } else if !lacks_room && let Some(command) = self.due(self.host().now() - since) {
+                let _ = self.commit(command).await;
+            }
+        }
+    }
+
+    /// What the schedule calls for now, when this leader has been in office for so long.
+    fn due(&self, tenure: Duration) -> Option<Command> {
+        let (state, now) = (self.council.state(), self.host().wall_clock());
+        let map = state.map();
+        let schedule = Some(map.schedule).filter(|it| it.is_on)?;
+        let surplus = retention::surplus(&map.snapshots, &schedule);
+        if !surplus.is_empty() {
+            return Some(Command::DropSnapshots(surplus));
+        }
+        // The last one may have been dated by a clock that was far ahead.
+        let waited = match map.snapshots.values().rfind(|it| it.is_scheduled) {
+            Some(last) => Duration::from_secs(now.secs.abs_diff(last.taken.secs)),
+            None => tenure,
+        };
+        let next = (waited >= schedule.every).then(|| retention::scheduled_at(now))?;
+        state.may_take(&next).is_ok().then_some(Command::TakeSnapshot(next))
+    }
+
+    /// Otherwise deleting files would free nothing for a month.
+    async fn drop_oldest_scheduled(&self) {
+        let snapshots = self.council.state().map().snapshots.clone();
+        if let Some((number, oldest)) = snapshots.into_iter().find(|(_, it)| it.is_scheduled) {
+            let name = oldest.name;
+            tracing::warn!(name, "the disks are nearly full; dropping a scheduled snapshot early");
+            let _ = self.commit(Command::DropSnapshots(vec![number])).await;
+            self.host().sleep(RECLAIM_TIME).await;
+        }
+    }
+
+    /// Whether most stores are about to refuse chunks, or some group is refusing to grow.
+    fn lacks_room(&self) -> bool {
+        let (state, roster) = (self.council.state(), self.roster.borrow());
+        let lacks = |node: NodeId, Margin { share, most }| {
+            roster.last_report(node).is_some_and(|it| it.free < most.min(it.capacity / share))
+        };
+        let serving = state.map().nodes.iter().filter(|(_, info)| info.is_serving());
+        let short = serving.clone().filter(|(node, info)| info.full || lacks(**node, FOR_CHUNKS));
+        let cramped = |group| state.working_voters(group).filter(|it| lacks(*it, FOR_METADATA));
+        let short = short.count();
+        2 * short > serving.count()
+            || short >= QUORUM && state.groups().any(|(group, _)| cramped(group).count() >= QUORUM)
+    }
+}

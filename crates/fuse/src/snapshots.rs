@@ -1,0 +1,74 @@
+//! A read-only mount of one snapshot, or of a directory of them all.
+//!
+//! Nothing in a snapshot changes, so the kernel may keep all that it is given, and none of the live
+//! tree's coherence is needed. It checks permissions itself, by the owners, modes and lists of the time.
+
+mod nodes;
+mod ops;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    rc::Rc,
+    sync::Arc,
+};
+
+use baton_snapshot::Reader;
+use futures::{FutureExt, channel::oneshot};
+
+use self::ops::Server;
+use crate::kernel::{
+    connection::Connection, device::Device, mount, request, restrictions::Restrictions,
+};
+
+/// It is unmounted when dropped.
+pub struct SnapshotMount {
+    path: PathBuf,
+    device: Arc<Device>,
+    ended: oneshot::Receiver<io::Result<()>>,
+}
+
+impl SnapshotMount {
+    /// Shows the snapshot with the number `only`, or else each in a directory of its name.
+    pub async fn new(
+        reader: Reader,
+        only: Option<u64>,
+        path: &Path,
+        restrictions: Restrictions,
+    ) -> io::Result<Self> {
+        let path = mount::resolve(path)?;
+        let mut connection = Connection::new(mount::mount_snapshots(&path, restrictions)?)?;
+        let (end, ended) = oneshot::channel();
+        let mount = Self { path, device: connection.device(), ended };
+        connection.negotiate_for_snapshots().await?;
+        let server = Rc::new(Server::new(reader.clone(), only, connection.device()));
+        reader.host().spawn(serve(connection, server).map(|outcome| drop(end.send(outcome))));
+        Ok(mount)
+    }
+
+    /// Waits until somebody else has unmounted it.
+    pub async fn unmounted(mut self) -> io::Result<()> {
+        (&mut self.ended).await.unwrap_or(Ok(()))
+    }
+}
+
+async fn serve(mut connection: Connection, server: Rc<Server>) -> io::Result<()> {
+    while let Some(message) = connection.next().await? {
+        if let Some((request, op)) = request::decode(message) {
+            server.begin(request, op);
+        }
+        // The thread may also be serving the live tree.
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+impl Drop for SnapshotMount {
+    fn drop(&mut self) {
+        if self.device.is_connected()
+            && let Err(error) = mount::unmount_snapshots(&self.path)
+        {
+            tracing::warn!(%error, "leaving a dead mount of snapshots behind");
+        }
+    }
+}

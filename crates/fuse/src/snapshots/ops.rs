@@ -1,0 +1,245 @@
+//! Answers the kernel's requests from snapshots.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+
+use baton_host::Map;
+use baton_snapshot::{Frozen, Reader};
+use baton_wire::{
+    Errno,
+    fs::{Attr, Kind, NAME_MAX},
+    snapshot::{Part, Past},
+};
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::{Immutable, IntoBytes};
+
+use super::nodes::{Nodes, TOP};
+use crate::kernel::{
+    abi, convert,
+    device::Device,
+    request::{Node, Op, Request},
+};
+
+/// Anything would be right. This only bounds how long the kernel shows a deleted snapshot.
+const LIFETIME: Duration = Duration::from_secs(3600);
+/// For the names of the snapshots themselves, which can be given again.
+const TOP_LIFETIME: Duration = Duration::ZERO;
+/// `.` and `..` have the cookies 1 and 2.
+const DOTS: u64 = 2;
+const BLOCK_SIZE: u32 = 4096;
+
+type Reply = Result<Vec<u8>, Errno>;
+
+pub struct Server {
+    reader: Reader,
+    only: Option<u64>,
+    device: Arc<Device>,
+    nodes: RefCell<Nodes>,
+    /// The last page of each open directory, with the cookie that it was asked for from.
+    listings: RefCell<Map<u64, (u64, Rc<Past>)>>,
+}
+
+/// One line of a listing.
+struct Row<'a> {
+    name: &'a [u8],
+    cookie: u64,
+    kind: Kind,
+    /// `None` for the directory of snapshots.
+    inode: Option<Frozen>,
+    attr: Option<Attr>,
+}
+
+impl Server {
+    pub fn new(reader: Reader, only: Option<u64>, device: Arc<Device>) -> Self {
+        Self { reader, only, device, nodes: RefCell::default(), listings: RefCell::default() }
+    }
+
+    pub fn begin(self: &Rc<Self>, request: Request, op: Op) {
+        match op {
+            Op::Forget(forgotten) => forgotten
+                .iter()
+                .for_each(|it| self.nodes.borrow_mut().forget(Node(it.node), it.lookups)),
+            // Every request ends by itself.
+            Op::Interrupt { .. } => {}
+            op => {
+                let server = self.clone();
+                self.reader.host().spawn(async move {
+                    match server.answer(&request, op).await {
+                        Ok(body) => server.device.reply(request.unique, &body),
+                        Err(error) => server.device.fail(request.unique, error),
+                    }
+                });
+            }
+        }
+    }
+
+    async fn answer(&self, request: &Request, op: Op) -> Reply {
+        match (op, request.node, self.only) {
+            // From now on the kernel opens files without asking, and keeps their pages.
+            (Op::Open(_) | Op::Flush(_), ..) => Err(Errno::NOSYS),
+            (Op::OpenDir, ..) => {
+                reply(&abi::OpenOut { handle: request.unique, ..Default::default() })
+            }
+            (Op::ReleaseDir { handle }, ..) => {
+                self.listings.borrow_mut().remove(&handle);
+                reply(&())
+            }
+            (Op::Release { .. } | Op::Fsync { .. } | Op::SyncAll | Op::Nothing, ..) => reply(&()),
+            (Op::Statfs, ..) => reply(&abi::StatfsOut {
+                block_size: BLOCK_SIZE,
+                fragment_size: BLOCK_SIZE,
+                name_max: NAME_MAX as u32,
+                ..Default::default()
+            }),
+            (Op::Refused(error), ..) => Err(error),
+            (op, TOP, None) => self.answer_for_top(op).await,
+            (op, TOP, Some(snapshot)) => {
+                self.answer_for(Frozen::root_of(snapshot), request, op).await
+            }
+            (op, node, _) => {
+                let inode = self.nodes.borrow().get(node).ok_or(Errno::STALE)?;
+                self.answer_for(inode, request, op).await
+            }
+        }
+    }
+
+    async fn answer_for_top(&self, op: Op) -> Reply {
+        match op {
+            Op::GetAttr(_) => {
+                let latest =
+                    self.reader.map().get().snapshots.values().last().map(|it| it.taken.secs);
+                let (mode, time) = (libc::S_IFDIR | 0o555, latest.unwrap_or(0));
+                let attr = abi::Attr {
+                    ino: TOP.0,
+                    mode,
+                    nlink: 1,
+                    mtime: time,
+                    ctime: time,
+                    ..Default::default()
+                };
+                reply(&convert::attr_out(attr, TOP_LIFETIME))
+            }
+            Op::Lookup(name) => {
+                let name = str::from_utf8(&name.0).map_err(|_| Errno::NOENT)?;
+                let snapshot = self.reader.map().get().snapshot_named(name).ok_or(Errno::NOENT)?;
+                let root = Frozen::root_of(snapshot);
+                reply(&self.entry(root, &self.reader.stat(root).await?, TOP_LIFETIME))
+            }
+            Op::ReadDir { io, plus } => {
+                let map = self.reader.map().get();
+                let rows = map.snapshots.iter().map(|(number, it)| {
+                    Row::directory(&it.name, DOTS + number, Some(Frozen::root_of(*number)))
+                });
+                Ok(self.listing(Row::dots(None, None).chain(rows), &io, plus))
+            }
+            Op::GetXattr { .. } => Err(Errno::NODATA),
+            Op::ListXattr { room } => convert::within(Vec::new(), room),
+            _ => Err(Errno::ROFS),
+        }
+    }
+
+    async fn answer_for(&self, inode: Frozen, request: &Request, op: Op) -> Reply {
+        let reader = &self.reader;
+        match op {
+            Op::GetAttr(_) => {
+                reply(&convert::attr_out(self.attr(inode, &reader.stat(inode).await?), LIFETIME))
+            }
+            Op::Lookup(name) => reply(&match reader.look_up(inode, &name).await? {
+                Some(attr) => self.entry(inode.with(attr.ino), &attr, LIFETIME),
+                None => convert::entry_out(0, Default::default(), LIFETIME, LIFETIME),
+            }),
+            Op::Read(io) => reader.read(inode, io.offset, io.size).await,
+            Op::ReadLink => reader.read(inode, 0, libc::PATH_MAX as u32).await,
+            Op::Seek(args) => reply(
+                &reader.seek(inode, args.offset, args.whence as i32 == libc::SEEK_DATA).await?,
+            ),
+            Op::ReadDir { io, plus } => {
+                let page = self.page(inode, &io).await?;
+                let rows = page.children.iter().map(|child| Row {
+                    name: &child.name.0,
+                    cookie: child.name.cookie(),
+                    kind: child.entry.kind,
+                    inode: Some(inode.with(child.entry.ino)),
+                    attr: child.attr,
+                });
+                let dots = Row::dots(Some(inode), Some(inode.with(page.attr.parent)));
+                Ok(self.listing(dots.chain(rows), &io, plus))
+            }
+            Op::GetXattr { name, room } => {
+                let xattrs = reader.ask(inode, Part::Xattrs).await?.xattrs;
+                let (_, value) = xattrs.iter().find(|(it, _)| *it == name).ok_or(Errno::NODATA)?;
+                convert::within(value.to_vec(), room)
+            }
+            Op::ListXattr { room } => {
+                let xattrs = reader.ask(inode, Part::Xattrs).await?.xattrs;
+                convert::within(convert::xattr_names(&xattrs, request.caller), room)
+            }
+            _ => Err(Errno::ROFS),
+        }
+    }
+
+    /// One that has a child beyond the reader's offset, unless the directory has none.
+    async fn page(&self, dir: Frozen, io: &abi::IoIn) -> Result<Rc<Past>, Errno> {
+        let mut from = io.offset.saturating_add(1);
+        let mut page = self.listings.borrow().get(&io.handle).filter(|it| it.0 <= from).cloned();
+        loop {
+            if let Some((_, page)) = page {
+                let has_more = page.children.last().is_some_and(|it| it.name.cookie() > io.offset);
+                let Some(next) = page.next.filter(|_| !has_more) else { return Ok(page) };
+                from = from.max(next);
+            }
+            let fetched = (from, Rc::new(self.reader.ask(dir, Part::Children(from)).await?));
+            self.listings.borrow_mut().insert(io.handle, fetched.clone());
+            page = Some(fetched);
+        }
+    }
+
+    fn listing<'a>(
+        &self,
+        rows: impl Iterator<Item = Row<'a>>,
+        io: &abi::IoIn,
+        plus: bool,
+    ) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for row in rows.filter(|row| row.cookie > io.offset) {
+            if bytes.len() + convert::dirent_len(row.name.len(), plus) > io.size as usize {
+                break;
+            }
+            if plus {
+                let entry =
+                    row.inode.zip(row.attr).map(|(it, attr)| self.entry(it, &attr, LIFETIME));
+                bytes.extend_from_slice(entry.unwrap_or_default().as_bytes());
+            }
+            let ino = row.inode.map_or(TOP.0, |it| self.shown_number(it));
+            convert::push_dirent(&mut bytes, row.name, ino, row.kind, row.cookie);
+        }
+        bytes
+    }
+
+    fn entry(&self, inode: Frozen, attr: &Attr, name_lifetime: Duration) -> abi::EntryOut {
+        let node = self.nodes.borrow_mut().count_lookup(inode);
+        convert::entry_out(node.0, self.attr(inode, attr), name_lifetime, LIFETIME)
+    }
+
+    fn attr(&self, inode: Frozen, attr: &Attr) -> abi::Attr {
+        abi::Attr { ino: self.shown_number(inode), ..convert::attr(attr) }
+    }
+
+    /// `diff` and `cp` take two files of one mount for the same if their numbers are.
+    fn shown_number(&self, Frozen { snapshot, ino }: Frozen) -> u64 {
+        if self.only.is_some() { ino.0 } else { ino.0 ^ xxh3_64(&snapshot.to_le_bytes()) >> 1 }
+    }
+}
+
+impl<'a> Row<'a> {
+    fn directory(name: &'a str, cookie: u64, inode: Option<Frozen>) -> Self {
+        Self { name: name.as_bytes(), cookie, kind: Kind::Dir, inode, attr: None }
+    }
+
+    fn dots(dir: Option<Frozen>, parent: Option<Frozen>) -> impl Iterator<Item = Self> {
+        [Self::directory(".", 1, dir), Self::directory("..", DOTS, parent)].into_iter()
+    }
+}
+
+fn reply(body: &(impl IntoBytes + Immutable)) -> Reply {
+    Ok(body.as_bytes().to_vec())
+}

@@ -1,0 +1,62 @@
+//! Serves snapshots, prunes the dropped ones, and tells the council what the rest cost.
+
+use std::{rc::Rc, time::Duration};
+
+use baton_host::Set;
+use baton_wire::{
+    Errno,
+    shard::Refusal,
+    snapshot::{self, AwaitSnapshot, Past, ReadPast, ReportPinned},
+};
+
+use super::Leader;
+use crate::state::Command;
+
+const REPORT_CHANGE_AFTER: Duration = Duration::from_secs(2);
+/// The council's leader does not log it, and may be new.
+const REPORT_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
+impl Leader {
+    pub async fn await_snapshot(self: Rc<Self>, ask: AwaitSnapshot) -> Result<(), Refusal> {
+        self.know_expiry(ask.snapshot).await;
+        Ok(())
+    }
+
+    pub async fn read_past(self: Rc<Self>, ask: ReadPast) -> Result<Result<Past, Errno>, Refusal> {
+        let ReadPast { snapshot, ino, part } = ask;
+        self.know_expiry(snapshot).await;
+        loop {
+            let past = self.records().read_past(snapshot, ino, &part);
+            let in_doubt = Set::from_iter(self.records().claimed_in(snapshot));
+            let children = past.iter().flat_map(|it| &it.children).map(|it| it.entry.ino);
+            match children.chain([ino]).find(|ino| in_doubt.contains(ino)) {
+                Some(ino) => self.inode_waits.wait(ino).await,
+                None => return Ok(past),
+            }
+        }
+    }
+
+    pub(super) async fn prune_snapshots(self: Rc<Self>) -> Result<(), Refusal> {
+        loop {
+            self.fenced.until(|| self.records().needs_pruning()).await;
+            self.propose(Command::Prune).await?;
+        }
+    }
+
+    pub(super) async fn report_pinned(self: Rc<Self>) {
+        self.fenced.until(|| self.records().has_had_snapshots()).await;
+        self.host().level().reached(snapshot::LEVEL).await;
+        loop {
+            let bytes = self.records().keeping().bytes;
+            self.map.council().call(&ReportPinned { shard: self.shard, bytes }).await;
+            let reported = self.host().now();
+            let is_due = |waited| match self.records().keeping().bytes == bytes {
+                true => bytes > 0 && waited >= REPORT_AGAIN_AFTER,
+                false => waited >= REPORT_CHANGE_AFTER,
+            };
+            while !is_due(self.host().now() - reported) {
+                self.tick().await;
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! An inode and its parts, as a snapshot has them.
+
+use baton_wire::{
+    Errno, Ino,
+    fs::{Data, Entry, Extent, Kind, Name},
+    snapshot::{Child, Part, Past},
+};
+
+use super::records::{Records, Space};
+
+const CHILDREN_MAX: usize = 256;
+/// Each may carry inline bytes.
+const EXTENTS_MAX: usize = 64;
+/// A page ends once it has this many of those.
+const INLINE_MAX: u64 = 1 << 20;
+
+impl Records<'_> {
+    /// The shard must have logged the snapshot's number.
+    pub fn read_past(self, snapshot: u64, ino: Ino, part: &Part) -> Result<Past, Errno> {
+        self.snapshots().binary_search(&snapshot).map_err(|_| Errno::STALE)?;
+        let then = self.at(snapshot);
+        let inode = then.inode(ino).filter(|it| it.attr.nlink > 0).ok_or(Errno::STALE)?;
+        let (xattrs, children, extents, cut, next) = Default::default();
+        let mut past = Past { attr: inode.attr, xattrs, children, extents, cut, next };
+        let child = |(name, entry): (Name, Entry)| {
+            let inode = (entry.ino.shard() == ino.shard()).then(|| then.inode(entry.ino));
+            Child { name, entry, attr: inode.flatten().map(|it| it.attr) }
+        };
+        match part {
+            Part::Nothing => {}
+            Part::Xattrs => past.xattrs = then.xattrs(&inode),
+            Part::Child(_) | Part::Children(_) if inode.attr.kind != Kind::Dir => {
+                return Err(Errno::NOTDIR);
+            }
+            Part::Child(name) => {
+                past.children.extend(then.entry(ino, name).map(|it| child((name.clone(), it))));
+            }
+            Part::Children(from) => {
+                let (page, next) = self.page_in(snapshot, (Space::Entry, ino), *from, CHILDREN_MAX);
+                past.children = page.into_iter().map(|(_, named)| child(named)).collect();
+                past.next = next;
+            }
+            Part::Content(from) => {
+                (past.extents, past.next) = self.extents_in(snapshot, ino, *from);
+                let (cut, _) = self.page_in(snapshot, (Space::Cut, ino), 0, usize::MAX);
+                past.cut = cut.into_iter().map(|(_, piece)| piece).collect();
+            }
+        }
+        Ok(past)
+    }
+
+    fn extents_in(self, snapshot: u64, ino: Ino, from: u64) -> (Vec<Extent>, Option<u64>) {
+        let (page, next) = self.page_in::<Data>(snapshot, (Space::Extent, ino), from, EXTENTS_MAX);
+        let (mut extents, mut inline) = (Vec::new(), 0);
+        for (offset, data) in page {
+            if inline >= INLINE_MAX {
+                return (extents, Some(offset));
+            }
+            inline += data.inline_size();
+            extents.push(Extent { offset, data });
+        }
+        (extents, next)
+    }
+}

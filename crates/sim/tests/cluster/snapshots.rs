@@ -1,0 +1,285 @@
+//! The promises of snapshots, one race or fault at a time. Four seeds in ten take them among random ones.
+
+use baton_council::Founder;
+use baton_fsck::{Options, Problem};
+use baton_sim::{Cluster, Picture, Tuning, name, picture};
+use baton_snapshot::{Frozen, NotTaken};
+use baton_wire::{
+    Call, Errno, Ino, Level, NodeId, Role,
+    admin::FinishUpgrade,
+    council::WatchMap,
+    fs::{Kind, RenameMode},
+    snapshot::{Declined, DropSnapshot, Schedule, SetSchedule},
+};
+use baton_world::{DiskFaults, Verdict, World};
+use futures::future::join;
+
+use crate::script::{MILLI, MINUTE, ROOT, SECOND, Stage, big, play, play_damaging, play_once};
+
+/// The methods by which a participant learns a transaction's outcome.
+const FINISH_AND_RESOLVE: [u16; 4] = [602, 603, 1602, 1603];
+
+impl Stage {
+    pub async fn take(&self, label: &str) -> u64 {
+        self.snapshots().await.take(label).await.unwrap()
+    }
+
+    pub async fn picture(&self, snapshot: u64) -> Picture {
+        picture(&self.snapshots().await, snapshot).await.unwrap()
+    }
+
+    async fn paths_in(&self, snapshot: u64) -> Vec<String> {
+        self.picture(snapshot).await.into_keys().filter(|path| path.contains('_')).collect()
+    }
+
+    /// A file that only a snapshot has.
+    async fn deleted_file(&self) -> u64 {
+        self.a.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        let snapshot = self.take("before").await;
+        self.a.remove(ROOT, &name("f"), false).await.unwrap();
+        self.world.sleep(20 * SECOND).await;
+        snapshot
+    }
+
+    /// Makes a directory whose shard has none of these leaders.
+    async fn directory_away_from(&self, parent: Ino, label: &str, leaders: &[NodeId]) -> Ino {
+        loop {
+            let dir = self.c.make(parent, &name(label), Kind::Dir, 0).await.unwrap();
+            if !leaders.contains(&self.leader_of(dir).await) {
+                return dir;
+            }
+            self.c.remove(parent, &name(label), true).await.unwrap();
+        }
+    }
+
+    /// The bytes of chunks that are named, that only snapshots name, and that nothing names.
+    async fn chunk_bytes(&self) -> [u64; 3] {
+        let report = self.heal_and_check(5 * MINUTE).await.unwrap();
+        [report.chunk_bytes, report.snapshot_bytes, report.garbage_bytes]
+    }
+}
+
+#[test]
+fn a_snapshot_has_a_rename_whose_participant_hears_of_it_only_afterwards() {
+    play(async |stage| {
+        let far = stage.directory_away_from(ROOT, "far", &[stage.leader_of(ROOT).await]).await;
+        stage.a.put(ROOT, &name("_old"), 0, big(1)).await.unwrap();
+        stage.intercept(Verdict::Drop, |it| FINISH_AND_RESOLVE.contains(&it.method()));
+        stage
+            .a
+            .rename((ROOT, &name("_old")), (far, &name("_new")), RenameMode::Replace)
+            .await
+            .unwrap();
+        let snapshot = stage.within(SECOND, stage.take("amid")).await;
+        let release = async {
+            stage.world.sleep(2 * SECOND).await;
+            stage.release();
+        };
+        assert_eq!(join(stage.paths_in(snapshot), release).await.0, ["/far/_new"]);
+    });
+}
+
+/// Only the first move's coordinator hears of the snapshot from the council, and only between the votes
+/// and its decision.
+#[test]
+fn a_snapshot_never_has_the_second_of_two_directory_moves_alone() {
+    play(async |stage| {
+        let of_root = stage.leader_of(ROOT).await;
+        let a = stage.directory_away_from(ROOT, "_a", &[of_root]).await;
+        let middle = stage.directory_away_from(a, "m", &[of_root, stage.leader_of(a).await]).await;
+        let informed = stage.leader_of(middle).await;
+        let b = stage.directory_away_from(middle, "b", &[informed]).await;
+        let of_b = stage.leader_of(b).await;
+        stage.world.set_filter(move |it| match (it.method() % 1000, it.to.node == informed) {
+            (WatchMap::METHOD, false) if it.to.role == Role::Shard => Verdict::Hold,
+            (601, true) if it.from.node == of_b || it.from.node == of_root => {
+                Verdict::Delay(100 * MILLI)
+            }
+            _ => Verdict::Pass,
+        });
+        let moves = async {
+            let mode = RenameMode::Replace;
+            stage.a.rename((middle, &name("b")), (ROOT, &name("_b")), mode).await.unwrap();
+            stage.b.rename((ROOT, &name("_a")), (b, &name("a")), mode).await.unwrap();
+        };
+        let taking = async {
+            stage.world.sleep(150 * MILLI).await;
+            let release = async {
+                stage.world.sleep(SECOND).await;
+                stage.release();
+            };
+            join(stage.take("amid"), release).await.0
+        };
+        let snapshot = join(taking, moves).await.0;
+        assert_eq!(stage.paths_in(snapshot).await, ["/_a", "/_a/m", "/_a/m/b"]);
+    });
+}
+
+#[test]
+fn a_snapshot_waits_for_no_dead_writer_and_has_what_that_had_saved() {
+    play(async |stage| {
+        let (ino, handle) = stage.a.create(ROOT, &name("f"), 0).await.unwrap();
+        stage.a.write(ino, handle, 0, big(1)).await.unwrap();
+        stage.a.sync(handle).await.unwrap();
+        stage.a.write(ino, handle, 0, big(2)).await.unwrap();
+        stage.world.kill(crate::script::A);
+        let snapshot = stage.within(100 * MILLI, stage.take("now")).await;
+        assert!(stage.within(SECOND, stage.picture(snapshot)).await["/f"].bytes == big(1));
+    });
+}
+
+#[test]
+fn a_chunk_that_only_a_snapshot_names_outlasts_the_sweeps_and_goes_with_the_snapshot() {
+    play_once(0, async |stage| {
+        let (snapshot, len) = (stage.deleted_file().await, big(1).len() as u64);
+        stage.world.sleep(45 * MINUTE).await;
+        assert_eq!(stage.chunk_bytes().await, [len, len, 0]);
+        assert!((len..len + 1000).contains(&stage.status().await.snapshots.pinned));
+        assert!(stage.picture(snapshot).await["/f"].bytes == big(1));
+
+        stage.ask(DropSnapshot(snapshot)).await;
+        stage.world.sleep(10 * SECOND).await;
+        assert_eq!(stage.chunk_bytes().await, [0; 3]);
+        assert_eq!(stage.status().await.snapshots.pinned, 0);
+        assert_eq!(
+            stage.snapshots().await.stat(Frozen::root_of(snapshot)).await,
+            Err(Errno::STALE)
+        );
+    });
+}
+
+#[test]
+fn a_snapshot_survives_the_loss_of_every_disk_two_at_a_time() {
+    play_damaging(async |stage| {
+        let snapshot = stage.deleted_file().await;
+        for pair in [[0, 1], [2, 3], [4, 0]].map(|pair| pair.map(NodeId)) {
+            pair.into_iter().for_each(|node| stage.world.kill(node));
+            assert!(stage.picture(snapshot).await["/f"].bytes == big(1));
+            for node in pair {
+                stage.world.wipe(node);
+                stage.start(node);
+            }
+            stage.world.sleep(10 * SECOND).await;
+            assert_eq!(stage.chunk_bytes().await[1], big(1).len() as u64);
+        }
+        assert!(stage.picture(snapshot).await["/f"].bytes == big(1));
+    });
+}
+
+#[test]
+fn fsck_blames_the_snapshots_and_not_the_file_for_a_ruined_chunk_of_an_old_version() {
+    play_damaging(async |stage| {
+        let ino = stage.a.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        let snapshot = stage.take("before").await;
+        stage.a.truncate(ino, 0).await.unwrap();
+        stage.world.sleep(10 * SECOND).await;
+        for node in stage.nodes() {
+            for segment in crate::copies::segments(stage, node) {
+                stage.world.flip_byte(node, &segment, crate::copies::FIRST_IMAGE);
+            }
+        }
+        let (path, bytes) = ("<snapshots of ./f>".into(), big(1).len() as u64);
+        let problems = stage.fsck(&Options::default()).await.unwrap().problems;
+        assert_eq!(problems, [Problem::LostFromSnapshots { path, ino, bytes }]);
+        assert_eq!(
+            stage.snapshots().await.read(Frozen { snapshot, ino }, 0, 10).await,
+            Err(Errno::IO)
+        );
+        stage.ask(DropSnapshot(snapshot)).await;
+        stage.heal_and_check(MINUTE).await.unwrap();
+    });
+}
+
+#[test]
+fn the_default_schedule_takes_a_snapshot_every_five_minutes_through_changes_of_leader() {
+    play_once(0, async |stage| {
+        for expected in 1..=4 {
+            stage.world.sleep(5 * MINUTE + 10 * SECOND).await;
+            assert_eq!(stage.status().await.snapshots.scheduled, expected);
+            stage.restart(stage.status().await.council_leader);
+        }
+        let named = stage.take("mine").await;
+        let brief = Schedule { every: SECOND, recent: 2, hourly: 0, daily: 0, is_on: true };
+        stage.ask(SetSchedule(brief)).await.unwrap();
+        stage.world.sleep(20 * SECOND).await;
+        stage.ask(SetSchedule(Schedule { is_on: false, ..brief })).await.unwrap();
+        let left = stage.map().await.snapshots;
+        assert!((3..=4).contains(&left.len()) && left.keys().next() == Some(&named), "{left:?}");
+        stage.world.sleep(10 * MINUTE).await;
+        assert_eq!(stage.map().await.snapshots, left);
+    });
+}
+
+#[test]
+fn full_disks_cost_the_scheduled_snapshots_and_never_a_named_one() {
+    play_once(0, async |stage| {
+        let named = stage.deleted_file().await;
+        for node in (0..5).map(NodeId) {
+            stage
+                .world
+                .set_disk_faults(node, DiskFaults { capacity: 120 << 20, ..Default::default() });
+        }
+        let put = async |number: usize| {
+            stage.a.put(ROOT, &name(&number.to_string()), 0, vec![7; 1 << 20].into()).await
+        };
+        for number in 0..100 {
+            put(number).await.unwrap();
+        }
+        stage.until(|status| status.snapshots.scheduled == 2).await;
+        let mut next = 100;
+        while put(next).await.is_ok() {
+            next += 1;
+        }
+        stage.within(10 * SECOND, stage.until(|status| status.snapshots.lacks_room)).await;
+        for number in 0..100 {
+            stage.a.remove(ROOT, &name(&number.to_string()), false).await.unwrap();
+        }
+        stage.within(MINUTE, stage.until(|status| !status.snapshots.lacks_room)).await;
+        stage.world.sleep(10 * SECOND).await;
+        put(next + 1).await.unwrap();
+        assert!(stage.picture(named).await["/f"].bytes == big(1));
+    });
+}
+
+#[test]
+fn snapshots_are_refused_until_an_upgrade_from_level_6_has_finished() {
+    let world = World::new(0);
+    let founder = |node| Founder { node, endpoint: format!("node-{node}:7000"), rack: "".into() };
+    let founders = [0, 1, 2, 3, 4].map(NodeId).map(founder);
+    for Founder { node, .. } in &founders {
+        world.install(*node, Level::FIRST);
+        Level::FIRST.set_release();
+        baton_council::found(&*world.disk(*node), 1, &founders).unwrap();
+    }
+    Level::NEWEST.set_release();
+    world.block_on(async {
+        let cluster = Cluster::resume(world.clone(), 1, vec![String::new(); 5], Tuning::Shipped);
+        cluster.heal_and_check(MINUTE).await.unwrap();
+        let ino = cluster.mount(NodeId(0)).put(ROOT, &name("f"), 0, big(1)).await.unwrap();
+        for node in cluster.nodes() {
+            world.install(node, Level::NEWEST);
+            cluster.restart(node);
+        }
+        world.sleep(6 * MINUTE).await;
+        let reader = cluster.snapshots().await;
+        assert_eq!(reader.take("early").await, Err(NotTaken::Declined(Declined::OldLevel)));
+        assert!(cluster.map().await.snapshots.is_empty());
+        cluster.ask(FinishUpgrade(Level::NEWEST)).await.unwrap();
+        let snapshot = reader.take("first").await.unwrap();
+        cluster.mount(NodeId(1)).truncate(ino, 0).await.unwrap();
+        assert!(picture(&reader, snapshot).await.unwrap()["/f"].bytes == big(1));
+    });
+    world.shutdown();
+}
+
+#[test]
+fn a_snapshots_name_is_given_once_and_must_fit_a_directory() {
+    play_once(0, async |stage| {
+        let (reader, first) = (stage.snapshots().await, stage.take("été-1.0").await);
+        assert_eq!(reader.take("été-1.0").await, Err(NotTaken::Declined(Declined::Exists)));
+        for bad in ["", ".", "..", "a/b", "-a", "a b", "a\n", "auto-1", &"a".repeat(65)] {
+            assert_eq!(reader.take(bad).await, Err(NotTaken::Declined(Declined::BadName)));
+        }
+        assert_eq!(Vec::from_iter(stage.map().await.snapshots.into_keys()), [first]);
+    });
+}

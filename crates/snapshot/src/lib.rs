@@ -1,0 +1,158 @@
+//! Takes and reads snapshots. They never change, so a reader has no session, window or token.
+
+mod content;
+mod take;
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use baton_chunks::Chunks;
+use baton_host::Host;
+use baton_rpc::{CouncilLink, MapWatch, Rpc};
+use baton_wire::{
+    Call, Errno, Ino, ShardId,
+    admin::GetMap,
+    fs::{Attr, Name},
+    map::{ClusterMap, MapUpdate},
+    shard::Refusal,
+    snapshot::{Child, Part, Past, ReadPast},
+    timing::{HOLD, PATIENCE},
+};
+pub use take::NotTaken;
+
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// How long a leader has for its first answer. It doubles after each silence, for the sake of slow links.
+const TIMEOUT_MIN: Duration = HOLD.saturating_mul(3);
+const TIMEOUT_MAX: Duration = Duration::from_secs(4);
+const FETCH_MAP_EVERY: Duration = Duration::from_secs(5);
+
+/// An inode as one snapshot has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Frozen {
+    pub snapshot: u64,
+    pub ino: Ino,
+}
+
+impl Frozen {
+    pub fn root_of(snapshot: u64) -> Self {
+        Self { snapshot, ino: Ino::ROOT }
+    }
+
+    /// Another inode of the same snapshot.
+    pub fn with(self, ino: Ino) -> Self {
+        Self { ino, ..self }
+    }
+}
+
+/// Calls give `ESTALE` once their snapshot has been deleted, and `EIO` if the cluster does not answer.
+#[derive(Clone)]
+pub struct Reader {
+    rpc: Rpc,
+    map: MapWatch,
+    chunks: Chunks,
+    recent: Rc<RefCell<content::Recent>>,
+}
+
+impl Reader {
+    /// For a mount, which keeps its map up to date.
+    pub fn new(rpc: Rpc, map: MapWatch, chunks: Chunks) -> Self {
+        Self { rpc, map, chunks, recent: Rc::default() }
+    }
+
+    /// For a command, which has fetched this map. It keeps up to `memory_bytes` of what it reads.
+    pub fn for_command(
+        rpc: Rpc,
+        council: CouncilLink,
+        first: &ClusterMap,
+        memory_bytes: u64,
+    ) -> Self {
+        let map = MapWatch::new(rpc.clone(), council);
+        map.update(MapUpdate::whole(first));
+        let config = baton_chunks::Config { memory_bytes, disk_bytes: 0 };
+        let reader = Self::new(rpc.clone(), map.clone(), Chunks::new(rpc, map, config));
+        let follower = reader.clone();
+        reader.host().spawn(async move {
+            loop {
+                follower.host().sleep(FETCH_MAP_EVERY).await;
+                follower.fetch_map().await;
+            }
+        });
+        reader
+    }
+
+    /// A clone that remembers no extents.
+    pub fn afresh(&self) -> Self {
+        Self { recent: Rc::default(), ..self.clone() }
+    }
+
+    pub fn host(&self) -> &Host {
+        self.rpc.host()
+    }
+
+    pub fn map(&self) -> &MapWatch {
+        &self.map
+    }
+
+    pub async fn ask(&self, Frozen { snapshot, ino }: Frozen, part: Part) -> Result<Past, Errno> {
+        self.ask_leader(ino.shard(), &ReadPast { snapshot, ino, part }).await?
+    }
+
+    pub async fn stat(&self, inode: Frozen) -> Result<Attr, Errno> {
+        Ok(self.ask(inode, Part::Nothing).await?.attr)
+    }
+
+    pub async fn look_up(&self, dir: Frozen, name: &Name) -> Result<Option<Attr>, Errno> {
+        match self.ask(dir, Part::Child(name.clone())).await?.children.first() {
+            Some(child) => self.attr_of(dir, child).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// All of them, in the order of their cookies.
+    pub async fn children(&self, dir: Frozen) -> Result<Vec<Child>, Errno> {
+        let (mut children, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let page = self.ask(dir, Part::Children(from)).await?;
+            children.extend(page.children);
+            next = page.next;
+        }
+        Ok(children)
+    }
+
+    pub async fn attr_of(&self, dir: Frozen, child: &Child) -> Result<Attr, Errno> {
+        match child.attr {
+            Some(attr) => Ok(attr),
+            None => self.stat(dir.with(child.entry.ino)).await,
+        }
+    }
+
+    async fn fetch_map(&self) {
+        self.map.update(MapUpdate::whole(&*self.map.council().call(&GetMap).await));
+    }
+
+    async fn ask_leader<C, T>(&self, shard: ShardId, request: &C) -> Result<T, Errno>
+    where
+        C: Call<Reply = Result<T, Refusal>>,
+    {
+        let (deadline, mut timeout) = (self.host().now() + PATIENCE, TIMEOUT_MIN);
+        let mut next = self.map.guess_leader(shard, None);
+        while self.host().now() < deadline {
+            let reply = match next {
+                Some(node) => self.rpc.call(node, request, timeout).await.ok(),
+                None => None,
+            };
+            next = match reply {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(Refusal::Working | Refusal::Advancing)) => continue,
+                Some(Err(Refusal::NotLeader(Some(hint)))) => Some(hint),
+                Some(Err(_)) => self.map.guess_leader(shard, next),
+                None => {
+                    timeout = TIMEOUT_MAX.min(timeout * 2);
+                    self.map.guess_leader(shard, next)
+                }
+            };
+            self.host().sleep(RETRY_AFTER).await;
+        }
+        tracing::warn!(%shard, "EIO: a shard does not answer for a snapshot");
+        Err(Errno::IO)
+    }
+}
