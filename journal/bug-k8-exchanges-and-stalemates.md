@@ -50,5 +50,13 @@ An uncontended rename waits for no more messages than before.
 and after 2 s one goes on unfollowed, which is [the departure for a kept lock](bug-k8-dot-dot-is-the-old-parent.md#what-no-daemon-can-mend-a-lock-that-is-kept). So it is beside a mount of 0.2.0, and for a trial node's hidden callers.
 A mount that has missed moves while out of touch can have a ring, and drops one name for a moment as it catches up.
 
-**Tests.** These failed before: `jams::working_directories_*`, `jams::a_mount_on_a_directory_*`, and `jams::two_mounts_*` over empty directories and after a lost race.
+## The mover's own mount
+
+A lookup that was past the parent at the commit was told that the old name had gone, while the rename still waited for other mounts. `getcwd` failed there until the reply, in 2 runs of 3 of a hundred renames.
+Now the mover gives itself notice too, lets such walks end before it replies, and keeps the parents closed until its kernel has let go of them.
+That alone failed 7 runs of 10, since our own last lookup could also find the name absent. With that refused as well, none of 10 did. Its cost to a rename was not timed.
+
+## Tests
+
+These failed before: `jams::*_its_own_mount_renames_it_*`, `jams::working_directories_*`, `jams::a_mount_on_a_directory_*`, and `jams::two_mounts_*` over empty directories and after a lost race.
 The simulator's `pushes` has the late notice. The waiting lookup and the thread that outlives a crash have no test of their own.

@@ -320,3 +320,23 @@ fn working_directories_that_several_mounts_exchange_at_once_always_have_a_path()
         assert_eq!(fs::metadata(path_of(dir)).unwrap().ino(), dir.metadata().unwrap().ino());
     }
 }
+
+/// A lookup that was past the parent at the commit is answered while the kernel still has the old names.
+#[test]
+fn a_working_directory_keeps_its_path_while_its_own_mount_renames_it_and_looks_it_up() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    let names = ["blue", "green"];
+    fs::create_dir(there.join(names[0])).unwrap();
+    let idler = Program::within(&here.join(names[0]));
+    let check = || {
+        let shown = idler.path(&here);
+        assert!(names.iter().any(|it| shown == Path::new(it)), "{shown:?}");
+    };
+    let look = || names.iter().for_each(|it| _ = here.join(it).try_exists().unwrap());
+    while_checking(&[&check, &look], || {
+        for turn in 0..100 {
+            fs::rename(here.join(names[turn % 2]), here.join(names[1 - turn % 2])).unwrap();
+        }
+    });
+}

@@ -134,7 +134,7 @@ impl Caches {
     }
 
     /// Ends once every call that has the directory locked now has let go of it.
-    pub(super) fn pass_lock(&self, dir: Node) -> impl Future<Output = ()> + 'static {
+    pub fn pass_lock(&self, dir: Node) -> impl Future<Output = ()> + 'static {
         let (host, passed) = (self.host.clone(), self.name_threads.run(move |d| d.pass_lock(dir)));
         async move {
             if passed.await != Some(true) {

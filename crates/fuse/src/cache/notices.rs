@@ -26,9 +26,45 @@ pub struct Notice {
     since: Time,
     /// A walk has gone on unchecked, so there is no use in holding up others.
     is_waived: bool,
+    /// It is of a rename on this mount.
+    is_own: bool,
+}
+
+/// While it lives, this mount has notice of a move of its own.
+pub struct OwnNotice<'a>(&'a Caches, u64, Place);
+
+impl OwnNotice<'_> {
+    /// The move has been recorded. Ends once the walks that began before it have had the old name confirmed.
+    pub async fn drain(&self) {
+        let Self(caches, notice, (parent, name)) = self;
+        let checked = |it: &Notice| (!it.is_waived).then_some(it.ino);
+        let Some(ino) = caches.places.borrow().notices.get(notice).and_then(checked) else {
+            return;
+        };
+        let dir = caches.own_node(ino);
+        caches.nodes.borrow_mut().vouch(dir, (*parent, name));
+        let _ = caches.host.timeout(PUSH_LIMIT, caches.drain_walks(ino, *parent)).await;
+        caches.nodes.borrow_mut().unvouch_name((*parent, name));
+    }
+}
+
+impl Drop for OwnNotice<'_> {
+    fn drop(&mut self) {
+        self.0.end_notice(self.1);
+    }
 }
 
 impl Caches {
+    /// `None` unless the thread's rename has found a directory under this name.
+    pub fn add_own_notice(&self, thread: u32, from: (Node, &Name)) -> Option<OwnNotice<'_>> {
+        let ino = self.directory_at(thread, from).filter(|ino| self.keeps_id(*ino))?;
+        let (notice, place) = (self.host.random(), (from.0, from.1.clone()));
+        self.add_notice(notice, ino, Ino::default());
+        self.places.borrow_mut().notices.entry(notice).and_modify(|it| it.is_own = true);
+        self.vouch(notice, &place);
+        Some(OwnNotice(self, notice, place))
+    }
+
     /// False if it was known already.
     pub fn add_notice(&self, notice: u64, ino: Ino, to: Ino) -> bool {
         let notices = &mut self.places.borrow_mut().notices;
@@ -38,6 +74,7 @@ impl Caches {
             to,
             since: self.host.now(),
             is_waived: false,
+            is_own: false,
         });
         is_new
     }
@@ -45,7 +82,8 @@ impl Caches {
     /// The first in rank of the notices for such directories. A mover that
     /// takes long may have failed, and is not waited for.
     pub fn first_rival(&self, such: impl Fn(Ino) -> bool) -> Option<u64> {
-        let is_rival = |it: &Notice| such(it.ino) && self.host.now() - it.since < PUSH_LIMIT;
+        let is_rival =
+            |it: &Notice| !it.is_own && such(it.ino) && self.host.now() - it.since < PUSH_LIMIT;
         self.places
             .borrow()
             .notices

@@ -9,6 +9,7 @@ use baton_wire::{
     shard::{NO_DIRECTORY, SMALL_DIRECTORY},
 };
 use bytes::Bytes;
+use futures::future::{join, join_all};
 use zerocopy::IntoBytes;
 
 use super::{Filesystem, Result};
@@ -24,7 +25,7 @@ use crate::{
 /// The door never changes, and nothing behind it has a lifetime.
 const DOOR_TTL: Duration = Duration::from_secs(u32::MAX as u64);
 
-/// How long a change that has been made may be held up to recount a file's names.
+/// How long a change that has been made may be held up to recount a file's names, or hold up walks after its reply.
 const RECOUNT_LIMIT: Duration = Duration::from_millis(100);
 
 /// Why a name is being told to the kernel.
@@ -145,9 +146,10 @@ impl Filesystem {
                 None => is_in_doubt() && !is_no_rename,
             };
         }
-        if let Some(dir) = attr.filter(|it| it.kind == Kind::Dir)
-            && self.caches.door.is_restorer(request.pid)
-            && self.is_in_motion(&(Attr { parent: request.ino, ..dir }, name.clone()))
+        let must_move =
+            |it: Attr| self.must_move(&(Attr { parent: request.ino, ..it }, name.clone()));
+        if self.caches.door.is_restorer(request.pid)
+            && (self.caches.is_renaming((request.node, name)) || attr.is_some_and(must_move))
         {
             // For this error the kernel drops no name.
             return Err(Errno::NOMEM);
@@ -320,6 +322,10 @@ impl Filesystem {
         let expected = self.expected(request, places, mode).filter(|_| notices.is_some());
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
+        let leaving = places.iter().take(1 + usize::from(mode == RenameMode::Exchange));
+        let leaving = leaving.filter(|_| expected.is_some());
+        let own =
+            Vec::from_iter(leaving.filter_map(|it| self.caches.add_own_notice(request.pid, *it)));
         let renamed = match expected {
             Some(expected) => self.client.rename(from, to, mode, expected, request.caller).await,
             None => Err(Errno::STALE),
@@ -340,17 +346,23 @@ impl Filesystem {
         self.caches.renamed(request, places, moved, swapped);
         let dirs = [Some(moved), swapped].into_iter().flatten().filter(|it| it.kind == Kind::Dir);
         let dirs = Vec::from_iter(dirs.map(|it| it.ino));
+        let mut closure = None;
         if !dirs.is_empty() {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
             let moved = dirs.iter().map(|it| self.caches.own_node(*it));
-            let _closure = self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir])));
-            self.announce_move(&dirs).await;
+            closure = Some(self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir]))));
+            join(join_all(own.iter().map(|it| it.drain())), self.announce_move(&dirs)).await;
         }
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;
         }
         self.caches.await_landing(request.pid);
-        self.done(request)
+        self.done(request)?;
+        drop((own, notices));
+        if closure.is_some() {
+            let _ = self.host().timeout(RECOUNT_LIMIT, self.caches.pass_lock(request.node)).await;
+        }
+        Ok(())
     }
 
     /// The kernel is about to lower its link count for one of these files. The change was made in
