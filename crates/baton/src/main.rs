@@ -76,6 +76,10 @@ enum Command {
     Snapshot(snapshot::Verb),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
+    /// Copy files and trees like `cp -r`, many files at a time
+    Cp(tree::cp::Args),
+    /// Remove files and trees like `rm -r`, many directories at a time
+    Rm(tree::rm::Args),
     /// Fill this node's cache with a tree, ahead of a job
     Warm(tree::warm::Args),
     /// Run a whole cluster on this machine, and break it on purpose
@@ -118,6 +122,8 @@ fn main() -> ExitCode {
         Command::Recover(args) => recover::run(&args),
         Command::Snapshot(verb) => snapshot::run(&verb),
         Command::Import(args) => tree::import::run(&args),
+        Command::Cp(args) => tree::cp::run(&args),
+        Command::Rm(args) => tree::rm::run(&args),
         Command::Warm(args) => tree::warm::run(&args),
         Command::Manual(args) => manual::write(Cli::command(), &args),
         Command::Dev(verb) => dev::run(verb),

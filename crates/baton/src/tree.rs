@@ -1,16 +1,20 @@
 //! Commands that go through a whole tree with many threads. They use only ordinary system calls.
 
 mod copy;
+pub mod cp;
+mod directory;
 mod foreign;
 mod held;
 pub mod import;
 mod nfs4_acl;
+pub mod rm;
 pub mod warm;
 
 use std::{
     fmt::Display,
     fs::{self, DirEntry},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -24,24 +28,39 @@ use rayon::prelude::*;
 const BLOCK: usize = 1024 * 1024;
 /// A waiting thread helps with other directories, on top of its own stack.
 const STACK: usize = 64 * 1024 * 1024;
-const BAR: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
+const BYTES_BAR: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
+const NAMES_BAR: &str = "{wide_bar} {human_pos} of the {human_len} files found so far";
+
+/// What a pass's bar counts.
+#[derive(Clone, Copy)]
+enum Progress<'a> {
+    /// Those of these trees.
+    Bytes(&'a [PathBuf]),
+    Names,
+}
 
 /// The progress of one pass over a tree. A failure is reported, and the pass goes on.
 struct Pass {
     bar: ProgressBar,
+    counts_bytes: bool,
     files: AtomicU64,
     failures: AtomicU64,
 }
 
 impl Pass {
     /// Runs the work on this many threads, while another adds up the tree's size for the bar.
-    fn run(root: &Path, jobs: usize, work: impl FnOnce(&Self) + Send) -> Result<Self> {
-        let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(BAR)?);
-        let pass = Self { bar, files: 0.into(), failures: 0.into() };
+    fn run(progress: Progress, jobs: usize, work: impl FnOnce(&Self) + Send) -> Result<Self> {
+        let (roots, template) = match progress {
+            Progress::Bytes(roots) => (roots, BYTES_BAR),
+            Progress::Names => (&[][..], NAMES_BAR),
+        };
+        let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
+        let counts_bytes = matches!(progress, Progress::Bytes(_));
+        let pass = Self { bar, counts_bytes, files: 0.into(), failures: 0.into() };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(jobs).stack_size(STACK).build()?;
         std::thread::scope(|scope| {
             if !pass.bar.is_hidden() {
-                scope.spawn(|| pass.measure(root));
+                scope.spawn(|| roots.iter().for_each(|root| pass.measure(root)));
             }
             pool.install(|| work(&pass));
             pass.bar.abandon();
@@ -101,12 +120,26 @@ impl Pass {
 
     fn summarize(&self, verb: &str) -> ExitCode {
         let (files, failures) = (self.files.load(Relaxed), self.failures.load(Relaxed));
+        let bytes = self.counts_bytes.then(|| format!(" ({})", HumanBytes(self.bar.position())));
         println!(
-            "{verb} {} files ({}) in {}, with {failures} failures.",
+            "{verb} {} files{} in {}, with {failures} failures.",
             HumanCount(files),
-            HumanBytes(self.bar.position()),
+            bytes.unwrap_or_default(),
             HumanDuration(self.bar.elapsed()),
         );
         if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
+}
+
+/// If two daemons serve an inode, it has two device numbers. Its change time then tells it from a
+/// stranger with its number.
+fn is_same(one: &fs::Metadata, other: &fs::Metadata) -> bool {
+    let changed = |it: &fs::Metadata| (it.ctime(), it.ctime_nsec());
+    one.ino() == other.ino() && (one.dev() == other.dev() || changed(one) == changed(other))
+}
+
+/// Paths cannot tell, since one directory can be mounted in two places.
+fn is_within(inner: &Path, outer: &Path) -> bool {
+    fs::metadata(outer)
+        .is_ok_and(|outer| inner.ancestors().flat_map(fs::metadata).any(|it| is_same(&it, &outer)))
 }

@@ -21,7 +21,7 @@ use super::{BLOCK, foreign::ACCESS_ACL, held::Held};
 /// A file up to this size takes about as long to look at as to read.
 const ALWAYS_READ: u64 = 64 * 1024;
 
-/// Makes `to`, which must not exist. Only its owner can read it until it has its attributes.
+/// Makes `to`, which must not exist.
 pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Held> {
     if !original.metadata.is_file() {
         match FileType::from_raw_mode(original.mode) {
@@ -33,9 +33,25 @@ pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Hel
         return if is_ours { Ok(copy) } else { Err(io::Error::other("its copy was swapped")) };
     }
     let source = File::open(original.path())?;
-    let copy = OpenOptions::new().write(true).create_new(true).mode(0o600).open(to)?;
+    let copy =
+        OpenOptions::new().write(true).create_new(true).mode(draft_mode(original)).open(to)?;
+    bytes(&source, &copy, bar)?;
+    Held::of(copy)
+}
+
+/// Others get only what the original gives everybody, and no right to write. For most files that is
+/// their final mode, which saves a commit.
+fn draft_mode(original: &Held) -> u32 {
+    let mode = original.mode;
+    let has_list = original.xattrs.contains_key(ACCESS_ACL);
+    let everybodys = if has_list { 0 } else { mode >> 6 & mode >> 3 & mode & 0o5 };
+    0o600 | (everybodys * 0o111)
+}
+
+/// Fills an empty file, and saves it. Blocks of zeros become holes.
+pub fn bytes(source: &File, copy: &File, bar: &ProgressBar) -> io::Result<()> {
     let (mut block, mut size, mut written_to) = (Vec::new(), 0, 0);
-    while read_block(&source, &mut block)? {
+    while read_block(source, &mut block)? {
         if block.iter().any(|byte| *byte != 0) {
             copy.write_all_at(&block, size)?;
             written_to = size + block.len() as u64;
@@ -46,8 +62,7 @@ pub fn contents(original: &Held, to: &Path, bar: &ProgressBar) -> io::Result<Hel
     if written_to < size {
         copy.set_len(size)?;
     }
-    copy.sync_data()?;
-    Held::of(copy)
+    copy.sync_data()
 }
 
 pub fn compare_contents(original: &Held, copy: &Held) -> io::Result<()> {
@@ -171,13 +186,17 @@ pub fn narrow(original: &Held, copy: &Held) -> io::Result<()> {
 /// A change of owner clears setuid bits and capabilities, so it goes first. The times go last.
 pub fn attributes(original: &Held, copy: Held) -> io::Result<Held> {
     let (wanted, to) = (&original.metadata, copy.path());
-    match chown(&to, keeps_owners().then(|| wanted.uid()), Some(wanted.gid())) {
-        Err(error) if !keeps_owners() && error.kind() == io::ErrorKind::PermissionDenied => {}
-        outcome => outcome?,
+    // Each of these calls is a commit, even if it changes nothing.
+    let mut copy = copy.look_again()?;
+    if changes_hands(original, &copy) || wanted.gid() != copy.metadata.gid() {
+        match chown(&to, keeps_owners().then(|| wanted.uid()), Some(wanted.gid())) {
+            Err(error) if !keeps_owners() && error.kind() == io::ErrorKind::PermissionDenied => {}
+            outcome => outcome?,
+        }
+        copy = copy.look_again()?;
     }
-    let copy = copy.look_again()?;
     extended_attributes(original, &copy)?;
-    if !wanted.is_symlink() {
+    if !wanted.is_symlink() && (original.mode != copy.mode || original.xattrs != copy.xattrs) {
         chmod(&to, Mode::from_raw_mode(original.mode))?;
     }
     let times = Timestamps {

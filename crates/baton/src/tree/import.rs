@@ -21,14 +21,15 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use rustix::{
     fs::{AtFlags, CWD, linkat},
-    io::Errno,
     rand::{GetRandomFlags, getrandom},
 };
 
 use super::{
-    Pass, copy,
+    Pass, Progress, copy,
+    directory::limit_depth,
     foreign::{NARROWED, Tally},
     held::{Held, Identity},
+    is_within,
 };
 use crate::dev::mounts;
 
@@ -91,7 +92,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 
     baton_os::raise_file_limit();
     let (left_behind, unread) = (Mutex::default(), AtomicU64::new(0));
-    let pass = Pass::run(&from, args.jobs, |pass| {
+    let pass = Pass::run(Progress::Bytes(std::slice::from_ref(&from)), args.jobs, |pass| {
         let (first_copies, originals) = Default::default();
         let import = Import {
             pass,
@@ -120,17 +121,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     Ok(pass.summarize(if args.check { "Checked" } else { "Imported" }))
 }
 
-/// Paths cannot tell, since one directory can be mounted in two places. If two daemons serve it, it even
-/// has two device numbers, and then its change time tells it from a stranger with its inode number.
-fn is_within(inner: &Path, outer: &Path) -> bool {
-    let changed = |it: &fs::Metadata| (it.ctime(), it.ctime_nsec());
-    fs::metadata(outer).is_ok_and(|outer| {
-        inner.ancestors().flat_map(fs::metadata).any(|it| {
-            it.ino() == outer.ino() && (it.dev() == outer.dev() || changed(&it) == changed(&outer))
-        })
-    })
-}
-
 /// The first name of an inode that was copied, and which inode its copy is, unless that failed.
 type FirstCopy = Arc<OnceLock<Option<(PathBuf, Identity)>>>;
 
@@ -157,10 +147,7 @@ impl Import<'_> {
         original: &Held,
         visit: impl Fn(&Path, &OsStr, &Held) -> io::Result<()> + Sync,
     ) -> io::Result<()> {
-        // Descriptors know no limit on depth, but the stack does.
-        if path.as_os_str().len() >= libc::PATH_MAX as usize {
-            return Err(Errno::NAMETOOLONG.into());
-        }
+        limit_depth(path)?;
         self.pass.each(
             &original.names()?,
             |name| path.join(name),

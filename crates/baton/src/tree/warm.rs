@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result};
 use baton_fuse::{WARMING, WARMING_LASTS};
 
-use super::{BLOCK, Pass};
+use super::{BLOCK, Pass, Progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  baton warm /mnt/farm/shows/kestrel/textures")]
@@ -33,7 +33,8 @@ pub fn run(Args { path, jobs }: &Args) -> Result<ExitCode> {
             announce(&place);
         }
     });
-    Ok(Pass::run(&root, *jobs, |pass| pass.note(&root, warm(pass, &root)))?.summarize("Read"))
+    let progress = Progress::Bytes(std::slice::from_ref(&root));
+    Ok(Pass::run(progress, *jobs, |pass| pass.note(&root, warm(pass, &root)))?.summarize("Read"))
 }
 
 /// Otherwise the disk cache skips what it cannot keep up with. The answer is always an error.

@@ -1,0 +1,80 @@
+//! `baton cp` and `baton rm`, beside the programs that they stand in for.
+
+mod common;
+
+use common::Cluster;
+
+const PRELUDE: &str = r#"
+    mkdir -p tree/{a/b,empty,sealed}; cd tree
+    for i in $(seq 60); do head -c $((i * i * 9)) /dev/urandom >a/b/$i; done
+    head -c 5M /dev/urandom >big; truncate -s 20M sparse; echo odd >$'a/new\nline \xff'
+    ln -s ../big a/link; ln -s nowhere dangling; mkfifo pipe; echo kept >sealed/file
+    chmod 4750 big; chmod 444 sealed/file; chmod 555 sealed; cd ..
+    describe() (
+        cd "$1"; export LC_ALL=C
+        find . -type d -printf '%p %m %U\n' -o -printf '%p %y %m %U %s %l\n' | sort
+        find . -type f -exec md5sum {} + | sort
+    )
+    refused() {
+        if said=$("${@:2}" 2>&1) || [[ $said != *"$1"* ]]; then echo "$*: $said"; exit 1; fi
+    }
+    chmod 755 .; cp $(which baton) .
+    artist() { setpriv --reuid 1234 --regid 1234 --clear-groups "$@"; }
+"#;
+
+#[test]
+fn a_parallel_copy_is_the_one_that_cp_makes() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        chown -R 1234 tree; chmod 4750 tree/big; install -d -o 1234 mnt/0/{{ours,theirs}}; umask 027
+        artist cp -r tree mnt/0/theirs; artist ./baton cp -r tree mnt/0/ours
+        diff <(describe mnt/1/theirs) <(describe mnt/1/ours)
+        [ $(stat -c %b mnt/1/ours/tree/sparse) = 0 ]
+
+        rm tree/pipe tree/sealed/file; echo short >tree/a/b/60; ln -sfn elsewhere tree/dangling
+        artist cp -r tree/. mnt/0/theirs/tree; artist ./baton cp -r tree/. mnt/2/ours/tree
+        cp -r tree/a mnt/0/theirs/new/; baton cp -r tree/a mnt/2/ours/new/
+        cp tree/a/link tree/sparse mnt/0/theirs; baton cp tree/a/link tree/sparse mnt/2/ours
+        diff <(describe mnt/3/theirs) <(describe mnt/3/ours)"#
+    ));
+}
+
+#[test]
+fn a_copy_that_would_harm_its_source_or_another_file_is_refused() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        cp -a tree mnt/0; mkdir mnt/0/trap; ln -s ../tree/sealed/file mnt/0/trap/big
+        refused 'inside it' baton cp -r mnt/0/tree mnt/1/tree/a
+        refused 'inside it' baton cp -r mnt/0/tree mnt/1
+        refused 'same file' baton cp mnt/0/tree/big mnt/1/tree/big
+        refused 'exists' baton cp -r mnt/0/tree/a/link mnt/0/tree/big
+        refused 'no plain file' baton cp tree/big mnt/0/trap
+        refused 'add -r' baton cp tree mnt/0/new
+        refused 'No such file' baton cp tree/big tree/typo mnt/0/tree/empty
+        refused 'not a directory' baton cp tree/big tree/sparse mnt/0/new
+        refused 'two sources' baton cp tree/big mnt/0/tree/big mnt/0/tree/empty
+        refused 'Permission denied' artist ./baton cp tree/sparse mnt/0/tree/big
+        diff <(describe tree) <(describe mnt/2/tree); [ ! -e mnt/2/new ]"#
+    ));
+}
+
+#[test]
+fn a_parallel_removal_takes_only_what_it_was_given_and_may_remove() {
+    Cluster::up().sh(&format!(
+        r#"{PRELUDE}
+        cp -a tree mnt/0/kept; cp -a tree mnt/0/old; ln -s ../kept mnt/0/old/shortcut
+        refused 'add -r' baton rm mnt/0/kept
+        refused 'own name' baton rm -r mnt/0/kept/.
+        refused 'own name' baton rm -r mnt/0/kept/a/../
+        refused 'not inside' baton rm -r mnt/0
+        refused 'not inside' baton rm -r mnt/0/kept tree
+        refused 'No such file' baton rm -r mnt/0/kept 'mnt/0/old '
+        refused 'Permission denied' artist ./baton rm -rf mnt/0/kept
+
+        mount --bind mnt/0/kept mnt/0/old/empty
+        refused 'mounted here' baton rm -r mnt/0/old; umount mnt/0/old/empty
+        [ "$(ls -A mnt/1/old)" = empty ]
+        ln -s kept mnt/0/latest; baton rm -rf mnt/0/old mnt/0/typo mnt/0/latest/
+        [ "$(ls -A mnt/1)" = kept ]; diff <(describe tree) <(describe mnt/2/kept)"#
+    ));
+}
