@@ -53,7 +53,7 @@ The journal named three seeds that had failed trials, and no test ran them. They
 | Test | Cause | Forced by `strace -f --seccomp-bpf -e inject=` | Change |
 |---|---|---|---|
 | `a_stop_saves_buffered_writes_and_frees_locks_at_once` | A false warning. A mount that leaves is condemned until its expiry is committed. The leader looks for condemned sessions every 100 ms, and logged "expiring a session" for any that it found | `fsync,fdatasync:delay_enter=150000`: 3 of 3 runs failed, and now none. 79df4b7 warns too | The warning comes where a lease runs out. An eviction has its own |
-| `so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line` | Other clusters had all 128 fanotify groups, so the node that the test starts by hand refused to mount, as it should. `scripts/test` makes it a trial node, but `cargo test` did not | `fanotify_init:error=EMFILE`: it fails at the same line, and passes with `BATON_TRIAL=1` | None |
+| `a_moved_directory_can_be_walked_below_a_covered_mount_point_given_as_a_flag` | Other clusters had all 128 fanotify groups, so the node that the test starts by hand refused to mount, as it should. `scripts/test` makes it a trial node, but `cargo test` did not | `fanotify_init:error=EMFILE`: it fails at the same line, and passes with `BATON_TRIAL=1` | None |
 
 The warning came 100 ms into a new leader's term, so it looked like a lease that a handover had cut short. That was only the leader's first look: stopping a follower gave the warning too, with no handover.
 

@@ -18,4 +18,4 @@ import gives them the copy, with root's files in it. So a directory's copy chang
 reported as a failure until the administrator has dealt with its copy.
 
 **Found in review.** The user could also put a public directory of root's under the private one's name, and the copy was then made public with the
-private files in it. So the same rule and the same cost apply when a directory's permissions widen (`import::nor_is_it_opened_up_with_them`).
+private files in it. So the same rule and the same cost apply when a directory's permissions widen (`import::a_directory_is_not_opened_up_with_the_files_of_another`).

@@ -13,7 +13,7 @@ This guards against a mistake, and is no lock. The reload goes ahead if the coun
 node that fails or restarts at the same moment. Then the group waits as after any restart, and `status` says for whom. `systemctl restart` is never refused.
 
 The tester of the fix found that a stall of 3 s during the wait let the reload through: a node that has been silent has no vote that counts, and so none to miss. Such a status no longer ends the wait
-(`and_though_the_node_stalls_while_it_waits_for_them`).
+(`a_reload_beside_dead_nodes_is_refused_though_the_node_stalls_meanwhile`).
 
 **Tests.** `a_reload_is_refused_if_its_replicas_would_wait_for_dead_nodes`. `a_reload_is_not_done_while_the_nodes_replicas_do_not_vote` now has its two nodes
 fail after the reload has been agreed to.

@@ -33,7 +33,7 @@ Once complete it counted as an ordinary holder, and the others learned what they
 | Ask the shard first whether the chunk is garbage | The question condemns a chunk whose commit is on its way, and a reload is quick enough to meet one |
 | Do it for marked trios only | Stores do not see the mark, and a disk can bring a last copy back without any write-off. They skip trios at epoch 1, which have never changed |
 
-That costs a store, at each start, two more lists of each trio that has ever changed. `and_though_a_repair_has_made_it_a_member_again` and
+That costs a store, at each start, two more lists of each trio that has ever changed. `a_silent_node_keeps_its_written_off_data_though_a_repair_has_made_it_a_member` and
 `an_old_disk_that_is_put_back_after_a_write_off_is_one_copy_until_it_has_shared_its_chunks` failed before.
 
 **Tests.** `after_a_write_off_a_holder_that_returns_is_needed_until_it_has_handed_over`, and the end of

@@ -52,4 +52,4 @@ The supervisor inflates a size only once the file has had no request for 40 ms, 
 The test is `lapses::sendfile_does_not_end_early_while_a_program_on_the_cut_off_node_keeps_closing_it`, which is expected to fail.
 
 A truncation that is answered as before, for its dirty pages' sake, leaves the old end until the next refresh or inflation. And a daemon can be stopped between its last check and a reply, or while a knock for the size is out.
-That probably explains the one `link` in 96, whose size was old for 19 ms. We did not try to fix it. `lapses::nor_after_a_reply_that_a_pause_has_held_up` repeats that case and is listed as expected to fail, but the gap is so narrow that it passed four runs of four.
+That probably explains the one `link` in 96, whose size was old for 19 ms. We did not try to fix it. `lapses::no_old_end_shows_after_a_reply_that_a_pause_has_held_up` repeats that case and is listed as expected to fail, but the gap is so narrow that it passed four runs of four.

@@ -17,7 +17,7 @@ an append, which raised it only by its own length; a `read` past the page cache,
 
 **Tests.** `tails`, in the `mappings` suite.
 
-**What that left open.** A store into bytes that only the mapping has shown, before the refresh for their append has reached the node. `tails::so_is_it_if_only_the_mapping_has_shown_that_record` showed it.
+**What that left open.** A store into bytes that only the mapping has shown, before the refresh for their append has reached the node. `tails::a_store_into_another_nodes_record_that_only_the_mapping_has_shown_is_saved` showed it.
 A `read`, `fstat` or lock before the store is enough.
 
 **What failed.** A fault has its page locked, and a knock would wait for that. So we had the fault raise the size by a store that copies nothing, as a truncation does, with knocks and truncations waiting until that had landed.

@@ -16,7 +16,7 @@ With the descriptor closed, `msync` of 24,576 scattered pages took 13.7 s instea
 
 **What that left open.** A purge waits for a write-back too, and another node's refresh can be waiting for that purge. So the write-back is answered at once if the node begins to purge any file that may have stores, or a call here
 has this file's lock. It has to be: the same write-back serves `munmap` and the purge, and `munmap` sends nothing after it that it waits for. Beside a third node's writes, 17 loads of 199 were still old.
-The test is `refreshes::so_they_do_while_a_third_node_writes_the_file`.
+The test is `refreshes::stores_show_elsewhere_after_munmap_while_a_third_node_writes_the_file`.
 
 **The second fix** came with [one logged owner](one-owner-of-storable-pages.md). The write-back now waits only until the other nodes have dropped their clean pages. That waits for nothing, so it needs no way out, and the test passes.
 During a purge it still does not wait for its commit: the other nodes' next read recalls the write token.

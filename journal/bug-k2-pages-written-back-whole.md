@@ -28,7 +28,7 @@ node's change, it has the claimant *yield*: purge, and so write back (`shard/src
 - Claims live in the leader's memory. A mount names its claims to a new leader with its open files, and none is granted before that. A silent claimant is revoked.
 - A write still [settles](bug-k3-old-size-and-pages.md) before it returns if another node has had such pages, for the sake of rule 2 below. Holes and truncations no longer need to.
 
-The tests are `stores::two_nodes_unsynced_stores_to_one_word_are_not_mixed`, `a_store_that_races_*`, `a_store_after_*`, `nor_are_stores_on_either_side_of_a_reload_of_every_node` and `stores_that_straddle_*`.
+The tests are `stores::two_nodes_unsynced_stores_to_one_word_are_not_mixed`, `a_store_that_races_*`, `a_store_after_*`, `stores_on_either_side_of_a_reload_of_every_node_are_not_mixed` and `stores_that_straddle_*`.
 
 That has costs. Loads look the same to us as stores, so nodes take the pages from each other even if they only read, as long as they have the file open for reading and writing. Three nodes that scanned one
 mapped MiB made a sixth as many passes, and storing into their own bytes a few hundredths of that. Three that wrote records below a mapped header took three times as long. The machine was heavily
@@ -66,8 +66,8 @@ nodes' stores to one word be told from stores to neighbouring bytes.
 **What that left open.** A claim could end with dirty pages left, and their stores can then be mixed with another node's change to the same bytes.
 
 - From `fuse_set_nowrite` until its reply, a truncation lets no page be written back. One by name, or through a synchronous descriptor, waits for other nodes' refreshes, and those can be waiting for a
-  read that needs the claim. So after half a second of that the yield is given up. That needs no fault: with three nodes storing all the time, it happened 63 times in 65 truncations by name. The test is `stores::nor_is_a_store_that_a_waiting_truncation_holds_back`, which shows it in about one run of three.
-- A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. The test is `stores::nor_is_a_store_on_a_node_that_is_out_of_touch`.
+  read that needs the claim. So after half a second of that the yield is given up. That needs no fault: with three nodes storing all the time, it happened 63 times in 65 truncations by name. The test is `stores::a_store_that_a_waiting_truncation_holds_back_is_not_mixed`, which shows it in about one run of three.
+- A mount that is revoked, because it was stopped or cut off for longer than its window, writes its pages back when it returns. The test is `stores::a_store_on_a_node_that_is_out_of_touch_is_not_mixed`.
 - Before Linux 6.6 a `write` of a whole page leaves it cached with no read, and so with no claim. That has not been run.
 
 **What failed for those.** We had the leader wait for a silent claimant until its lease ended, as for a write token, so that its stores were either saved first or refused. The other node's write then waited 9.7 s and stayed

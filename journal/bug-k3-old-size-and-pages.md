@@ -46,7 +46,7 @@ waiting there. The tests are `lapses::nor_does_a_read_of_the_page_*` and `nor_do
 A supervisor that is not root sees only the innermost function, and trusts that only while none of its memory is swapped out.
 
 At first a file that also had an `O_APPEND` descriptor was not inflated, because the kernel makes the next append's position from the size, and no reply can correct it. Now it is
-(`lapses::nor_through_a_descriptor_that_appends`), and an append that begins at such a size is refused with `EINTR`. Python, Go and Rust make the call again, but C's `stdio` drops its buffer, so a shell's `echo` lost its line.
+(`lapses::sendfile_does_not_end_early_through_a_descriptor_that_appends`), and an append that begins at such a size is refused with `EINTR`. Python, Go and Rust make the call again, but C's `stdio` drops its buffer, so a shell's `echo` lost its line.
 
 **So the daemon has the kernel make the call again** (`fuse/src/kernel/restart.rs`). `fuse_dev_do_write` takes no `ERESTARTNOINTR` in a reply. But a tracer can put it in place of `EINTR` as the thread leaves the kernel, so the daemon attaches for that
 moment. That goes for `RWF_APPEND` too, which used to give `ESTALE`. It costs a thread and a stop for each such call. The tests are `lapses::an_append_that_begins_at_an_inflated_size_*` and `shells_that_append_*`.
@@ -68,12 +68,12 @@ A seek that is still waiting for a purge when the size is inflated has the size 
 the old one (`lapses::an_inflated_size_does_not_show_*`). That widens the range of refused offsets, which lie beyond 2^62.
 
 A last page that was being read kept the file from being inflated, since the supervisor's attempt to drop it waited for the daemon. The latch now says if no page that reaches beyond the size has been filled since
-the last purge, and then nothing is dropped. The daemon takes that back before it fills one, and reads again if an inflation got in first (`lapses::nor_while_its_last_page_is_being_read`).
+the last purge, and then nothing is dropped. The daemon takes that back before it fills one, and reads again if an inflation got in first (`lapses::sendfile_does_not_end_early_while_the_last_page_is_being_read`).
 
 **Still open.** `filemap_splice_read` returns 0 at the kernel's size before it looks at any page or sends any request. So only a larger size helps, and in these cases that could give another wrong answer:
 
 - The last page is dirty. `fuse_launder_folio` keeps it until the daemon has answered its write-back, and it stays up to date meanwhile. Within a larger size its padding would pass for data.
-  The test is `lapses::nor_while_its_last_page_is_dirty`.
+  The test is `lapses::no_old_end_shows_during_a_lapse_while_the_last_page_is_dirty`.
 - The last page is being read, and the daemon cannot vouch that it is empty: it was filled before and the kernel or the supervisor has dropped it, or the file has been open for reading and writing, or
   the daemon has been replaced since the last purge. The supervisor's attempt to drop it waits, and it cannot tell that from a dirty page.
 - A seek to the end has been answered, or is being, and its thread has not run since. The kernel has one size for both calls.

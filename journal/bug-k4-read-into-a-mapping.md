@@ -21,7 +21,7 @@ that thread's last read through the descriptor, we have purged pages and a file 
 **Cost.** Each `stat` of such a file is a request, and new descriptors read it past the page cache. While a node has one, each of its reads past the page cache takes a look at `/proc`, on another thread.
 The last rule also refuses, or cuts short, reads into ordinary memory: once for each such purge, in a process that uses `io_uring` and stores into a mapping, and in any process that is wholly hidden.
 A program that takes a short count for the end of the file then misses the rest. That is still open: `fuse_direct_io` returns the bytes of a call's earlier pieces and hides the error of a later one.
-The test is `pins::such_a_read_into_ordinary_memory_is_not_cut_short`, in `calls`. Two fixes made it pass, and both lost data when a hidden caller read 8 MiB into a mapping ten times while another node wrote that file:
+The test is `pins::a_direct_read_into_ordinary_memory_is_not_cut_short`, in `calls`. Two fixes made it pass, and both lost data when a hidden caller read 8 MiB into a mapping ten times while another node wrote that file:
 
 - Refusing only a call's first piece. Two reads gave their full count and lost 1 MiB each.
 - Refusing nothing, and holding each write-back until the reads under way have been answered, so that no purge gets past a pinned page. Seven reads lost bytes, and the other two tests of `pins` failed.
@@ -30,14 +30,14 @@ The test is `pins::such_a_read_into_ordinary_memory_is_not_cut_short`, in `calls
 With the refusal none was lost. So it stays: the old bug lost data although `read` and `msync` had succeeded, where this gives a true count, and the next read goes on from there. Nor can the call be
 [restarted as an append is](bug-k3-old-size-and-pages.md), since a hidden thread cannot be traced.
 
-**Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_*`, `so_does_a_vectored_read`, `so_does_an_asynchronous_read` and `so_does_a_slow_read_whose_page_another_thread_maps_again`. `calls`: `pins`.
+**Tests.** `mappings`: `stores::a_read_into_a_mapping_outlasts_*`, `a_vectored_read_into_a_mapping_outlasts_another_nodes_write`, `an_asynchronous_read_into_a_mapping_outlasts_another_nodes_write` and `a_slow_read_whose_page_another_thread_maps_again_outlasts_another_nodes_write`. `calls`: `pins`.
 
 **Still open.** FUSE does not show pins, and `invalidate_inode_pages2` drops a page whatever refers to it. So bytes can still be lost:
-- if the source is on another file system that pins its buffer, since we then hear nothing of the call. The test is `stores::so_does_a_read_from_another_file_system`;
+- if the source is on another file system that pins its buffer, since we then hear nothing of the call. The test is `stores::a_read_from_another_file_system_into_a_mapping_outlasts_another_nodes_write`;
 - if the buffer cannot be found and the kernel drops the pages unasked, as `fuse_file_mmap` does at each new mapping;
 - if the kernel drops them at the instant of our reply, or another thread maps them again, or has a hidden read answered, before the request has reached us.
 - if a write-back has cleaned the pinned pages before the request reached us, and a purge comes after our reply but before the caller has woken and dirtied them again. Any `close` of the file starts such a write-back.
-  `stores::so_does_one_while_another_thread_keeps_closing_the_file` showed it in 25 runs of 32 on a very busy machine, and in none of 28 when run alone. It was written because `a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes` failed now and then, most likely when other tests'
+  `stores::a_read_into_a_mapping_outlasts_a_write_while_a_thread_keeps_closing_the_file` showed it in 25 runs of 32 on a very busy machine, and in none of 28 when run alone. It was written because `a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes` failed now and then, most likely when other tests'
   children closed their copies of its file; those tests now keep their descriptors to themselves. The order of events is from reading the code. Purges would have to wait for the caller of the last read, and that has not been tried.
 
 **What failed.** Writing other nodes' changes into the pages, rather than purging them, would need no look. We tried it on Linux 7.3 with two small FUSE servers, one holding a read into a mapping of the other's file.

@@ -25,4 +25,4 @@ after that node's rather than over them. `fuse_write_flags` adds only `O_SYNC` a
 `a_hidden_call_that_declines_to_append_lands_at_its_offset` shows this with `io_uring`, and is expected to fail. Before Linux 6.9 there is no such flag.
 
 **What failed.** We refused that request unless the file really ends there. The test passed, but every ordinary append that the daemon cannot see into then gives `ESTALE` whenever another node has appended,
-and `they_stay_whole_where_the_daemon_cannot_see_its_callers` failed. Shared manifests would be unusable from such programs, which is worse, so we took it out.
+and `a_hidden_callers_records_stay_whole_though_the_kernel_cuts_them_up` failed. Shared manifests would be unusable from such programs, which is worse, so we took it out.

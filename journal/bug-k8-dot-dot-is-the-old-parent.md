@@ -40,7 +40,7 @@ It does not follow at all for a daemon that is not root, or a process that is ch
 the directory by its new name during a move that was held up for over a second. After a daemon's crash we do not know where the kernel has a directory until its name is next looked up,
 and until then `..` is not checked there.
 
-**Tests.** `coherence/places.rs`, and the simulator's `cluster/pushes.rs`. `it_is_not_old_while_the_daemon_is_stopped` is expected to fail.
+**Tests.** `coherence/places.rs`, and the simulator's `cluster/pushes.rs`. `a_working_directorys_path_is_not_old_while_the_daemon_is_stopped` is expected to fail.
 
 **Found in review.** The kernel only *tries* the old parent's lock and the lock for renames. With three programs making directories in the old parent it never got them, and every
 relative path in the moved directory gave `ESTALE` after 10 s. So did a new path beyond `PATH_MAX`. After one failure, the old parent and the sources of renames are now barred until
@@ -203,7 +203,7 @@ A rename over a directory is not sent back: a second try takes that directory's 
 ### A new parent that another mount covers
 
 This was taken for a departure. But our thread can walk a copy of the mount that has no others on it (`open_tree` without `AT_RECURSIVE`), and the kernel's names are the same in every copy.
-`renames::nor_is_it_refused_for_that_former_ancestor` failed before, and `places::a_working_directory_follows_a_move_into_*` is new. The `restart` suite now gets its fresh id from a kept lock.
+`renames::a_rename_is_not_refused_for_an_ancestor_before_a_move_into_a_covered_directory` failed before, and `places::a_working_directory_follows_a_move_into_*` is new. The `restart` suite now gets its fresh id from a kept lock.
 
 ### What is open
 

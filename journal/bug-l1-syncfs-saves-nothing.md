@@ -18,7 +18,7 @@ The write that puts a barrier up took 2 ms on a loaded machine, and 6 to 25 ms i
 that is stopped. So, by their source, does a machine-wide `sync` on kernels that lack `SB_I_NO_DATA_INTEGRITY`; on 7.3 it did not. The flusher can be kept from mappings' pages for as long as a barrier lasts.
 With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, against 1.1 s, in one run each.
 
-**Tests.** `syncfs`, in the `calls` suite: `what_syncfs_has_returned_for_is_saved`, `so_is_it_beside_other_calls_of_it_and_after_a_reload` and `it_fails_if_a_crash_has_lost_the_writes`.
+**Tests.** `syncfs`, in the `calls` suite: `what_syncfs_has_returned_for_is_saved`, `syncfs_saves_beside_other_calls_of_it_and_after_a_reload` and `syncfs_fails_if_a_crash_has_lost_the_writes`.
 
 **What the fix broke.** Found by the tester of that fix.
 - On a node that was cut off, `syncfs` waited until the heal, and `SIGKILL` did not end its caller. A barrier waited for its commits without limit. Now it fails once they have made no progress for 15 s, as `fsync` does,
@@ -34,7 +34,7 @@ That tester also found that a loss fails only the first `sync -f`, which opens a
 So we left it, and `docs/semantics.md` now says so.
 
 **Still open.**
-- Stores into a mapping. The daemon hears of them only by their write-back, which `syncfs` starts and does not wait for, so no barrier is up in time. `it_saves_stores_into_a_mapping_too` shows it, and is expected to fail.
+- Stores into a mapping. The daemon hears of them only by their write-back, which `syncfs` starts and does not wait for, so no barrier is up in time. `syncfs_saves_stores_into_a_mapping` shows it, and is expected to fail.
 - `sync` with no file. Linux 7.3 marks every FUSE mount `SB_I_NO_DATA_INTEGRITY`, so that call only wakes the flusher.
 - Before Linux 6.16 a write-back counts as over once the kernel has copied the page, so there are no barriers. Nor are there without `/proc/thread-self/wchan`.
 - By its source, the flusher ends a `syncfs` early once it has written as many pages as the machine had dirty pages and inodes in use when the call began. That would take heavy stores into mappings, and has not been seen.

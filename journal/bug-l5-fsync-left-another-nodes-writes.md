@@ -16,7 +16,7 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
 - It takes the write token from another node, which then writes through for a while. It waits about 10 s for a dead holder.
 - On a node that is cut off it waits and gives `EIO`, even with nothing of its own to save, unless that node has both the write token and a lock on the whole file. Writers that honour the lock buffer nothing.
 
-**Tests.** `syncs`, in the simulator's `cluster` suite. In the `calls` suite, `an_fsync_saves_another_nodes_writes_and_has_mappings_show_them` and `dead_writers::so_does_an_fsync`.
+**Tests.** `syncs`, in the simulator's `cluster` suite. In the `calls` suite, `an_fsync_saves_another_nodes_writes_and_has_mappings_show_them` and `dead_writers::an_fsync_of_a_dead_writers_file_leaves_the_directory_free`.
 
 **Two bugs in that fix,** both found by its tester.
 
@@ -26,16 +26,16 @@ The kernel holds the file's lock during `FSYNC`. So an `fsync` that waits for a 
   change adds. An append that lands elsewhere than the kernel thinks still takes a refresh. This costs one `stat` at a reload for each file that is open for writing.
   The tests are `syncs::truncations_and_holes_*`, `an_fsync_elsewhere_*` and `a_reload_costs_*`.
 - *A node whose lease was over trusted its write token under any lock,* so its `fsync` gave 0 and fetched nothing of a living writer of other bytes. Now only a lock on the whole file will do, and under a
-  smaller one `fsync` waits and gives `EIO`. The test is `syncs::nor_does_it_under_a_lock_on_other_bytes`.
+  smaller one `fsync` waits and gives `EIO`. The test is `syncs::a_write_token_that_has_passed_on_vouches_for_nothing_under_a_lock_on_other_bytes`.
 
 **What that broke in turn,** as the next tester found.
 - An `fallocate` that changed nothing took another node's write for its own, if the write token was on its way back. The refresh was skipped, so a mapping stayed old in 7 rounds of 40, and a store beyond the old size was lost.
   It now counts only if the same token has lasted until the answer (`refreshes::an_fallocate_that_changes_nothing_is_not_taken_for_another_nodes_write`).
-- If a mount's first opens overlapped, none vouched for its version, and the next `msync` purged. The first to end now does (`syncs::nor_do_first_opens_that_overlap`).
+- If a mount's first opens overlapped, none vouched for its version, and the next `msync` purged. The first to end now does (`syncs::first_opens_that_overlap_leave_no_refresh_owed`).
 - An `fallocate` that lengthens a file with no write token still passes for another node's change, and costs one purge. That is one more trigger of [K4](bug-k4-read-into-a-mapping.md), and has an expected failure. The mount cannot tell it
   from a call that changed nothing beside another's write. The shard could say, but it keeps its answers in a replicated table, where replicas that replay an older log would then differ. That was not tried.
 
-**Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `it_fails_if_they_have_died_with_their_node` shows it, and is expected to fail.
+**Still open.** If the writer's node dies or loses its token first, its buffered writes are lost, and `fsync` on another node still succeeds. `an_fsync_fails_if_another_nodes_writes_have_died_with_it` shows it, and is expected to fail.
 The writer's own descriptor fails, if it lives. We have written no fix, for these reasons:
 - Nobody can tell whether a dead holder had anything buffered, since a token is kept after its writes have been saved. So `fsync` would have to fail after the death of any holder.
 - A healthy node that appends to a shared manifest and syncs would then get `EIO` for a record that is saved, and would append it again. The fault trials do just that, and count any error on a healthy node as a breach of promise 5.
@@ -43,7 +43,7 @@ The writer's own descriptor fails, if it lives. We have written no fix, for thes
 - The shard forgets how a token ended once it grants the next. Telling each descriptor once, as Linux does, takes a count in the inode's record and in its view, and so a new disk format and wire version.
 - Committing every write leaves nothing to lose, and [failed for L1](bug-l1-syncfs-saves-nothing.md).
 
-Locks are advisory, so a cut-off node that has the token and a lock on the whole file still misses the writes of a node that ignores the lock. `syncs::nor_under_a_lock_that_the_writer_ignores` is expected to fail.
+Locks are advisory, so a cut-off node that has the token and a lock on the whole file still misses the writes of a node that ignores the lock. `syncs::a_write_token_that_has_passed_on_vouches_for_nothing_under_an_ignored_lock` is expected to fail.
 The fault trials' sentry calls `fsync` in just that state, and takes any error for a lost lease, so an `fsync` that gave up waiting for the council would be a false alarm.
 
 A holder whose token has been seized, because the leader could not reach it for 12 s, likewise asks nobody until it hears of that. Nor does `fsync` fetch stores into a mapping on another node.

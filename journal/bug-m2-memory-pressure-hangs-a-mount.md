@@ -13,7 +13,7 @@ The service has `MemoryMin=` and `MemorySwapMax=0`.
 **Tests.** `shortages`: `memory::*`.
 
 **Still open: the second form, where `CAP_SYS_RESOURCE` is withheld.** `PR_SET_IO_FLUSHER` needs it, and the machine on which this was tried refused it, so **that call is
-untested**. With the code locked and nothing else, `memory::and_one_that_writes_through_a_mapping` deadlocked in 3 runs of 11, now on other allocations.
+untested**. With the code locked and nothing else, `memory::a_mount_outlives_a_renderer_that_uses_up_the_memory_through_a_mapping` deadlocked in 3 runs of 11, now on other allocations.
 A watchdog could only end the mount, and the supervisor was stuck in the same way.
 
 **What else was tried.** Giving the daemon its memory beforehand: 160 MiB of heap, touched, locked and never returned. It deadlocked at once, in `brk`, since the daemon keeps what

@@ -13,7 +13,7 @@ we gave `ESTALE`, to have the kernel walk again and decide. It does that once, a
 **The first version let a stranger in.** A program used an `io_uring` as root, became another user, and then opened a third user's file of mode 0600 through the ring, if it lost this race.
 Found by a tester of this fix. We took capabilities and groups from `/proc`, which shows a thread's own. A ring's worker keeps those that it was started with, and acts under the submitter's.
 Now `/proc` is believed only if it is our pid namespace's, the thread is no such worker, and its ids are the request's (`caller::credentials`). Any other caller counts as hidden.
-At first a worker was told by its name. The next tester took that name, and so set the set-group-id bit for a group that the file had just been given. Another renamed a real worker, and opened the private file again. The kernel's flag now decides, except for a write (`owners::nor_by_taking_the_name_of_a_rings_worker`, in `guards`). The renamed worker has no test of its own.
+At first a worker was told by its name. The next tester took that name, and so set the set-group-id bit for a group that the file had just been given. Another renamed a real worker, and opened the private file again. The kernel's flag now decides, except for a write (`owners::an_owner_gets_nothing_by_taking_the_name_of_a_rings_worker`, in `guards`). The renamed worker has no test of its own.
 That holds wherever the daemon asks for capabilities or groups. [P8](bug-p8-root-without-capabilities.md) is an older hole of the same kind.
 
 It costs one more read of `/proc` for each such question. And a call through a ring is treated as a hidden caller's: see below for `open`. Its `CAP_FOWNER` does not count unless it is root,

@@ -19,7 +19,7 @@ So is a rename of `a/d` over `b/d` when `a` and `b` trade places between its tri
 The second try's source is then the first try's target, so it is taken for that, and the real target gets no spare id. No fix has been tried. The lookups could be told apart by their order,
 but the kernel may look one name up several times. Both names could be given spare ids, but the source survives the rename, and would lose its path.
 
-**Tests.** `retries::nor_while_a_directory_on_the_path_is_exchanged` in the `coherence` suite, and a unit test in `cache/retries.rs`.
+**Tests.** `retries::fights_over_names_give_no_stale_handle_while_their_path_is_exchanged` in the `coherence` suite, and a unit test in `cache/retries.rs`.
 The first and the last in `calls/renames.rs` show what is left, and are expected to fail.
 
 **Since then** [only root on the host mounts](only-root-on-the-host-mounts.md). What needs any other node is a limit of `baton dev` alone, and its expected failure has been removed.

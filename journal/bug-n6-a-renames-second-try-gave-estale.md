@@ -9,6 +9,6 @@ A `stat` confirms a name without the parent's lock, and its answer, which was ol
 
 **Fix.** A second try goes ahead whenever its own thread last found nothing there that the kernel could wrongly kill: no entry, a file, or a spare id. It costs nothing.
 
-**Tests.** The unit tests in `cache/retries.rs`, and `retries::nor_do_they_while_other_threads_keep_looking_at_those_names` in the `coherence` suite.
+**Tests.** The unit tests in `cache/retries.rs`, and `retries::fights_over_names_that_other_threads_keep_looking_at_give_no_stale_handle` in the `coherence` suite.
 That one is a race, and a weak detector: with `BATON_RACE_SECONDS=200` on a busy machine, the code before this fix and N7's failed one run of two.
 A C program with that workload got 4 `ESTALE` in 126,000 changes before this fix, and none in 255,000 with it alone. We traced two of the four, and both were as described.

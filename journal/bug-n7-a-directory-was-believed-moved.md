@@ -10,5 +10,5 @@ The kernel must move it for that, which it cannot do in the middle of a rename, 
 
 **Cost.** The handover's format has changed, so a reload from an earlier release is refused. The new wire version does that already.
 
-**Tests.** `nor_does_it_if_the_kernel_has_moved_an_id_that_resides_nowhere` in `cache/nodes.rs`, and `retries::nor_while_they_exchange_directories_that_they_keep_open` in the `coherence` suite.
+**Tests.** `our_own_rename_keeps_no_id_that_resides_nowhere` in `cache/nodes.rs`, and `retries::exchanges_of_open_directories_on_every_mount_give_no_stale_handle` in the `coherence` suite.
 That one is a race: without the fix, two of its threads failed in a run with `BATON_RACE_SECONDS=60`.

@@ -10,4 +10,4 @@ a new id, which nobody would miss. But a directory that was looked up before its
 
 **Cost.** Such a call that loses the race is made a second time, like any other.
 
-**Test.** `names::so_does_one_whose_parent_another_mount_has_renamed` in the `coherence` suite.
+**Test.** `names::a_directory_that_escapes_an_rmdir_stays_usable_though_its_parent_was_renamed` in the `coherence` suite.

@@ -15,4 +15,4 @@ A reload makes the same checks beforehand.
 **Cost.** One more file in the data directory.
 
 **Found in review.** A step that belonged to root passed although its access control list let a user rename things in it. One that has a list
-with a writable mask is now refused (`enrolment::so_is_one_that_an_access_control_list_lets_a_user_replace`).
+with a writable mask is now refused (`enrolment::a_data_directory_that_an_access_control_list_lets_a_user_replace_is_refused`).

@@ -14,4 +14,4 @@ Root that is hidden from `/proc` gets `ESTALE`, with no effect, if it loses the 
 **Not changed.** For `chmod`, `chown` and the like (`ops/owner.rs`), the kernel does check root's capabilities, and its verdict stands, though the owner that it knows may be old ([P7c](bug-p7c-new-owner-is-refused.md)).
 A second check could refuse wrongly: an overlay makes such calls with its mounter's capabilities, and `/proc` shows the thread's.
 
-**Test.** `credentials::nor_does_root_without_capabilities` in the `calls` suite.
+**Test.** `credentials::root_without_capabilities_does_not_open_a_private_file` in the `calls` suite.

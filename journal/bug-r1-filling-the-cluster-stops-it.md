@@ -28,8 +28,8 @@ it had. It keeps its log and its vote, so the group bears the same failures as w
 
 Setting the metadata aside, as for a damaged disk, was the other choice. Such a node forgets its votes, so two of them and one real failure would end a group of five.
 
-**Its tests.** `shortages`: `filled::so_does_one_whose_smallest_disks_the_files_have_outgrown`, and the first test again requires that every node returns. In `baton-consensus`: `room::*`,
-and `chaos::nor_do_they_while_disks_run_out_of_room`.
+**Its tests.** `shortages`: `filled::a_cluster_whose_files_have_outgrown_its_smallest_disks_gives_the_space_back`, and the first test again requires that every node returns. In `baton-consensus`: `room::*`,
+and `chaos::faults_cost_no_answer_while_disks_run_out_of_room`.
 
 **Its cost.** Wire version 4, and format 4 of the state file; format 3 is still read. While the tables
 do not fit, a node spends up to a quarter of its time trying to fetch them. What a checkpoint will cost is an estimate, not a bound.

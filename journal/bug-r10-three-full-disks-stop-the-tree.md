@@ -17,7 +17,7 @@ On ext4 disks of 256 MiB, with three filled for 50 s and then all five for 20 s,
 **Found in review.** At first the file had no name, and went with the process. So a reload or restart on a full disk handed it to the other program, and after three of those
 the tree stopped as before. It is now `.ballast` in the data directory, and stays there.
 
-**Tests.** `shortages`: `disks::three_disks_that_another_program_fills_at_once_stop_no_read` and `nor_do_they_after_their_nodes_have_restarted`. In `baton-consensus`: `room::a_group_goes_on_when_another_program_takes_every_disks_last_byte`.
+**Tests.** `shortages`: `disks::three_disks_that_another_program_fills_at_once_stop_no_read` and `three_full_disks_stop_no_read_after_their_nodes_have_restarted`. In `baton-consensus`: `room::a_group_goes_on_when_another_program_takes_every_disks_last_byte`.
 That replaces a test which required that a full disk put its checkpoints off, and that a node follow its groups although they can do without it: the causes of this bug and of [R1](bug-r1-filling-the-cluster-stops-it.md)'s last.
 
 **Cost.** A fortieth of each storage disk, 1 GiB at most, also while the node is stopped. Disks under 2 GiB have more checkpoints.
@@ -27,6 +27,6 @@ A flat 1 GiB was rejected, since 40 nodes of a demo on one disk would then hold 
 
 **Still open.** The other program may win a slice, and a checkpoint's cost is an estimate. A node that has used its ballast up, first ran this release on a disk with nothing free, or has a file system
 without `fallocate`, waits for room as before. Under a filler that never stopped, a ballast of 5.5 MiB shrank by 0.2 MiB in three minutes.
-`disks::nor_once_their_ballast_is_used_up` is expected to fail.
+`disks::three_full_disks_stop_no_read_once_their_ballast_is_used_up` is expected to fail.
 
 **What failed.** Leaving the refused bytes out of a refusal's entry, with longer logs. That only put the stall off.

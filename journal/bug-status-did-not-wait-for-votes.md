@@ -1,6 +1,6 @@
 # `status` called a new cluster degraded, and gave no reason
 
-**How it showed.** `lapses::nor_after_an_unlink_of_a_second_name_that_has_outlasted_the_window` failed once, and its message was lost. We guessed at an old end shown to `sendfile`.
+**How it showed.** `lapses::no_old_end_shows_after_an_unlink_of_a_second_name_has_outlasted_the_window` failed once, and its message was lost. We guessed at an old end shown to `sendfile`.
 But the nodes had stopped 163 ms after the last one mounted, and no link had been cut. So it failed in its set-up, which begins with `baton status`.
 
 **Cause.** A voter counts only once its node has reported that it is past its probation. `status` gave stores 3 s to vouch for their copies, but no time for the same word on votes.

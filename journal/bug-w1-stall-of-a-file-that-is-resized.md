@@ -49,12 +49,12 @@ That caused a stall of its own. If the node fell out of touch during the call, t
 and the call waited for that read: 33 to 48 s, and `EIO`. Such a read fails within 100 ms again, and the kernel's second try may succeed. The test is `lapses::a_read_does_not_stall_an_fallocate_*`.
 
 **Still open.** Holding the token did not mend `FALLOC_FL_ZERO_RANGE` without `FALLOC_FL_KEEP_SIZE`, if another node has already cut the file below the kernel's size. `fuse_file_fallocate` waits for every page
-in the range before it clears `FUSE_I_SIZE_UNSTABLE`, and until then nothing can lower the size. A read of the last page must fail, or give zeros. The test is `sizes::nor_if_they_zero_a_range`.
+in the range before it clears `FUSE_I_SIZE_UNSTABLE`, and until then nothing can lower the size. A read of the last page must fail, or give zeros. The test is `sizes::sendfile_does_not_fail_while_zeroing_a_range_races_a_truncation`.
 
 Also, a truncation that no `close` follows [waits for other nodes' refreshes](bug-k3-old-size-and-pages.md). From `fuse_set_nowrite` until its reply the kernel writes no page
 back, so a node with a dirty page cannot be refreshed meanwhile. Two such nodes wait for each other, and after 4 s one or both give `EIO`, with the truncation made. To answer sooner would show old bytes.
 Now that [one node at a time has such pages](bug-k2-pages-written-back-whole.md), a store before each truncation is no longer enough (`sizes::two_nodes_with_unsaved_stores_*`). But a node goes ahead of pages
-that a truncation holds back, so threads that go on storing still bring it about. The test is `sizes::so_can_three_whose_other_threads_go_on_storing`.
+that a truncation holds back, so threads that go on storing still bring it about. The test is `sizes::three_nodes_whose_other_threads_go_on_storing_can_truncate_a_file`.
 
 We tried answering a truncation by name with `ESTALE` at first, and purging, so that the kernel's second try would find no dirty page. The test failed in both runs all the same, since nothing
 keeps a thread from storing again in between.

@@ -23,6 +23,6 @@ file itself, rather than on its directory, is not told.
 
 **What is left.**
 - A `link` through a descriptor. `linkat` takes the directory's lock in `filename_create` and then the file's in `vfs_link`, and has sent nothing about the file by then.
-  The write took the file's lock before it sent anything either. So only failing that write would free the directory. `so_does_a_link_through_a_descriptor` shows it, and is expected to fail.
+  The write took the file's lock before it sent anything either. So only failing that write would free the directory. `a_link_through_a_descriptor_leaves_the_directory_free` shows it, and is expected to fail.
   The same holds for an old name that the kernel has to look up afresh, since it then holds that name's directory.
 - A caller whose stack we cannot see gets no spare id and no such wait, and neither does one that found the name just before a `truncate` by name began.

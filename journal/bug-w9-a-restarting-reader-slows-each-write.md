@@ -15,4 +15,4 @@ Giving such a node sessions without windows, as in maintenance: a mount can stil
 
 **Cost.** That node's calls wait 4 s more. The count is not logged, so each new leader of the council allows three more crashes.
 
-**Test.** `half_alive::nor_does_it_hold_up_each_turn_at_a_file_that_it_only_reads`, in the simulator. Thirty turns took 87 s there, and now keep within the 13 s that one failure may cost.
+**Test.** `half_alive::a_node_that_keeps_restarting_does_not_hold_up_each_turn_at_a_file_that_it_reads`, in the simulator. Thirty turns took 87 s there, and now keep within the 13 s that one failure may cost.

@@ -80,7 +80,7 @@ fn records_that_the_kernel_cuts_up_stay_whole() {
 }
 
 #[test]
-fn they_stay_whole_where_the_daemon_cannot_see_its_callers() {
+fn a_hidden_callers_records_stay_whole_though_the_kernel_cuts_them_up() {
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     race_with_large_records(&cluster);
@@ -119,7 +119,7 @@ fn a_synchronous_append_shows_elsewhere_once_it_returns_however_it_was_cut() {
 }
 
 #[test]
-fn so_it_does_where_the_daemon_cannot_see_its_callers() {
+fn a_hidden_callers_synchronous_append_shows_elsewhere_once_it_returns() {
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     synchronous_appends_show_at_once(&cluster);

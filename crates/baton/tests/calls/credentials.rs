@@ -58,7 +58,7 @@ fn a_ring_does_not_open_a_private_file_with_its_workers_rights() {
 }
 
 #[test]
-fn nor_does_root_without_capabilities() {
+fn root_without_capabilities_does_not_open_a_private_file() {
     race(|path| {
         const VERSION_3: u32 = 0x2008_0522;
         let (mut header, none) = ([VERSION_3, 0], [0u32; 6]);

@@ -80,7 +80,7 @@ fn overwriting_and_removing_its_file_leaves_the_directory_free() {
 
 /// The write waits with the file's lock, for which an `unlink` must not wait with the directory's.
 #[test]
-fn so_does_a_write_through_a_descriptor_that_was_open_already() {
+fn a_write_through_an_old_descriptor_leaves_the_directory_free() {
     let cluster = cluster();
     let (paths, held) = held(&cluster, 1);
     let file = open_to_write(&paths[0]);
@@ -102,7 +102,7 @@ fn owned(cluster: &Cluster) -> (File, PathBuf) {
 
 /// The same if the dead node has only loaded from a mapping that could store.
 #[test]
-fn so_does_a_write_to_a_file_whose_pages_it_owned() {
+fn a_write_to_a_dead_nodes_claimed_file_leaves_the_directory_free() {
     let cluster = cluster();
     let (_owner, path) = owned(&cluster);
     let file = open_to_write(&path);
@@ -140,7 +140,7 @@ fn a_file_that_was_claimed_before_a_reload_and_closed_after_it_does_not_wait_for
 
 /// So does an `fsync`, even through a descriptor that cannot write.
 #[test]
-fn so_does_an_fsync() {
+fn an_fsync_of_a_dead_writers_file_leaves_the_directory_free() {
     let cluster = cluster();
     let (paths, held) = held(&cluster, 1);
     let file = File::open(&paths[0]).unwrap();
@@ -177,7 +177,7 @@ fn a_link_to_its_file_leaves_the_directory_free() {
 
 /// An open bug: no request about the file comes before the kernel takes the directory's lock.
 #[test]
-fn so_does_a_link_through_a_descriptor() {
+fn a_link_through_a_descriptor_leaves_the_directory_free() {
     let cluster = cluster();
     let (paths, held) = held(&cluster, 1);
     let file = open_to_write(&paths[0]);
@@ -189,7 +189,7 @@ fn so_does_a_link_through_a_descriptor() {
 
 /// The name is free when the kernel looks, and a rename takes it before the file can be created.
 #[test]
-fn so_does_an_overwrite_that_meets_its_file_by_surprise() {
+fn an_overwrite_that_meets_a_dead_writer_by_surprise_leaves_the_directory_free() {
     let cluster = Cluster::up_with(&["--mounts", "7"]);
     let (_, held) = held(&cluster, 1);
     let name = |node: usize, name| cluster.mount(node).join(name);

@@ -48,7 +48,7 @@ fn an_fsync_saves_another_nodes_writes_and_has_mappings_show_them() {
 
 /// An open bug: nobody can tell whether a dead node had anything buffered.
 #[test]
-fn it_fails_if_they_have_died_with_their_node() {
+fn an_fsync_fails_if_another_nodes_writes_have_died_with_it() {
     let cluster = Cluster::up();
     let (path, daemon) = (|node| cluster.mount(node).join("log"), cluster.pid(1) as i32);
     let (writer, file) = (appender(&path(1)), appender(&path(2)));

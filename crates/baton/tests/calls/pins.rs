@@ -102,7 +102,7 @@ fn a_rings_read_into_a_mapping_outlasts_a_purge() {
 }
 
 #[test]
-fn so_does_that_of_a_caller_whom_the_daemon_cannot_see() {
+fn a_hidden_callers_read_into_a_mapping_outlasts_a_purge() {
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     read_across_a_purge(&cluster, |file, buffer| file.read_at(buffer, 0));
@@ -119,7 +119,7 @@ fn a_read_with_o_direct_into_a_mapping_outlasts_a_purge() {
 
 /// The kernel would turn a refusal of a later piece into a short count.
 #[test]
-fn such_a_read_into_ordinary_memory_is_not_cut_short() {
+fn a_direct_read_into_ordinary_memory_is_not_cut_short() {
     const LEN: usize = 32 << 20;
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);

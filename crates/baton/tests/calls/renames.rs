@@ -42,7 +42,7 @@ fn a_rename_does_not_wait_for_an_ancestors_move_into_a_covered_directory() {
 }
 
 #[test]
-fn nor_is_it_refused_for_that_former_ancestor() {
+fn a_rename_is_not_refused_for_an_ancestor_before_a_move_into_a_covered_directory() {
     rename_below_a_covered_move(|here, shot| {
         Ok(rustix::fs::renameat(CWD, here.join("wip"), shot, "wip")?)
     });

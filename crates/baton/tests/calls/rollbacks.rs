@@ -61,7 +61,7 @@ fn a_failed_asynchronous_write_cuts_nothing_off() {
 }
 
 #[test]
-fn nor_does_it_where_the_daemon_cannot_see_its_callers() {
+fn a_hidden_callers_failed_asynchronous_write_cuts_nothing_off() {
     let cluster = Cluster::up();
     let _blind = Blind::restart(&cluster, 1);
     append_while_writes_fail(&cluster);

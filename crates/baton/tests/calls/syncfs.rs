@@ -32,7 +32,7 @@ fn what_syncfs_has_returned_for_is_saved() {
 /// Another node's `stat` shows what has been committed, and does not hasten that. The rival calls
 /// send the flusher after each barrier's page while it goes up.
 #[test]
-fn so_is_it_beside_other_calls_of_it_and_after_a_reload() {
+fn syncfs_saves_beside_other_calls_of_it_and_after_a_reload() {
     let cluster = Cluster::up();
     let mut file = File::create(cluster.mount(1).join("log")).unwrap();
     for round in [0, 1] {
@@ -57,7 +57,7 @@ fn so_is_it_beside_other_calls_of_it_and_after_a_reload() {
 }
 
 #[test]
-fn it_fails_if_a_crash_has_lost_the_writes() {
+fn syncfs_fails_if_a_crash_has_lost_the_writes() {
     let cluster = Cluster::up();
     let daemon = cluster.pid(1);
     let mut file = File::create(cluster.mount(1).join("log")).unwrap();
@@ -141,7 +141,7 @@ fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping() {
 
 /// An open bug: the daemon hears of a store only by its write-back, for which `syncfs` does not wait.
 #[test]
-fn it_saves_stores_into_a_mapping_too() {
+fn syncfs_saves_stores_into_a_mapping() {
     let cluster = Cluster::up();
     let daemon = cluster.pid(1);
     fs::write(cluster.mount(2).join("word"), "a").unwrap();

@@ -111,7 +111,7 @@ fn an_exchange_that_wakes_late_is_made_although_the_file_has_gone_back_to_its_ol
 }
 
 #[test]
-fn and_although_the_kernel_learnt_that_name_before_a_reload() {
+fn an_exchange_that_wakes_late_is_made_with_a_name_from_before_a_reload() {
     exchange_late(|cluster| _ = cluster.dev("reload", &["0"]));
 }
 

@@ -62,12 +62,12 @@ fn a_file_that_its_access_control_list_allows_is_opened() {
 }
 
 #[test]
-fn one_that_it_forbids_is_refused() {
+fn a_file_that_its_access_control_list_forbids_is_refused() {
     race(&format!("u:{NOBODY}:r,g::rw,o::rw"), make_file, |it| require_own_or(it, libc::EACCES));
 }
 
 #[test]
-fn so_is_a_directory() {
+fn a_create_that_meets_a_directory_is_refused() {
     race("o::rwx", |path| fs::create_dir(path), |it| require_own_or(it, libc::EISDIR));
 }
 

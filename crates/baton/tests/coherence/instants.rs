@@ -86,7 +86,7 @@ fn a_name_has_gone_on_its_removers_mount_once_another_has_seen_its_directory_cha
 }
 
 #[test]
-fn so_it_has_once_another_has_missed_it_however_late_the_remover_wakes() {
+fn a_name_that_another_mount_has_missed_is_gone_however_late_its_remover_wakes() {
     let exists = |dir: &File| statat(dir, "claim", AtFlags::empty()).is_ok();
     // An earlier look from there would leave the name with no lifetime here.
     assert_gone_once_shown(Duration::from_millis(400), [|_| true, exists]);
@@ -94,7 +94,7 @@ fn so_it_has_once_another_has_missed_it_however_late_the_remover_wakes() {
 
 /// The daemon is in a container. Only a program in there is given a lifetime, which then serves all.
 #[test]
-fn and_even_if_the_remover_is_hidden_from_its_daemon() {
+fn a_name_that_another_mount_has_missed_is_gone_though_its_remover_is_hidden() {
     let _copies = crate::MOUNTS.read();
     let cluster = Cluster::up();
     fs::write(cluster.mount(1).join("mark"), "").unwrap();

@@ -105,7 +105,7 @@ fn a_late_caller_keeps_no_old_size_alive_while_the_daemon_is_stopped() {
 }
 
 #[test]
-fn nor_does_one_whose_lookup_brings_the_file_into_the_kernel() {
+fn a_late_lookup_that_brings_a_file_into_the_kernel_keeps_no_old_size_alive() {
     let (cluster, _) = with_plate();
     let root = handle(&cluster.mount(4));
     // The lookup must be the call's only request, so the root's attributes are kept fresh until then.
@@ -128,7 +128,7 @@ fn nor_does_one_whose_lookup_brings_the_file_into_the_kernel() {
 }
 
 #[test]
-fn nor_while_the_supervisor_is_stopped_too() {
+fn a_late_caller_keeps_nothing_old_alive_while_daemon_and_supervisor_are_stopped() {
     let (cluster, plate) = with_plate();
     let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-4.pid")).unwrap();
     let stopped = [cluster.pid(4), supervisor.trim().parse().unwrap()];

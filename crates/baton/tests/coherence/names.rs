@@ -305,7 +305,7 @@ fn an_open_directory_that_escapes_an_rmdir_by_an_exchange_stays_usable() {
 
 /// The open parent's id is a spare by then, but the directory in it is still found under its own.
 #[test]
-fn so_does_one_whose_parent_another_mount_has_renamed() {
+fn a_directory_that_escapes_an_rmdir_stays_usable_though_its_parent_was_renamed() {
     use rustix::{fs::unlinkat, io::Errno};
 
     let cluster = Cluster::up();

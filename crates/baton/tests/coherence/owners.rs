@@ -40,7 +40,7 @@ fn a_new_owner_can_change_the_mode_through_a_descriptor_from_before() {
 }
 
 #[test]
-fn so_can_the_new_owner_of_a_directory_or_of_an_older_hard_link() {
+fn the_new_owner_of_a_directory_or_of_an_older_hard_link_can_change_the_mode() {
     let cluster = Cluster::up();
     for round in 0..8 {
         let [here, there] = directory(&cluster, round);
@@ -57,7 +57,7 @@ fn so_can_the_new_owner_of_a_directory_or_of_an_older_hard_link() {
 
 /// An open bug: the kernel refuses without asking, and a stopped daemon cannot be told.
 #[test]
-fn so_can_one_whose_daemon_was_stopped_during_the_chown() {
+fn a_new_owner_whose_daemon_was_stopped_during_the_chown_can_change_the_mode() {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0).map(|dir| dir.join("frame"));
     fs::write(&there, "").unwrap();

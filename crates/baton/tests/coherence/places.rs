@@ -240,7 +240,7 @@ fn a_threads_own_working_directory_follows_a_move_by_another_mount() {
 }
 
 #[test]
-fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
+fn a_working_directory_follows_every_move_while_others_look_for_the_names() {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0);
     for dir in ["wip/a/sub", "final"] {
@@ -268,7 +268,7 @@ fn it_follows_every_move_even_while_other_programs_look_for_the_names() {
 }
 
 #[test]
-fn its_path_is_the_old_one_or_the_new_one_all_through_a_move() {
+fn a_working_directory_has_its_old_path_or_its_new_one_all_through_a_move() {
     let cluster = Cluster::up();
     let [here, there] = directory(&cluster, 0);
     ["wip/shot/sub", "final"].iter().for_each(|dir| fs::create_dir_all(there.join(dir)).unwrap());
@@ -374,7 +374,7 @@ fn move_while_stopped(cluster: &Cluster) -> (Program, PathBuf) {
 }
 
 #[test]
-fn it_catches_up_with_a_move_that_a_stopped_daemon_has_missed() {
+fn a_working_directory_catches_up_with_a_move_that_a_stopped_daemon_has_missed() {
     let cluster = Cluster::up();
     let (idler, _) = move_while_stopped(&cluster);
     let has_followed = || idler.path(&cluster.mount(0)) == Path::new("0/final");
@@ -383,7 +383,7 @@ fn it_catches_up_with_a_move_that_a_stopped_daemon_has_missed() {
 
 /// A new daemon's first regular check is a whole period away. A try that takes longer shows nothing.
 #[test]
-fn and_with_one_that_it_was_cut_off_from_as_soon_as_it_is_back_in_touch() {
+fn a_working_directory_catches_up_with_a_move_once_its_node_is_back_in_touch() {
     let cluster = Cluster::up();
     let is_prompt = |round: u64| {
         let [_, there] = directory(&cluster, round);
@@ -428,7 +428,7 @@ fn a_threads_own_working_directory_catches_up_with_a_move_that_its_node_was_cut_
 
 /// An open bug: `getcwd` asks nobody.
 #[test]
-fn it_is_not_old_while_the_daemon_is_stopped() {
+fn a_working_directorys_path_is_not_old_while_the_daemon_is_stopped() {
     assert_ne!(move_while_stopped(&Cluster::up()).1, Path::new("wip"));
 }
 
@@ -466,7 +466,7 @@ fn a_moved_directory_can_be_walked_below_a_covered_mount_point() {
 
 /// Such a node must not keep its mount busy.
 #[test]
-fn so_it_can_on_a_node_that_was_given_its_mount_point_on_the_command_line() {
+fn a_moved_directory_can_be_walked_below_a_covered_mount_point_given_as_a_flag() {
     let _no_copies = crate::MOUNTS.write();
     let cluster = Cluster::up();
     let [here, there] = [0, 1].map(|node| cluster.mount(node));

@@ -51,7 +51,7 @@ fn threads_on_every_mount_fight_over_two_names_and_never_see_a_stale_handle() {
 /// A `stat` confirms a name without the parent's lock, so it can be told of a directory that a
 /// rename's second try has already found to be gone.
 #[test]
-fn nor_do_they_while_other_threads_keep_looking_at_those_names() {
+fn fights_over_names_that_other_threads_keep_looking_at_give_no_stale_handle() {
     let (cluster, start) = (Cluster::up(), Instant::now());
     thread::scope(|scope| {
         for worker in 0..24 {
@@ -82,7 +82,7 @@ fn nor_do_they_while_other_threads_keep_looking_at_those_names() {
 /// An open directory keeps its place in the kernel. If we believed that a rename had moved it when the
 /// kernel had moved another, no later rename could look it up.
 #[test]
-fn nor_while_they_exchange_directories_that_they_keep_open() {
+fn exchanges_of_open_directories_on_every_mount_give_no_stale_handle() {
     let cluster = Cluster::up();
     for name in ["0/d", "1/d"] {
         fs::create_dir_all(cluster.mount(0).join(name)).unwrap();
@@ -104,7 +104,7 @@ fn nor_while_they_exchange_directories_that_they_keep_open() {
 
 /// The second try then finds its name in another directory than the first did.
 #[test]
-fn nor_while_a_directory_on_the_path_is_exchanged() {
+fn fights_over_names_give_no_stale_handle_while_their_path_is_exchanged() {
     let cluster = Cluster::up();
     for name in ["a/d", "b/d", "0", "1", "2", "3"] {
         fs::create_dir_all(cluster.mount(0).join(name)).unwrap();

@@ -128,7 +128,7 @@ fn a_reload_is_refused_if_its_replicas_would_wait_for_dead_nodes() {
 
 /// A node that has just been silent counts as no voter, and so as one that could be spared.
 #[test]
-fn and_though_the_node_stalls_while_it_waits_for_them() {
+fn a_reload_beside_dead_nodes_is_refused_though_the_node_stalls_meanwhile() {
     Cluster::empty().sh(r#"
         trap 'baton dev down home' EXIT
         baton dev up home --nodes 9 --racks 3

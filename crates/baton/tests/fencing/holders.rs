@@ -121,7 +121,7 @@ fn a_job_that_has_lost_a_lock_opens_no_file_to_read_it() {
 }
 
 #[test]
-fn nor_does_one_whose_lock_went_with_the_mount() {
+fn a_job_whose_lock_went_with_the_mount_opens_no_file_to_read_it() {
     let farm = farm_with_list();
     let old = Job::with_lock(&farm);
     farm.run("baton dev restart . 0");
@@ -219,7 +219,7 @@ fn a_lock_is_remembered_though_its_dead_mount_is_unmounted() {
 }
 
 #[test]
-fn and_though_it_was_taken_through_a_bind_mount() {
+fn a_dead_mounts_lock_is_remembered_though_it_was_taken_through_a_bind_mount() {
     let farm = farm_with_list();
     farm.run("mkdir alias; mount --bind mnt/0 alias");
     let mut old = Job::start(&farm, &["bash"]);
@@ -295,7 +295,7 @@ fn an_orphan_of_a_program_that_has_lost_a_lock_is_refused() {
 }
 
 #[test]
-fn so_is_one_whose_job_opened_the_file_before_a_reload_or_cannot_be_marked() {
+fn an_orphan_is_refused_if_its_job_opened_before_a_reload_or_cannot_be_marked() {
     let farm = farm_with_list();
     let [mut early, mut limited] = [(); 2].map(|()| Job::start(&farm, &["bash"]));
     assert!(early.can("exec 9<$tree/lock"));
@@ -313,7 +313,7 @@ fn so_is_one_whose_job_opened_the_file_before_a_reload_or_cannot_be_marked() {
 }
 
 #[test]
-fn an_orphan_of_a_program_that_has_lost_a_lock_cannot_read_either() {
+fn an_orphan_of_a_program_that_has_lost_a_lock_cannot_read() {
     let farm = farm_with_list();
     let mut old = Job::with_lock(&farm);
     let dir = farm.dir().display();
@@ -370,7 +370,7 @@ fn an_orphan_that_was_born_while_no_daemon_ran_is_refused_and_another_programs_c
 }
 
 #[test]
-fn nor_does_an_orphan_escape_when_the_kernels_reports_of_births_overflow() {
+fn an_orphan_does_not_escape_when_the_kernels_reports_of_births_overflow() {
     let farm = farm_with_list();
     // The shell must not have the descriptor, for closing a copy would wait for the paused daemon.
     let reaper = REAPER.replace("'bash'", "'flock --close $tree/lock bash'");
@@ -512,12 +512,12 @@ fn hidden_opener_is_refused_after(interruption: impl FnOnce(&Farm)) {
 }
 
 #[test]
-fn and_though_it_opened_the_file_before_a_reload() {
+fn a_hidden_job_is_refused_though_it_opened_the_file_before_a_reload() {
     hidden_opener_is_refused_after(|farm| drop(farm.run("baton dev reload . 0")));
 }
 
 #[test]
-fn or_before_a_crash() {
+fn a_hidden_job_is_refused_though_it_opened_the_file_before_a_crash() {
     hidden_opener_is_refused_after(|farm| {
         farm.end(0, "KILL");
         farm.run(&format!("export BATON_SURVIVE_CRASHES=true; {BLIND} baton dev restart . 0"));

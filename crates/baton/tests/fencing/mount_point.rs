@@ -158,7 +158,7 @@ fn no_page_of_a_dead_mount_is_read_once_the_node_is_back() {
 }
 
 #[test]
-fn nor_if_the_dead_mount_has_been_unmounted_and_no_other_mounts_program_is_harmed() {
+fn no_page_of_an_unmounted_dead_mount_is_read_and_no_other_program_is_harmed() {
     let farm = Farm::up();
     let (mut cat, has_page) = run_from_the_mount(&farm, 0);
     let (mut bystander, _) = run_from_the_mount(&farm, 1);
@@ -169,7 +169,7 @@ fn nor_if_the_dead_mount_has_been_unmounted_and_no_other_mounts_program_is_harme
 }
 
 #[test]
-fn nor_if_it_was_mapped_through_a_bind_mount() {
+fn no_page_of_a_dead_mount_is_read_through_a_bind_mount() {
     let farm = Farm::up();
     farm.run("mkdir alias; mount --bind mnt/0 alias");
     let (mut cat, has_page) = run_from(&farm, &farm.dir().join("alias/bin"));
@@ -179,7 +179,7 @@ fn nor_if_it_was_mapped_through_a_bind_mount() {
 }
 
 #[test]
-fn nor_through_a_descriptor_that_has_no_mapping() {
+fn no_page_of_a_dead_mount_is_read_through_a_descriptor_that_has_no_mapping() {
     let farm = Farm::up();
     farm.run("echo old > mnt/1/frame");
     let frame = File::open(farm.mount(0).join("frame")).unwrap();

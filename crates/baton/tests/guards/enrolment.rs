@@ -71,7 +71,7 @@ fn a_data_directory_that_a_user_controls_is_refused() {
 }
 
 #[test]
-fn so_is_one_that_an_access_control_list_lets_a_user_replace() {
+fn a_data_directory_that_an_access_control_list_lets_a_user_replace_is_refused() {
     let script = r#"
         mkdir listed; setfacl -m u:$user:rwx listed
         fails 'can rename' init --config new/node.toml --data-dir listed/data --no-mount"#;

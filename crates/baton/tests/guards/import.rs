@@ -75,7 +75,7 @@ fn a_directory_is_not_handed_over_with_the_files_of_another() {
 }
 
 #[test]
-fn nor_is_it_opened_up_with_them() {
+fn a_directory_is_not_opened_up_with_the_files_of_another() {
     run(
         &Cluster::up(),
         "mkdir -p src/vault src/public src/shot; chmod 700 src/vault src/shot; chown $user src

@@ -91,7 +91,7 @@ assert regroup(77, 88, USER) == (0, USER)
 }
 
 #[test]
-fn nor_by_taking_the_name_of_a_rings_worker() {
+fn an_owner_gets_nothing_by_taking_the_name_of_a_rings_worker() {
     python(
         r#"
 def pose(fd): ctypes.CDLL(None).prctl(15, b"iou-wrk-1", 0, 0, 0)  # PR_SET_NAME

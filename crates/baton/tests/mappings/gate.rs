@@ -85,7 +85,7 @@ fn a_lock_from_the_end_during_a_lapse_starts_at_the_true_end() {
 }
 
 #[test]
-fn so_does_a_lock_through_a_descriptor_that_cannot_read() {
+fn a_write_only_descriptors_lock_during_a_lapse_starts_at_the_true_end() {
     check_lock_of_last_byte(writer);
 }
 

@@ -199,7 +199,7 @@ fn a_mapping_is_not_old_between_the_death_of_both_processes_and_the_next_start()
 
 /// A stop discards a `SIGCONT` that is on its way, and can come in the middle of a purge.
 #[test]
-fn nor_if_the_supervisor_is_stopped_again_as_the_window_ends() {
+fn a_mapping_is_not_old_though_the_supervisor_is_stopped_again_as_the_window_ends() {
     let cluster = Cluster::up();
     let supervisor = supervisor(&cluster);
     check_mapping(&cluster, Some(supervisor), |_| {
@@ -299,13 +299,13 @@ fn sent_after_a_stop(open: fn(&Path) -> File) -> Option<Vec<u8>> {
 }
 
 #[test]
-fn nor_does_it_through_a_descriptor_that_can_write() {
+fn sendfile_does_not_end_early_through_a_descriptor_that_can_write() {
     // An error is lawful too.
     assert!(sent_after_a_stop(updater).is_none_or(|bytes| bytes == b"new"));
 }
 
 #[test]
-fn nor_while_the_daemon_is_restarting() {
+fn sendfile_does_not_end_early_while_the_daemon_is_restarting() {
     let kill = |cluster: &Cluster| signal(cluster.pid(NODE), libc::SIGKILL);
     let restart = |cluster: &Cluster| drop(cluster.dev("restart", &[&NODE.to_string()]));
     let found = sent_after(|path| File::open(path).unwrap(), kill, restart);
@@ -313,14 +313,14 @@ fn nor_while_the_daemon_is_restarting() {
 }
 
 #[test]
-fn nor_through_a_descriptor_that_appends() {
+fn sendfile_does_not_end_early_through_a_descriptor_that_appends() {
     let open = |path: &Path| File::options().read(true).append(true).open(path).unwrap();
     assert!(sent_after_a_stop(open).is_none_or(|bytes| bytes == b"new"));
 }
 
 /// The read keeps the page locked, so whoever would drop it waits for the daemon.
 #[test]
-fn nor_while_its_last_page_is_being_read() {
+fn sendfile_does_not_end_early_while_the_last_page_is_being_read() {
     let cluster = Cluster::up();
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, "old").unwrap();
@@ -356,7 +356,7 @@ fn a_lapse_does_not_change_the_count_of_bytes_to_read() {
 
 /// An open bug: the kernel answers from its own size, and asks nothing.
 #[test]
-fn that_count_is_not_old_while_the_daemon_is_stopped() {
+fn the_count_of_bytes_to_read_is_not_old_while_the_daemon_is_stopped() {
     let lengthen = |writer: &File| {
         writer.write_all_at(b"new", 3).unwrap();
         writer.sync_data().unwrap();
@@ -457,7 +457,7 @@ impl Drop for Paused {
 
 /// The page cannot be dropped until the daemon has answered its write-back.
 #[test]
-fn nor_while_its_last_page_is_dirty() {
+fn no_old_end_shows_during_a_lapse_while_the_last_page_is_dirty() {
     let cluster = Cluster::up();
     let [here, there] = [NODE, 0].map(|node| cluster.mount(node).join("file"));
     fs::write(&there, "old word").unwrap();
@@ -677,7 +677,7 @@ fn check_end(Ends { reader, writer, .. }: &Ends, number: u64) {
 }
 
 #[test]
-fn nor_does_it_report_an_old_end_after_a_stat() {
+fn a_node_without_the_council_reports_no_old_end_after_a_stat() {
     without_the_council(|ends, number| {
         if ends.reader.metadata().is_ok() {
             check_end(ends, number);
@@ -686,7 +686,7 @@ fn nor_does_it_report_an_old_end_after_a_stat() {
 }
 
 #[test]
-fn nor_does_it_report_an_old_end_after_a_truncation() {
+fn a_node_without_the_council_reports_no_old_end_after_a_truncation() {
     without_the_council(|ends, number| {
         if ends.near_writer.set_len(8 * number).is_ok() {
             check_end(ends, number);
@@ -722,7 +722,7 @@ fn a_log_that_is_opened_without_the_council_leaves_no_wrong_position() {
 /// A node is cut off from the council's seats. Each unlink begins within its window, and waits beyond that for
 /// a stopped node which has the file open too.
 #[test]
-fn nor_after_an_unlink_of_a_second_name_that_has_outlasted_the_window() {
+fn no_old_end_shows_after_an_unlink_of_a_second_name_has_outlasted_the_window() {
     let cluster = Cluster::up_with(&["--nodes=8", "--mounts=9"]);
     let (seats, others) = seats_and_others(&cluster, 8);
     let (watcher, here, there) = (8, others[1], seats[0]);
@@ -807,7 +807,7 @@ fn old_ends_after(
 }
 
 #[test]
-fn nor_after_truncations_that_have_outlasted_the_window() {
+fn no_old_end_shows_after_truncations_that_have_outlasted_the_window() {
     let cluster = Cluster::up();
     for round in 0..2 {
         assert_eq!(old_ends_after(&cluster, round, |file, _| file.set_len(16)), 0);
@@ -816,7 +816,7 @@ fn nor_after_truncations_that_have_outlasted_the_window() {
 
 /// The daemon sends a reply that it was about to send when it was stopped.
 #[test]
-fn nor_after_a_reply_that_a_pause_has_held_up() {
+fn no_old_end_shows_after_a_reply_that_a_pause_has_held_up() {
     let cluster = Cluster::up();
     let link = |_: &File, path: &Path| {
         let second = path.with_file_name("second");

@@ -216,7 +216,7 @@ fn a_hole_through_a_synchronous_descriptor_needs_no_close() {
 }
 
 #[test]
-fn nor_does_a_truncation_by_an_open_that_cannot_write() {
+fn a_truncation_by_an_open_that_cannot_write_needs_no_close() {
     shown_on_return(b"", |path| {
         Some(File::options().read(true).custom_flags(libc::O_TRUNC).open(path).unwrap())
     });
@@ -275,7 +275,7 @@ fn two_nodes_that_truncate_at_once_both_wait_for_the_other() {
 }
 
 #[test]
-fn and_so_do_two_that_lengthen_a_file_through_synchronous_descriptors() {
+fn two_nodes_that_lengthen_a_file_synchronously_both_wait_for_the_other() {
     let sizes = |round| [1, 2].map(|step| (2 * round + step) * 300 + 4096);
     resize_at_once(sizes, |_, file, size| {
         rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size).unwrap()
@@ -336,7 +336,7 @@ fn stores_show_in_another_nodes_mapping_once_munmap_has_returned() {
 }
 
 #[test]
-fn so_they_do_while_a_third_node_writes_the_file() {
+fn stores_show_elsewhere_after_munmap_while_a_third_node_writes_the_file() {
     assert_eq!(count_old_loads(true), 0);
 }
 

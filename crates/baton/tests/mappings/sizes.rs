@@ -334,7 +334,7 @@ fn two_nodes_with_unsaved_stores_can_both_truncate_a_file_by_name() {
 
 /// The node with the dirty page must be refreshed without a purge, and the others while they wait for it.
 #[test]
-fn so_can_three_whose_other_threads_go_on_storing() {
+fn three_nodes_whose_other_threads_go_on_storing_can_truncate_a_file() {
     const LASTS: Duration = Duration::from_secs(20);
     let cluster = Cluster::up();
     let paths = [0, 1, 2].map(|node| cluster.mount(node).join("file"));
@@ -384,18 +384,18 @@ fn sendfile_does_not_fail_while_a_file_is_lengthened_here_and_truncated_elsewher
 }
 
 #[test]
-fn nor_if_most_of_those_calls_raise_the_size() {
+fn sendfile_does_not_fail_beside_truncations_if_most_calls_raise_the_size() {
     allocate_under_readers(0, FallocateFlags::empty(), 5);
 }
 
 #[test]
-fn nor_if_they_are_synchronous() {
+fn sendfile_does_not_fail_while_synchronous_growth_races_a_truncation() {
     allocate_under_readers(libc::O_DSYNC, FallocateFlags::empty(), 5);
 }
 
 /// An open bug: the kernel waits for every page in the range before it takes another size.
 #[test]
-fn nor_if_they_zero_a_range() {
+fn sendfile_does_not_fail_while_zeroing_a_range_races_a_truncation() {
     allocate_under_readers(0, FallocateFlags::ZERO_RANGE, 1);
 }
 

@@ -334,7 +334,7 @@ fn a_read_into_a_mapping_outlasts_another_nodes_write_to_other_bytes() {
 
 /// Each `close` has the kernel write the file's pages back, pinned or not.
 #[test]
-fn so_does_one_while_another_thread_keeps_closing_the_file() {
+fn a_read_into_a_mapping_outlasts_a_write_while_a_thread_keeps_closing_the_file() {
     read_into_a_mapping(read_vector, |here, elsewhere| {
         let is_over = AtomicBool::new(false);
         thread::scope(|scope| {
@@ -351,12 +351,12 @@ fn so_does_one_while_another_thread_keeps_closing_the_file() {
 }
 
 #[test]
-fn so_does_a_vectored_read() {
+fn a_vectored_read_into_a_mapping_outlasts_another_nodes_write() {
     read_into_a_mapping(read_vector, write_footer);
 }
 
 #[test]
-fn so_does_an_asynchronous_read() {
+fn an_asynchronous_read_into_a_mapping_outlasts_another_nodes_write() {
     let mut context = 0usize;
     // SAFETY: it only sets the number.
     assert_eq!(unsafe { libc::syscall(libc::SYS_io_setup, 1usize, &raw mut context) }, 0);
@@ -368,12 +368,12 @@ fn so_does_an_asynchronous_read() {
 
 /// The source's mount is another file system, to the kernel.
 #[test]
-fn so_does_a_read_from_another_file_system() {
+fn a_read_from_another_file_system_into_a_mapping_outlasts_another_nodes_write() {
     read_into_a_mapping_from(3, |file, buffer, offset| pread(file, buffer, offset), write_footer);
 }
 
 #[test]
-fn so_does_a_slow_read_whose_page_another_thread_maps_again() {
+fn a_slow_read_whose_page_another_thread_maps_again_outlasts_another_nodes_write() {
     let cluster = Cluster::up();
     let path = |node, name: &str| cluster.mount(node).join(name);
     ["source", "target"].iter().for_each(|name| fs::write(path(0, name), [1; PAGE]).unwrap());
@@ -466,7 +466,7 @@ fn a_store_that_races_another_nodes_write_is_not_mixed_with_it() {
 
 /// The new leader has to hear who has the pages, also from a process that has only inherited them.
 #[test]
-fn nor_are_stores_on_either_side_of_a_reload_of_every_node() {
+fn stores_on_either_side_of_a_reload_of_every_node_are_not_mixed() {
     let [old, first, second] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
     let cluster = Cluster::up();
     let path = |node| cluster.mount(node).join("word");
@@ -484,7 +484,7 @@ fn nor_are_stores_on_either_side_of_a_reload_of_every_node() {
 
 /// The claimant's node leads the file's shard, so the next leader knows of the claim only from the log.
 #[test]
-fn nor_are_stores_after_a_claimant_has_slept_through_a_change_of_leader() {
+fn stores_are_not_mixed_after_a_claimant_has_slept_through_a_change_of_leader() {
     let [old, first, second] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
     let cluster = Cluster::up();
     let status = cluster.status();
@@ -513,7 +513,7 @@ fn nor_are_stores_after_a_claimant_has_slept_through_a_change_of_leader() {
 
 /// The kernel writes no page back during a truncation, so the other node has to wait for its end.
 #[test]
-fn nor_is_a_store_that_a_waiting_truncation_holds_back() {
+fn a_store_that_a_waiting_truncation_holds_back_is_not_mixed() {
     let [old, written, stored] = [*b"AAAAAAAA", *b"bbbbbbbb", *b"AAAAZZZZ"].map(u64::from_le_bytes);
     let cluster = Cluster::up();
     for stopped in [3, 4] {
@@ -570,7 +570,7 @@ fn write_over_a_sleepers_store(pause: Option<Duration>, leads: bool) -> bool {
 }
 
 #[test]
-fn nor_is_a_store_on_a_node_that_is_out_of_touch() {
+fn a_store_on_a_node_that_is_out_of_touch_is_not_mixed() {
     for leads in [false, true] {
         assert!(write_over_a_sleepers_store(Some(Duration::from_secs(5)), leads));
     }
@@ -667,7 +667,7 @@ fn a_store_after_another_nodes_unsynced_hole_is_saved_whole() {
 }
 
 #[test]
-fn so_is_one_after_its_unsynced_truncation() {
+fn a_store_after_another_nodes_unsynced_truncation_is_saved_whole() {
     store_half_the_same(|file, _, _| [0, 8].iter().for_each(|len| file.set_len(*len).unwrap()));
 }
 

@@ -72,7 +72,7 @@ fn a_store_into_another_nodes_record_that_a_read_has_shown_is_saved() {
 }
 
 #[test]
-fn so_is_it_if_only_the_mapping_has_shown_that_record() {
+fn a_store_into_another_nodes_record_that_only_the_mapping_has_shown_is_saved() {
     for_new_files(|path| {
         let file = updater(&path(0));
         let (mapping, _other) = (Mapping::to_write(&file, PAGE), append_elsewhere(path));

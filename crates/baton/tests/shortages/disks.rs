@@ -83,7 +83,7 @@ fn three_disks_that_another_program_fills_at_once_stop_no_read() {
 
 /// The other program takes whatever a daemon gives back as it ends.
 #[test]
-fn nor_do_they_after_their_nodes_have_restarted() {
+fn three_full_disks_stop_no_read_after_their_nodes_have_restarted() {
     let cluster = Small::up(&[256; 5]);
     assert_works(&cluster, 3, 3, "scene");
     await_safe(&cluster);
@@ -97,7 +97,7 @@ fn nor_do_they_after_their_nodes_have_restarted() {
 
 /// A ballast lasts many minutes, so this test keeps taking it away instead.
 #[test]
-fn nor_once_their_ballast_is_used_up() {
+fn three_full_disks_stop_no_read_once_their_ballast_is_used_up() {
     let cluster = Small::up(&[256; 5]);
     assert_works(&cluster, 3, 3, "scene");
     let use_up = "timeout 12 sh -c 'while :; do truncate -s 0 data/[012]/.ballast; sleep 0.05; done' || true";

@@ -49,7 +49,7 @@ fn a_cluster_full_of_small_files_gives_enospc_restarts_and_gives_the_space_back(
 
 /// The shards go on without these two, and leave them far behind.
 #[test]
-fn so_does_one_whose_smallest_disks_the_files_have_outgrown() {
+fn a_cluster_whose_files_have_outgrown_its_smallest_disks_gives_the_space_back() {
     fill_restart_and_empty([50, 55, 100]);
 }
 

@@ -74,6 +74,6 @@ fn a_mount_outlives_a_renderer_that_uses_up_the_memory() {
 
 /// This needs `CAP_SYS_RESOURCE`, or version 2 of control groups. Without, it fails now and then.
 #[test]
-fn and_one_that_writes_through_a_mapping() {
+fn a_mount_outlives_a_renderer_that_uses_up_the_memory_through_a_mapping() {
     outlives_a_renderer("mapping[at:at + MIB] = b'y' * MIB", Duration::from_secs(45));
 }

@@ -29,7 +29,7 @@ fn faults_cost_time_but_never_an_answer() {
 }
 
 #[test]
-fn nor_do_they_while_disks_run_out_of_room() {
+fn faults_cost_no_answer_while_disks_run_out_of_room() {
     let run = |seed| {
         let outcome = std::panic::catch_unwind(|| run_with(seed, Chaos::strike_or_starve));
         assert!(outcome.is_ok(), "seed {seed} failed");

@@ -526,7 +526,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_it_if_the_kernel_has_moved_an_id_that_resides_nowhere() {
+    fn our_own_rename_keeps_no_id_that_resides_nowhere() {
         let (mut nodes, [a, b]) = (Nodes::default(), names());
         let id = nodes.for_directory(X, (ROOT, &a));
         // Another node exchanges the names before the rename's first lookup, and again after it.

@@ -441,7 +441,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_were_zeros_beyond_its_size_when_the_page_was_read() {
+    fn zeros_beyond_the_kernels_size_when_the_page_was_read_were_not_stored() {
         let (mut twins, now) = (Twins::default(), Tick::default());
         twins.fill(FILE, pages(1), b"old and more", 3, now);
         assert_eq!([3, 4].map(|end| twins.cropped_below(FILE, end)), [None, Some(3)]);

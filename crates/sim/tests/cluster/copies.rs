@@ -307,7 +307,7 @@ fn a_silent_nodes_last_report_does_not_clear_it_of_written_off_data() {
 
 /// Of five nodes, it is the only one that can replace a member. A long hand-over is cut short by that.
 #[test]
-fn and_though_a_repair_has_made_it_a_member_again() {
+fn a_silent_node_keeps_its_written_off_data_though_a_repair_has_made_it_a_member() {
     let cluster = Cluster::new(0, 5);
     let world = &cluster.world;
     let script = async {
@@ -360,7 +360,7 @@ fn a_file_is_not_called_lost_for_damage_to_bytes_that_it_no_longer_has() {
 }
 
 #[test]
-fn nor_is_one_whose_stores_have_yet_to_piece_its_blocks_together() {
+fn a_file_is_not_called_lost_before_its_stores_have_pieced_its_blocks_together() {
     play(async |scene, cluster| {
         let is_mending =
             |it: &Envelope| it.from.role == Role::Store && it.request::<ReadBlocks>().is_some();

@@ -70,7 +70,7 @@ fn a_node_that_restarts_every_second_stalls_its_shard_once_and_starves_nobody() 
 
 /// Thirty programs in a queue for the file's lock wait as long as these turns take together.
 #[test]
-fn nor_does_it_hold_up_each_turn_at_a_file_that_it_only_reads() {
+fn a_node_that_keeps_restarting_does_not_hold_up_each_turn_at_a_file_that_it_reads() {
     play(async |s| {
         let (shared, victim) = (s.quiet_file("shared", text("old")).await, NodeId(3));
         let crash_loop = async {

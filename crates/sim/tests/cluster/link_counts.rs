@@ -169,12 +169,12 @@ fn rename_while_cut_off(is_contended: bool) {
 }
 
 #[test]
-fn so_does_one_whose_mount_was_cut_off_with_the_leader() {
+fn a_rename_whose_mount_was_cut_off_with_the_leader_shows_in_the_files_time() {
     rename_while_cut_off(false);
 }
 
 #[test]
-fn and_one_in_a_contended_directory_where_the_next_leader_does_not_wait() {
+fn a_rename_shows_in_the_files_time_where_the_next_leader_does_not_wait() {
     rename_while_cut_off(true);
 }
 

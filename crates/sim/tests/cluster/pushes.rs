@@ -42,7 +42,7 @@ fn a_mount_whose_nodes_disk_hangs_is_told() {
 }
 
 #[test]
-fn so_is_one_that_only_the_last_leader_had_met() {
+fn a_mount_that_only_the_last_leader_had_met_is_told() {
     play(async |s| {
         let dir = s.c.make(ROOT, &name("shot"), Kind::Dir, 0).await.unwrap();
         s.world.sleep(MINUTE).await;
@@ -54,7 +54,7 @@ fn so_is_one_that_only_the_last_leader_had_met() {
 }
 
 #[test]
-fn and_one_that_has_not_asked_about_the_directory_for_minutes() {
+fn a_mount_that_has_not_asked_about_the_directory_for_minutes_is_told() {
     play(async |s| {
         s.world.sleep(5 * SECOND).await;
         let dir = s.far_directory().await;

@@ -31,7 +31,7 @@ fn an_fsync_saves_what_another_mount_has_buffered() {
 }
 
 #[test]
-fn it_waits_until_every_kernel_shows_that() {
+fn an_fsync_waits_until_every_kernel_shows_what_another_mount_had_buffered() {
     for is_own in [false, true] {
         play(async |s| {
             let ino = s.quiet_file("f", text("")).await;
@@ -73,13 +73,13 @@ fn a_write_token_that_has_passed_on_vouches_for_nothing() {
 }
 
 #[test]
-fn nor_does_it_under_a_lock_on_other_bytes() {
+fn a_write_token_that_has_passed_on_vouches_for_nothing_under_a_lock_on_other_bytes() {
     sync_cut_off_under(Lock { end: 3, ..whole_file(1, LockMode::Exclusive) });
 }
 
 /// An open bug.
 #[test]
-fn nor_under_a_lock_that_the_writer_ignores() {
+fn a_write_token_that_has_passed_on_vouches_for_nothing_under_an_ignored_lock() {
     sync_cut_off_under(whole_file(1, LockMode::Exclusive));
 }
 
@@ -128,7 +128,7 @@ fn an_fsync_elsewhere_refreshes_a_writer_only_for_the_changes_of_others() {
 }
 
 #[test]
-fn nor_do_first_opens_that_overlap() {
+fn first_opens_that_overlap_leave_no_refresh_owed() {
     play(async |s| {
         let ino = s.quiet_file("f", text("old")).await;
         let (first, _second) =

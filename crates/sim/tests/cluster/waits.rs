@@ -68,7 +68,7 @@ fn a_reload_of_the_councils_leader_does_not_start_the_wait_for_a_window_again() 
 }
 
 #[test]
-fn nor_does_its_death() {
+fn the_death_of_the_councils_leader_does_not_start_the_wait_for_a_window_again() {
     let wait = longest_wait(isolate, async |s, node| kill(s, node));
     assert!(wait < TARGET, "{wait:?}");
 }
