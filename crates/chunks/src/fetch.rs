@@ -207,7 +207,13 @@ impl Fetcher {
         let request = BorrowBlocks { blocks };
         let reply = self.rpc.call_with(peer, &request, Bytes::new(), loan_time(blocks)).await;
         let (_, image) = reply.inspect_err(|_| self.peers.suspect(peer)).ok()?;
-        blocks.verify(&image).then_some(image)
+        self.verified(blocks, image).await
+    }
+
+    async fn verified(&self, blocks: Blocks, image: Bytes) -> Option<Bytes> {
+        // A lone read would only wait for two hand-offs.
+        let apart = blocks.is_bulk() && self.in_flight.taken() > image.len() as u64;
+        self.rpc.host().compute(apart, move || blocks.verify(&image).then_some(image)).await
     }
 
     async fn ask_store(
@@ -223,11 +229,10 @@ impl Fetcher {
             return Err(ReadRefusal::Busy);
         };
         reply?;
-        if !blocks.verify(&image) {
+        self.verified(blocks, image).await.ok_or_else(|| {
             tracing::warn!(%node, chunk = ?blocks.chunk, "blocks were damaged on their way here");
-            return Err(ReadRefusal::Damaged);
-        }
-        Ok(image)
+            ReadRefusal::Damaged
+        })
     }
 
     /// The trio's epoch, and the nodes that may have the blocks, likeliest and nearest first.

@@ -10,7 +10,7 @@ use baton_host::{Gate, Time};
 use baton_rpc::{CallError, EXCUSE_MAX, Rpc, Traffic};
 use baton_wire::{
     ChunkId, Errno, Ino, NodeId, SessionId,
-    block::make_image,
+    block::{Blocks, make_image},
     fs::{CHUNK_MAX, ChunkRef},
     map::Standing,
     store::{COPIES, DeleteChunks, PutChunk, PutRefusal, Receipt},
@@ -249,7 +249,10 @@ impl Writer {
     }
 
     async fn run(&self, attempt: &Attempt, parts: &[Bytes]) -> Result<(), Failure> {
-        let image = make_image(attempt.chunk, parts);
+        let (chunk, parts) = (attempt.chunk, parts.to_vec());
+        // A lone chunk would only wait for two hand-offs.
+        let apart = Blocks::all(chunk).is_bulk() && self.in_flight.taken() > chunk.len.into();
+        let image = self.rpc.host().compute(apart, move || make_image(chunk, &parts)).await;
         let request = PutChunk { chunk: attempt.chunk, epoch: attempt.target.epoch };
         let send = async |node| (node, self.send(node, &request, &image).await);
         let mut replies: FuturesUnordered<_> =

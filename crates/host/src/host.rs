@@ -30,6 +30,10 @@ pub trait Platform {
     fn run_blocking_steps(&self, mut step: Box<dyn FnMut() -> bool + Send>) {
         self.run_blocking(Box::new(move || while step() {}));
     }
+    /// Runs a job that never blocks, on another core if there is one.
+    fn run_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
 
     /// Tells all of this node's roles where another node listens.
     fn introduce(&self, node: NodeId, endpoint: &str);
@@ -126,12 +130,28 @@ impl Host {
     {
         let (sender, receiver) = oneshot::channel();
         self.run_blocking(Box::new(move || drop(sender.send(job()))));
-        async move {
-            match receiver.await {
-                Ok(value) => value,
-                // The node is going down, and this task with it.
-                Err(oneshot::Canceled) => pending().await,
-            }
+        result_of(receiver)
+    }
+
+    /// The same for work on bulk data. It is done on the role's own thread unless `apart`.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        apart: bool,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if !apart {
+            return job();
         }
+        let (sender, receiver) = oneshot::channel();
+        self.run_computation(Box::new(move || drop(sender.send(job()))));
+        result_of(receiver).await
+    }
+}
+
+async fn result_of<T>(job: oneshot::Receiver<T>) -> T {
+    match job.await {
+        Ok(value) => value,
+        // The node is going down, and this task with it.
+        Err(oneshot::Canceled) => pending().await,
     }
 }

@@ -5,17 +5,20 @@
 //!
 //! ```text
 //!  role's thread                                   listener's thread      role's thread
-//!  Switch::send -> Link's outbox -> dial, pump ==> handshake, greeting -> pump -> receiver
+//!  Switch::send -> Link's queue  -> dial, pump ==> handshake, greeting -> pump -> receiver
 //! ```
 
 mod couriers;
 mod dial;
 mod exchange;
 mod frame;
+mod lane;
 mod link;
 mod listener;
+mod meter;
 mod pump;
 mod socket;
+mod stream;
 mod switch;
 mod tls;
 

@@ -87,6 +87,10 @@ impl Platform for OsPlatform {
         self.pool.run(job);
     }
 
+    fn run_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        self.switch.workers.run(job);
+    }
+
     fn introduce(&self, node: NodeId, endpoint: &str) {
         self.switch.introduce(node, endpoint);
     }

@@ -1,4 +1,4 @@
-//! Threads for work that blocks, started on demand and ended when idle.
+//! Threads for work that blocks or takes long, started on demand and ended when idle.
 //!
 //! The thread that went idle last is woken first. Its caches are warm, and the others time out.
 
@@ -24,6 +24,8 @@ type Job = Box<dyn FnOnce() + Send>;
 pub struct Pool {
     name: String,
     max_threads: usize,
+    /// While one thread is on its way to the queue, it is left to that one to wake the next.
+    wakes_in_chain: bool,
     state: Mutex<State>,
 }
 
@@ -34,6 +36,8 @@ struct State {
     /// Includes those that could not be started yet, which the [`reserve`] owes.
     threads: usize,
     running: usize,
+    /// Taken off the idle list, and not yet at the queue.
+    waking: usize,
 }
 
 impl State {
@@ -45,14 +49,33 @@ impl State {
 impl Pool {
     /// The process's first pool also starts the threads that stand in when no more can be started.
     pub fn new(name: String, max_threads: usize) -> Arc<Self> {
+        Self::build(name, max_threads, false)
+    }
+
+    /// For a stream of jobs that cost little more than waking a thread does. The threads wake one
+    /// another, which spares the caller most of that.
+    pub fn for_short_jobs(name: String, max_threads: usize) -> Arc<Self> {
+        Self::build(name, max_threads, true)
+    }
+
+    fn build(name: String, max_threads: usize, wakes_in_chain: bool) -> Arc<Self> {
         reserve::muster();
-        Arc::new(Self { name, max_threads, state: Mutex::default() })
+        Arc::new(Self { name, max_threads, wakes_in_chain, state: Mutex::default() })
     }
 
     pub fn run(self: &Arc<Self>, job: Job) {
         let mut state = self.state();
         state.jobs.push_back(job);
+        self.summon(state);
+    }
+
+    /// Sees to it that a thread will come for the first job in the queue.
+    fn summon(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        if self.wakes_in_chain && state.waking > 0 {
+            return;
+        }
         if let Some(worker) = state.idle.pop() {
+            state.waking += 1;
             drop(state);
             worker.unpark();
         } else if state.threads < self.max_threads {
@@ -76,7 +99,7 @@ impl Pool {
         thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()).map(drop)
     }
 
-    fn work(&self) {
+    fn work(self: &Arc<Self>) {
         // The role's thread may have been following a program onto one CPU when it started this one.
         if let Ok(cpus) = sched_getaffinity(Some(getpid())) {
             let _stays_where_it_is = sched_setaffinity(None, &cpus);
@@ -91,12 +114,15 @@ impl Pool {
         self.state().running -= 1;
     }
 
-    fn next_job(&self) -> Option<Job> {
+    fn next_job(self: &Arc<Self>) -> Option<Job> {
         let me = thread::current();
         let deadline = Instant::now() + KEEP_IDLE;
         let mut state = self.state();
         loop {
             if let Some(job) = state.begin_job() {
+                if self.wakes_in_chain && !state.jobs.is_empty() {
+                    self.summon(state);
+                }
                 return Some(job);
             }
             let Some(left) = deadline.checked_duration_since(Instant::now()) else {
@@ -107,7 +133,10 @@ impl Pool {
             drop(state);
             thread::park_timeout(left);
             state = self.state();
-            state.idle.retain(|worker| worker.id() != me.id());
+            match state.idle.iter().position(|worker| worker.id() == me.id()) {
+                Some(place) => drop(state.idle.remove(place)),
+                None => state.waking -= 1,
+            }
         }
     }
 
@@ -124,7 +153,16 @@ mod tests {
 
     #[test]
     fn jobs_overlap_up_to_the_limit_and_all_run() {
-        let pool = Pool::new("test".into(), 4);
+        overlap(&Pool::new("test".into(), 4));
+    }
+
+    #[test]
+    fn threads_that_wake_one_another_leave_no_job_waiting() {
+        let pool = Pool::for_short_jobs("test".into(), 4);
+        (0..20).for_each(|_| overlap(&pool));
+    }
+
+    fn overlap(pool: &Arc<Pool>) {
         let together = Arc::new(Barrier::new(4));
         let (done, results) = mpsc::channel();
         for _ in 0..400 {

@@ -4,23 +4,21 @@
 //! device. Handing one over costs a wake-up, which is no cheaper, so it pays only for many at once.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::RefCell,
     io,
     rc::Rc,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Context, Poll, Waker, ready},
-    time::Duration,
 };
 
-use baton_host::Time;
 use tokio::net::{TcpStream, tcp::OwnedWriteHalf};
 
+use super::meter::Meter;
 use crate::{clock, pool::Pool};
 
 const THREADS: usize = 3;
-/// A role is busy while it makes this many small writes in each period, and for the next.
+/// A role is busy while it makes this many small writes in each of a [`Meter`]'s periods.
 const BUSY_WRITES: u32 = 40;
-const PERIOD: Duration = Duration::from_millis(10);
 /// A courier is woken when this many parcels have gathered, or the role has no more for now...
 const ROUND_MAX: usize = 8;
 /// ...unless there are fewer than this, which the role writes itself.
@@ -30,9 +28,7 @@ pub(super) const PARCEL_MAX: usize = 16 * 1024;
 
 pub(super) struct Couriers {
     pool: Arc<Pool>,
-    /// The end of the period, and the writes in it so far.
-    period: Cell<(Time, u32)>,
-    busy_until: Cell<Time>,
+    writes: Meter,
     round: Rc<RefCell<Round>>,
 }
 
@@ -48,22 +44,18 @@ pub(super) struct Outlet {
 
 impl Couriers {
     pub(super) fn new(name: String) -> Self {
-        let (period, busy_until, round) = Default::default();
-        Self { pool: Pool::new(name, THREADS), period, busy_until, round }
+        Self {
+            pool: Pool::new(name, THREADS),
+            writes: Meter::new(BUSY_WRITES),
+            round: Rc::default(),
+        }
     }
 
     /// Counts a small write, and says whether to hand it over.
     pub(super) fn want_next(&self) -> bool {
         let now = clock::now();
-        let (end, writes) = match self.period.get() {
-            (end, writes) if now < end => (end, writes + 1),
-            _ => (now + PERIOD, 1),
-        };
-        self.period.set((end, writes));
-        if writes == BUSY_WRITES {
-            self.busy_until.set(end + PERIOD);
-        }
-        now < self.busy_until.get()
+        self.writes.count(now);
+        self.writes.is_high(now)
     }
 
     /// The outlet must be clear. If the socket does not take it all, `pump` is woken to see to it.

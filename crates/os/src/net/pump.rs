@@ -3,54 +3,71 @@
 //! An idle connection closes without losing a packet: each end stops using it, sends what it has,
 //! says so with TLS's `close_notify`, and reads on until the other has said the same. Any other
 //! ending is an error, which is how the death of a process becomes known at once.
+//!
+//! The role's own thread does the work while there is little, which spares a lone request two
+//! hand-offs. Bulk goes to a [lane](super::lane).
 
 use std::{
-    io::{self, BufRead, IoSlice, Write},
+    cell::Cell,
+    io, mem,
     pin::{Pin, pin},
     rc::Rc,
     sync::Arc,
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
     time::Duration,
 };
 
 use baton_host::Time;
+use baton_wire::Role;
 use tokio::{
-    io::{AsyncRead, ReadBuf},
-    net::{TcpStream, tcp::OwnedReadHalf},
+    net::TcpStream,
     time::{Instant, Sleep, sleep},
 };
 
 use super::{
     Switch,
-    couriers::{Outlet, PARCEL_MAX},
-    frame::Decoder,
+    couriers::PARCEL_MAX,
+    lane::Lane,
     link::Link,
+    meter::Meter,
+    stream::{Progress, Stream, TURN_BYTES},
 };
 use crate::clock;
-
-/// The most bytes that one connection moves each way before the role's other work has a turn.
-pub(super) const TURN_BYTES: usize = 256 * 1024;
-const SLICES_MAX: usize = 64;
 
 /// A connection is closed after one whole period without traffic. The dialler's period is the
 /// shorter, so normally it goes first.
 const IDLE_DIALLED: Duration = Duration::from_millis(if cfg!(test) { 150 } else { 120_000 });
 const IDLE_ACCEPTED: Duration = Duration::from_secs(300);
 
+/// Receiving a packet of this size costs more than handing the connection to a worker.
+const LARGE_PACKET: usize = 32 * 1024;
+/// A connection that is served this soon after another was waiting for it.
+const BACK_TO_BACK: Duration = Duration::from_micros(20);
+/// This many such waits in a [`Meter`]'s period show that the role's thread is the limit.
+const WAITS_WHEN_CONTENDED: u32 = 8;
+
+/// Whether connections that bring large packets are queuing for the role's thread. A lone reader's
+/// never are, however quick it is.
+pub(super) struct Contention {
+    last_served: Cell<Time>,
+    waits: Meter,
+}
+
+impl Default for Contention {
+    fn default() -> Self {
+        Self { last_served: Cell::default(), waits: Meter::new(WAITS_WHEN_CONTENDED) }
+    }
+}
+
 pub(super) struct Pump<'a> {
     switch: &'a Switch,
     link: &'a Rc<Link>,
-    inlet: OwnedReadHalf,
-    outlet: Arc<Outlet>,
-    tls: rustls::Connection,
-    decoder: Decoder,
-    /// Since when there has been more to send than the socket takes.
-    sending_since: Option<Time>,
-    /// Since when every read has ended in the middle of a packet.
-    receiving_since: Option<Time>,
+    lane: Arc<Lane>,
+    /// Only such connections are lent, so no renewal, recall or vote waits behind bulk for a worker.
+    carries_chunks: bool,
+    /// The last packet was large, or the next has taken a whole turn already.
+    brings_bulk: bool,
     was_used: bool,
-    sent_close: bool,
-    got_close: bool,
 }
 
 enum Pause {
@@ -63,32 +80,17 @@ impl<'a> Pump<'a> {
         switch: &'a Switch,
         link: &'a Rc<Link>,
         socket: TcpStream,
-        mut tls: rustls::Connection,
+        tls: rustls::Connection,
     ) -> Self {
-        // It is given a turn's worth at a time, and only when it has sent the last.
-        tls.set_buffer_limit(None);
-        let (decoder, sending_since, receiving_since, was_used, sent_close, got_close) =
-            Default::default();
-        let (inlet, outlet) = socket.into_split();
-        let outlet = Outlet::new(outlet);
-        Self {
-            switch,
-            link,
-            inlet,
-            outlet,
-            tls,
-            decoder,
-            sending_since,
-            receiving_since,
-            was_used,
-            sent_close,
-            got_close,
-        }
+        let lane = Lane::new(Stream::new(socket, tls, link.queue.clone()));
+        let ends = [switch.address().role, link.peer.role];
+        let carries_chunks = ends.iter().all(|role| matches!(role, Role::Mount | Role::Store));
+        Self { switch, link, lane, carries_chunks, brings_bulk: false, was_used: false }
     }
 
     pub(super) async fn run(mut self) -> io::Result<()> {
         // The handshake may have read past its own end.
-        self.deliver()?;
+        self.lane.stream().decrypt()?;
         let mut idle = pin!(sleep(self.idle_period()));
         loop {
             match std::future::poll_fn(|context| self.poll(context, idle.as_mut())).await? {
@@ -103,18 +105,83 @@ impl<'a> Pump<'a> {
         context: &mut Context<'_>,
         idle: Pin<&mut Sleep>,
     ) -> Poll<io::Result<Pause>> {
+        self.link.pump.set(Some(context.waker().clone()));
+        let report = self.lane.take_report();
+        self.announce(report.progress);
+        report.error.map_or(Ok(()), Err)?;
         self.watch_idleness(context, idle)?;
-        let read_a_turn = self.poll_receive(context)?.is_ready();
-        let is_clear = self.outlet.poll_clear(context)?.is_ready();
-        let handed_over = is_clear && self.hand_over(context)?;
-        let sent_a_turn = is_clear && !handed_over && self.poll_send(context)?.is_ready();
-        if self.got_close && self.sent_close && !self.tls.wants_write() {
+        if report.is_lent {
+            // A worker knows nothing of closing.
+            let is_back = self.link.retired.get() && self.lane.recall();
+            return if is_back { Poll::Ready(Ok(Pause::Turn)) } else { Poll::Pending };
+        }
+        let lane = self.lane.clone();
+        let mut stream = lane.stream();
+        let may_lend = self.carries_chunks && !self.link.retired.get();
+        let has_bulk = may_lend && self.brings_bulk && stream.is_readable(context);
+        let outcome = if may_lend && self.is_worth_lending(&stream, has_bulk, context) {
+            drop(stream);
+            lane.lend(&self.switch.workers, context.waker().clone());
+            Poll::Pending
+        } else {
+            let outcome = self.take_turn(&mut stream, context);
+            self.announce(mem::take(&mut stream.progress));
+            outcome
+        };
+        if has_bulk {
+            self.switch.contention.last_served.set(clock::now());
+        }
+        outcome
+    }
+
+    fn is_worth_lending(&self, stream: &Stream, has_bulk: bool, context: &mut Context<'_>) -> bool {
+        let (now, Contention { last_served, waits }) = (clock::now(), &self.switch.contention);
+        if has_bulk && now - last_served.get() < BACK_TO_BACK {
+            waits.count(now);
+        }
+        let is_contended = waits.is_high(now);
+        let least_to_send = if is_contended { 1 } else { 2 * TURN_BYTES };
+        has_bulk && is_contended || stream.queued() >= least_to_send && stream.is_writable(context)
+    }
+
+    fn take_turn(
+        &mut self,
+        stream: &mut Stream,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<Pause>> {
+        let read_a_turn = stream.poll_receive(context)?.is_ready();
+        self.announce(mem::take(&mut stream.progress));
+        self.brings_bulk |= read_a_turn;
+        stream.is_closing = self.link.retired.get();
+        let sent_a_turn =
+            !self.hand_over(stream, context)? && stream.poll_send(context)?.is_ready();
+        if stream.is_closed() {
             Poll::Ready(Ok(Pause::Closed))
         } else if read_a_turn || sent_a_turn {
             Poll::Ready(Ok(Pause::Turn))
         } else {
-            self.link.pump.set(Some(context.waker().clone()));
             Poll::Pending
+        }
+    }
+
+    /// Tells the role what has happened.
+    fn announce(&mut self, progress: Progress) {
+        let Progress { packets, sent, received, backlog_moved, got_close } = progress;
+        if sent + received > 0 {
+            // Our own farewell must not extend the wait for the peer's.
+            self.was_used |= received > 0 || !self.link.retired.get() || self.link.queue.len() > 0;
+            self.switch.traffic().count_sent(sent);
+            self.switch.traffic().count_received(received);
+        }
+        if let Some(time) = backlog_moved {
+            self.switch.note_movement(self.link.peer, time);
+        }
+        for packet in packets {
+            self.brings_bulk = packet.bulk.len() >= LARGE_PACKET;
+            self.switch.received(self.link, packet);
+        }
+        if got_close {
+            self.switch.retire(self.link);
         }
     }
 
@@ -138,136 +205,18 @@ impl<'a> Pump<'a> {
         Ok(())
     }
 
-    /// Ready once it has used up its turn.
-    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut moved = 0;
-        while moved < TURN_BYTES {
-            if self.got_close {
-                return Poll::Pending;
-            }
-            let mut scratch = self.switch.scratch();
-            let mut buffer = ReadBuf::uninit(scratch.spare_capacity_mut());
-            ready!(Pin::new(&mut self.inlet).poll_read(context, &mut buffer))?;
-            let mut bytes = buffer.filled();
-            if bytes.is_empty() {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-            }
-            moved += bytes.len();
-            self.was_used = true;
-            self.switch.traffic().count_received(bytes.len());
-            while !bytes.is_empty() && !self.got_close {
-                self.tls.read_tls(&mut bytes)?;
-                self.deliver()?;
-            }
-            self.switch.note_movement(self.link.peer, self.receiving_since);
-            let is_midway = self.decoder.is_midway();
-            self.receiving_since =
-                is_midway.then(|| self.receiving_since.unwrap_or_else(clock::now));
-        }
-        Poll::Ready(Ok(()))
-    }
-
-    /// Decrypts what has been read, and hands over each packet that is whole.
-    fn deliver(&mut self) -> io::Result<()> {
-        let state = self.tls.process_new_packets();
-        let state = state.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        let mut left = state.plaintext_bytes_to_read();
-        let mut reader = self.tls.reader();
-        while left > 0 {
-            let mut plain = reader.fill_buf()?;
-            let len = plain.len();
-            while let Some(packet) = self.decoder.next(&mut plain)? {
-                self.switch.received(self.link, packet);
-            }
-            reader.consume(len);
-            left -= len;
-        }
-        if state.peer_has_closed() {
-            self.got_close = true;
-            self.switch.retire(self.link);
-        }
-        Ok(())
-    }
-
-    /// Has a courier send all that is in the outbox, if that is little and the role is busy.
-    fn hand_over(&mut self, context: &Context<'_>) -> io::Result<bool> {
-        let len = self.link.outbox.borrow().len();
-        let is_simple = !self.tls.wants_write() && !self.link.retired.get();
-        if !(is_simple && (1..=PARCEL_MAX).contains(&len) && self.switch.couriers.want_next()) {
+    /// Has a courier send all that is queued, if that is little and the role is busy.
+    fn hand_over(&self, stream: &mut Stream, context: &mut Context<'_>) -> io::Result<bool> {
+        let is_simple = (1..=PARCEL_MAX).contains(&stream.queued())
+            && stream.is_flushed()
+            && !stream.is_closing
+            && stream.outlet.poll_clear(context)?.is_ready();
+        if !(is_simple && self.switch.couriers.want_next()) {
             return Ok(false);
         }
-        let mut bytes = Vec::new();
-        while self.encrypt()? > 0 {}
-        while self.tls.wants_write() {
-            self.tls.write_tls(&mut bytes)?;
-        }
-        self.switch.traffic().count_sent(bytes.len());
-        self.switch.couriers.carry(&self.outlet, bytes, context.waker().clone());
+        let parcel = stream.make_parcel()?;
+        self.switch.couriers.carry(&stream.outlet, parcel, context.waker().clone());
         Ok(true)
-    }
-
-    /// Ready once it has used up its turn. The outlet must be clear.
-    fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut moved = 0;
-        loop {
-            while self.tls.wants_write() {
-                ready!(self.outlet.socket().poll_write_ready(context))?;
-                match self.tls.write_tls(&mut NonBlocking(self.outlet.socket())) {
-                    Ok(count) => {
-                        self.switch.traffic().count_sent(count);
-                        self.switch.note_movement(self.link.peer, self.sending_since);
-                    }
-                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                        self.sending_since.get_or_insert_with(clock::now);
-                    }
-                    Err(error) => return Poll::Ready(Err(error)),
-                }
-            }
-            if moved >= TURN_BYTES {
-                return Poll::Ready(Ok(()));
-            }
-            moved += self.encrypt()?;
-            if !self.tls.wants_write() {
-                self.sending_since = None;
-                return Poll::Pending;
-            }
-        }
-    }
-
-    /// Moves up to a turn's worth of bytes from the outbox into TLS records.
-    fn encrypt(&mut self) -> io::Result<usize> {
-        let mut outbox = self.link.outbox.borrow_mut();
-        if outbox.len() == 0 {
-            if self.link.retired.get() && !std::mem::replace(&mut self.sent_close, true) {
-                self.tls.send_close_notify();
-            }
-            return Ok(0);
-        }
-        let mut slices = [IoSlice::new(&[]); SLICES_MAX];
-        let used = outbox.peek(&mut slices, TURN_BYTES);
-        let count = self.tls.writer().write_vectored(&slices[..used])?;
-        outbox.advance(count);
-        self.was_used = true;
-        Ok(count)
-    }
-}
-
-struct NonBlocking<'a>(&'a TcpStream);
-
-impl Write for NonBlocking<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
-    }
-
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match slices {
-            [only] => self.0.try_write(only),
-            _ => self.0.try_write_vectored(slices),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 

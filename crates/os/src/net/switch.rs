@@ -5,15 +5,10 @@
 //! new connection before the old one is known to be dead.
 
 use std::{
-    cell::{RefCell, RefMut},
-    collections::hash_map::Entry,
-    io,
-    rc::Rc,
-    sync::Arc,
-    time::Duration,
+    cell::RefCell, collections::hash_map::Entry, io, rc::Rc, sync::Arc, thread, time::Duration,
 };
 
-use baton_host::{BACKLOG_AFTER, Either, Map, NetEvent, PACKET_MAX, Packet, Set, Time, race};
+use baton_host::{Either, Map, NetEvent, PACKET_MAX, Packet, Set, Time, race};
 use baton_wire::{Address, NodeId, Role};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
@@ -23,7 +18,7 @@ use super::{
     dial,
     exchange::Arrival,
     link::Link,
-    pump::{Pump, TURN_BYTES},
+    pump::{Contention, Pump},
     tls,
 };
 use crate::{clock, machine::thread_name, pool::Pool};
@@ -35,6 +30,8 @@ const REDIAL: Duration = Duration::from_millis(5);
 const REDIAL_AFTER_HANDSHAKE: Duration = Duration::from_millis(100);
 /// How many host names a role looks up at once.
 const RESOLVERS: usize = 2;
+/// Each moves 2 GB/s or more, so these fill a link of 200 Gbit/s.
+const WORKERS_MAX: usize = 12;
 /// When two roles dial each other within this time, both use the lower address's connection.
 const CROSSING: Duration = Duration::from_secs(1);
 /// The most connections accepted from one peer. One more ends the oldest, which is usually one
@@ -58,8 +55,9 @@ pub(crate) struct Switch {
     complained: RefCell<Map<NodeId, Time>>,
     /// Their connections from before their removal are still open, but are not listened to.
     banished: RefCell<Set<NodeId>>,
-    /// All connections read into this, so an idle one needs no buffer of its own.
-    scratch: RefCell<Vec<u8>>,
+    pub(super) contention: Contention,
+    /// For work on bulk data, which never blocks.
+    pub(crate) workers: Arc<Pool>,
     pub(super) couriers: Couriers,
     resolvers: Arc<Pool>,
 }
@@ -69,7 +67,7 @@ impl Switch {
         let inbox = exchange.open_inbox(role);
         let address = Address { node: exchange.identity.node, role };
         let (receiver, links, accepted, redial_at, complained, banished) = Default::default();
-        let scratch = RefCell::new(Vec::with_capacity(TURN_BYTES));
+        let cores = thread::available_parallelism().map_or(1, usize::from);
         let switch = Rc::new(Self {
             exchange,
             address,
@@ -80,7 +78,11 @@ impl Switch {
             backlogs: RefCell::default(),
             complained,
             banished,
-            scratch,
+            contention: Contention::default(),
+            workers: Pool::for_short_jobs(
+                format!("{}-bulk", thread_name(role)),
+                cores.min(WORKERS_MAX),
+            ),
             couriers: Couriers::new(format!("{}-net", thread_name(role))),
             resolvers: Pool::new(format!("{}-dns", thread_name(role)), RESOLVERS),
         });
@@ -123,11 +125,8 @@ impl Switch {
         backlogs.iter().map(|(peer, moved)| (*peer, *moved)).collect()
     }
 
-    /// Some bytes have moved on a connection that has been busy since then.
-    pub(super) fn note_movement(&self, peer: Address, busy_since: Option<Time>) {
-        if busy_since.is_some_and(|since| clock::now() - since >= BACKLOG_AFTER) {
-            self.backlogs.borrow_mut().insert(peer, clock::now());
-        }
+    pub(super) fn note_movement(&self, peer: Address, backlog_moved: Time) {
+        self.backlogs.borrow_mut().insert(peer, backlog_moved);
     }
 
     /// A command shares its node's number, but usually not its process.
@@ -290,10 +289,6 @@ impl Switch {
         if let Some(receiver) = receiver {
             receiver(event);
         }
-    }
-
-    pub(super) fn scratch(&self) -> RefMut<'_, Vec<u8>> {
-        self.scratch.borrow_mut()
     }
 
     pub(super) fn traffic(&self) -> &Traffic {
