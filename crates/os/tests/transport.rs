@@ -3,6 +3,7 @@
 use std::{
     io::Write,
     net::{SocketAddr, TcpStream},
+    sync::mpsc::channel,
     time::Duration,
 };
 
@@ -13,7 +14,7 @@ use baton_wire::{Address, NodeId, Role, call};
 use bytes::Bytes;
 use futures::{
     StreamExt,
-    future::{join_all, pending},
+    future::{join, join_all, pending},
 };
 use serde::{Deserialize, Serialize};
 
@@ -299,4 +300,93 @@ fn a_crowd_gets_all_its_packets_in_order() {
             scope.spawn(move || caller.run(Role::Mount, call).unwrap());
         }
     });
+}
+
+fn pattern(len: usize, seed: usize) -> Bytes {
+    let period: Vec<u8> = (0..251).map(|at| (at + seed) as u8).collect();
+    Bytes::from(period.repeat(len.div_ceil(period.len()))).slice(..len)
+}
+
+/// The sizes make each connection go back and forth between its role's thread and the workers.
+#[test]
+fn bulk_and_small_packets_from_several_mounts_all_come_back() {
+    let (authority, server) = cluster();
+    let call = async |rpc: Rpc| {
+        join_all((0..6).map(async |task| {
+            for round in 0..40 {
+                let len = [0, 65_552, 1 << 20, 9, 65_552, 3 << 20, 600_000][(task + round) % 7];
+                let bulk = pattern(len, round);
+                let reply = rpc.call_with(SERVER, &Echo(1), bulk.clone(), PATIENT).await;
+                assert!(reply.unwrap().1 == bulk, "with {len} bytes");
+            }
+        }))
+        .await;
+    };
+    std::thread::scope(|scope| {
+        for node in 1..=3 {
+            let (server, caller) = (&server, machine(&authority, node, Rights::Storage));
+            scope.spawn(move || server.call_from(&caller, Role::Mount, call));
+        }
+    });
+}
+
+/// There are more stalled stores than a role ever has workers.
+#[test]
+fn stores_that_stall_and_die_under_bulk_hold_up_no_other() {
+    let (authority, server) = cluster();
+    let start_stalling = |node| {
+        let store = machine(&authority, node, Rights::Storage);
+        let ((release, released), (started, wait)) = (channel::<()>(), channel());
+        let role = store.spawn(Role::Store, async move |host| {
+            host.on_net_event(Box::new(move |_| _ = released.recv()));
+            started.send(()).unwrap();
+            pending::<()>().await
+        });
+        wait.recv().unwrap();
+        (NodeId(node), listen(&store), role.unwrap(), release)
+    };
+    let stalled: Vec<_> = (1..=14).map(start_stalling).collect();
+    server.call_from(&machine(&authority, 99, Rights::Storage), Role::Mount, async |rpc| {
+        let bulk = pattern(PACKET_MAX - 64, 0);
+        let mut calls = Vec::new();
+        for (node, (address, _), ..) in &stalled {
+            rpc.host().introduce(*node, &address.to_string());
+            rpc.host().send(Address { node: *node, role: Role::Store }, Packet::default());
+            calls.push(rpc.call_with(*node, &Echo(1), bulk.clone(), PATIENT));
+        }
+        let meanwhile = async {
+            for _ in 0..3 {
+                let reply = rpc.call_with(SERVER, &Echo(1), bulk.clone(), PATIENT).await;
+                assert!(reply.unwrap().1 == bulk);
+            }
+            drop(stalled);
+        };
+        for outcome in join(join_all(calls), meanwhile).await.0 {
+            assert_eq!(outcome.err(), Some(CallError::Unreachable));
+        }
+    });
+}
+
+/// The store rests between packets, so bytes queue for it while workers do the sending.
+#[test]
+fn a_slow_stores_backlog_is_seen_to_move() {
+    let authority = Authority::generate().unwrap();
+    let store = machine(&authority, SERVER.0, Rights::Storage);
+    let (address, _port) = listen(&store);
+    let _role = store.spawn(Role::Store, async |host| {
+        host.on_net_event(Box::new(|_| std::thread::sleep(Duration::from_millis(20))));
+        pending::<()>().await
+    });
+    let result = machine(&authority, 1, Rights::Storage).run(Role::Mount, async |host| {
+        host.introduce(SERVER, &address.to_string());
+        let (to, bulk) = (Address { node: SERVER, role: Role::Store }, pattern(1 << 20, 0));
+        let flood = async {
+            while !host.backlogs().iter().any(|(peer, _)| *peer == to) {
+                host.send(to, Packet { bulk: bulk.clone(), ..Packet::default() });
+                host.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        host.timeout(PATIENT, flood).await
+    });
+    assert_eq!(result.unwrap(), Ok(()));
 }

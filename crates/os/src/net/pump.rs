@@ -67,6 +67,8 @@ pub(super) struct Pump<'a> {
     carries_chunks: bool,
     /// The last packet was large, or the next has taken a whole turn already.
     brings_bulk: bool,
+    /// When it last read all the bulk that had come. More of the same packet is no sign of a queue.
+    drained_at: Time,
     was_used: bool,
 }
 
@@ -85,7 +87,15 @@ impl<'a> Pump<'a> {
         let lane = Lane::new(Stream::new(socket, tls, link.queue.clone()));
         let ends = [switch.address().role, link.peer.role];
         let carries_chunks = ends.iter().all(|role| matches!(role, Role::Mount | Role::Store));
-        Self { switch, link, lane, carries_chunks, brings_bulk: false, was_used: false }
+        Self {
+            switch,
+            link,
+            lane,
+            carries_chunks,
+            brings_bulk: false,
+            drained_at: Time::default(),
+            was_used: false,
+        }
     }
 
     pub(super) async fn run(mut self) -> io::Result<()> {
@@ -129,14 +139,21 @@ impl<'a> Pump<'a> {
             outcome
         };
         if has_bulk {
-            self.switch.contention.last_served.set(clock::now());
+            let now = clock::now();
+            self.switch.contention.last_served.set(now);
+            if outcome.is_pending() {
+                self.drained_at = now;
+            }
         }
         outcome
     }
 
     fn is_worth_lending(&self, stream: &Stream, has_bulk: bool, context: &mut Context<'_>) -> bool {
         let (now, Contention { last_served, waits }) = (clock::now(), &self.switch.contention);
-        if has_bulk && now - last_served.get() < BACK_TO_BACK {
+        if has_bulk
+            && last_served.get() != self.drained_at
+            && now - last_served.get() < BACK_TO_BACK
+        {
             waits.count(now);
         }
         let is_contended = waits.is_high(now);
