@@ -150,6 +150,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     check_places(&config)?;
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
+        host.spawn(crate::allocator::BUFFERS.keep());
         let rpc = Rpc::new(host);
         web::start(&rpc, &machine, &config);
         let (orders, obeyed) = mpsc::channel(0);
