@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     encode,
@@ -109,8 +110,9 @@ fn seed(chunk: ChunkRef) -> u64 {
     xxh3_64(&encode(&(chunk.id, chunk.len)))
 }
 
+/// Unlike `xxhash_rust`, this implementation chooses its vector instructions at run time.
 fn checksum(seed: u64, place: u32, bytes: &[u8]) -> [u8; SUM] {
-    xxh3_64_with_seed(bytes, seed.wrapping_add(place.into())).to_le_bytes()
+    XxHash3_64::oneshot_with_seed(seed.wrapping_add(place.into()), bytes).to_le_bytes()
 }
 
 #[cfg(test)]
@@ -138,6 +140,17 @@ mod tests {
                     let pieces: Vec<_> = blocks.bytes(&part, from as u32..to as u32).collect();
                     assert_eq!(pieces.concat(), &data[from..to]);
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn checksums_are_those_that_earlier_releases_stored() {
+        let (chunk, data, _) = sample(BLOCK);
+        for len in (0..2100).chain([BLOCK - 1, BLOCK]) {
+            for seed in [0, seed(chunk), u64::MAX] {
+                let stored = xxhash_rust::xxh3::xxh3_64_with_seed(&data[..len], seed);
+                assert_eq!(checksum(seed, 0, &data[..len]), stored.to_le_bytes(), "{len} bytes");
             }
         }
     }
