@@ -38,6 +38,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     #[serde(rename = "disk_cache_gib")]
     pub disk_cache: Option<Size<GIB>>,
+    #[serde(rename = "prefetch_mib_per_second")]
+    pub prefetch: Option<Size<MIB>>,
     pub rack: Option<Rack>,
     pub http: Option<Local>,
     #[serde(default)]
@@ -103,6 +105,7 @@ impl Config {
             snapshots,
             data_dir,
             disk_cache,
+            prefetch: None,
             rack,
             http,
             credentials,

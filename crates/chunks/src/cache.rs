@@ -52,7 +52,8 @@ impl Run {
         self.image.get()?.clone().ok()
     }
 
-    fn finish(&self, image: Result<Bytes, ReadError>) {
+    /// Wakes its readers. Only the first image counts.
+    pub fn finish(&self, image: Result<Bytes, ReadError>) {
         self.image.get_or_init(|| image);
         self.filled.notify();
     }
@@ -85,10 +86,6 @@ impl Cache {
     pub fn new(capacity: u64) -> Self {
         let (used, runs, clock, on_trial, trial_used, dismissed) = Default::default();
         Self { capacity, used, runs, clock, on_trial, trial_used, dismissed }
-    }
-
-    pub fn has_capacity(&self) -> bool {
-        self.capacity > 0
     }
 
     /// The runs that hold these blocks, in order. `load` gets each new one, and must see to it that
@@ -125,10 +122,9 @@ impl Cache {
         run.finish(image);
     }
 
-    /// Wakes the run's readers, and does not keep it.
-    pub fn pass_on(&self, run: &Run, image: Bytes) {
+    /// Lets go of a run that was finished, and never filled.
+    pub fn forget(&self, run: &Run) {
         self.runs.borrow_mut().remove(&run.key());
-        run.finish(Ok(image));
     }
 
     /// The run that holds this block, or will.

@@ -6,39 +6,35 @@
 //! finish wins.
 
 mod atlas;
+mod block_set;
 mod cache;
 mod fetch;
 mod hedge;
 mod loans;
-mod pauses;
 mod peers;
 mod place;
+mod prefetch;
 mod spill;
-mod warming;
 mod write;
 
-use std::{
-    cell::{Cell, RefCell},
-    ops::Range,
-    rc::Rc,
-};
+use std::{ops::Range, rc::Rc};
 
-use baton_host::{Gate, Host, Permit, Signal, Time};
+use baton_host::{Gate, Host, Permit};
 use baton_rpc::{MapWatch, Rpc};
 use baton_wire::{
     Errno, Ino, SessionId, block::Blocks, fs::ChunkRef, store::BorrowBlocks, timing::PATIENCE,
 };
 use bytes::Bytes;
 use futures::future::join;
-pub use pauses::Recipient;
+pub use prefetch::{Destination, Nearness, Recipient};
 
 use crate::{
     atlas::Atlas,
     cache::{Cache, Run},
     fetch::Fetcher,
     peers::Peers,
+    prefetch::Prefetch,
     spill::Spill,
-    warming::Warming,
     write::Writer,
 };
 
@@ -51,11 +47,13 @@ pub struct Config {
     pub memory_bytes: u64,
     /// The most to keep on the local disk. The cache shrinks by itself as the disk fills.
     pub disk_bytes: u64,
+    /// How much may be fetched unasked, in the long run. Read-ahead does not count.
+    pub prefetch_bytes_per_second: u64,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { memory_bytes: 256 << 20, disk_bytes: 128 << 30 }
+        Self { memory_bytes: 256 << 20, disk_bytes: 128 << 30, prefetch_bytes_per_second: 8 << 20 }
     }
 }
 
@@ -79,10 +77,7 @@ struct Parts {
     cache: Cache,
     spill: Spill,
     prefetching: Gate,
-    warming: RefCell<Warming>,
-    /// Notified when there may be something to warm.
-    missed: Signal,
-    used_at: Cell<Time>,
+    prefetch: Prefetch,
 }
 
 impl Chunks {
@@ -96,9 +91,7 @@ impl Chunks {
             cache: Cache::new(config.memory_bytes),
             spill: Spill::new(rpc.host().clone(), config.disk_bytes),
             prefetching: Gate::new(PREFETCH_MAX),
-            warming: RefCell::default(),
-            missed: Signal::default(),
-            used_at: Cell::default(),
+            prefetch: Prefetch::new(&config),
         });
         let keeper = parts.clone();
         rpc.host().spawn(async move {
@@ -194,33 +187,34 @@ impl Chunks {
         }
     }
 
-    /// Says that readers have missed this often in files beside the chunk's.
-    pub fn suggest(&self, chunk: ChunkRef, misses: u32) {
-        self.0.warming.borrow_mut().suggest(chunk, misses, self.0.host.now());
-        self.0.missed.notify();
+    /// Says that a reader has missed near the chunk, which makes it worth prefetching.
+    pub fn suggest(&self, chunk: ChunkRef, nearness: Nearness) {
+        self.0.prefetch.suggest(chunk, nearness, self.0.host.now());
     }
 
-    /// Fetches in programs' pauses what they are likely to read next. What `recipient` does not
-    /// take is cached here.
-    pub async fn keep_warming(&self, recipient: &dyn Recipient) {
-        if self.0.cache.has_capacity() {
-            self.0.keep_warming(recipient).await;
-        }
+    /// Fetches what programs are likely to read next. What `recipient` does not take is cached here.
+    pub async fn keep_prefetching(&self, recipient: &dyn Recipient) {
+        self.0.keep_prefetching(recipient).await;
     }
 
-    /// A program is using the mount, so warming must keep out of its way.
+    /// A program is using the mount, so prefetch must keep out of its way.
     pub fn note_use(&self) {
-        self.0.used_at.set(self.0.host.now());
+        self.0.prefetch.used_at.set(self.0.host.now());
     }
 
     /// The fetch is a task of its own, because other readers may join it and outlast the first.
     fn load(&self, run: Rc<Run>, permit: Option<Rc<Permit>>) {
+        if permit.is_none() {
+            self.0.prefetch.missed(run.blocks, self.0.host.now());
+        }
         if let Some(image) = self.0.spill.read_cached(run.blocks) {
             return self.0.cache.fill(&run, Ok(image), permit.is_some());
         }
         let parts = self.0.clone();
+        parts.prefetch.begin_demand();
         self.0.host.spawn(async move {
             parts.fill(run, permit.is_some()).await;
+            parts.prefetch.end_demand(parts.host.now());
             drop(permit);
         });
     }
@@ -234,16 +228,24 @@ impl Parts {
         if self.spill.is_thorough() {
             self.spill.await_room().await;
         }
+        self.keep(&run, self.fetch(run.blocks).await, ahead);
+    }
+
+    async fn fetch(&self, blocks: Blocks) -> Result<Bytes, ReadError> {
         let asked = self.host.now();
-        self.cache.fill(&run, self.fetcher.fetch(run.blocks).await, ahead);
-        let Some(image) = run.ready() else { return };
-        let (is_remote, now) = (!self.fetcher.is_local(run.blocks.chunk), self.host.now());
-        if is_remote {
-            self.spill.offer(run.blocks, image);
+        let image = self.fetcher.fetch(blocks).await?;
+        // A long piece's time says more about its length than about any queue.
+        if !blocks.is_bulk() && !self.fetcher.is_local(blocks.chunk) {
+            self.prefetch.throttle.borrow_mut().measured(asked, self.host.now());
         }
-        if !ahead {
-            self.warming.borrow_mut().missed(run.blocks, now - asked, is_remote, now);
-            self.missed.notify();
+        Ok(image)
+    }
+
+    /// Caches what has come from a store.
+    fn keep(&self, run: &Rc<Run>, image: Result<Bytes, ReadError>, ahead: bool) {
+        self.cache.fill(run, image, ahead);
+        if let Some(image) = run.ready().filter(|_| !self.fetcher.is_local(run.blocks.chunk)) {
+            self.spill.offer(run.blocks, image);
         }
     }
 

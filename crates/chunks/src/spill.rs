@@ -85,6 +85,10 @@ impl Spill {
         }
     }
 
+    pub fn takes_blocks(&self) -> bool {
+        self.capacity > 0
+    }
+
     pub fn has(&self, blocks: Blocks) -> bool {
         self.index.borrow().locate(blocks).is_some()
     }

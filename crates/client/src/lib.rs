@@ -37,6 +37,7 @@ mod names;
 mod patch;
 mod patience;
 mod pieces;
+mod prefetch;
 mod push;
 mod read;
 mod read_ahead;
@@ -165,7 +166,7 @@ impl Client {
         client.spawn(Self::keep_session);
         client.spawn(Self::return_idle_tokens);
         client.spawn(Self::keep_orphans_alive);
-        client.spawn(|client| async move { client.0.chunks.keep_warming(&client).await });
+        client.spawn(|client| async move { client.0.chunks.keep_prefetching(&client).await });
         client
     }
 

@@ -1,12 +1,9 @@
 //! Guessing what will be read next: the rest of a stream, or the other files of a directory.
 
-use baton_chunks::Recipient;
 use baton_wire::{
     Ino,
-    block::{BLOCK, Blocks},
     fs::{Data, Extent},
 };
-use bytes::Bytes;
 
 use crate::{Client, cache::Inode, files::Open};
 
@@ -23,8 +20,6 @@ const SMALL_FILE: u64 = 128 << 10;
 /// How many of a directory's small files are read whole before the others are fetched.
 const SIBLINGS_AFTER: u32 = 2;
 const SIBLINGS_MAX: usize = 128;
-/// Of a large neighbour only the start is suggested: that has its header, and its coarsest levels.
-const NEIGHBOUR_EXTENTS: usize = 1;
 
 /// Tells a stream from random reads on one handle.
 #[derive(Clone, Copy, Default)]
@@ -92,62 +87,10 @@ impl Client {
         });
     }
 
-    /// A read of this file has had to wait, which makes the files beside it worth fetching in a pause.
-    /// Only every doubling of the count is passed on, so a directory costs little however it is used.
-    pub(crate) fn suggest_neighbours(&self, ino: Ino) {
-        let Some(dir) = self.cached(ino, |file| file.listed_in) else { return };
-        let neighbours = self.cached(dir, |dir| {
-            let misses = dir.cold_reads.get().saturating_add(1);
-            dir.cold_reads.set(misses);
-            let entries = dir.entries.as_ref().filter(|_| misses.is_power_of_two())?;
-            let inos = entries.values().map(|entry| entry.ino).take(SIBLINGS_MAX);
-            Some((misses, inos.collect::<Vec<_>>()))
-        });
-        let Some((misses, neighbours)) = neighbours else { return };
-        self.spawn(|client| async move {
-            let layout = |ino| client.cached(ino, |file| file.layouts.first().cloned());
-            for layout in neighbours.into_iter().filter_map(layout) {
-                for extent in layout.extents.iter().take(NEIGHBOUR_EXTENTS) {
-                    if let Data::Chunk { chunk, .. } = extent.data {
-                        client.0.chunks.suggest(chunk, misses);
-                    }
-                }
-            }
-        });
-    }
-
-    /// A program has made a call, which work in the background should keep clear of.
-    pub fn note_use(&self) {
-        self.0.chunks.note_use();
-    }
-
     fn prefetch(&self, extent: &Extent) {
         if let Data::Chunk { chunk, skip, len } = extent.data {
             self.0.chunks.prefetch(chunk, skip, len);
         }
-    }
-}
-
-impl Recipient for Client {
-    /// Nothing is awaited, so the attributes and the extents are of one version, and it is current.
-    fn offer(&self, blocks: Blocks, image: &Bytes) -> bool {
-        let ino = blocks.chunk.id.ino;
-        let file = self.cached(ino, |file| Some((file.attr, file.layouts.clone())));
-        let Some((attr, layouts)) = file.filter(|_| self.unsaved(ino).is_none()) else {
-            return false;
-        };
-        let mut is_taken = false;
-        for extent in layouts.iter().flat_map(|layout| &layout.extents) {
-            let Data::Chunk { chunk, skip, len } = extent.data else { continue };
-            let from = skip.max(blocks.first * BLOCK as u32);
-            let to = skip.saturating_add(len).min(blocks.end * BLOCK as u32);
-            if chunk == blocks.chunk && from < to {
-                let parts: Vec<_> = blocks.bytes(image, from..to).collect();
-                let offset = extent.offset + u64::from(from - skip);
-                is_taken |= self.0.kernel.preload(&attr, offset, &parts);
-            }
-        }
-        is_taken
     }
 }
 

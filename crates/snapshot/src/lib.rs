@@ -67,7 +67,8 @@ impl Reader {
     ) -> Self {
         let map = MapWatch::new(rpc.clone(), council);
         map.update(MapUpdate::whole(first));
-        let config = baton_chunks::Config { memory_bytes, disk_bytes: 0 };
+        let config =
+            baton_chunks::Config { memory_bytes, disk_bytes: 0, prefetch_bytes_per_second: 0 };
         let reader = Self::new(rpc.clone(), map.clone(), Chunks::new(rpc, map, config));
         let follower = reader.clone();
         reader.host().spawn(async move {

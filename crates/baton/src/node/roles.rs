@@ -157,6 +157,9 @@ pub fn start_mount(
     if let Some(size) = config.memory.read_cache {
         client.chunks.memory_bytes = size.0;
     }
+    if let Some(size) = config.prefetch {
+        client.chunks.prefetch_bytes_per_second = size.0;
+    }
     if let Some(size) = config.disk_cache {
         client.chunks.disk_bytes = size.0;
     }

@@ -151,7 +151,7 @@ fn on_crowded_links_the_readers_share_the_sending_of_a_large_scene() {
 fn readers_that_are_sent_to_each_other_do_not_wait_for_each_other() {
     let farm = Farm::new(1, 33, &[[0, 1, 2]]);
     let written = farm.mount(HEAD).write(4, 512 * KIB);
-    let forgetful = Config { memory_bytes: MIB as u64, disk_bytes: 0 };
+    let forgetful = Config { memory_bytes: MIB as u64, disk_bytes: 0, ..Config::default() };
     let mounts: Vec<_> = (3..33).map(|n| farm.mount_with(NodeId(n), forgetful.clone())).collect();
     farm.world.set_weather(Weather { delay: ms(1)..ms(10), ..Weather::default() });
     let readers = mounts.iter().map(async |mount| {

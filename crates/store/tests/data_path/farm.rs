@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use baton_chunks::{Chunks, ReadError};
+use baton_chunks::{Chunks, Destination, ReadError};
 use baton_rpc::{CallError, MapWatch, Rpc};
 use baton_wire::{
     Call, ChunkId, Errno, Ino, NodeId, ReplicaId, Role, SessionId, ShardId, TrioId,
@@ -67,14 +67,19 @@ pub struct Mount {
     pub kernel: Rc<Kernel>,
 }
 
-/// Counts the warmed blocks that it is given, if it takes any.
+/// Counts the prefetched blocks that it is given, if it takes any.
 #[derive(Default)]
 pub struct Kernel {
+    pub has_large_files: Cell<bool>,
     pub takes: Cell<bool>,
     pub blocks: Cell<u32>,
 }
 
 impl baton_chunks::Recipient for Kernel {
+    fn destination(&self, _: ChunkRef) -> Option<Destination> {
+        Some(if self.has_large_files.get() { Destination::Disk } else { Destination::Kernel })
+    }
+
     fn offer(&self, blocks: baton_wire::block::Blocks, image: &Bytes) -> bool {
         assert!(blocks.verify(image));
         self.blocks.update(|had| had + u32::from(self.takes.get()) * (blocks.end - blocks.first));
@@ -148,7 +153,8 @@ impl Farm {
 
     /// With no cache, every read goes to a store.
     pub fn mount(&self, node: NodeId) -> Mount {
-        self.mount_with(node, baton_chunks::Config { memory_bytes: 0, disk_bytes: 0 })
+        let config = baton_chunks::Config { memory_bytes: 0, disk_bytes: 0, ..Default::default() };
+        self.mount_with(node, config)
     }
 
     pub fn mount_with(&self, node: NodeId, config: baton_chunks::Config) -> Mount {
@@ -159,7 +165,7 @@ impl Farm {
 
         let (chunks, kernel) = (Chunks::new(rpc.clone(), map, config), Rc::<Kernel>::default());
         let (warmer, recipient) = (chunks.clone(), kernel.clone());
-        rpc.host().spawn(async move { warmer.keep_warming(&*recipient).await });
+        rpc.host().spawn(async move { warmer.keep_prefetching(&*recipient).await });
         Mount { world: self.world.clone(), session, chunks, kernel }
     }
 

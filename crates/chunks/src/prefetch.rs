@@ -1,0 +1,248 @@
+//! Fetching what programs are likely to read, without getting in their way.
+//!
+//! A program that reads tiles all over a set of textures waits for a round trip at each new one, and
+//! no read-ahead can guess which is next. But it is likely to be in a chunk that has been missed
+//! before, or near one. Those are fetched best first, as fast as the throttle allows, while programs
+//! pause or wait for a distant store. A small file's go on into the kernel's page cache, where
+//! reading them costs no request. The rest stay in our own caches.
+
+mod candidates;
+mod throttle;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    rc::Rc,
+    time::Duration,
+};
+
+use baton_host::{Gate, Map, Permit, Signal, Time, race};
+use baton_wire::{
+    block::{BLOCK, Blocks},
+    fs::ChunkRef,
+};
+use bytes::Bytes;
+pub use candidates::Nearness;
+use futures::future::join;
+
+use self::{candidates::Candidates, throttle::Throttle};
+use crate::{Config, Parts, block_set::BlockSet, cache::Run};
+
+/// Programs count as pausing once they have made no call for this long.
+const PAUSE: Duration = Duration::from_millis(10);
+/// A reader that waits this long for a store leaves the mount's thread with time to spare.
+const DISTANT: Duration = Duration::from_millis(1);
+/// How many blocks are fetched at a time (256 KiB).
+const PIECE_BLOCKS: u32 = 8;
+/// The share of the memory cache's size that may be waiting for a pause.
+const STAGED_DIVISOR: u64 = 8;
+/// How many pieces the kernel is given before the thread looks for requests again.
+const HANDED_IN_A_ROW: usize = 8;
+/// For how many chunks it is remembered what the kernel was given.
+const GIVEN_MAX: usize = 64 * 1024;
+
+/// A cache that is nearer to the programs than ours: the kernel's.
+pub trait Recipient {
+    /// Where the chunk should go, or `None` if no file is known to have it any more.
+    fn destination(&self, chunk: ChunkRef) -> Option<Destination>;
+    /// Offers it these blocks' verified image. False if it has not taken them.
+    fn offer(&self, blocks: Blocks, image: &Bytes) -> bool;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Destination {
+    Kernel,
+    Disk,
+}
+
+/// What the kernel was given of a chunk. We cannot see into its cache.
+#[derive(Clone, Copy, Default)]
+struct Given {
+    blocks: BlockSet,
+    /// A reader has missed some of them since. Memory is short, or the file is read past the page cache.
+    was_lost: bool,
+}
+
+pub struct Prefetch {
+    is_on: bool,
+    candidates: RefCell<Candidates>,
+    pub throttle: RefCell<Throttle>,
+    given: RefCell<Map<ChunkRef, Given>>,
+    /// Pieces for the kernel. Readers find them in the memory cache meanwhile.
+    staged: RefCell<VecDeque<(Rc<Run>, Permit)>>,
+    staging: Gate,
+    /// How many loads are under way for readers.
+    demand: Cell<usize>,
+    pub used_at: Cell<Time>,
+    changed: Signal,
+}
+
+impl Prefetch {
+    pub fn new(config: &Config) -> Self {
+        let (candidates, given, staged, demand, used_at, changed) = Default::default();
+        Self {
+            is_on: config.memory_bytes > 0 && config.prefetch_bytes_per_second > 0,
+            throttle: Throttle::new(config.prefetch_bytes_per_second).into(),
+            staging: Gate::new(config.memory_bytes.div_ceil(STAGED_DIVISOR)),
+            candidates,
+            given,
+            staged,
+            demand,
+            used_at,
+            changed,
+        }
+    }
+
+    /// A load for a reader begins, which [`Self::end_demand`] must follow.
+    pub fn begin_demand(&self) {
+        self.demand.update(|loads| loads + 1);
+    }
+
+    pub fn end_demand(&self, now: Time) {
+        self.demand.update(|loads| loads - 1);
+        self.used_at.set(now);
+        if self.demand.get() == 0 {
+            self.changed.notify();
+        }
+    }
+
+    /// A reader has asked for blocks that were not in memory.
+    pub fn missed(&self, blocks: Blocks, now: Time) {
+        if self.is_on {
+            self.note_given(blocks);
+            self.suggest(blocks.chunk, Nearness::Chunk, now);
+        }
+    }
+
+    pub fn suggest(&self, chunk: ChunkRef, nearness: Nearness, now: Time) {
+        let (all, given) = (Blocks::all(chunk), self.given(chunk));
+        if self.is_on && all.is_valid() && (given.was_lost || !given.blocks.contains(all)) {
+            self.candidates.borrow_mut().add(chunk, nearness, now);
+            self.changed.notify();
+        }
+    }
+
+    fn given(&self, chunk: ChunkRef) -> Given {
+        self.given.borrow().get(&chunk).copied().unwrap_or_default()
+    }
+
+    fn note_given(&self, blocks: Blocks) {
+        let mut all = self.given.borrow_mut();
+        if all.len() >= GIVEN_MAX {
+            all.clear();
+        }
+        let given = all.entry(blocks.chunk).or_default();
+        given.was_lost |= given.blocks.contains(blocks);
+        given.blocks.insert(blocks);
+    }
+
+    /// When programs will have paused, unless they call again.
+    fn pause_at(&self) -> Option<Time> {
+        (self.demand.get() == 0).then(|| self.used_at.get() + PAUSE)
+    }
+
+    /// When the next piece may be asked for. Several readers at once can use the whole link themselves.
+    fn turn_at(&self) -> Option<Time> {
+        let throttle = self.throttle.borrow();
+        let is_waiting = self.demand.get() == 1 && throttle.round_trip() >= DISTANT;
+        let opens_at = throttle.opens_at()?;
+        if is_waiting { Some(opens_at) } else { Some(self.pause_at()?.max(opens_at)) }
+    }
+}
+
+impl Parts {
+    pub(crate) async fn keep_prefetching(self: &Rc<Self>, recipient: &dyn Recipient) {
+        join(self.fetch_candidates(recipient), self.hand_on_staged(recipient)).await;
+    }
+
+    async fn fetch_candidates(self: &Rc<Self>, recipient: &dyn Recipient) {
+        let Prefetch { candidates, changed, .. } = &self.prefetch;
+        loop {
+            changed.until(|| !candidates.borrow().is_empty()).await;
+            self.await_time(Prefetch::turn_at).await;
+            let Some(chunk) = candidates.borrow_mut().take_best(self.host.now()) else { continue };
+            let shuns_kernel = self.prefetch.given(chunk).was_lost || self.spill.is_thorough();
+            match recipient.destination(chunk) {
+                Some(Destination::Kernel) if !shuns_kernel => {
+                    self.fetch_chunk(chunk, Destination::Kernel).await
+                }
+                Some(_) if self.spill.takes_blocks() && !self.fetcher.is_local(chunk) => {
+                    self.fetch_chunk(chunk, Destination::Disk).await
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Starts to fetch each piece that the destination lacks.
+    async fn fetch_chunk(self: &Rc<Self>, chunk: ChunkRef, destination: Destination) {
+        let lacks = |first| {
+            let block = Blocks { chunk, first, end: first + 1 };
+            !self.cache.has(chunk, first)
+                && !match destination {
+                    Destination::Kernel => self.prefetch.given(chunk).blocks.contains(block),
+                    Destination::Disk => self.spill.has(block),
+                }
+        };
+        let mut rest = 0..Blocks::all(chunk).end;
+        while rest.clone().any(lacks) {
+            self.spill.await_room().await;
+            let room = self.prefetch.staging.enter(u64::from(PIECE_BLOCKS) * BLOCK as u64).await;
+            self.await_time(Prefetch::turn_at).await;
+            let Some(first) = rest.find(|block| lacks(*block)) else { return };
+            let limit = rest.end.min(first + PIECE_BLOCKS);
+            rest.start = (first..limit).find(|block| !lacks(*block)).unwrap_or(limit);
+            let run = self.cache.begin(Blocks { chunk, first, end: rest.start });
+            self.prefetch.throttle.borrow_mut().begin(run.blocks.span().len(), self.host.now());
+            self.host.spawn(self.clone().fetch_piece(run, destination, room));
+        }
+    }
+
+    async fn fetch_piece(self: Rc<Self>, run: Rc<Run>, destination: Destination, room: Permit) {
+        let image = match self.spill.read(run.blocks).await {
+            Some(image) => Ok(image),
+            None => self.fetch(run.blocks).await,
+        };
+        if image.is_ok() && destination == Destination::Kernel {
+            run.finish(image);
+            self.prefetch.staged.borrow_mut().push_back((run, room));
+        } else {
+            self.keep(&run, image, true);
+        }
+        self.prefetch.throttle.borrow_mut().end();
+        self.prefetch.changed.notify();
+    }
+
+    /// Copying into the kernel is the dearest step, and takes the mount's thread. So it waits for a pause.
+    async fn hand_on_staged(&self, recipient: &dyn Recipient) {
+        let Prefetch { staged, changed, .. } = &self.prefetch;
+        loop {
+            changed.until(|| !staged.borrow().is_empty()).await;
+            self.await_time(Prefetch::pause_at).await;
+            let pieces = std::iter::from_fn(|| staged.borrow_mut().pop_front());
+            for (run, _room) in pieces.take(HANDED_IN_A_ROW) {
+                let image = run.ready().expect("only pieces that have come are staged");
+                if !self.spill.is_thorough() && recipient.offer(run.blocks, &image) {
+                    self.prefetch.note_given(run.blocks);
+                    self.cache.forget(&run);
+                } else {
+                    self.keep(&run, Ok(image), true);
+                }
+            }
+            if !staged.borrow().is_empty() {
+                self.host.sleep(Duration::from_millis(1)).await;
+            }
+        }
+    }
+
+    async fn await_time(&self, time: fn(&Prefetch) -> Option<Time>) {
+        loop {
+            let changed = self.prefetch.changed.wait();
+            match time(&self.prefetch) {
+                Some(time) if time <= self.host.now() => return,
+                Some(time) => drop(race(changed, self.host.sleep_until(time)).await),
+                None => changed.await,
+            }
+        }
+    }
+}

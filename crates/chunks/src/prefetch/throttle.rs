@@ -1,0 +1,83 @@
+//! How fast prefetch may go: a token bucket for its cost, and a window that closes when fetches queue.
+
+use std::time::Duration;
+
+use baton_host::Time;
+
+/// The bucket holds this long a share of the budget. So a new working set comes all at once, while
+/// one that never fits costs no more than the budget.
+const BURST: Duration = Duration::from_secs(512);
+/// The most pieces in flight.
+const WINDOW_MAX: f32 = 8.0;
+/// A fetch has queued if it takes this much longer than twice the quickest.
+const QUEUEING: Duration = Duration::from_millis(2);
+/// If even one piece at a time queues, prefetch rests this many times as long as it was late.
+const REST_FACTOR: u32 = 4;
+const REST_MAX: Duration = Duration::from_secs(1);
+/// After this long the quickest fetch is forgotten, in case the network has changed.
+const QUICKEST_FOR: Duration = Duration::from_secs(600);
+
+pub struct Throttle {
+    bytes_per_second: u64,
+    bucket_full_at: Time,
+    window: f32,
+    in_flight: u32,
+    /// The pieces that were in flight then have been answered for already.
+    halved_at: Time,
+    rests_until: Time,
+    quickest: Option<(Duration, Time)>,
+}
+
+impl Throttle {
+    pub fn new(bytes_per_second: u64) -> Self {
+        let (bucket_full_at, in_flight, halved_at, rests_until, quickest) = Default::default();
+        let window = 2.0;
+        Self {
+            bytes_per_second,
+            bucket_full_at,
+            window,
+            in_flight,
+            halved_at,
+            rests_until,
+            quickest,
+        }
+    }
+
+    /// What a fetch from another node takes when nothing is in its way.
+    pub fn round_trip(&self) -> Duration {
+        self.quickest.map_or(Duration::ZERO, |(took, _)| took)
+    }
+
+    /// When the next piece may start, or `None` if one must end first.
+    pub fn opens_at(&self) -> Option<Time> {
+        (self.in_flight < self.window as u32)
+            .then(|| self.rests_until.max(self.bucket_full_at - BURST))
+    }
+
+    pub fn begin(&mut self, bytes: usize, now: Time) {
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        self.bucket_full_at = self.bucket_full_at.max(now) + cost;
+        self.in_flight += 1;
+    }
+
+    pub fn end(&mut self) {
+        self.in_flight -= 1;
+    }
+
+    /// A fetch from another node, a reader's or our own, has just ended.
+    pub fn measured(&mut self, asked: Time, now: Time) {
+        let took = now - asked;
+        if self.quickest.is_none_or(|(least, at)| took < least || now - at > QUICKEST_FOR) {
+            self.quickest = Some((took, now));
+        }
+        let late = took.saturating_sub(self.round_trip() * 2 + QUEUEING);
+        if late.is_zero() {
+            self.window = WINDOW_MAX.min(self.window + 1.0 / self.window);
+        } else if asked >= self.halved_at {
+            if self.window <= 1.0 {
+                self.rests_until = now + REST_MAX.min(late * REST_FACTOR);
+            }
+            (self.window, self.halved_at) = ((self.window / 2.0).max(1.0), now);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Choosing the files to prefetch, and handing their bytes to the kernel.
+//!
+//! A directory's other children are worth fetching once readers have missed in enough of them, for
+//! the size of the rest. That holds at every level, so a tree that is read all over is fetched whole,
+//! and one of which a corner is read is not. Only what is cached under a token is looked at, so
+//! prefetch asks no shard and recalls no writer.
+
+use baton_chunks::{Destination, Nearness, Recipient};
+use baton_wire::{
+    Ino,
+    block::{BLOCK, Blocks},
+    fs::{CHUNK_MAX, ChunkRef, Data, Extent, Kind},
+};
+use bytes::Bytes;
+
+use crate::{Client, cache::Inode};
+
+/// How many bytes of a directory's other children one that was missed speaks for.
+const REACH: u64 = 8 << 20;
+/// Every name counts as this much at least, which bounds the work of adding them up.
+const NAME_COST: u64 = 32 << 10;
+/// What a directory is taken to hold when its listing is not cached.
+const UNLISTED_COST: u64 = 4 << 20;
+/// A directory is looked over at each of this many first misses, and then at each doubling.
+const SURVEYS_IN_A_ROW: u32 = 4;
+/// The most names in a directory that is looked over, and the most of them that count as missed.
+const ENTRIES_MAX: usize = 8192;
+const MISSED_MAX: u64 = 64;
+const DEPTH_MAX: usize = 16;
+
+/// The chunks of some files and trees, if they are within an allowance.
+struct Survey {
+    allowance: u64,
+    chunks: Vec<ChunkRef>,
+}
+
+impl Survey {
+    fn charge(&mut self, bytes: u64) -> Option<()> {
+        self.allowance = self.allowance.checked_sub(bytes)?;
+        Some(())
+    }
+}
+
+impl Client {
+    /// A program has made a call, which work in the background should keep clear of.
+    pub fn note_use(&self) {
+        self.0.chunks.note_use();
+    }
+
+    /// A read of this file has had to wait. Its first counts for its directory, and so on upwards.
+    pub(crate) fn suggest_neighbours(&self, mut ino: Ino) {
+        for _ in 0..DEPTH_MAX {
+            let counted = self.cached(ino, |inode| {
+                inode.cold_reads.update(|reads| reads.saturating_add(1));
+                let is_dir = inode.attr.kind == Kind::Dir;
+                let parent = if is_dir { Some(inode.attr.parent) } else { inode.listed_in };
+                Some((inode.cold_reads.get(), is_dir, parent))
+            });
+            let Some((misses, is_dir, parent)) = counted else { return };
+            if is_dir && (misses <= SURVEYS_IN_A_ROW || misses.is_power_of_two()) {
+                // In a task of its own, so that the read is answered first.
+                self.spawn(move |client| async move { client.suggest_children(ino) });
+            }
+            match parent {
+                Some(parent) if misses == 1 && parent != ino => ino = parent,
+                _ => return,
+            }
+        }
+    }
+
+    fn suggest_children(&self, dir: Ino) {
+        let was_missed = |inode: &Inode| (inode.cold_reads.get() > 0).then_some(());
+        let (missed, others): (Vec<_>, Vec<_>) = (self.children(dir).into_iter().flatten())
+            .partition(|(ino, _)| self.cached(*ino, was_missed).is_some());
+        let allowance = REACH * MISSED_MAX.min(missed.len() as u64);
+        for (kind, nearness) in [(Kind::File, Nearness::Directory), (Kind::Dir, Nearness::Tree)] {
+            let mut survey = Survey { allowance, chunks: Vec::new() };
+            let mut alike = others.iter().filter(|child| child.1 == kind);
+            if alike.try_for_each(|child| self.survey(*child, DEPTH_MAX, &mut survey)).is_some() {
+                survey.chunks.into_iter().for_each(|chunk| self.0.chunks.suggest(chunk, nearness));
+            }
+        }
+    }
+
+    /// Of a large file only the start is taken: that has its header, and its coarsest levels.
+    fn survey(&self, (ino, kind): (Ino, Kind), depth: usize, survey: &mut Survey) -> Option<()> {
+        if kind != Kind::Dir {
+            let chunk = self.cached(ino, |file| chunk_of(file.layouts.first()?.extents.first()?));
+            survey.chunks.extend(chunk);
+            return survey.charge(NAME_COST.max(chunk.map_or(0, |chunk| chunk.len.into())));
+        }
+        let Some(children) = self.children(ino).filter(|_| depth > 0) else {
+            return survey.charge(UNLISTED_COST);
+        };
+        survey.charge(NAME_COST)?;
+        children.into_iter().try_for_each(|child| self.survey(child, depth - 1, survey))
+    }
+
+    fn children(&self, dir: Ino) -> Option<Vec<(Ino, Kind)>> {
+        self.cached(dir, |dir| {
+            let entries = dir.entries.as_ref().filter(|entries| entries.len() <= ENTRIES_MAX)?;
+            Some(entries.values().map(|entry| (entry.ino, entry.kind)).collect())
+        })
+    }
+}
+
+fn chunk_of(extent: &Extent) -> Option<ChunkRef> {
+    match extent.data {
+        Data::Chunk { chunk, .. } => Some(chunk),
+        Data::Inline(_) => None,
+    }
+}
+
+impl Recipient for Client {
+    /// Programs keep large files open, when the kernel takes nothing, and a set of them outgrows memory.
+    fn destination(&self, chunk: ChunkRef) -> Option<Destination> {
+        self.cached(chunk.id.ino, |file| {
+            let mut extents = file.layouts.iter().flat_map(|layout| &layout.extents);
+            extents.find(|extent| chunk_of(extent) == Some(chunk))?;
+            let is_small = file.attr.size <= CHUNK_MAX as u64;
+            Some(if is_small { Destination::Kernel } else { Destination::Disk })
+        })
+    }
+
+    /// Nothing is awaited, so the attributes and the extents are of one version, and it is current.
+    fn offer(&self, blocks: Blocks, image: &Bytes) -> bool {
+        let ino = blocks.chunk.id.ino;
+        let file = self.cached(ino, |file| Some((file.attr, file.layouts.clone())));
+        let Some((attr, layouts)) = file.filter(|_| self.unsaved(ino).is_none()) else {
+            return false;
+        };
+        let mut is_taken = false;
+        for extent in layouts.iter().flat_map(|layout| &layout.extents) {
+            let Data::Chunk { chunk, skip, len } = extent.data else { continue };
+            let from = skip.max(blocks.first * BLOCK as u32);
+            let to = skip.saturating_add(len).min(blocks.end * BLOCK as u32);
+            if chunk == blocks.chunk && from < to {
+                let parts: Vec<_> = blocks.bytes(image, from..to).collect();
+                let offset = extent.offset + u64::from(from - skip);
+                is_taken |= self.0.kernel.preload(&attr, offset, &parts);
+            }
+        }
+        is_taken
+    }
+}

@@ -1,0 +1,156 @@
+//! Fetching what a reader is likely to want next.
+
+use std::{cell::Cell, rc::Rc, time::Duration};
+
+use baton_chunks::{Config, Nearness};
+use baton_wire::NodeId;
+use baton_world::{Verdict, Weather};
+
+use crate::farm::*;
+
+const READER: NodeId = NodeId(3);
+const TILE: usize = 64 * KIB;
+
+/// Textures of 1 MiB, a reader that has none of them, and a count of the bytes that it is sent.
+fn textures(count: usize, round_trip: Duration) -> (Farm, Mount, Vec<Written>, Rc<Cell<usize>>) {
+    let farm = Farm::new(1, 5, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(count, MIB);
+    farm.world
+        .set_weather(Weather { delay: round_trip / 2..round_trip * 2 / 3, ..Weather::default() });
+    let received = Rc::new(Cell::new(0));
+    let tally = received.clone();
+    farm.world.set_filter(move |envelope| {
+        tally.update(|bytes| bytes + envelope.packet.bulk.len());
+        Verdict::Pass
+    });
+    let mount = farm.mount_with(READER, Config::default());
+    (farm, mount, written, received)
+}
+
+/// How long it takes to read this tile of each texture.
+fn read_tiles(farm: &Farm, mount: &Mount, textures: &[Written], tile: usize) -> Duration {
+    let started = farm.world.now();
+    for (chunk, data) in textures {
+        let pieces =
+            farm.world.block_on(mount.chunks.get(*chunk, (tile * TILE) as u32, TILE as u32));
+        assert!(pieces.unwrap().concat() == data[tile * TILE..][..TILE]);
+    }
+    farm.world.now() - started
+}
+
+#[test]
+fn on_a_slow_network_a_pause_brings_the_rest_of_each_texture_and_its_neighbours() {
+    let (farm, mount, written, received) = textures(7, ms(3));
+    assert!(read_tiles(&farm, &mount, &written[..4], 5) > ms(12));
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Directory));
+    farm.world.run_for(secs(1));
+    assert_eq!(read_tiles(&farm, &mount, &written, 9), Duration::ZERO);
+    assert!(received.get() < 7 * MIB + 4 * KIB, "something was fetched twice");
+}
+
+#[test]
+fn on_a_quick_network_nothing_extra_is_fetched_while_programs_are_at_work() {
+    let (farm, mount, written, received) = textures(4, Duration::from_micros(100));
+    read_tiles(&farm, &mount, &written, 5);
+    for _ in 0..200 {
+        mount.chunks.note_use();
+        farm.world.run_for(ms(5));
+    }
+    assert!(received.get() < 5 * TILE, "{}", received.get());
+}
+
+#[test]
+fn a_lone_readers_waits_for_distant_stores_are_used_but_the_kernel_is_fed_only_in_a_pause() {
+    let (farm, mount, written, received) = textures(10, ms(3));
+    mount.kernel.takes.set(true);
+    read_tiles(&farm, &mount, &written, 5);
+    assert!(received.get() > 3 * MIB, "{}", received.get());
+    assert_eq!(mount.kernel.blocks.get(), 0);
+}
+
+#[test]
+fn nothing_extra_is_fetched_beside_several_readers() {
+    let (farm, mount, written, received) = textures(8, ms(3));
+    let readers = written.iter().map(async |(chunk, _)| {
+        for tile in 0..6 {
+            mount.chunks.get(*chunk, tile * TILE as u32, TILE as u32).await.unwrap();
+            assert!(tile > 3 || received.get() < 48 * TILE, "{}", received.get());
+        }
+    });
+    farm.world.block_on(futures::future::join_all(readers));
+}
+
+#[test]
+fn a_set_that_fits_comes_at_once_and_then_costs_nothing() {
+    let (farm, mount, written, received) = textures(100, ms(2));
+    mount.kernel.takes.set(true);
+    for _ in 0..3 {
+        written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+        farm.world.run_for(ms(500));
+        assert_eq!(mount.kernel.blocks.get(), 100 * 32);
+        assert!(received.get() < 101 * MIB, "{}", received.get());
+    }
+}
+
+#[test]
+fn beyond_its_burst_prefetch_keeps_to_its_budget() {
+    for rate in [0, 16 * KIB] {
+        let (farm, _, written, received) = textures(40, ms(1));
+        let config = Config { prefetch_bytes_per_second: rate as u64, ..Config::default() };
+        let mount = farm.mount_with(NodeId(4), config);
+        for seconds in (50..=500).step_by(50) {
+            written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+            farm.world.run_for(secs(50));
+            let allowed = (512 + seconds) * rate;
+            assert!(received.get().abs_diff(allowed) < 300 * KIB, "{}", received.get());
+        }
+    }
+}
+
+#[test]
+fn prefetch_slows_to_a_trickle_once_fetches_queue() {
+    let (farm, mount, written, received) = textures(60, ms(1));
+    read_tiles(&farm, &mount, &written[..10], 5);
+    farm.world.run_for(secs(1));
+    farm.world.set_weather(Weather { delay: ms(30)..ms(31), ..Weather::default() });
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Tree));
+    farm.world.run_for(secs(2));
+    received.set(0);
+    farm.world.run_for(secs(2));
+    assert!((1..2 * MIB).contains(&received.get()), "{}", received.get());
+
+    received.set(0);
+    read_tiles(&farm, &mount, &written[30..], 5);
+    assert!(received.get() < 36 * TILE, "{} went beside a reader", received.get());
+}
+
+#[test]
+fn large_files_are_prefetched_to_the_disk_and_not_by_a_node_that_stores_them() {
+    let (farm, mount, written, received) = textures(4, ms(3));
+    let holder = farm.mount_with(NodeId(0), Config::default());
+    for mount in [&mount, &holder] {
+        mount.kernel.takes.set(true);
+        mount.kernel.has_large_files.set(true);
+        read_tiles(&farm, mount, &written, 5);
+    }
+    farm.world.run_for(secs(3));
+    assert_eq!(mount.kernel.blocks.get(), 0);
+    assert!(farm.used(READER.0) > 4 * MIB && received.get() < 4 * MIB + 5 * TILE);
+}
+
+#[test]
+fn what_the_kernel_takes_is_fetched_once_and_kept_here_only_if_it_is_missed_again() {
+    let (farm, mount, written, received) = textures(2, ms(3));
+    mount.kernel.takes.set(true);
+    read_tiles(&farm, &mount, &written, 5);
+    farm.world.run_for(secs(1));
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Directory));
+    farm.world.run_for(secs(1));
+    assert_eq!(mount.kernel.blocks.get(), 60);
+    assert!(received.get() < 2 * MIB + 4 * KIB, "something was fetched twice");
+
+    assert!(read_tiles(&farm, &mount, &written, 9) > ms(6));
+    farm.world.run_for(secs(1));
+    assert_eq!(read_tiles(&farm, &mount, &written, 12), Duration::ZERO);
+    assert_eq!(mount.kernel.blocks.get(), 60);
+}
