@@ -15,6 +15,7 @@ mod members;
 mod node;
 mod places;
 mod recover;
+mod restore;
 mod snapshot;
 mod status;
 mod top;
@@ -71,9 +72,11 @@ enum Command {
     CarryOn(carry_on::Args),
     /// After three or more disks are destroyed, refound what has lost its majority
     Recover(recover::Args),
-    /// Take, list, mount and delete snapshots of the whole tree
+    /// Take, list, mount, compare and delete snapshots of the whole tree
     #[command(subcommand)]
     Snapshot(snapshot::Verb),
+    /// Bring a file or a directory back from a snapshot
+    Restore(restore::Args),
     /// Copy an existing tree onto a mount, in parallel, verified and resumable
     Import(tree::import::Args),
     /// Copy files and trees like `cp -r`, many files at a time
@@ -121,6 +124,7 @@ fn main() -> ExitCode {
         Command::CarryOn(args) => carry_on::run(&args),
         Command::Recover(args) => recover::run(&args),
         Command::Snapshot(verb) => snapshot::run(&verb),
+        Command::Restore(args) => restore::run(&args),
         Command::Import(args) => tree::import::run(&args),
         Command::Cp(args) => tree::cp::run(&args),
         Command::Rm(args) => tree::rm::run(&args),

@@ -3,13 +3,17 @@
 mod mount;
 mod schedule;
 
-use std::process::ExitCode;
+use std::{
+    io::{self, BufWriter, Write},
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result, ensure};
-use baton_snapshot::Reader;
+use baton_snapshot::{Reader, Removed};
 use baton_wire::{
     admin::Status,
     map::{ClusterMap, Snapshot},
+    printable,
     snapshot::{self, Declined, DropSnapshot, Summary},
 };
 use indicatif::HumanBytes;
@@ -46,6 +50,8 @@ pub enum Verb {
     Delete(Named),
     /// Mount a snapshot read-only, with the permissions that the tree had
     Mount(mount::Args),
+    /// Print each path that differs between two snapshots
+    Diff(Diff),
     /// Show or change how often snapshots are taken unasked, and how many of those are kept
     Schedule(schedule::Args),
 }
@@ -56,6 +62,22 @@ pub struct Named {
     name: String,
     #[command(flatten)]
     target: Target,
+}
+
+#[derive(clap::Args)]
+pub struct Diff {
+    /// The earlier snapshot's name
+    old: String,
+    /// The later one's
+    new: String,
+    #[command(flatten)]
+    target: Target,
+    /// End each path with a NUL, and escape nothing
+    #[arg(long, short = '0')]
+    null: bool,
+    /// List a directory that is gone without what was in it, as rsync needs
+    #[arg(long)]
+    prune: bool,
 }
 
 pub fn run(verb: &Verb) -> Result<ExitCode> {
@@ -73,6 +95,7 @@ pub fn run(verb: &Verb) -> Result<ExitCode> {
             Ok(())
         })?,
         Verb::Mount(args) => return mount::run(args),
+        Verb::Diff(args) => diff(args)?,
         Verb::Schedule(args) => schedule::run(args)?,
     }
     Ok(ExitCode::SUCCESS)
@@ -97,6 +120,22 @@ pub async fn reader(admin: &Admin) -> Result<Reader> {
 pub fn number_of(name: &str, map: &ClusterMap) -> Result<u64> {
     map.snapshot_named(name)
         .with_context(|| format!("there is no snapshot {name:?}; see `baton snapshot list`"))
+}
+
+fn diff(Diff { old, new, target, null, prune }: &Diff) -> Result<()> {
+    let removed = if *prune { Removed::Alone } else { Removed::WithContents };
+    let paths = target.run(async |admin| {
+        let reader = reader(&admin).await?;
+        let [old, new] = [old, new].map(|name| number_of(name, &reader.map().get()));
+        reader.diff(old?, new?, removed).await.context("cannot read both snapshots")
+    })?;
+    if !null {
+        paths.iter().for_each(|path| println!("{}", printable(path)));
+        return Ok(());
+    }
+    let mut out = BufWriter::new(io::stdout().lock());
+    paths.iter().try_for_each(|path| out.write_all(path).and_then(|()| out.write_all(&[0])))?;
+    Ok(out.flush()?)
 }
 
 fn list(map: &ClusterMap, as_json: bool) {

@@ -147,3 +147,70 @@ fn a_full_cluster_deletes_what_a_named_snapshot_has_and_gets_the_space_with_the_
     studio.sh("refused 'Stale file handle' cat then/out/2");
     within(patience, || studio.sh("cp frame mnt/2/again || echo full").is_empty().then_some(()));
 }
+
+#[test]
+fn a_restore_brings_back_every_kind_of_file_with_no_new_chunk_and_overwrites_nothing() {
+    let cluster = Cluster::up();
+    let studio = Studio(&cluster);
+    studio.sh(FILL);
+    studio.sh(r#"chunks() { baton fsck --quick --json --wait 60 | grep '"chunk_bytes"'; }
+        describe mnt/1/show > before && chunks > chunks
+        baton snapshot create monday
+        refused 'destination exists' baton restore mnt/0/show --from monday
+        refused 'destination exists' baton restore mnt/0 --from monday
+        refused 'no such file' baton restore mnt/0/shoe --from monday
+        refused 'no snapshot "sunday"' baton restore mnt/0/show --from sunday --to mnt/0/other
+        refused 'directory does not exist' baton restore show --from monday --to no/where
+        [ "$(ls -A mnt/3)" = show ]
+
+        rm -r mnt/2/show && [ ! -e mnt/3/show ]
+        baton restore mnt/0/show --from monday
+        (cd mnt/1/show && baton restore latest --from monday --to ../link)
+        baton restore /show/shots/a/plate.exr --from monday --to plate
+        baton snapshot delete monday
+        describe mnt/3/show | diff before -
+        chunks | diff chunks -
+        [ "$(ls -A mnt/3 | xargs)" = 'link plate show' ]
+        [ "$(readlink mnt/4/link)" = shots/b ]
+        printf new | dd of=mnt/4/plate conv=notrunc status=none
+        describe mnt/4/show | diff before -"#);
+}
+
+/// The commands of a section of the runbook, but for the first, which sets the variables.
+fn runbook_steps(heading: &str) -> String {
+    let (_, section) = include_str!("../../../docs/runbook.md").split_once(heading).unwrap();
+    let lines = section.lines().take_while(|line| !line.starts_with('#'));
+    Vec::from_iter(lines.filter_map(|line| line.strip_prefix("    ")).skip(1)).join("\n")
+}
+
+#[test]
+fn the_runbooks_nightly_backup_restores_into_an_empty_cluster() {
+    let cluster = Cluster::up();
+    let studio = Studio(&cluster);
+    let back_up = |night| {
+        let steps = runbook_steps("## Backing up\n");
+        studio.sh(&format!(
+            "NEW=backup-{night} THEN=$PWD/then BACKUP=$PWD/copy LAST=$PWD/last\n{steps}"
+        ))
+    };
+    studio.sh(FILL);
+    back_up(1);
+    studio.sh(r#"cd mnt/1/show
+        touch -r twin ../time; echo SCENE > twin; touch -r ../time twin; rm ../time
+        mv shots/a shots/c; rm -r many pipe nothing; ln -s shots/c many; mkdir nothing
+        rmdir empty; ln sparse empty; chmod 600 sparse; touch nothing/$'new\nline'
+        setfacl -m u:1234:rx shots"#);
+    back_up(2);
+    assert_eq!(studio.sh("baton snapshot create idle >&2; baton snapshot diff backup-2 idle"), "");
+    studio.sh("ln mnt/2/show/twin mnt/2/show/shots/third; rm -r mnt/2/show/shots/c");
+    let changed = "show/shots\nshow/shots/b/scene\nshow/shots/c\nshow/shots/c/plate.exr\nshow/shots/third\nshow/twin\n";
+    back_up(3);
+    assert_eq!(studio.sh("baton snapshot diff idle backup-3"), changed);
+    let look = "describe mnt/3/show | cat -v; getfacl mnt/3/show/shots";
+    let before = studio.sh(look);
+    cluster.dev("down", &[]);
+
+    let (empty, steps) = (Cluster::up(), runbook_steps("### Restoring the backup\n"));
+    empty.sh(&format!("BACKUP={}/copy TREE=mnt/0\n{steps}", cluster.dir().display()));
+    assert_eq!(Studio(&empty).sh(look), before);
+}

@@ -16,8 +16,9 @@ use baton_wire::{
     council::{DiskFailed, OnProbation, Pulse},
     map::{ClusterMap, ShardInfo},
     recovery::{ListRemains, Mend},
+    restore::{MakeClone, MakeGraft},
     shard::{Ask, Condemn, Detour, Doubt, Header, ListNamed, Refusal, ResignShards, Submit},
-    snapshot::{AwaitSnapshot, ReadPast},
+    snapshot::{AwaitSnapshot, ListChanged, ReadPast},
     timing::{HOLD, PULSE_EVERY},
     token::{Push, Recall, RecallWrite, Refresh, YieldPages},
 };
@@ -181,6 +182,11 @@ impl ShardRole {
         self.route(move |f, e: &Explain| is(Role::Admin, f, e.ino.shard()), Leader::explain);
         self.route(move |f, l: &Locate| is(Role::Admin, f, l.ino.shard()), Leader::locate);
         self.route(move |from, b: &GetBusy| is(Role::Admin, from, b.shard), Leader::busy);
+        self.route(move |f, l: &ListChanged| is(Role::Admin, f, l.shard), Leader::list_changed);
+        let shard_of = move |from, ask: &MakeClone| is(Role::Admin, from, ask.original.shard());
+        self.route(shard_of, Leader::make_clone);
+        let shard_of = move |from, MakeGraft(graft): &_| is(Role::Admin, from, graft.dir.shard());
+        self.route(shard_of, Leader::make_graft);
         let shard_of = move |from, ask: &AwaitSnapshot| is(Role::Admin, from, ask.shard);
         self.route_at_once(shard_of, Leader::await_snapshot);
         let shard_of = |from: Address, ask: &ReadPast| {

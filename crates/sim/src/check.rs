@@ -37,6 +37,8 @@ pub fn check(history: &History, expectations: &[Expectation]) -> Vec<Violation> 
     let calls = history.calls.borrow();
     let verdicts = [
         ("snapshots", snapshots::are_whole_and_never_change(history)),
+        ("diffs", snapshots::diffs_are_exact(history)),
+        ("restores", snapshots::restores_stay_whole(history)),
         ("intact bytes", files::bytes_are_intact(history)),
         ("atomic names", names::are_linearizable(history)),
         ("coherent files", files::are_linearizable(history)),

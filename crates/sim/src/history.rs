@@ -86,6 +86,16 @@ pub struct Photo {
     /// From the request to its success, if the operator saw that.
     pub taking: Option<Range<Duration>>,
     pub readings: Vec<Result<Picture, Errno>>,
+    /// What `diff` said of it and an earlier snapshot.
+    pub diff: Option<(u64, Vec<Vec<u8>>)>,
+    /// The directories of the root that were restored from it, each with the name of its copy.
+    pub restores: Vec<(String, String)>,
+}
+
+impl Photo {
+    pub fn picture(&self) -> Option<&Picture> {
+        self.readings.iter().flatten().next()
+    }
 }
 
 #[derive(Default)]

@@ -1,8 +1,8 @@
-//! An operator who takes, reads and deletes snapshots while the programs run, and writes down what they hold.
+//! An operator who takes, reads, compares, restores and deletes snapshots while the programs run.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use baton_snapshot::{Frozen, Reader};
+use baton_snapshot::{Frozen, NotRestored, Reader, Removed};
 use baton_wire::{
     Errno,
     fs::{Attr, Kind},
@@ -12,10 +12,12 @@ use baton_wire::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::{Cluster, history::Photo, workload::Program};
+use crate::{Cluster, Job, history::Photo, name, workload::Program};
 
 /// More named snapshots than this are not kept for long.
 const KEPT_MAX: usize = 5;
+/// Each makes every later picture larger.
+const RESTORES_MAX: usize = 2;
 /// A picture of a tree with a loop ends here.
 const DEPTH_MAX: usize = 64;
 
@@ -59,6 +61,7 @@ pub async fn picture(reader: &Reader, snapshot: u64) -> Result<Picture, Errno> {
 pub async fn run(mut program: Program) {
     let cluster = program.cluster.clone();
     let (reader, mut kept) = (cluster.snapshots().await, Vec::new());
+    let mut restores = 0;
     if program.rng.chance(0.3) {
         let schedule = Schedule { every: Duration::from_secs(2), recent: 3, ..Schedule::default() };
         let _too_old_for_one = cluster.ask(SetSchedule(schedule)).await;
@@ -71,8 +74,16 @@ pub async fn run(mut program: Program) {
                 .history
                 .photos
                 .borrow_mut()
-                .insert(snapshot, Photo { taking, readings: Vec::new() });
+                .insert(snapshot, Photo { taking, ..Photo::default() });
+            if program.rng.chance(0.2) && !kept.is_empty() {
+                compare(&cluster, program.rng.pick(&kept), snapshot).await;
+            }
             kept.push(snapshot);
+            if restores < RESTORES_MAX && program.rng.chance(0.15) {
+                restores += 1;
+                let from = program.rng.pick(&kept);
+                restore(&mut program, from).await;
+            }
             if program.rng.chance(0.5) {
                 let _is_written_down = look_at(&cluster, snapshot).await;
             }
@@ -88,8 +99,43 @@ pub async fn run(mut program: Program) {
     }
 }
 
-/// Reads the named snapshots that are left.
+async fn compare(cluster: &Cluster, old: u64, new: u64) {
+    let diff = cluster
+        .snapshots()
+        .await
+        .diff(old, new, Removed::WithContents)
+        .await
+        .ok()
+        .map(|paths| (old, paths));
+    cluster.history.photos.borrow_mut().entry(new).or_default().diff = diff;
+}
+
+/// Makes a copy of some job's directory, which nobody changes afterwards.
+async fn restore(program: &mut Program, snapshot: u64) {
+    let (reader, copy) = (program.cluster.snapshots().await, format!("copy-{}", program.number()));
+    let mut jobs = Job::ALL.map(|job| format!("{job:?}"));
+    program.rng.shuffle(&mut jobs);
+    for job in jobs {
+        match reader.restore(snapshot, &[name(&job)], &[name(&copy)]).await {
+            Err(NotRestored::NoSource) => {}
+            Err(
+                NotRestored::Failed(Errno::IO)
+                | NotRestored::Unfinished(Errno::IO | Errno::NOSPC, _),
+            ) => return,
+            // After any other error, the checker will miss the copy.
+            _ => {
+                let mut photos = program.cluster.history.photos.borrow_mut();
+                return photos.entry(snapshot).or_default().restores.push((job, copy));
+            }
+        }
+    }
+}
+
+/// Takes a last snapshot, and reads the named ones that are left.
 pub async fn audit(cluster: &Cluster) -> Result<(), Errno> {
+    if !cluster.history.photos.borrow().is_empty() {
+        cluster.snapshots().await.take("last").await.map_err(|_| Errno::IO)?;
+    }
     for (snapshot, info) in cluster.map().await.snapshots {
         if !info.is_scheduled {
             look_at(cluster, snapshot).await?;

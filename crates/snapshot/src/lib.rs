@@ -1,7 +1,10 @@
-//! Takes and reads snapshots. They never change, so a reader has no session, window or token.
+//! Takes, reads, compares and restores snapshots. They never change, so a reader has no session, window or token.
 
 mod content;
+mod diff;
+mod restore;
 mod take;
+mod walk;
 
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
@@ -17,6 +20,8 @@ use baton_wire::{
     snapshot::{Child, Part, Past, ReadPast},
     timing::{HOLD, PATIENCE},
 };
+pub use diff::Removed;
+pub use restore::{NotRestored, Restored};
 pub use take::NotTaken;
 
 const RETRY_AFTER: Duration = Duration::from_millis(25);

@@ -18,6 +18,7 @@ mod level;
 pub mod map;
 mod printable;
 pub mod recovery;
+pub mod restore;
 pub mod shard;
 pub mod snapshot;
 pub mod store;

@@ -143,6 +143,23 @@ pub struct ReadPast {
 }
 call!(271, Shard, ReadPast => Result<Result<Past, Errno>, Refusal>);
 
+/// Asks for a page of the inodes that the snapshot `old` has, and that `new` lacks or has otherwise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChanged {
+    pub shard: ShardId,
+    pub old: u64,
+    pub new: u64,
+    /// Empty at first, and then the previous page's `next`.
+    pub from: Bytes,
+}
+call!(274, Shard, ListChanged => Result<Result<Changed, Errno>, Refusal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changed {
+    pub inos: Vec<Ino>,
+    pub next: Option<Bytes>,
+}
+
 /// What is wanted beside the attributes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Part {
@@ -159,6 +176,8 @@ pub enum Part {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
     pub attr: Attr,
+    /// The directory of the last name that it was given. That name may be gone.
+    pub last_named_in: Option<Ino>,
     pub xattrs: Vec<(Bytes, Bytes)>,
     pub children: Vec<Child>,
     pub extents: Vec<Extent>,

@@ -7,7 +7,7 @@ use baton_wire::{
     council, encode,
     fs::ChunkRef,
     map::{ClusterMap, MapChange, MapUpdate},
-    recovery, shard, snapshot, store, token,
+    recovery, restore, shard, snapshot, store, token,
 };
 
 #[test]
@@ -30,6 +30,7 @@ fn fuzz_messages() {
         calls!(bytes => shard::Ask, shard::Submit, shard::Condemn, shard::Detour, shard::ResignShards);
         calls!(bytes => snapshot::TakeSnapshot, snapshot::DropSnapshot, snapshot::SetSchedule,
             snapshot::ReportPinned, snapshot::AwaitSnapshot, snapshot::ReadPast);
+        calls!(bytes => snapshot::ListChanged, restore::MakeClone, restore::MakeGraft);
         calls!(bytes => store::DeleteChunks, store::PutChunk, store::ReadBlocks, store::BorrowBlocks,
             store::TraceLoan, store::HandOver, store::Attest,
             store::IsGone, store::Ping, store::ListChunks, store::VerifyChunks);

@@ -1,7 +1,9 @@
 //! The layout of every public message and reply.
 
 use baton_golden::{calls, check_messages, types};
-use baton_wire::{activity, admin, audit, council, map, recovery, shard, snapshot, store, token};
+use baton_wire::{
+    activity, admin, audit, council, map, recovery, restore, shard, snapshot, store, token,
+};
 
 #[test]
 fn golden_public_messages() {
@@ -42,6 +44,8 @@ fn golden_public_messages() {
         recovery::ListRemains,
         recovery::Mend,
         recovery::Repaired,
+        restore::MakeClone,
+        restore::MakeGraft,
         shard::Ask,
         shard::Submit,
         shard::Condemn,
@@ -54,6 +58,7 @@ fn golden_public_messages() {
         snapshot::ReportPinned,
         snapshot::AwaitSnapshot,
         snapshot::ReadPast,
+        snapshot::ListChanged,
         store::DeleteChunks,
         store::PutChunk,
         store::ReadBlocks,

@@ -16,6 +16,7 @@ mod participant;
 mod pushes;
 mod query;
 mod recall;
+mod restores;
 mod snapshots;
 mod steering;
 mod submit;
@@ -96,6 +97,7 @@ pub struct Leader {
     proposed: withholding::Proposed,
     transactions: Transactions,
     suspects: Suspects,
+    restores: restores::Restores,
     activity: Activity,
     /// Until then no later leader relies on this one's promises.
     confirmed_until: Cell<Time>,
@@ -169,6 +171,7 @@ impl Leader {
             proposed: Default::default(),
             transactions: Transactions::default(),
             suspects: Suspects::default(),
+            restores: Default::default(),
             activity: Activity::default(),
             confirmed_until: Cell::default(),
             calm_marked_at: Cell::default(),

@@ -94,8 +94,11 @@ impl Leader {
     /// Discards those of the orphans that no mount has open. Gives false if one did not answer.
     async fn take_census(&self, orphans: impl Iterator<Item = Ino>) -> Result<bool, Refusal> {
         let (sessions, born_from) = self.possible_users();
-        let is_suspect =
-            |inode: Inode| inode.attr.kind == Kind::File && self.records().writer(&inode).is_none();
+        let is_suspect = |inode: Inode| {
+            inode.attr.kind == Kind::File
+                && !inode.is_unnamed_clone()
+                && self.records().writer(&inode).is_none()
+        };
         let inos: Vec<_> = orphans
             .filter(|ino| {
                 ino.index() >= born_from && self.records().inode(*ino).is_some_and(is_suspect)

@@ -6,7 +6,7 @@ use baton_host::Set;
 use baton_wire::{
     Errno,
     shard::Refusal,
-    snapshot::{self, AwaitSnapshot, Past, ReadPast, ReportPinned},
+    snapshot::{self, AwaitSnapshot, Changed, ListChanged, Past, ReadPast, ReportPinned},
 };
 
 use super::Leader;
@@ -34,6 +34,17 @@ impl Leader {
                 None => return Ok(past),
             }
         }
+    }
+
+    pub async fn list_changed(
+        self: Rc<Self>,
+        ask: ListChanged,
+    ) -> Result<Result<Changed, Errno>, Refusal> {
+        self.know_expiry(ask.new).await;
+        while let Some(ino) = self.records().claimed_in(ask.new).pop() {
+            self.inode_waits.wait(ino).await;
+        }
+        Ok(self.records().changed_between(ask.old, ask.new, &ask.from))
     }
 
     pub(super) async fn prune_snapshots(self: Rc<Self>) -> Result<(), Refusal> {

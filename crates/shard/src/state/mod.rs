@@ -7,6 +7,7 @@
 mod acl;
 mod attributes;
 pub mod change;
+pub mod clones;
 mod content;
 mod cuts;
 pub mod draft;
@@ -111,6 +112,10 @@ pub enum Command {
     Withhold { ino: Ino, promise: promises::Promise },
     /// Removes some of the versions that only dropped snapshots had.
     Prune,
+    /// Makes or goes on filling a clone of an inode of a snapshot.
+    Clone(clones::Cloning),
+    /// Gives a clone a name. If that crosses shards, this entry is also the transaction's decision.
+    Graft(Box<clones::Grafting>),
 }
 
 impl Command {
@@ -172,6 +177,8 @@ impl Machine for ShardMachine {
             }
             Command::Mend(mending) => fixes::apply(&mut draft, &mending),
             Command::Cut { ino, limit } => cuts::go_on(&mut draft, ino, limit),
+            Command::Clone(cloning) => clones::make(&mut draft, cloning),
+            Command::Graft(grafting) => clones::apply_graft(&mut draft, &grafting),
             Command::Prune => snapshots::prune(draft.records, index),
         }
         draft.commit()

@@ -155,7 +155,7 @@ fn rule_on_rename(
 
 /// Runs this shard's steps. If there are others, the change is a transaction: it stalls until
 /// exactly those are prepared, and if nobody objects this entry is its commit.
-fn carry_out(
+pub fn carry_out(
     draft: &mut Draft,
     evidence: &Evidence,
     steps: Vec<Step>,

@@ -127,9 +127,12 @@ impl Records<'_> {
     /// Comes before a record is replaced or deleted.
     pub(super) fn preserve(self, key: Key, slot: Slot) {
         let Some(version) = self.shared_version(key) else { return };
-        // Nobody can reach an orphan in a snapshot, so that does not pin its chunks.
+        // Nobody can reach an orphan in a snapshot, so that does not pin its chunks. But a claimed one
+        // may be a clone that a late commit will name.
         let is_linked = |snapshot: &u64| {
-            self.at(*snapshot).inode(Ino(key.number(0))).is_some_and(|it| it.attr.nlink > 0)
+            self.at(*snapshot)
+                .inode(Ino(key.number(0)))
+                .is_some_and(|it| it.attr.nlink > 0 || it.claimed)
         };
         let mut later = self.snapshots().into_iter().rev().take_while(|it| version.birth < *it);
         if let Some(last) = later.find(is_linked) {

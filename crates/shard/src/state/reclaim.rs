@@ -104,6 +104,11 @@ pub fn reap(draft: &mut Draft, through: u64) {
 
 /// Reclaims one orphan, or as much of it as the budget allows. Gives what that cost.
 fn reclaim(draft: &mut Draft, queued_at: u64, ino: Ino, budget: usize) -> usize {
+    // Another shard may have decided to give it a name.
+    if draft.load(ino).is_ok_and(|inode| inode.claimed && inode.is_unnamed_clone()) {
+        let _was_just_loaded = enqueue_orphan(draft, ino);
+        return 1;
+    }
     // The inode goes first, so that a reader gets `ESTALE` and never a file with new holes.
     let shed = extents::shed(draft.records, draft.index, ino, budget);
     remove(draft, ino);

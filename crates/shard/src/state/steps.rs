@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    clones,
     draft::{Draft, Halt, Stall, verdict},
     inode::Inode,
     reclaim,
@@ -36,6 +37,8 @@ pub enum Step {
     Move { ino: Ino, to: (Ino, u64), owner: Option<u32> },
     /// Does nothing, but only one transaction in the cluster can have it prepared.
     LockMoves,
+    /// Counts one more name of a whole clone, which has had `links` and no other change.
+    Adopt { ino: Ino, links: u32, place: (Ino, u64) },
 }
 
 /// A new inode, after it has inherited from its directory.
@@ -60,6 +63,7 @@ impl Step {
             Self::Bind { dir: ino, .. }
             | Self::Link { ino }
             | Self::Unlink { ino, .. }
+            | Self::Adopt { ino, .. }
             | Self::Move { ino, .. } => ino.shard(),
             Self::LockMoves => MOVE_LOCK.shard(),
         }
@@ -70,9 +74,10 @@ impl Step {
         match self {
             Self::Bear { .. } => None,
             Self::Bind { dir, name, .. } => Some((*dir, Some(name.cookie()))),
-            Self::Link { ino } | Self::Unlink { ino, .. } | Self::Move { ino, .. } => {
-                Some((*ino, None))
-            }
+            Self::Link { ino }
+            | Self::Unlink { ino, .. }
+            | Self::Adopt { ino, .. }
+            | Self::Move { ino, .. } => Some((*ino, None)),
             Self::LockMoves => Some((MOVE_LOCK, None)),
         }
     }
@@ -92,9 +97,10 @@ fn check(draft: &mut Draft, step: &Step) -> Result<(), Halt> {
         Step::Bind { dir, name, was, .. } if draft.entry(*dir, name)? != *was => {
             Err(Stall::Stale.into())
         }
-        Step::Link { ino } | Step::Unlink { ino, .. } | Step::Move { ino, .. } => {
-            draft.inode(*ino).map(drop)
-        }
+        Step::Link { ino }
+        | Step::Unlink { ino, .. }
+        | Step::Adopt { ino, .. }
+        | Step::Move { ino, .. } => draft.inode(*ino).map(drop),
         Step::LockMoves if draft.records.has(Space::MoveLock.key()) => {
             Err(Stall::Claimed(MOVE_LOCK).into())
         }
@@ -116,6 +122,7 @@ fn perform(draft: &mut Draft, step: &Step) -> Result<Option<Attr>, Halt> {
                 inode.attr.parent = to.0;
             }
         }
+        Step::Adopt { ino, links, place } => clones::adopt(draft, *ino, *links, *place)?,
         Step::LockMoves => {}
     }
     Ok(None)

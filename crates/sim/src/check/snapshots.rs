@@ -1,14 +1,18 @@
 //! A snapshot is a whole tree, never changes, and has each name and file as it was at some moment
 //! while the snapshot was being taken.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use baton_wire::{Ino, fs::Kind};
 
 use crate::{
     cells,
     cluster::DARKROOM,
-    history::{Actor, Event, FileEvent, FrameOp, History, is_failure},
+    history::{Actor, Event, FileEvent, FrameOp, History, Photo, is_failure},
     model::{file::FileOp, names::NameOp},
     photographer::{Picture, Pictured},
     workload::{FRAME_UNIT, NAMES_MAX},
@@ -37,6 +41,55 @@ pub fn are_whole_and_never_change(history: &History) -> Result<(), String> {
     Ok(())
 }
 
+pub fn diffs_are_exact(history: &History) -> Result<(), String> {
+    let photos = history.photos.borrow();
+    for (snapshot, photo) in photos.iter() {
+        let Some((old, said)) = &photo.diff else { continue };
+        let Some((before, after)) = photos[old].picture().zip(photo.picture()) else { continue };
+        // Moving appended bytes into a chunk is no change, and a cut's progress is none either.
+        let version = |it: &Pictured| (it.attr.ino, it.attr.version);
+        let differs =
+            |path: &&String| before.get(*path).map(version) != after.get(*path).map(version);
+        let spell = |path: &String| path.strip_prefix('/').unwrap_or(".").as_bytes().to_vec();
+        let expected = before.keys().chain(after.keys()).filter(differs).map(spell).collect();
+        if let Some(path) = BTreeSet::from_iter(said.clone()).symmetric_difference(&expected).next()
+        {
+            return Err(format!(
+                "that of {old} and {snapshot} is wrong about {}",
+                path.escape_ascii()
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The last snapshot shows each copy, perhaps long after its own snapshot has gone.
+pub fn restores_stay_whole(history: &History) -> Result<(), String> {
+    let photos = history.photos.borrow();
+    let Some(last) = photos.values().last().and_then(Photo::picture) else { return Ok(()) };
+    for (snapshot, photo) in photos.iter() {
+        for (dir, copy) in &photo.restores {
+            if photo.picture().is_some_and(|then| !subtree(then, dir).eq(subtree(last, copy))) {
+                return Err(format!("{copy} differs from {dir} in snapshot {snapshot}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// All that a restore keeps of a directory of the root.
+fn subtree<'a>(picture: &'a Picture, dir: &'a str) -> impl Iterator<Item = impl PartialEq> {
+    picture.iter().filter_map(move |(path, Pictured { attr, xattrs, bytes })| {
+        let rest = path
+            .strip_prefix('/')?
+            .strip_prefix(dir)
+            .filter(|it| it.is_empty() || it.starts_with('/'))?;
+        Some((
+            rest, attr.kind, attr.mode, attr.uid, attr.gid, attr.nlink, attr.mtime, xattrs, bytes,
+        ))
+    })
+}
+
 /// Half of a rename or of a link would leave a count or a parent wrong.
 fn is_a_tree(picture: &Picture) -> Result<(), String> {
     let mut links = BTreeMap::<Ino, u32>::new();
@@ -60,9 +113,7 @@ fn is_a_tree(picture: &Picture) -> Result<(), String> {
 /// other checkers then find whatever it lacks or should not have.
 pub fn add_as_reads(history: &History) {
     for photo in history.photos.borrow().values() {
-        if let (Some(taking), Some(picture)) =
-            (&photo.taking, photo.readings.iter().flatten().next())
-        {
+        if let (Some(taking), Some(picture)) = (&photo.taking, photo.picture()) {
             add_files(history, taking, picture);
             add_frames(history, taking, picture);
             add_names(history, taking, picture);

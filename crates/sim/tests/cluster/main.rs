@@ -21,6 +21,7 @@ mod reads;
 mod recoveries;
 mod releases;
 mod restarts;
+mod restores;
 mod rollbacks;
 mod script;
 mod seeds;

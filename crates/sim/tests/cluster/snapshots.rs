@@ -17,7 +17,7 @@ use futures::future::join;
 use crate::script::{MILLI, MINUTE, ROOT, SECOND, Stage, big, play, play_damaging, play_once};
 
 /// The methods by which a participant learns a transaction's outcome.
-const FINISH_AND_RESOLVE: [u16; 4] = [602, 603, 1602, 1603];
+pub const FINISH_AND_RESOLVE: [u16; 4] = [602, 603, 1602, 1603];
 
 impl Stage {
     pub async fn take(&self, label: &str) -> u64 {
@@ -33,7 +33,7 @@ impl Stage {
     }
 
     /// A file that only a snapshot has.
-    async fn deleted_file(&self) -> u64 {
+    pub async fn deleted_file(&self) -> u64 {
         self.a.put(ROOT, &name("f"), 0, big(1)).await.unwrap();
         let snapshot = self.take("before").await;
         self.a.remove(ROOT, &name("f"), false).await.unwrap();
@@ -42,7 +42,7 @@ impl Stage {
     }
 
     /// Makes a directory whose shard has none of these leaders.
-    async fn directory_away_from(&self, parent: Ino, label: &str, leaders: &[NodeId]) -> Ino {
+    pub async fn directory_away_from(&self, parent: Ino, label: &str, leaders: &[NodeId]) -> Ino {
         loop {
             let dir = self.c.make(parent, &name(label), Kind::Dir, 0).await.unwrap();
             if !leaders.contains(&self.leader_of(dir).await) {
@@ -53,7 +53,7 @@ impl Stage {
     }
 
     /// The bytes of chunks that are named, that only snapshots name, and that nothing names.
-    async fn chunk_bytes(&self) -> [u64; 3] {
+    pub async fn chunk_bytes(&self) -> [u64; 3] {
         let report = self.heal_and_check(5 * MINUTE).await.unwrap();
         [report.chunk_bytes, report.snapshot_bytes, report.garbage_bytes]
     }
