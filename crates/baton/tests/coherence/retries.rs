@@ -10,7 +10,14 @@ use std::{
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
-use crate::{common::Cluster, rounds};
+use crate::{
+    common::{
+        Cluster,
+        jam::{Listing, stuck_in},
+    },
+    names::directory,
+    rounds,
+};
 
 fn change(mount: &Path, choice: u64) -> io::Result<()> {
     let [from, to] = [choice % 2, 1 - choice % 2].map(|side| mount.join(format!("{side}/d")));
@@ -126,6 +133,27 @@ fn fights_over_names_give_no_stale_handle_while_their_path_is_exchanged() {
             thread::sleep(Duration::from_millis(20));
         });
     });
+}
+
+/// Each try waits for a listing after its lookups: first for the target's, and then for the source's.
+#[test]
+fn a_rename_goes_ahead_though_its_target_is_replaced_during_one_try_and_removed_during_the_next() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    ["wip/shot", "final/shot"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let (from, to) = (here.join("wip/shot"), here.join("final/shot"));
+    let first_try = Listing::of(&to);
+    let mover = stuck_in("vfs_rename", || fs::rename(from, to));
+    let second_try = Listing::of(&here.join("wip/shot"));
+    fs::remove_dir(there.join("final/shot")).unwrap();
+    fs::create_dir_all(there.join("final/shot/frame")).unwrap();
+    drop(first_try);
+    // A slower second try only makes the test pass.
+    thread::sleep(Duration::from_millis(300));
+    fs::remove_dir_all(there.join("final/shot")).unwrap();
+    drop(second_try);
+    mover.join().unwrap().unwrap();
+    assert!(there.join("final/shot").is_dir());
 }
 
 /// The shard changes nothing, but the kernel moves the cached name with its lifetime all the same.

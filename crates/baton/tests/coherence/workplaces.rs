@@ -2,6 +2,7 @@
 
 use std::{
     env, fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
     sync::mpsc,
@@ -148,14 +149,12 @@ fn a_working_directory_keeps_its_path_when_a_listing_shows_a_link_under_its_old_
 
 /// Has a thread make two calls. Each passes the new parent before a move is committed, and finds the new name
 /// before the kernel has followed. The first is sent back, so the daemon takes `call` for a second try.
-fn assert_path_after_last_try<T: 'static>(
+fn after_last_try<T: 'static>(
     cluster: &Cluster,
-    round: u64,
+    tops: &[[PathBuf; 2]; 2],
     call: fn(&Path) -> T,
-    path: fn(T) -> PathBuf,
+    check: impl FnOnce(T, PathBuf) + Send + 'static,
 ) {
-    let tops = [0, 1].map(|it| directory(cluster, 2 * round + it));
-    let _idlers = tops.each_ref().map(|it| workplace(it, true));
     let jams = tops.each_ref().map(|[here, there]| {
         (there, Listing::of(&here.join("wip")), Listing::with_queue(&here.join("final")))
     });
@@ -165,7 +164,7 @@ fn assert_path_after_last_try<T: 'static>(
         handle(&first);
         let found = call(&second);
         has_moved.recv().unwrap();
-        assert_eq!(path(found), second);
+        check(found, second);
     });
     for (there, old_parent, new_parent) in jams {
         thread::sleep(HEAD_START);
@@ -177,6 +176,47 @@ fn assert_path_after_last_try<T: 'static>(
     }
     moved.send(()).unwrap();
     caller.join().unwrap();
+}
+
+fn assert_path_after_last_try<T: 'static>(
+    cluster: &Cluster,
+    round: u64,
+    call: fn(&Path) -> T,
+    path: fn(T) -> PathBuf,
+) {
+    let tops = [0, 1].map(|it| directory(cluster, 2 * round + it));
+    let _idlers = tops.each_ref().map(|it| workplace(it, true));
+    after_last_try(cluster, &tops, call, move |found, new| assert_eq!(path(found), new));
+}
+
+#[test]
+fn a_last_try_to_open_a_moving_directory_where_nobody_works_succeeds_and_strands_nobody() {
+    let cluster = Cluster::up();
+    let tops = [0, 1].map(|it| directory(&cluster, it));
+    let _found = tops.each_ref().map(|it| (workplace(it, true), handle(&it[0].join("wip/shot"))).1);
+    after_last_try(&cluster, &tops, handle, |found, new| {
+        assert_eq!(found.metadata().unwrap().ino(), fs::metadata(&new).unwrap().ino());
+        enter_alone(Path::new("/"));
+        match rustix::process::fchdir(&found) {
+            Ok(()) => assert_eq!(env::current_dir().unwrap(), new),
+            Err(error) => assert_eq!(error, rustix::io::Errno::STALE),
+        }
+    });
+}
+
+/// A removed directory that had the old name is still open, and the new name was this one's before.
+#[test]
+fn a_working_directory_is_found_at_once_under_the_name_that_its_own_mount_gives_back_to_it() {
+    let cluster = Cluster::up();
+    for round in 0..8 {
+        let [here, there] = directory(&cluster, round);
+        ["blue", "green"].iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
+        let (idler, _removed) = (Program::within(&here.join("blue")), handle(&here.join("green")));
+        fs::rename(there.join("blue"), there.join("green")).unwrap();
+        fs::rename(here.join("green"), here.join("blue")).unwrap();
+        fs::metadata(here.join("blue")).unwrap();
+        assert_eq!(idler.path(&here), Path::new("blue"));
+    }
 }
 
 #[test]

@@ -77,6 +77,9 @@ pub struct Nodes {
     /// The directories whose own ids are left where they are.
     #[serde(skip)]
     abandoned: Set<Ino>,
+    /// The spare ids that no program may work in, or below.
+    #[serde(skip)]
+    pub pathless: Set<Node>,
     seekers: Map<u32, Seeker>,
     /// Hashes of the names of files that the kernel has been told to drop, and may still have.
     #[serde(skip)]
@@ -343,7 +346,7 @@ impl Nodes {
     /// resides nowhere. But a spare has no lifetime, so the thread itself must have been given it.
     pub fn arrive(&mut self, thread: u32, residents: &[Ino], moved: Ino, [from, to]: [&Place; 2]) {
         let (own, given) = (self.own(moved), self.given(thread, (from.0, &from.1)));
-        if residents == [moved] && given.is_none_or(|node| node == own) {
+        if given.map_or(residents == [moved], |it| it == own && residents.last() == Some(&moved)) {
             self.settle(moved, own, to.clone());
         }
     }
@@ -358,6 +361,7 @@ impl Nodes {
         if *lookups == 0 {
             let ino = *ino;
             self.fresh.remove(&node);
+            self.pathless.remove(&node);
             if self.own(ino) == node {
                 self.unplace(ino);
             }

@@ -143,10 +143,25 @@ impl Caches {
         (is_tracked && !self.is_spare(dir) && self.keeps_id(self.ino_of(dir))).then_some(dir)
     }
 
+    /// A descriptor is to keep the id that this lookup was given. `getcwd` would fail in a spare one.
+    pub fn forbid_entry(&self, request: &Request, name: &Name) {
+        let mut nodes = self.nodes.borrow_mut();
+        let spare = nodes.given(request.pid, (request.node, name)).filter(|it| nodes.is_spare(*it));
+        nodes.pathless.extend(spare);
+    }
+
+    pub fn is_entry_forbidden(&self, dir: Node) -> bool {
+        self.nodes.borrow().pathless.contains(&dir)
+    }
+
     /// What to confirm the name with. It counts the reference.
     pub fn show_vouched(&self, request: &Request, name: &Name) -> Option<(Node, Attr)> {
+        self.show_id(request, name, self.vouched_at((request.node, name))?)
+    }
+
+    /// The same for this id, which the kernel only compares with the one that it has.
+    pub fn show_id(&self, request: &Request, name: &Name, dir: Node) -> Option<(Node, Attr)> {
         let place = (request.node, name);
-        let dir = self.vouched_at(place)?;
         let attr = self.with_inode(self.ino_of(dir), |inode| *inode.told())?;
         self.looked_up(dir, &attr);
         self.nodes.borrow_mut().give(request.pid, place, dir, self.host.now());

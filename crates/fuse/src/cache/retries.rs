@@ -42,11 +42,19 @@ pub struct Retry {
     /// The hashes of those names without their directories.
     #[serde(skip)]
     spellings: Vec<u64>,
+    /// The call seems to have ended in the kernel.
+    #[serde(skip)]
+    seems_over: bool,
     #[serde(skip)]
     lost_at: Time,
 }
 
 impl Retry {
+    /// Whether a change of these names is taken for the second try, whose `ESTALE` a program would see.
+    pub fn is_for(&self, places: &[(Node, &Name)]) -> bool {
+        !self.seems_over && self.names.iter().map(|it| it.0).eq(places.iter().map(|it| hash(*it)))
+    }
+
     pub fn has_no_lifetime(&self, place: (Node, &Name)) -> bool {
         self.names.contains(&(hash(place), true))
     }
@@ -61,7 +69,7 @@ impl Retries {
         let names: Vec<_> = places.iter().map(|place| (hash(*place), false)).collect();
         let doomed = names.last().copied().filter(|_| removes);
         let spellings = places.iter().map(|(_, name)| name.cookie()).collect();
-        self.0.insert(thread, Retry { names, doomed, stand_ins: 0, spellings, lost_at: now });
+        self.0.insert(thread, Retry { names, doomed, spellings, lost_at: now, ..Retry::default() });
     }
 
     /// The name that the thread is yet to look up again, if this may be it in another directory.
@@ -115,6 +123,14 @@ impl Retries {
         let stands_in = is_dir && *is_safe;
         retry.stand_ins += u8::from(stands_in);
         stands_in
+    }
+
+    pub fn is_second_try(&self, thread: u32, places: &[(Node, &Name)]) -> bool {
+        self.0.get(&thread).is_some_and(|it| it.is_for(places))
+    }
+
+    pub fn note_end_of_rename(&mut self, thread: u32) {
+        self.0.entry(thread).and_modify(|it| it.seems_over = it.names.len() == 2);
     }
 
     /// The thread asks for a change, which is its second try if it has one.

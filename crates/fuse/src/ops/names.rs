@@ -70,6 +70,7 @@ impl Filesystem {
         let found = self.find(request, name, true).await;
         if may_end_turn && found == Ok(None) {
             self.turns.end(request.pid);
+            self.caches.retries.borrow_mut().note_end_of_rename(request.pid);
         }
         overtaken_by.into_iter().for_each(|ino| self.caches.start_following(ino));
         self.caches.follow_ousted(place, found.unwrap_or_default());
@@ -111,9 +112,10 @@ impl Filesystem {
             self.answer_mover(request, self.caches.own_node(dir.ino), Some(name))?;
             return Ok(Some(dir.ino));
         }
-        if let Some(dir) = found.filter(|it| it.kind == Kind::Dir) {
-            self.keep_path_out_of_spares(request, name, dir.ino).await?;
-        }
+        let stays_in_spare = match found.filter(|it| it.kind == Kind::Dir) {
+            Some(dir) => self.keep_path_out_of_spares(request, name, dir.ino).await?,
+            None => false,
+        };
         // A lookup that only confirms a name moves nothing, so it can be given an id that is on its way there.
         let mut needs_spare = match found.filter(|it| it.kind == Kind::Dir) {
             Some(dir) if self.caches.is_arriving(dir.ino, (request.node, name)) => {
@@ -159,6 +161,9 @@ impl Filesystem {
             return Box::pin(self.find(request, name, may_pause)).await;
         }
         self.answer_entry(request, name, attr.as_ref(), Occasion::Found { needs_spare }, &[])?;
+        if stays_in_spare {
+            self.caches.forbid_entry(request, name);
+        }
         self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
         Ok(attr.map(|it| it.ino))
     }
@@ -285,8 +290,9 @@ impl Filesystem {
             ((request.node, name), self.caches.retries.borrow_mut().take(request.pid));
         let victim = self.victim(request, place, &retry).filter(|_| directory);
         let files = self.caches.files_at(request, place);
-        let removed =
-            self.client.remove(request.ino, name, directory, victim, request.caller).await;
+        let remove =
+            |victim| self.client.remove(request.ino, name, directory, victim, request.caller);
+        let removed = self.sparing(request, victim, remove).await;
         let removed = self.keep_workplaces(request, &[place], removed).await;
         if removed == Err(Errno::STALE) && directory {
             self.caches.expect_retry(request, &[place], true).await;
@@ -318,7 +324,7 @@ impl Filesystem {
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
         let moves = self.moves(request, places, mode);
-        let notices = self.try_turn(request, &moves).await;
+        let notices = self.try_turn(request, &places, &moves).await;
         let expected = self.expected(request, places, mode).filter(|_| notices.is_some());
         let [sources, files] = places.map(|place| self.caches.files_at(request, place));
         let _renaming = self.caches.renaming(places);
@@ -327,7 +333,12 @@ impl Filesystem {
         let own =
             Vec::from_iter(leaving.filter_map(|it| self.caches.add_own_notice(request.pid, *it)));
         let renamed = match expected {
-            Some(expected) => self.client.rename(from, to, mode, expected, request.caller).await,
+            Some(Expected { victim, cached }) => {
+                let rename = |victim| {
+                    self.client.rename(from, to, mode, Expected { victim, cached }, request.caller)
+                };
+                self.sparing(request, victim, rename).await
+            }
             None => Err(Errno::STALE),
         };
         let renamed = self.keep_workplaces(request, &places, renamed).await;
@@ -398,7 +409,7 @@ impl Filesystem {
             return None;
         }
         // A first try may move no directory but those of which it has given notice.
-        let is_first = !self.refusals.may_be_last_try(request.pid);
+        let is_first = !self.refusals.may_be_last_try(request.pid) && !retry.is_for(&[from, to]);
         let none = (self.host().level().get() >= Level(7)).then_some(NO_DIRECTORY);
         let cached = |place| {
             let cached =

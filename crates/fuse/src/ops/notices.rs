@@ -151,13 +151,14 @@ impl Filesystem {
     }
 
     /// A call that had passed the new parent before the commit is about to get a spare id. An `O_PATH` open
-    /// is sent back now, and any other if it would stay there, even if the program is then given that error.
+    /// is sent back now, and any other if it would stay there. A last try's program would see that error.
+    /// So its open of a directory where nobody works goes ahead. Then this is true, and none may enter that id.
     pub(super) async fn keep_path_out_of_spares(
         &self,
         request: &Request,
         name: &Name,
         ino: Ino,
-    ) -> Result {
+    ) -> Result<bool> {
         if self.caches.notices_at(request.node).iter().any(|it| it.1 == ino)
             && self.caches.is_displaced(ino, (request.node, name))
             && self.caches.keeps_id(ino)
@@ -165,6 +166,12 @@ impl Filesystem {
             && let Some(stack) = self.stack_of(request).await
             && stack.looks_up_anew()
         {
+            if stack.opens_path()
+                && self.refusals.may_be_last_try(request.pid)
+                && !Box::pin(self.caches.is_worked_in(ino)).await
+            {
+                return Ok(true);
+            }
             if stack.opens_path_only() {
                 return Err(Errno::STALE);
             }
@@ -172,7 +179,7 @@ impl Filesystem {
                 self.refusals.end_call(request.pid);
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// The directory that had this name when the caller began, if the kernel would otherwise drop it.

@@ -23,7 +23,10 @@ use super::{
 };
 use crate::{
     cache::Outcome,
-    kernel::{request::Request, stack::Stack},
+    kernel::{
+        request::{Node, Request},
+        stack::Stack,
+    },
 };
 
 const RETRY_MAX: Duration = Duration::from_millis(100);
@@ -219,6 +222,11 @@ impl Filesystem {
             return Ok(());
         }
         let stack = self.stack_of(request).await;
+        if stack.as_ref().is_some_and(Stack::enters_directory)
+            && self.spares_from(request.node).any(|it| self.caches.is_entry_forbidden(it))
+        {
+            return Err(Errno::STALE);
+        }
         if !stack.is_some_and(|it| if opens { it.opens_path() } else { it.enters_path() }) {
             return Ok(());
         }
@@ -230,10 +238,15 @@ impl Filesystem {
         Err(Errno::STALE)
     }
 
+    /// This id and its ancestors, for as long as they are spares.
+    fn spares_from(&self, dir: Node) -> impl Iterator<Item = Node> {
+        let dirs = successors(Some(dir), |it| self.caches.parent_of(*it)).take(DEPTH_MAX);
+        dirs.take_while(|it| self.caches.is_spare(*it))
+    }
+
     /// Ends once a walk to this spare id would find the directory's own, if that can be had.
     async fn await_own_ids(&self, request: &Request) {
-        let dirs = successors(Some(request.node), |it| self.caches.parent_of(*it)).take(DEPTH_MAX);
-        let spares = dirs.take_while(|it| self.caches.is_spare(*it));
+        let spares = self.spares_from(request.node);
         for ino in Vec::from_iter(spares.map(|it| self.caches.ino_of(it))) {
             // Only one id can have the name. If nobody is seen in the old one, the newcomer gets it.
             if !self.followed(ino, |_| false).await

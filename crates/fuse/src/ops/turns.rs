@@ -12,7 +12,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 use baton_host::Map;
 use baton_wire::{
     Ino,
-    fs::{Kind, Name, RenameMode},
+    fs::{Name, RenameMode},
     timing::PUSH_LIMIT,
     token::RANK_SHIFT,
 };
@@ -67,7 +67,8 @@ impl Turns {
     fn is_source(&self, request: &Request, name: &Name) -> bool {
         let turns = self.0.borrow();
         let names = turns.get(&request.pid).and_then(|it| it.names.as_ref());
-        names.is_some_and(|[from, _]| (from.0, &from.1) == (request.ino, name))
+        // A name that is the target too may have been found already.
+        names.is_some_and(|[from, to]| from != to && (from.0, &from.1) == (request.ino, name))
     }
 
     fn has_claim(&self, thread: u32, rank: u64) -> bool {
@@ -99,10 +100,17 @@ impl Filesystem {
     }
 
     /// Gives notice of a rename, to be kept until that is over. `None` if it is to be sent back.
-    pub(super) async fn try_turn(&self, request: &Request, moves: &[Move]) -> Option<Given> {
+    pub(super) async fn try_turn(
+        &self,
+        request: &Request,
+        places: &[(Node, &Name)],
+        moves: &[Move],
+    ) -> Option<Given> {
         let claim = self.turns.0.borrow_mut().remove(&request.pid).and_then(|it| it.claim);
-        // Only a trial node has hidden callers, whose walks could make no claim.
-        if claim.is_some() || moves.is_empty() || request.pid == UNKNOWN_THREAD {
+        // A reload forgets claims, and a trial node's hidden callers can make none.
+        let is_last_try = request.pid == UNKNOWN_THREAD
+            || self.caches.retries.borrow().is_second_try(request.pid, places);
+        if claim.is_some() || moves.is_empty() || is_last_try {
             let given = self.give_notices(moves, self.rank()).await;
             return Some(given.with(claim.map(|(given, _)| given)));
         }
@@ -165,12 +173,8 @@ impl Filesystem {
         let (turns, host, rank) = (self.turns.clone(), self.host().clone(), self.rank());
         turns.end(thread);
         let Ok(claim) = host.timeout(CLAIM_LIMIT, self.outwait_rivals(rank)).await else { return };
-        if let Some([_, to]) = &names
-            && self.is_irreplaceable(to).await == Some(true)
-        {
-            self.caches.retries.borrow_mut().reprieve(thread);
-        }
         turns.0.borrow_mut().insert(thread, Turn { names, claim: Some((claim, rank)) });
+        let caches = self.caches.clone();
         self.host().spawn(async move {
             // A thread that is on a processor shows no stack.
             let (end, mut misses) = (host.now() + CLAIM_LIMIT, 0);
@@ -180,14 +184,9 @@ impl Filesystem {
             }
             if turns.has_claim(thread, rank) {
                 turns.end(thread);
+                caches.retries.borrow_mut().note_end_of_rename(thread);
             }
         });
-    }
-
-    /// Whether the name means a directory that is not empty.
-    async fn is_irreplaceable(&self, (parent, name): &(Ino, Name)) -> Option<bool> {
-        let dir = self.entry_at(*parent, name).await.ok()?.filter(|it| it.kind == Kind::Dir)?;
-        Some(!self.client.list(dir.ino, 0).await.ok()?.entries.is_empty())
     }
 
     /// Our claim stands only while every other ranks after it, so no ring of waits can form.

@@ -18,9 +18,7 @@ impl Filesystem {
     /// Whether the directory lives on, and a program works there. If not, none enters it before the
     /// kernel has it under its true name again.
     async fn would_strand(&self, ino: Ino) -> bool {
-        if !self.caches.keeps_id(ino)
-            || matches!(self.client.stat(ino).await, Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }))
-        {
+        if !self.caches.keeps_id(ino) || self.is_removed(ino).await {
             return false;
         }
         self.caches.endanger(ino);
@@ -57,9 +55,35 @@ impl Filesystem {
         {
             return Ok(None);
         }
+        if is_same && stack.is_some() {
+            // We have lost track of its place, but this answer is true, and moves nothing.
+            return Ok(caches.show_id(request, name, caches.own_node(ino)));
+        }
         // The shard has the last word on a change.
         let is_change = stack.is_some_and(|it| it.looks_up_name_to_change() || it.is_in_unlink());
         is_change.then(|| caches.show_vouched(request, name)).flatten().map(Some).ok_or(Errno::INTR)
+    }
+
+    /// Makes a change after which the kernel will take `victim` for dead. A last try still has one if a
+    /// program works there. If another node has removed that meanwhile, nothing is left to guard.
+    pub(super) async fn sparing<T, F: Future<Output = Result<T>>>(
+        &self,
+        request: &Request,
+        victim: Option<Ino>,
+        change: impl Fn(Option<Ino>) -> F,
+    ) -> Result<T> {
+        let outcome = change(victim).await;
+        if let (Err(Errno::STALE), Some(victim)) = (&outcome, victim)
+            && self.refusals.may_be_last_try(request.pid)
+            && self.is_removed(victim).await
+        {
+            return Box::pin(change(None)).await;
+        }
+        outcome
+    }
+
+    async fn is_removed(&self, ino: Ino) -> bool {
+        matches!(self.client.stat(ino).await, Err(Errno::STALE) | Ok(Attr { nlink: 0, .. }))
     }
 
     /// The outcome to give for a change of these names. After `ESTALE` the kernel walks to them again.
