@@ -1,12 +1,13 @@
 //! What the kernel has cached, and how it is taken back (I4, I5).
 //!
-//! The kernel caches names for a lifetime that we choose, and pages until we drop them. A lifetime is
-//! given only under a token, and ends before the window does. The token can be recalled sooner, so
-//! each lifetime is recorded. Attributes get no lifetime, and cover the pages: every `read`
+//! The kernel caches names and [`attributes`] for a lifetime that we choose, and pages until we drop
+//! them. A lifetime is given only under a token, and ends before the window does. The token can be
+//! recalled sooner, so each lifetime is recorded. Attributes cover the pages: every `read`
 //! checks those first, and we drop old pages before we tell the kernel of a newer version. Mappings
 //! check nothing, so after a change the leader has us refresh each open file.
 
 mod aliases;
+mod attributes;
 mod claims;
 mod clearing;
 mod door;
@@ -59,7 +60,8 @@ use baton_client::{Client, Stake};
 use baton_host::{Host, Map, Set, Signal, Task, Time};
 use baton_wire::Ino;
 
-pub use door::{DOOR, Door};
+pub use attributes::{Change, DEPTH_MAX};
+pub use door::{DOOR, Door, Errand};
 pub use ends::Ends;
 pub use freeze::Freeze;
 pub use handover::Handover;
@@ -102,6 +104,7 @@ pub struct Caches {
     /// Every inode that the kernel has, or is about to have.
     inodes: RefCell<Map<Ino, Inode>>,
     names: RefCell<names::Names>,
+    attributes: RefCell<attributes::Attributes>,
     in_hand: RefCell<landing::InHand>,
     /// The task that waits until the window is about to end.
     closing: RefCell<Option<Task>>,
@@ -164,6 +167,7 @@ impl Caches {
             guard: Guard::new()?,
             inodes: RefCell::new([(Ino::ROOT, Inode::root())].into_iter().collect()),
             names: RefCell::default(),
+            attributes: RefCell::default(),
             in_hand: RefCell::default(),
             closing: RefCell::default(),
             suspends: suspend::Suspends::new(),
@@ -220,6 +224,7 @@ impl Caches {
         self.look_at_quiet_callers();
         self.forget_unused_tails();
         self.suspends.stretch();
+        self.attributes.borrow_mut().sweep(&self.device, self.host.now());
         self.names.borrow_mut().sweep(self.host.now());
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());

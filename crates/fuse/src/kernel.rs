@@ -16,6 +16,7 @@ pub mod forks;
 pub mod gate;
 pub mod guard;
 pub mod init;
+pub mod inodes;
 pub mod mount;
 pub mod pool;
 pub mod processes;

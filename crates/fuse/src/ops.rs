@@ -13,6 +13,7 @@ mod gate;
 mod holders;
 mod holes;
 mod lapses;
+mod lifetimes;
 mod listing;
 mod locks;
 mod mappings;
@@ -178,7 +179,7 @@ impl Filesystem {
 
     /// Whether the request comes from our own renewal of lifetimes, rather than from a program.
     pub fn is_ours(&self, request: &Request) -> bool {
-        self.caches.renewer.is_thread(request.pid)
+        self.caches.renewer.is_thread(request.pid) || self.caches.door.errand(request.pid).is_some()
     }
 
     pub fn start_upkeep(self: &Rc<Self>) -> Task {
@@ -220,7 +221,7 @@ impl Filesystem {
         if let Err(error) = self.within_fence(&request, op).await {
             self.caches.device.fail(request.unique, error);
             if error == Errno::STALE {
-                self.refusals.note(request.pid, self.host().now());
+                self.refusals.note(&request, self.host().now());
                 self.turns.refused(request.pid);
             }
             if error == Errno::IO {
@@ -270,6 +271,10 @@ impl Filesystem {
                 _ => {}
             }
         }
+        let _change = match self.inodes_changed_by(request, &op) {
+            inos if inos.is_empty() => None,
+            inos => Some(Box::pin(self.begin_change(request, &op, inos)).await?),
+        };
         match op {
             Op::Forget(list) => {
                 list.iter().for_each(|item| self.caches.forgotten(Node(item.node), item.lookups));

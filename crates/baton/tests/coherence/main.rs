@@ -4,6 +4,7 @@
 //! start out cached. Readers note what had finished before each call, and accept nothing older.
 
 mod aliases;
+mod attributes;
 mod busy;
 #[path = "../common/mod.rs"]
 mod common;

@@ -9,6 +9,8 @@
 //! one that is to be unmounted is held through a copy that is attached nowhere. Where none can be made,
 //! or once the mount has been detached, the door is held only while some file is open.
 
+mod errands;
+
 use std::{
     cell::Cell,
     fs::File,
@@ -24,6 +26,7 @@ use baton_wire::{
 };
 use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 
+pub use self::errands::Errand;
 use super::inode::{Permissions, blank};
 use crate::kernel::{caller, convert, device::Device, mount, pool::Pool, request::Node};
 
@@ -44,6 +47,9 @@ pub struct Door {
     /// Any number of moves may be waiting for one directory's lock, and no knock must queue behind those.
     walkers: Pool,
     exchangers: Pool,
+    /// These ask for attributes. Recalls wait for those that end lifetimes, which wait for no lock.
+    fetchers: Pool,
+    enders: Pool,
     way: Arc<Mutex<Way>>,
     /// It has been asked for since it was last let go of, and again since the last look at that.
     is_wanted: Cell<bool>,
@@ -62,6 +68,8 @@ struct Way {
     restorers: Set<u32>,
     /// The threads that are exchanging two directories, and the first of those.
     exchangers: Map<u32, Node>,
+    /// The threads that are asking for attributes: why, and of which inode.
+    errands: Map<u32, (Errand, Arc<OwnedFd>)>,
     held: Option<Arc<Held>>,
     wants_copy: bool,
 }
@@ -69,6 +77,8 @@ struct Way {
 struct Held {
     root: OwnedFd,
     door: OwnedFd,
+    /// The door once more, really open, as finding an inode by its id needs.
+    anchor: Option<OwnedFd>,
     is_copy: bool,
 }
 
@@ -91,6 +101,8 @@ impl Door {
         let peekers = Pool::new("fuse-peek", device.clone());
         let walkers = Pool::new("fuse-walk", device.clone());
         let exchangers = Pool::new(EXCHANGER, device.clone());
+        let [fetchers, enders] = ["fuse-fetch", "fuse-end"]
+            .map(|name| Pool::at_most(errands::THREADS_MAX, name, device.clone()));
         let (threads, mountpoint) = (Pool::new("fuse-door", device), mountpoint.to_owned());
         let (way, is_wanted, is_in_use) = Default::default();
         Self {
@@ -101,6 +113,8 @@ impl Door {
             peekers,
             walkers,
             exchangers,
+            fetchers,
+            enders,
             way,
             is_wanted,
             is_in_use,
@@ -156,9 +170,16 @@ impl Door {
     }
 
     pub fn is_busy(&self) -> bool {
-        [&self.threads, &self.peekers, &self.walkers, &self.exchangers]
-            .into_iter()
-            .any(Pool::is_busy)
+        [
+            &self.threads,
+            &self.peekers,
+            &self.walkers,
+            &self.exchangers,
+            &self.fetchers,
+            &self.enders,
+        ]
+        .into_iter()
+        .any(Pool::is_busy)
     }
 
     pub fn is_named(&self, dir: Ino, name: &Name) -> bool {
@@ -388,11 +409,12 @@ impl Held {
 
     /// Opens a path below the root. The whole of it may be longer than one call takes.
     fn walk(&self, path: &Path) -> Option<OwnedFd> {
-        let open = |dir, step| {
-            rustix::fs::openat2(dir, step, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS).ok()
-        };
-        path.iter().try_fold(self.root.try_clone().ok()?, open)
+        path.iter().try_fold(self.root.try_clone().ok()?, |dir, name| step(dir.as_fd(), name))
     }
+}
+
+fn step(dir: BorrowedFd, name: impl rustix::path::Arg) -> Option<OwnedFd> {
+    rustix::fs::openat2(dir, name, HANDLE, Mode::empty(), ResolveFlags::NO_SYMLINKS).ok()
 }
 
 fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
@@ -408,7 +430,8 @@ fn reach(way: &Mutex<Way>, door: &Path) -> Option<Arc<Held>> {
         let door = rustix::fs::openat(&root, door.file_name()?, HANDLE, Mode::empty()).ok()?;
         // A copy has no other mounts on it, so a walk reaches the directories that those cover.
         let root = (!is_copy).then(|| mount::detached_copy(&root)).flatten().unwrap_or(root);
-        Some(lock(way).held.insert(Arc::new(Held { root, door, is_copy })).clone())
+        let anchor = errands::anchor(&door);
+        Some(lock(way).held.insert(Arc::new(Held { root, door, anchor, is_copy })).clone())
     })
 }
 

@@ -93,19 +93,23 @@ impl Caches {
     /// A local change holds the directory's lock while it waits for the shard, which may be waiting
     /// for this very recall. Barring breaks that cycle. Every walk checks the directory's
     /// permissions before it uses a name there, so it stops at the attributes, which we hold back.
-    pub(super) async fn evicted_or_barred(&self, dir: Node) {
+    pub(super) async fn evicted_or_barred(self: &Rc<Self>, dir: Node) {
         let is_evicted =
             || self.names.borrow().directories.get(&dir).is_none_or(|it| it.evictions == 0);
         if !is_evicted()
             && self.host.timeout(PATIENCE, self.progress.until(is_evicted)).await.is_err()
         {
             self.bar(dir);
+            self.lifetime_ended(self.ino_of(dir)).await;
         }
     }
 
-    pub(super) fn bar(&self, dir: Node) {
+    pub(super) fn bar(self: &Rc<Self>, dir: Node) {
         if let Some(directory) = self.names.borrow_mut().directories.get_mut(&dir) {
             directory.barred = directory.evictions > 0;
+        }
+        if self.is_barred(dir) {
+            self.start_ending(self.ino_of(dir));
         }
     }
 

@@ -101,6 +101,10 @@ impl Caches {
         Ok(())
     }
 
+    pub(super) fn has_exchange_in(&self, dir: Node) -> bool {
+        self.exchanges.borrow().values().any(|it| it.place.0 == dir)
+    }
+
     /// Whether this walk must wait for an exchange in its directory, even if it is one of our own.
     pub(super) fn meets_exchange(&self, request: &Request) -> bool {
         let bars = |it: &Side| it.place.0 == request.node && it.stage >= Stage::Locked;

@@ -68,6 +68,7 @@ impl Caches {
             || self.name_threads.is_busy()
             || self.prune_threads.is_busy()
             || self.door.is_busy()
+            || !self.attributes.borrow().are_idle()
             || !self.moves.borrow().is_empty()
             || self.renewer.is_busy()
             || self.suspends.stretch().is_some()

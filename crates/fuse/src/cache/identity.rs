@@ -113,6 +113,7 @@ impl Caches {
         if left == Some(0) {
             self.inodes.borrow_mut().remove(&ino);
             self.nodes.borrow_mut().remove(ino);
+            self.attributes.borrow_mut().forgotten(ino);
             self.progress.notify();
         }
         self.enter_homes();
@@ -121,6 +122,7 @@ impl Caches {
     /// Recalls will no longer reach what is cached under this id, so it goes now.
     fn retire(self: &Rc<Self>, ino: Ino, node: Node) {
         self.with_inode(ino, |inode| inode.own_lookups = 0);
+        self.start_ending(ino);
         let batch =
             self.names.borrow_mut().directories.get_mut(&node).map(|d| d.leases.drain().collect());
         self.evict(node, batch.unwrap_or_default());

@@ -18,7 +18,8 @@ use baton_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    aliases::Aliases, ends::Ends, falls::Falls, freeze::Refreshes, overshoots::Overshoots,
+    aliases::Aliases, attributes::Demand, ends::Ends, falls::Falls, freeze::Refreshes,
+    overshoots::Overshoots,
 };
 use crate::kernel::request::UNKNOWN_THREAD;
 
@@ -121,6 +122,8 @@ pub struct Inode {
     /// When a reply last carried its attributes.
     #[serde(skip)]
     pub told_at: Time,
+    #[serde(skip)]
+    pub demand: Demand,
     #[serde(skip)]
     pub recalled_at: Option<Time>,
     /// It has been told of a change to its mode or owner, and may have discarded that reply.
@@ -244,6 +247,7 @@ impl Inode {
             aliases: Aliases::default(),
             overcounts: 0,
             told_at: Time::default(),
+            demand: Demand::default(),
             recalled_at: None,
             has_new_permissions: false,
             handles: 0,
@@ -323,6 +327,13 @@ impl Inode {
 
     pub fn set_links(&mut self, links: u32) {
         self.told.nlink = links;
+    }
+
+    /// Whether nothing on this mount is changing what the kernel has of it, or can without a request.
+    pub fn is_still(&self) -> bool {
+        let has_writers = self.handles > self.readers || self.storers > 0;
+        let is_being_mended = self.settling || self.purging > 0 || self.knocks > 0;
+        !has_writers && !is_being_mended && self.overcounts == 0 && !self.has_new_permissions
     }
 
     pub fn has_pages(&self) -> bool {

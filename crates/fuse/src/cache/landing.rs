@@ -8,10 +8,11 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Time};
-use baton_wire::fs::Name;
+use baton_wire::{Ino, fs::Name, timing::PUSH_LIMIT};
 
 use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
 use crate::kernel::{
+    census,
     request::{Node, Request, UNKNOWN_THREAD},
     stack::{self, Progress},
 };
@@ -25,6 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub struct Gifts {
     /// Each name, and whether the lifetime is that of its absence.
     pub names: Vec<(Place, bool)>,
+    /// The inodes whose attributes have one.
+    pub inos: Vec<Ino>,
     /// The longest of the lifetimes, with [`WAKE_MARGIN`] added.
     pub length: Duration,
     /// The directory that it lets a walk pass through or enter.
@@ -102,7 +105,16 @@ impl Caches {
     }
 
     /// Ends once every thread that has been let into the directory by now has taken that step.
-    pub(super) async fn steps_taken(&self, dir: Node) {
+    pub(super) async fn steps_taken(self: &Rc<Self>, dir: Node) {
+        let ino = self.ino_of(dir);
+        self.end_lifetime(ino).await;
+        if self.has_unseen_users(ino) {
+            // A look may be behind some thread's `execve`, and that be waiting for us.
+            let census = self.survey_threads.run(|_| census::outwait_steps(PUSH_LIMIT));
+            if self.host.timeout(PUSH_LIMIT, census).await == Ok(Some(true)) {
+                self.clear_unseen_users(ino);
+            }
+        }
         self.landed_if(|step| step == Some(dir)).await;
     }
 
@@ -129,6 +141,7 @@ impl Caches {
 
     /// The thread has acted on its last reply.
     pub(super) fn has_landed(&self, thread: u32) {
+        self.attributes.borrow_mut().makers.remove(&thread);
         if let Some(mut reply) = self.in_hand.borrow_mut().replies.remove(&thread) {
             self.prolong(&mut reply, WAKE_MARGIN);
         }
@@ -201,6 +214,7 @@ impl Caches {
             self.evict(dir, batch);
             self.bar(dir);
         }
+        self.end_lifetimes_beyond(end);
     }
 
     /// Looks at the reply's thread, unless it has been heard from.
@@ -236,6 +250,9 @@ impl Caches {
         *allowed_from = now;
         for ((dir, name), is_absence) in &gifts.names {
             self.names.borrow_mut().prolong((*dir, name), *is_absence, now + gifts.length);
+        }
+        for ino in &gifts.inos {
+            self.attributes.borrow_mut().prolong(*ino, now + gifts.length);
         }
     }
 }

@@ -1,7 +1,4 @@
-//! Giving lifetimes to the names in a reply.
-//!
-//! Attributes get none. The kernel marks new ones valid before it stores them, and a caller that wakes
-//! late would start their lifetime when nothing may be running that could end it.
+//! Giving lifetimes to the names and [attributes](super::attributes) in a reply.
 
 use std::{
     cell::{Cell, RefCell},
@@ -59,6 +56,15 @@ impl Caches {
 }
 
 impl Lifetimes<'_> {
+    /// The reply must be to a thread of ours. `trusted` is the end of the window, if the attributes are
+    /// held under a token and [may be kept](Caches::may_keep).
+    pub fn of_attr(&self, node: Node, attr: &Attr, trusted: Option<Time>) -> Duration {
+        let is_kept = |until: &Time| self.caches.keep((node, self.thread), attr, *until);
+        let Some(until) = trusted.filter(is_kept) else { return Duration::ZERO };
+        self.gifts.borrow_mut().inos.push(attr.ino);
+        self.until(until)
+    }
+
     pub fn of_name(
         &self,
         (dir, name): (Node, &Name),
@@ -73,6 +79,9 @@ impl Lifetimes<'_> {
             Some(_) if is_made => News::Made,
             Some(attr) => News::Found(Duration::from_secs(age(attr))),
         };
+        if let Some(made) = attr.filter(|_| is_made && self.caches.features.drop_names) {
+            self.caches.attributes.borrow_mut().makers.insert(self.thread, made.ino);
+        }
         let is_free = entry.is_none_or(|entry| self.caches.may_lease(entry.ino, (dir, name)));
         let mut names = self.caches.names.borrow_mut();
         // A name that is missed for the first time is most likely about to be created.

@@ -9,6 +9,8 @@
 //!
 //! The check is made in the parent's `GETATTR`, so its attributes must have no lifetime meanwhile.
 
+use std::rc::Rc;
+
 use baton_host::Time;
 use baton_wire::{
     Ino,
@@ -31,7 +33,7 @@ pub struct Notice {
 }
 
 /// While it lives, this mount has notice of a move of its own.
-pub struct OwnNotice<'a>(&'a Caches, u64, Place);
+pub struct OwnNotice<'a>(&'a Rc<Caches>, u64, Place);
 
 impl OwnNotice<'_> {
     /// The move has been recorded. Ends once the walks that began before it have had the old name confirmed.
@@ -56,7 +58,11 @@ impl Drop for OwnNotice<'_> {
 
 impl Caches {
     /// `None` unless the thread's rename has found a directory under this name.
-    pub fn add_own_notice(&self, thread: u32, from: (Node, &Name)) -> Option<OwnNotice<'_>> {
+    pub fn add_own_notice(
+        self: &Rc<Self>,
+        thread: u32,
+        from: (Node, &Name),
+    ) -> Option<OwnNotice<'_>> {
         let ino = self.directory_at(thread, from).filter(|ino| self.keeps_id(*ino))?;
         let (notice, place) = (self.host.random(), (from.0, from.1.clone()));
         self.add_notice(notice, ino, Ino::default());

@@ -211,6 +211,10 @@ impl Caches {
     }
 
     pub async fn drain_reads(&self, ino: Ino) {
+        if self.has_unseen_users(ino) {
+            self.take_census(ino, Sleepers::Unheld).await;
+            self.clear_unseen_users(ino);
+        }
         let count = || self.with_inode(ino, |inode| inode.page_reads);
         let readers = self.with_overshoots(ino, |it| std::mem::take(&mut it.readers));
         let suspects = Vec::from_iter(readers.into_iter().flatten().map(Suspect::new));

@@ -52,6 +52,7 @@ impl Caches {
     pub fn try_tell(&self, attr: &Attr, since: Tick, need: Need) -> bool {
         if self.twins.borrow().cropped_below(attr.ino, attr.size).is_some()
             || self.is_open_out_of_touch(attr.ino)
+            || self.clashes_with_lifetime(attr)
         {
             return false;
         }

@@ -168,7 +168,7 @@ impl Caches {
 
     /// Makes an attempt while no walk is in the old parent, unless the kernel keeps a lock from it.
     async fn between_walks(
-        &self,
+        self: &Rc<Self>,
         ino: Ino,
         parent: Option<Node>,
         attempt: impl Future<Output = Outcome>,
@@ -212,6 +212,7 @@ impl Caches {
         attempt: impl Fn() -> F,
     ) -> Outcome {
         self.hush(dir, Some(from.into_iter().collect()));
+        from.inspect(|from| _ = self.start_ending(self.ino_of(*from)));
         // An overlay walks with a lock held, so the bars must end even if our lookup is stuck.
         let caches = self.clone();
         let _limit = self.host.spawn_owned(async move {

@@ -5,7 +5,7 @@
 //! moves it, and is *followed* until the kernel has that id under the new name. Meanwhile programs that
 //! look for it are given spare ids, since their lookups hold a lock that the move may need.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use baton_host::{Map, Signal, Time};
 use baton_wire::{
@@ -214,7 +214,7 @@ impl Caches {
     /// does not say which directory it confirms, so none may outlast a move. Close the parent first.
     ///
     /// This is a wait for processors and shards, so it does not count as one for the kernel's locks.
-    pub async fn drain_walks(&self, ino: Ino, parent: Node) {
+    pub async fn drain_walks(self: &Rc<Self>, ino: Ino, parent: Node) {
         let (since, began) = (self.following(ino).and_then(|it| it.held_since), self.host.now());
         self.set_held(ino, false);
         self.steps_taken(parent).await;

@@ -157,7 +157,7 @@ impl Caches {
     }
 
     /// Ends once every cached read that is under way has settled on its length, but for sleepers.
-    async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
+    pub(super) async fn take_census(&self, ino: Ino, sleepers: Sleepers) -> bool {
         let with_idle = sleepers == Sleepers::Refused || self.is_read_beyond(ino, sleepers);
         let suspects = loop {
             match self.survey_threads.run(move |_| census::suspects(with_idle)).await {

@@ -1,4 +1,4 @@
-//! Taking names and pages back from the kernel when their tokens go (I4).
+//! Taking names, attributes and pages back from the kernel when their tokens go (I4).
 //!
 //! Work starts at the call and is recorded in the tables. The futures only wait on that record, so
 //! a repeated recall waits for what the first one began.
@@ -68,6 +68,10 @@ impl Kernel for Link {
         if let Some(caches) = self.caches().filter(|caches| caches.is_announced(ino, from)) {
             caches.note_announced(ino, to);
         }
+    }
+
+    fn changed(&self, ino: Ino) {
+        self.caches().inspect(|caches| caches.changed(ino));
     }
 
     /// This purges a closed file too. Its next `open` waits for that.
@@ -201,17 +205,19 @@ impl Caches {
     fn forget(self: Rc<Self>, tokens: Vec<Token>) -> impl Future<Output = ()> {
         self.allow_for_late_callers();
         let now = self.host.now();
-        let mut batches = Map::<Node, Batch>::default();
+        let (mut inos, mut batches) = (Vec::new(), Map::<Node, Batch>::default());
         for token in tokens {
             match token {
                 Token::Name(dir, name) => {
                     let dir = self.own_node(dir);
+                    inos.extend(self.lifetimes_below((dir, &name)));
                     let lease = self.names.borrow_mut().recalled_name(dir, &name, now);
                     batches.entry(dir).or_default().extend(lease.map(|lease| (name, lease)));
                 }
-                // The kernel asks for permissions at each use.
+                // Attributes that only this vouches for get no lifetime.
                 Token::Access(_) => {}
                 Token::Inode(ino) => {
+                    inos.push(ino);
                     let kind = self.with_inode(ino, |inode| {
                         inode.recalled_at = Some(now);
                         inode.told().kind
@@ -229,12 +235,13 @@ impl Caches {
                 }
             }
         }
-        self.take_back(batches)
+        self.take_back(inos, batches)
     }
 
     fn forget_all(self: Rc<Self>, shard: Option<ShardId>) -> impl Future<Output = ()> {
         self.allow_for_late_callers();
         let concerns = |ino: Ino| shard.is_none_or(|shard| ino.shard() == shard);
+        let inos = self.lifetimes_of(concerns);
         let batches = (self.names.borrow_mut().directories.iter_mut())
             .map(|(dir, directory)| {
                 let all = concerns(self.ino_of(*dir));
@@ -249,7 +256,7 @@ impl Caches {
         self.doubt_open_files(concerns);
         // A closed file's pages can wait for its next open, and are kept if it is unchanged.
         let open = self.purge_open_files(concerns);
-        let taken_back = self.clone().take_back(batches);
+        let taken_back = self.clone().take_back(inos, batches);
         async move {
             taken_back.await;
             for ino in open {
@@ -258,12 +265,20 @@ impl Caches {
         }
     }
 
-    fn take_back(self: Rc<Self>, batches: Map<Node, Batch>) -> impl Future<Output = ()> {
+    fn take_back(
+        self: Rc<Self>,
+        inos: Vec<Ino>,
+        batches: Map<Node, Batch>,
+    ) -> impl Future<Output = ()> {
+        inos.iter().for_each(|ino| _ = self.start_ending(*ino));
         let dirs: Vec<_> = batches.keys().copied().collect();
         batches.into_iter().for_each(|(dir, batch)| self.evict(dir, batch));
         async move {
             for dir in dirs {
                 self.evicted_or_barred(dir).await;
+            }
+            for ino in inos {
+                self.lifetime_ended(ino).await;
             }
         }
     }

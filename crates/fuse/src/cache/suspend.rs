@@ -4,13 +4,14 @@
 //! a resume it still uses names that we take to be over, and that other nodes may have changed. Every
 //! walk asks for a directory's permissions before it uses a name there, and those replies are held back
 //! until the machine has been awake for a whole window. A walk that was answered earlier began before the
-//! suspend, when its names were right.
+//! suspend, when its names were right. So attributes get no lifetime on a machine that can be suspended.
 
 use std::{cell::Cell, time::Duration};
 
 use baton_wire::timing::WINDOW;
 
 pub struct Suspends {
+    pub are_possible: bool,
     /// The machine had slept for no longer than this when we last looked.
     slept_at_most: Cell<Duration>,
     /// By the clock that stands still in a suspend.
@@ -21,7 +22,9 @@ impl Suspends {
     pub fn new() -> Self {
         let awake = read(libc::CLOCK_MONOTONIC);
         let slept_at_most = read(libc::CLOCK_BOOTTIME).saturating_sub(awake).into();
-        Self { slept_at_most, stretched_until: Cell::default() }
+        let are_possible = std::fs::read_to_string("/sys/power/state")
+            .is_ok_and(|states| !states.trim().is_empty());
+        Self { are_possible, slept_at_most, stretched_until: Cell::default() }
     }
 
     /// How much longer a lifetime from before a suspend may run. Call it regularly, or one from long

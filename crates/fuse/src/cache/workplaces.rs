@@ -1,6 +1,8 @@
 //! The directories that programs work in, as `/proc` shows them. They are checked for moves that nobody
 //! has pushed, because this mount was out of touch or the mover has failed.
 
+use std::rc::Rc;
+
 use baton_host::Set;
 use baton_wire::Ino;
 
@@ -26,7 +28,7 @@ impl Caches {
     }
 
     /// Whether a thread works in this very directory, or has been let into it.
-    pub async fn is_worked_in(&self, ino: Ino) -> bool {
+    pub async fn is_worked_in(self: &Rc<Self>, ino: Ino) -> bool {
         self.steps_taken(self.own_node(ino)).await;
         self.working_directories().await.contains(&ino)
     }

@@ -1,9 +1,12 @@
-//! Finding the threads that are in the middle of a read through the page cache.
+//! Finding the threads that are in the middle of a read through the page cache, or of a step of a walk.
 //!
-//! Such a read need send no request, so any thread of the machine is a [`Suspect`] until it has been seen
+//! Neither need send a request, so any thread of the machine is a [`Suspect`] until it has been seen
 //! elsewhere. Looking can wait for an `execve`, which may be waiting for us, so it is for helper threads.
 
-use std::io;
+use std::{
+    io, thread,
+    time::{Duration, Instant},
+};
 
 use rustix::{
     fs::CWD,
@@ -24,6 +27,7 @@ const WAITS_FOR_PAGES: [&str; 4] =
     [" filemap_get_pages", " folio_wait_bit", " fuse_read_folio+", " page_cache_"];
 /// A thread that has been on a CPU at this many looks is put off it for the next.
 const LOOKS_BEFORE_VISIT: u32 = 30;
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sight {
@@ -54,6 +58,24 @@ pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
     }
     threads.retain(|it| with_idle || caller::state(*it).is_some_and(|state| state != State::Idle));
     Ok(threads.into_iter().map(Suspect::new).collect())
+}
+
+/// Waits until every step that has passed its check of permissions unasked has been taken. False if that is not known in time.
+pub fn outwait_steps(limit: Duration) -> bool {
+    let (began, Ok(suspects)) = (Instant::now(), suspects(false)) else { return false };
+    // A thread on a CPU shows nothing, and may have been put there just now. So it takes two looks in a row.
+    let mut threads = Vec::from_iter(suspects.iter().map(|it| (it.thread, true)));
+    while began.elapsed() < limit {
+        threads.retain_mut(|(thread, was_in_step)| {
+            let is_in_step = stack::is_put_off_in_step(*thread);
+            std::mem::replace(was_in_step, is_in_step) || is_in_step
+        });
+        if threads.is_empty() {
+            return true;
+        }
+        thread::sleep(LOOK_EVERY);
+    }
+    false
 }
 
 impl Suspect {

@@ -147,14 +147,22 @@ pub fn progress(thread: u32) -> Progress {
 /// The same for the step that follows a check of a directory's permissions: to find a name there, and ask
 /// about it, or to enter. Neither waits for a lock while it has the name in hand.
 pub fn progress_of_step(thread: u32) -> Progress {
-    let signs = [" link_path_walk", " path_lookupat", " path_openat", " lookup_one", "chdir+"];
     match (state(thread), caller::read(thread, "stack")) {
-        (Some('R'), Some(stack)) if signs.iter().any(|it| stack.contains(it)) => {
-            Progress::MayBeWaking
-        }
+        (Some('R'), Some(stack)) if is_in_step(&stack) => Progress::MayBeWaking,
         (Some('R'), _) => Progress::NoSign,
         _ => Progress::MovedOn,
     }
+}
+
+/// Whether the thread is waiting for a processor in such a step, on any file system, and not to act on a reply.
+pub fn is_put_off_in_step(thread: u32) -> bool {
+    let is_there = |stack: String| is_in_step(&stack) && !stack.contains(" request_wait_answer");
+    state(thread) == Some('R') && caller::read(thread, "stack").is_some_and(is_there)
+}
+
+fn is_in_step(stack: &str) -> bool {
+    let signs = [" link_path_walk", " path_lookupat", " path_openat", " lookup_one", "chdir+"];
+    signs.iter().any(|it| stack.contains(it))
 }
 
 /// Whether the thread is in an `fallocate`, which freezes the file's size, and is waiting for a page.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::{Filesystem, Result};
 use crate::{
-    cache::{Need, Tick},
+    cache::{Errand, Need, Tick},
     kernel::{abi, caller, convert, request::Request},
 };
 
@@ -33,7 +33,22 @@ impl Filesystem {
         if self.caches.try_tell(&attr, since, need) {
             return Ok(attr);
         }
-        Box::pin(self.settle(attr, since, need)).await
+        Box::pin(self.make_tellable(attr, since, need)).await
+    }
+
+    async fn make_tellable(&self, mut attr: Attr, since: Tick, need: Need) -> Result<Attr> {
+        loop {
+            while self.caches.clashes_with_lifetime(&attr) {
+                self.caches.end_lifetime(attr.ino).await;
+            }
+            if self.caches.try_tell(&attr, since, need) {
+                return Ok(attr);
+            }
+            attr = self.settle(attr, since, need).await?;
+            if !self.caches.clashes_with_lifetime(&attr) {
+                return Ok(attr);
+            }
+        }
     }
 
     async fn settle(&self, mut attr: Attr, mut since: Tick, need: Need) -> Result<Attr> {
@@ -52,6 +67,12 @@ impl Filesystem {
     }
 
     pub(super) async fn get_attr(&self, request: &Request, args: &abi::GetAttrIn) -> Result {
+        let errand = self.caches.door.errand(request.pid);
+        match errand {
+            Some(Errand::EndLifetime) => return self.answer_ender(request),
+            Some(Errand::FetchLifetime) => {}
+            None => self.caches.stand_back(request.ino).await,
+        }
         // A handle comes with it when the kernel is about to read, or to seek to the end.
         let need = match args.flags & abi::flag::GETATTR_HANDLE {
             0 => Need::Size,
@@ -71,7 +92,7 @@ impl Filesystem {
                 if need == Need::Pages {
                     self.caches.note_reader(request.ino, request.pid);
                 }
-                return self.answer_with_attr(request, attr);
+                return self.answer_with_attr(request, attr, errand);
             }
         }
     }
@@ -110,18 +131,23 @@ impl Filesystem {
         Ok(attr)
     }
 
-    fn answer_with_attr(&self, request: &Request, attr: Attr) -> Result {
+    fn answer_with_attr(&self, request: &Request, attr: Attr, errand: Option<Errand>) -> Result {
         let mut attr = self.caches.with_newest_permissions(attr);
         attr.allocated = attr.allocated.max(self.caches.storable_bytes(attr.ino).min(attr.size));
         self.caches.telling_attr(request.node, &attr);
+        if errand.is_some() {
+            return self.answer_fetcher(request, &attr);
+        }
         self.caches.note_caller(attr.ino, request.pid);
         if attr.kind == Kind::Dir {
             self.caches.await_step(request);
         }
-        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))
+        self.answer(request, &convert::attr_out(convert::attr(&attr), Duration::ZERO))?;
+        self.note_demand(request.node, &attr);
+        Ok(())
     }
 
-    /// The times in these attributes may be old. No `stat` shows them, since each asks for its own.
+    /// The times in these attributes may be old. They get no lifetime, so no `stat` shows them.
     fn permissions_for_walk(&self, request: &Request) -> Option<Attr> {
         let attr = self.client.cached_permissions(request.ino)?;
         let parent = self.vouched_parent(request)?;
@@ -200,10 +226,15 @@ impl Filesystem {
         if is_foreign(name) {
             return Err(Errno::NOTSUP);
         }
+        let is_list = ACLS.contains(&&name[..]);
+        if is_list {
+            // Or each reply would make void the one that is to end the lifetime.
+            self.caches.lifetime_ended(request.ino).await;
+        }
         let xattrs = self.client.xattrs(request.ino).await?;
-        if ACLS.contains(&&name[..]) {
-            // The kernel would keep a list, or its absence, for good, unless this comes while it is asking.
-            self.caches.device.drop_attr(request.node);
+        if is_list {
+            let has_token = self.client.cached_xattrs(request.ino).is_some_and(|it| it == xattrs);
+            self.caches.telling_list(request, has_token);
         }
         let (_, value) = xattrs.iter().find(|(known, _)| known == name).ok_or(Errno::NODATA)?;
         self.answer(request, &convert::within(value.to_vec(), room)?[..])

@@ -4,7 +4,7 @@ use std::{cell::RefCell, time::Duration};
 
 use baton_host::{Map, Time};
 use baton_wire::{
-    Errno,
+    Errno, Ino,
     fs::{Attr, Kind, Name},
 };
 use zerocopy::IntoBytes;
@@ -28,13 +28,22 @@ const WRITER_LIMIT: Duration = Duration::from_secs(1);
 /// Longer than any request may keep a thread between its two tries.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
 
-/// The threads that have lately been given `ESTALE`. The kernel may not hide another from them.
+/// The threads that have lately been given `ESTALE`, when, and for which inode. The kernel may not hide another from them.
 #[derive(Default)]
-pub(super) struct Refusals(RefCell<Map<u32, Time>>);
+pub(super) struct Refusals(RefCell<Map<u32, (Time, Ino)>>);
 
 impl Refusals {
-    pub fn note(&self, thread: u32, now: Time) {
-        self.0.borrow_mut().insert(thread, now);
+    pub fn note(&self, request: &Request, now: Time) {
+        self.0.borrow_mut().insert(request.pid, (now, request.ino));
+    }
+
+    pub fn has_refused(&self, request: &Request) -> bool {
+        self.0.borrow().get(&request.pid).is_some_and(|(_, ino)| *ino == request.ino)
+    }
+
+    /// If so, that try's walk must ask for the inode's attributes.
+    pub fn expects_second_try_at(&self, ino: Ino) -> bool {
+        self.0.borrow().values().any(|(_, refused)| *refused == ino)
     }
 
     /// The thread's call is over, so its next one has both tries.
@@ -43,7 +52,7 @@ impl Refusals {
     }
 
     pub fn sweep(&self, now: Time) {
-        self.0.borrow_mut().retain(|_, at| now - *at < REFUSAL_MEMORY);
+        self.0.borrow_mut().retain(|_, (at, _)| now - *at < REFUSAL_MEMORY);
     }
 
     /// A hidden caller's second try could be given a spare id, and refused for that.

@@ -154,6 +154,10 @@ impl Filesystem {
         ino: Ino,
         flags: OpenFlags,
     ) -> Result<(Attr, abi::OpenOut)> {
+        let _change = match flags.writes() || flags.has(libc::O_TRUNC) {
+            true => Some(self.caches.begin_change(vec![ino]).await),
+            false => None,
+        };
         // Only `CREATE` carries this flag.
         if flags.has(libc::O_TRUNC) {
             self.check_not_running(request, ino).await?;

@@ -75,6 +75,10 @@ impl Gatekeeper {
         self.changed.notify();
     }
 
+    pub fn is_up(&self) -> bool {
+        self.is_up.get()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_hand.get() == 0
     }
@@ -158,7 +162,7 @@ impl Filesystem {
     }
 
     /// No file may be opened before the gate is up. Every way to one begins with the root's
-    /// permissions, and the kernel asks for those each time.
+    /// permissions, which get no lifetime until then.
     pub(super) async fn await_gate(&self, request: &Request, op: &Op) -> Result {
         match &self.gatekeeper {
             Some(keeper) if !keeper.is_up.get() && matches!(op, Op::GetAttr(_)) => {

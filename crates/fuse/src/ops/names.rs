@@ -91,6 +91,9 @@ impl Filesystem {
     async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result<Option<Ino>> {
         let since = self.caches.now();
         let found = self.client.lookup(request.ino, name).await?;
+        if let Some(found) = &found {
+            self.prepare_last_try(request, found).await;
+        }
         let former = match self.former_meaning(request, name, found.map(|it| it.ino)).await {
             None => self.keep_workplace(request, name, found).await?,
             former => former,
@@ -194,6 +197,8 @@ impl Filesystem {
                     &convert::entry_out(attr.ino, attr, Duration::ZERO, Duration::ZERO),
                 )
             }
+            Op::OpenDir => self.answer(request, &abi::OpenOut::default()),
+            Op::ReleaseDir { .. } => self.done(request),
             _ => Err(Errno::ACCES),
         }
     }
@@ -234,8 +239,14 @@ impl Filesystem {
             .filter(|_| attr.kind == Kind::Dir || self.client.cached_attr(attr.ino).is_some());
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
         self.caches.telling_attr(node, attr);
+        // Looking at the inode ends the name's lifetime, so that must be starting again.
+        let is_renewal = occasion == Occasion::Listed
+            && self.caches.renewer.is_thread(request.pid)
+            && !name_ttl.is_zero();
+        let trusted = is_renewal.then(|| self.keepable(node, attr)).flatten();
+        let attr_ttl = lifetimes.of_attr(node, attr, trusted);
         let attr = convert::attr(&self.caches.as_counted(attr));
-        convert::entry_out(node.0, attr, name_ttl, Duration::ZERO)
+        convert::entry_out(node.0, attr, name_ttl, attr_ttl)
     }
 
     pub(super) fn answer_entry(
@@ -298,6 +309,8 @@ impl Filesystem {
             self.caches.expect_retry(request, &[place], true).await;
         }
         removed?;
+        victim.inspect(|victim| self.caches.changed(*victim));
+        self.caches.show_changes(&[request.node]).await;
         self.keep_linked(&files, &[request.node]).await;
         for ino in files {
             self.caches.with_inode(ino, |inode| inode.aliases.remove(place));
@@ -355,6 +368,8 @@ impl Filesystem {
         let inos = entries.chain(sources).chain(files.iter().copied()).collect();
         self.caches.rename_aliases(inos, places, swapped.is_some());
         self.caches.renamed(request, places, moved, swapped);
+        [moved].into_iter().chain(other).for_each(|entry| self.caches.changed(entry.ino));
+        self.caches.show_changes(&[request.node, to_dir]).await;
         let dirs = [Some(moved), swapped].into_iter().flatten().filter(|it| it.kind == Kind::Dir);
         let dirs = Vec::from_iter(dirs.map(|it| it.ino));
         let mut closure = None;

@@ -71,6 +71,7 @@ impl Filesystem {
                 this.caches.end_notice(notice);
             });
         }
+        self.caches.end_lifetime(to).await;
         // For the walks that are past the parent already.
         let _ = self.is_unmoved(notice, ino).await;
     }
@@ -103,7 +104,9 @@ impl Filesystem {
             return Ok(true);
         }
         let Some(place) = self.caches.place_of(self.caches.own_node(ino)) else { return Ok(false) };
-        let is_there = self.has_name(self.caches.ino_of(place.0), &place.1, ino).await?;
+        let parent = self.caches.ino_of(place.0);
+        self.caches.end_lifetime(parent).await;
+        let is_there = self.has_name(parent, &place.1, ino).await?;
         if is_there {
             self.caches.vouch(notice, &place);
         }

@@ -50,6 +50,7 @@ impl Filesystem {
             .await?;
         }
         let attr = self.outcome((ino, &freeze), own, &mut hold).await?;
+        self.refusals.end_call(request.pid);
         self.answering_with(request, &attr);
         let crop = old_size.map(|size| self.caches.crop_twin(ino, size));
         self.caches.with_inode(ino, |inode| inode.answered_truncation(hold.is_some()));

@@ -29,7 +29,7 @@ const PATIENT: Duration = Duration::from_secs(60);
 fn door_in(root: OwnedFd) -> Door {
     let device = Arc::new(Device::new(File::open("/dev/null").unwrap().into()));
     let door = Door::numbered(1, Path::new("/"), device);
-    let held = Held { door: root.try_clone().unwrap(), root, is_copy: false };
+    let held = Held { door: root.try_clone().unwrap(), root, anchor: None, is_copy: false };
     lock(&door.way).held = Some(Arc::new(held));
     door
 }

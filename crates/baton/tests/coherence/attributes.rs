@@ -1,0 +1,178 @@
+//! Attributes that change while the kernel has a lifetime running for them.
+//!
+//! A lifetime comes only after several requests, so the tests that look once never meet one.
+
+use std::{
+    ffi::CString,
+    fs::{self, File, Metadata},
+    io::Write,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    thread,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use rustix::fs::{AtFlags, XattrFlags, fgetxattr, setxattr, statat};
+
+use crate::{
+    common::{Cluster, rise_of, signals::signal, within},
+    ids::handle,
+    names::{NOBODY, as_nobody, directory},
+    rounds,
+};
+
+const LOOKS: &str = "baton_mount_request_seconds_count{work=\"look\"}";
+const WAITED_OUT: &str = "had to be waited out";
+const LIST: &str = "system.posix_acl_access";
+const INODES: usize = 200;
+const THREADS: usize = 8;
+/// An inode that has just changed may get no token for five seconds.
+const SOON: Duration = Duration::from_secs(30);
+
+/// Repeats `look` until the first mount's kernel answers it by itself.
+fn until_cached(cluster: &Cluster, look: impl Fn()) {
+    within(SOON, || (rise_of(cluster, LOOKS, || (0..20).for_each(|_| look())) == 0).then_some(()));
+}
+
+/// Makes inodes, lets the first mount keep their attributes, and changes them through the mount
+/// `changer`. Then many threads examine each, at moments that are spread over the first one's request.
+fn assert_never_old(
+    changer: usize,
+    make: fn(&Path),
+    change: fn(&Path),
+    is_new: fn(Metadata) -> bool,
+) {
+    let cluster = Cluster::up();
+    rounds(|round| {
+        let dirs = directory(&cluster, round);
+        let paths = |dir: &Path| Vec::from_iter((0..INODES).map(|n| dir.join(n.to_string())));
+        paths(&dirs[1]).iter().for_each(|path| make(path));
+        let files: Vec<_> = paths(&dirs[0]).iter().map(|path| handle(path)).collect();
+        until_cached(&cluster, || files.iter().for_each(|file| _ = file.metadata().unwrap()));
+        let (changed, arrived, old) =
+            (paths(&dirs[changer]), AtomicUsize::new(0), AtomicUsize::new(0));
+        let examine = || {
+            for (n, file) in files.iter().enumerate() {
+                let turn = arrived.fetch_add(1, SeqCst) % (THREADS + 1);
+                if turn == THREADS - 1 {
+                    // In case the lifetime has run out meanwhile.
+                    (0..8).for_each(|_| drop(file.metadata()));
+                    change(&changed[n]);
+                    arrived.fetch_add(1, SeqCst);
+                }
+                while arrived.load(SeqCst) < (n + 1) * (THREADS + 1) {
+                    thread::yield_now();
+                }
+                let (began, delay) = (Instant::now(), fastrand::u64(..=turn as u64 * 10_000));
+                while began.elapsed() < Duration::from_nanos(delay) {}
+                old.fetch_add(usize::from(!is_new(file.metadata().unwrap())), SeqCst);
+            }
+        };
+        thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(examine))));
+        assert_eq!(old.into_inner(), 0, "in round {round}");
+    });
+}
+
+fn make_file(path: &Path) {
+    File::create(path).unwrap();
+}
+
+#[test]
+fn a_size_that_another_mount_has_changed_is_never_old() {
+    assert_never_old(1, make_file, |path| fs::write(path, "1").unwrap(), |it| it.len() == 1);
+}
+
+#[test]
+fn the_link_count_of_a_directory_that_this_mount_has_added_to_is_never_old() {
+    let add = |path: &Path| fs::create_dir(path.join("inner")).unwrap();
+    assert_never_old(0, |path| fs::create_dir(path).unwrap(), add, |it| it.nlink() == 3);
+}
+
+#[test]
+fn the_time_of_a_file_that_this_mount_has_written_is_never_old() {
+    let make = |path: &Path| File::create(path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    let write =
+        |path: &Path| File::options().write(true).open(path).unwrap().write_all(b"1").unwrap();
+    assert_never_old(0, make, write, |it| it.mtime() > 0);
+}
+
+/// A file in a directory of its own, as the first two mounts see it.
+fn plate(cluster: &Cluster) -> [PathBuf; 2] {
+    let paths = directory(cluster, 0).map(|dir| dir.join("plate"));
+    fs::write(&paths[1], "1").unwrap();
+    paths
+}
+
+#[test]
+fn a_lifetime_is_over_in_time_though_daemon_and_supervisor_are_both_stopped() {
+    let cluster = Cluster::up();
+    let [here, there] = plate(&cluster);
+    let file = handle(&here);
+    until_cached(&cluster, || _ = file.metadata().unwrap());
+    let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-0.pid")).unwrap();
+    let stopped = [cluster.pid(0), supervisor.trim().parse().unwrap()];
+    stopped.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
+    fs::write(there, "22").unwrap();
+    thread::scope(|scope| {
+        let len = scope.spawn(|| file.metadata().unwrap().len());
+        thread::sleep(Duration::from_millis(300));
+        stopped.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
+        assert_eq!(len.join().unwrap(), 2);
+    });
+}
+
+#[test]
+fn another_user_walks_with_no_request_and_is_shut_out_by_a_new_list_at_once() {
+    let cluster = Cluster::up();
+    let [here, there] = plate(&cluster);
+    // Not from the root: newer kernels keep no list for that.
+    let start = handle(here.parent().unwrap());
+    let look = || as_nobody(|| statat(&start, "plate", AtFlags::empty()).is_ok());
+    until_cached(&cluster, || assert!(look()));
+    // The mode stays as it is.
+    let entries = [(1, 7, !0), (2, 0, NOBODY), (4, 5, !0), (0x10, 5, !0), (0x20, 5, !0)];
+    let entries = entries.map(|(tag, rights, id): (u32, u32, u32)| [tag | rights << 16, id]);
+    let words = [2].iter().chain(entries.as_flattened());
+    let list: Vec<_> = words.flat_map(|word| word.to_le_bytes()).collect();
+    let dir = there.parent().unwrap();
+    setxattr(dir, LIST, &list, XattrFlags::empty()).unwrap();
+    assert!(!look());
+}
+
+#[test]
+fn a_truncation_by_name_does_not_wait_for_the_files_lifetime_to_run_out() {
+    let cluster = Cluster::up();
+    let [here, _] = plate(&cluster);
+    let (file, name) = (handle(&here), CString::new(here.as_os_str().as_bytes()).unwrap());
+    for len in [7, 0, 3] {
+        until_cached(&cluster, || _ = file.metadata().unwrap());
+        // SAFETY: the call only reads the name.
+        assert_eq!(unsafe { libc::truncate(name.as_ptr(), len) }, 0);
+        assert_eq!(file.metadata().unwrap().len(), len as u64);
+    }
+    assert_eq!(cluster.times_logged(WAITED_OUT), 0);
+}
+
+#[test]
+fn readers_of_an_access_control_list_do_not_keep_a_lifetime_from_being_ended() {
+    let cluster = Cluster::up();
+    let [here, _] = directory(&cluster, 0);
+    let (dir, is_over) = (File::open(&here).unwrap(), AtomicBool::new(false));
+    let read = || {
+        while !is_over.load(SeqCst) {
+            assert!(fgetxattr(&dir, LIST, &mut [0; 64]).is_err());
+        }
+    };
+    for _ in 0..6 {
+        until_cached(&cluster, || _ = dir.metadata().unwrap());
+        is_over.store(false, SeqCst);
+        thread::scope(|scope| {
+            (0..2 * THREADS).for_each(|_| drop(scope.spawn(read)));
+            let changed = dir.set_modified(UNIX_EPOCH);
+            is_over.store(true, SeqCst);
+            changed.unwrap();
+        });
+    }
+    assert_eq!(cluster.times_logged(WAITED_OUT), 0);
+}
