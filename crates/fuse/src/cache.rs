@@ -108,7 +108,7 @@ pub struct Caches {
     in_hand: RefCell<landing::InHand>,
     /// The task that waits until the window is about to end.
     closing: RefCell<Option<Task>>,
-    suspends: suspend::Suspends,
+    pub suspends: suspend::Suspends,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
     exchanges: RefCell<Map<Node, exchanges::Side>>,

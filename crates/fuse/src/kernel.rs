@@ -19,6 +19,7 @@ pub mod init;
 pub mod inodes;
 pub mod mount;
 pub mod pool;
+pub mod power;
 pub mod processes;
 pub mod reckoning;
 pub mod remains;

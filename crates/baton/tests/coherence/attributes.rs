@@ -13,6 +13,7 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
+use baton_wire::timing::WINDOW;
 use rustix::fs::{AtFlags, XattrFlags, fgetxattr, setxattr, statat};
 
 use crate::{
@@ -175,4 +176,68 @@ fn readers_of_an_access_control_list_do_not_keep_a_lifetime_from_being_ended() {
         });
     }
     assert_eq!(cluster.times_logged(WAITED_OUT), 0);
+}
+
+/// No test can suspend a machine. So the first daemon is shown `power` for `/sys/power`, and once `slept` exists,
+/// the clocks as they would be afterwards.
+fn restart_as_laptop(cluster: &Cluster) {
+    cluster.sh(r#"cc -shared -fPIC -o laptop.so -DTOP="\"$PWD\"" -x c - <<'END'
+            #define _GNU_SOURCE
+            #include <stdio.h>
+            #include <string.h>
+            #include <sys/syscall.h>
+            #include <time.h>
+            #include <unistd.h>
+            int clock_gettime(clockid_t clock, struct timespec *time) {
+                int has_slept = clock == CLOCK_BOOTTIME && !access(TOP "/slept", F_OK);
+                int status = syscall(SYS_clock_gettime, clock, time);
+                time->tv_sec += 60 * has_slept;
+                return status;
+            }
+            int open64(const char *path, int flags, int mode) {
+                const int working_directory = -100;
+                char mock[4096];
+                if (!strncmp(path, "/sys/power", 10)) {
+                    snprintf(mock, sizeof mock, "%s%s", TOP, path + 4);
+                    path = mock;
+                }
+                return syscall(SYS_openat, working_directory, path, flags, mode);
+            }
+END
+        mkdir -p power; echo freeze mem >power/state
+        baton dev kill . 0; LD_PRELOAD=$PWD/laptop.so baton dev restart . 0"#);
+}
+
+#[test]
+fn no_cached_name_is_used_for_a_window_after_a_suspend() {
+    let cluster = Cluster::up();
+    restart_as_laptop(&cluster);
+    let [here, _] = plate(&cluster);
+    until_cached(&cluster, || _ = fs::metadata(&here).unwrap());
+    let _switch = File::options().write(true).open(cluster.dir().join("power/state")).unwrap();
+    fs::metadata(&here).unwrap();
+    let began = Instant::now();
+    fs::write(cluster.dir().join("slept"), "").unwrap();
+    fs::metadata(&here).unwrap();
+    assert!(began.elapsed() >= WINDOW);
+}
+
+#[test]
+fn attributes_have_lifetimes_only_while_no_program_is_ready_to_suspend_the_machine() {
+    const ASKS: u64 = 50;
+    let cluster = Cluster::up();
+    let state = cluster.dir().join("power/state");
+    fs::create_dir(state.parent().unwrap()).unwrap();
+    let mut switch = File::create(&state).unwrap();
+    restart_as_laptop(&cluster);
+    let file = handle(&plate(&cluster)[0]);
+    let look = || _ = file.metadata().unwrap();
+    let count = || rise_of(&cluster, LOOKS, || (0..ASKS).for_each(|_| look()));
+    assert_eq!(count(), ASKS, "under a descriptor from before the daemon's start");
+    drop(switch);
+    until_cached(&cluster, look);
+    switch = File::options().write(true).open(&state).unwrap();
+    assert_eq!(count(), ASKS);
+    drop(switch);
+    until_cached(&cluster, look);
 }

@@ -13,7 +13,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use baton_wire::timing::WINDOW;
 use rustix::{
     fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx},
     thread::{CpuSet, sched_getcpu, sched_setaffinity},
@@ -182,28 +181,4 @@ fn a_starved_thread_does_not_hold_up_others_in_its_directory() {
         });
         assert!(waited < TARGET, "{waited:?}");
     }
-}
-
-/// No test can suspend a machine, so the daemon is only shown the clocks as they would be afterwards.
-#[test]
-fn no_cached_name_is_used_for_a_window_after_a_suspend() {
-    let (cluster, plate) = with_plate();
-    cluster.sh(r#"cc -shared -fPIC -o clock.so -DSLEPT="\"$PWD/slept\"" -x c - <<'END'
-            #define _GNU_SOURCE
-            #include <sys/syscall.h>
-            #include <time.h>
-            #include <unistd.h>
-            int clock_gettime(clockid_t clock, struct timespec *time) {
-                int has_slept = clock == CLOCK_BOOTTIME && !access(SLEPT, F_OK);
-                int status = syscall(SYS_clock_gettime, clock, time);
-                time->tv_sec += 60 * has_slept;
-                return status;
-            }
-END
-        baton dev kill . 4; LD_PRELOAD=$PWD/clock.so baton dev restart . 4"#);
-    fs::metadata(&plate).unwrap();
-    let began = Instant::now();
-    fs::write(cluster.dir().join("slept"), "").unwrap();
-    fs::metadata(&plate).unwrap();
-    assert!(began.elapsed() >= WINDOW);
 }

@@ -163,7 +163,7 @@ impl Caches {
         is_still == Some(true)
             && !self.attributes.borrow().makers.values().any(|made| *made == attr.ino)
             && self.features.drop_names
-            && !self.suspends.are_possible
+            && self.suspends.is_ruled_out()
             && self.door.can_open_inodes()
             && node == self.own_node(attr.ino)
             && (attr.kind != Kind::Dir || is_open())
@@ -380,6 +380,17 @@ impl Caches {
         }
         for lifetime in self.attributes.borrow().lifetimes.values().filter(|it| !it.is_ending) {
             self.device.drop_attr(lifetime.node);
+        }
+    }
+
+    /// Ends once the lifetimes that have been given are over.
+    pub async fn outlive_lifetimes(&self) {
+        loop {
+            self.look_at_quiet_callers();
+            self.attributes.borrow_mut().sweep(&self.device, self.host.now());
+            let last = self.attributes.borrow().lifetimes.values().map(Lifetime::end).max();
+            let Some(last) = last else { return };
+            self.host.sleep_until(last.max(self.host.now() + RETRY_EVERY)).await;
         }
     }
 

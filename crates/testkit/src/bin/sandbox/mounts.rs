@@ -14,6 +14,7 @@ use rustix::{
 };
 
 const FITHAW: libc::Ioctl = 0xc004_5878;
+const POWER: &str = "/sys/power";
 const LAZILY: UnmountFlags = UnmountFlags::DETACH.union(UnmountFlags::NOFOLLOW);
 
 struct Mount {
@@ -42,6 +43,10 @@ pub fn isolate() -> io::Result<()> {
     // SAFETY: the table of descriptors stays shared.
     unsafe { unshare_unsafe(UnshareFlags::NEWNS)? };
     mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    // No test's daemon, which may be stopped, is to hold up a suspend of the real machine.
+    if Path::new(POWER).exists() {
+        rustix::mount::mount("none", POWER, "tmpfs", rustix::mount::MountFlags::empty(), None)?;
+    }
     let needed = [std::env::current_dir()?, std::env::current_exe()?, std::env::temp_dir()];
     for mount in table().iter().rev() {
         if !needed.iter().any(|path| path.starts_with(&mount.point)) && mount.is_of_a_cluster() {
