@@ -320,6 +320,9 @@ impl Caches {
 
     /// Ends once a reply with no lifetime is seen to have landed, or the kernel has forgotten the inode.
     async fn overwrite(&self, ino: Ino, node: Node, until: Time) {
+        // A listing could otherwise build the inode afresh, which no notification prevents.
+        let tickets = self.in_hand.borrow().giving(ino);
+        self.landed(tickets).await;
         while self.with_inode(ino, |_| ()).is_some() {
             if self.host.now() < until
                 && self.door.ask_for_end(node).await.is_some_and(|held| is_marked(&held))

@@ -72,6 +72,15 @@ impl InHand {
         }
     }
 
+    /// The replies that may yet start the lifetime of the inode's attributes.
+    pub fn giving(&self, ino: Ino) -> Vec<Ticket> {
+        self.replies
+            .values()
+            .filter(|it| it.gifts.inos.contains(&ino))
+            .map(|it| it.ticket)
+            .collect()
+    }
+
     /// The replies that may yet start the lifetime of one of these names, and the longest lifetime.
     pub fn concerning<'a>(
         &self,
