@@ -135,7 +135,9 @@ impl Client {
         };
         self.0.renames.borrow_mut().push(names.clone());
         let answer = if to_dir.shard() == dir.shard() {
-            touched.extend(target);
+            // A directory that was there twice would pass for two changes, and lose its listing.
+            let others: Vec<_> = target.into_iter().filter(|it| !touched.contains(it)).collect();
+            touched.extend(others);
             self.finish(self.begin(session, dir.shard(), touched), change(0)).await
         } else {
             let there = self.begin(session, to_dir.shard(), target);

@@ -283,3 +283,17 @@ fn closing_a_file_whose_times_were_set_after_its_last_write_sends_nothing() {
         assert_eq!(meter.requests.take(), 0);
     });
 }
+
+#[test]
+fn a_directorys_listing_outlasts_the_mounts_own_rename_in_it() {
+    play_once(0, async |stage| {
+        let (dir, old, new) = (stage.far_directory().await, name("old"), name("new"));
+        stage.a.make(dir, &old, Kind::File, 0).await.unwrap();
+        stage.a.list(dir).await.unwrap();
+        stage.a.rename((dir, &old), (dir, &new), RenameMode::Replace).await.unwrap();
+        let meter = Meter::new(stage);
+        assert!(stage.a.lookup(dir, &name("next")).await.unwrap().is_none());
+        assert_eq!(meter.requests.take(), 0);
+        assert_eq!(stage.a.list(dir).await.unwrap(), stage.b.list(dir).await.unwrap());
+    });
+}
