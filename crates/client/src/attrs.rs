@@ -138,17 +138,29 @@ impl Client {
             }
             return Ok(attr);
         }
-        let before = self.unsaved(ino);
+        let (before, gives_away) = (self.unsaved(ino), self.may_give_away(ino, &set));
         let answer = self.change(self.session().await?, ino, Change::SetAttr { ino, set }).await?;
-        self.attr_in(&answer, ino, before)
+        let attr = self.attr_in(&answer, ino, before)?;
+        if gives_away {
+            self.push_owner(view_of(&answer, ino)?).await;
+        }
+        Ok(attr)
     }
 
     /// Sets attributes in order with the file's writes, and leaves it to the caller to wait for other
     /// mounts' kernels.
     pub async fn truncate(&self, ino: Ino, set: SetAttr) -> Result<(Attr, Unsettled)> {
-        let file = self.file(ino);
+        let (file, gives_away) = (self.file(ino), self.may_give_away(ino, &set));
         let answer = self.change_content(ino, None, Change::SetAttr { ino, set }).await?;
+        if gives_away {
+            self.push_owner(view_of(&answer, ino)?).await;
+        }
         Ok((attr_of(&answer, ino)?, Unsettled(self.clone(), file)))
+    }
+
+    /// Without a token for the old owner, we cannot tell whether this is a new one.
+    fn may_give_away(&self, ino: Ino, set: &SetAttr) -> bool {
+        set.uid.is_some() && set.uid != self.cached_attr(ino).map(|attr| attr.uid)
     }
 
     pub async fn readlink(&self, ino: Ino) -> Result<Bytes> {

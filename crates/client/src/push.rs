@@ -2,7 +2,7 @@
 
 use baton_wire::{
     Ino,
-    shard::Query,
+    shard::{Query, View},
     timing::PUSH_LIMIT,
     token::{Lasting, Push, RANK_SHIFT},
 };
@@ -21,6 +21,13 @@ impl Client {
             Lasting::Owner | Lasting::Moving { .. } => {
                 drop(self.0.host.timeout(PUSH_LIMIT, pushed).await)
             }
+        }
+    }
+
+    /// `view` is from the answer to the change. A mount that is first shown the inode later sees the new owner.
+    pub(crate) async fn push_owner(&self, view: &View) {
+        if !view.is_private {
+            Box::pin(self.push(view.attr.ino, Lasting::Owner)).await;
         }
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::change::{Change, Detail, Handoff, ticket};
 use crate::{
-    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, TrioId, call, cast,
+    ChunkId, Errno, Ino, NodeId, SessionId, ShardId, Since, TrioId, call, cast,
     fs::{Attr, ChunkRef, Entry, Layout, Lock, Name, Timestamp},
     token::{Lasting, Stamp, Token},
 };
@@ -90,7 +90,7 @@ pub enum Query {
     /// Gives back read tokens that were granted at or before their stamps. With none, it just
     /// delivers the header.
     Return { tokens: Vec<(Token, Stamp)> },
-    /// Sends a [`Push`](crate::token::Push) to the other mounts that have had the inode lately, and
+    /// Sends a [`Push`](crate::token::Push) to the other mounts that may have the inode, and
     /// succeeds once those that answer have done it.
     Push { ino: Ino, what: Lasting },
     /// Succeeds once the log names the sender as the file's owner: the only mount that may have pages
@@ -170,6 +170,9 @@ pub struct View {
     pub is_watched: bool,
     /// Another mount owns the file's pages, so a change may have to wait for it.
     pub is_mapped: bool,
+    /// In the answer to a change: no other mount has ever been shown the inode, so none needs a [`Query::Push`].
+    #[serde(with = "Since::<7>")]
+    pub is_private: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

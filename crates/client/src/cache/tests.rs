@@ -37,6 +37,7 @@ fn showing(version: u64, names: Vec<Binding>, page: Option<Page>) -> Answer {
         write_floor: 0,
         is_watched: false,
         is_mapped: false,
+        is_private: false,
     };
     let facts = Facts { views: vec![view], names, page };
     Answer {

@@ -7,7 +7,6 @@
 use baton_wire::{
     Errno, Ino,
     fs::{Attr, Kind, SetAttr, SetTime},
-    token::Lasting,
 };
 
 use super::{Filesystem, Result, attrs::ACLS, rights::WRITE};
@@ -88,13 +87,7 @@ impl Filesystem {
             _ => Capability::ActAsOwner,
         };
         let change = async |owner| self.client.set_attr(ino, SetAttr { owner, ..set }).await;
-        // Without a token for the old owner, we cannot tell whether this is a new one.
-        let old_owner = self.client.cached_attr(ino).map(|attr| attr.uid);
-        let attr = self.as_owner(request, capability, change).await?;
-        if set.uid.is_some() && set.uid != old_owner {
-            self.client.push(ino, Lasting::Owner).await;
-        }
-        Ok(attr)
+        self.as_owner(request, capability, change).await
     }
 
     /// Another mount has changed the inode's owner, whom this kernel would refuse without asking.

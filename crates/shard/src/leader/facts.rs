@@ -2,7 +2,7 @@
 
 use baton_host::Time;
 use baton_wire::{
-    Errno, Ino, SessionId,
+    Errno, Ino, Level, SessionId,
     fs::{Entry, INLINE_MAX, Kind, Layout, Name},
     shard::{Answer, Binding, Detail, Facts, Listed, Page, View},
     token::{Stamp, Token},
@@ -152,8 +152,19 @@ impl<'a> Report<'a> {
         let is_watched =
             is_file && self.answers_change && self.leader.is_watched(attr.ino, self.session);
         let is_mapped = is_file && self.records.other_owner(attr.ino, self.session).is_some();
-        let view =
-            View { attr, layout, granted, grants_access, write_floor, is_watched, is_mapped };
+        let is_private = self.answers_change
+            && self.leader.host().level().get() >= Level(7)
+            && self.leader.is_private(&attr, self.session);
+        let view = View {
+            attr,
+            layout,
+            granted,
+            grants_access,
+            write_floor,
+            is_watched,
+            is_mapped,
+            is_private,
+        };
         self.facts.views.push(view);
     }
 

@@ -108,6 +108,7 @@ pub struct Leader {
     prepares: Flights<TxnId, Ballot>,
     finishes: Flights<TxnId, ()>,
     pushes: Flights<(SessionId, Ino, baton_wire::token::Lasting), ()>,
+    owner_pushes: Flights<u64, ()>,
     /// Who waits for an inode to lose its writer or its claims.
     inode_waits: Waits<Ino>,
     /// The inodes whose claims keep a mount waiting. They take no new claims meanwhile.
@@ -179,6 +180,7 @@ impl Leader {
             prepares: Flights::default(),
             finishes: Flights::default(),
             pushes: Flights::default(),
+            owner_pushes: Flights::default(),
             inode_waits: Waits::default(),
             starving: Waits::default(),
             ticket_waits: Waits::default(),

@@ -3,10 +3,15 @@
 //! A recall is no help. It comes before the change, and only marks what the kernel has as old. So
 //! after the change its author has the news pushed to every mount whose kernel may have the inode. A kernel
 //! can keep one for hours without a word, so that is every mount, unless we know all that were ever shown it.
-//! We do for the last directories that were made in this term, which are the ones most often renamed.
-//! A mount that meets one of those between a notice and its move is given the notice before its answer.
+//! We do for the last inodes that were made in this term, which are the ones most often renamed or given away.
+//! A mount that meets such a directory between a notice and its move is given the notice before its answer.
 
-use std::{collections::BTreeSet, future::pending, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    rc::Rc,
+    time::Duration,
+};
 
 use baton_host::{Time, race};
 use baton_wire::{
@@ -20,16 +25,53 @@ use futures::{channel::oneshot, future::join_all};
 
 use super::{Leader, recall::SILENT_MAY_ANSWER_WITHIN};
 
-/// How many meetings of a directory and a mount are remembered.
+/// How many meetings with a mount are remembered for directories, and how many for other inodes.
 const MEETINGS_MAX: usize = 1 << 15;
 /// All but the first go round a cut link, each by another relay. Together they outlast a window.
 const SILENT_ATTEMPTS: usize = 4;
+/// The longest that new owners wait for the batch before theirs, which one slow mount can hold up.
+const GATHER_MAX: Duration = Duration::from_millis(10);
+
+/// Each mount that has been shown an inode whose number comes from a later entry than `known_above`.
+#[derive(Default)]
+struct Meetings {
+    met: BTreeSet<(Ino, NodeId)>,
+    known_above: Option<u64>,
+}
+
+impl Meetings {
+    fn knows_all_of(&self, ino: Ino) -> bool {
+        self.known_above.is_some_and(|index| ino.index() > index)
+    }
+
+    /// True if that is news.
+    fn add(&mut self, ino: Ino, node: NodeId) -> bool {
+        let is_new = self.knows_all_of(ino) && self.met.insert((ino, node));
+        if self.met.len() > MEETINGS_MAX {
+            self.known_above = self.met.pop_first().map(|(oldest, _)| oldest.index());
+        }
+        is_new
+    }
+
+    /// All who have met the inode, if they are known.
+    fn of(&self, ino: Ino) -> Option<impl Iterator<Item = NodeId>> {
+        let met = self.met.range((ino, NodeId(0))..=(ino, NodeId(!0)));
+        self.knows_all_of(ino).then(|| met.map(|(_, node)| *node))
+    }
+
+    fn may_have(&self, ino: Ino, node: NodeId) -> bool {
+        !self.knows_all_of(ino) || self.met.contains(&(ino, node))
+    }
+}
 
 #[derive(Default)]
 pub struct Acquaintances {
-    /// Each mount that has been shown a directory whose number comes from a later entry than `known_above`.
-    met: BTreeSet<(Ino, NodeId)>,
-    known_above: Option<u64>,
+    dirs: Meetings,
+    /// Kept apart, since they are so many that they would push the directories out.
+    others: Meetings,
+    /// The inodes whose new owners go out in the next batch, with the mounts that gave them away.
+    gathered: BTreeSet<(Ino, NodeId)>,
+    next_batch: u64,
     /// The mounts that left their last push unanswered. When many nodes fail, the council is slow to say so.
     mute: BTreeSet<NodeId>,
     notices: Vec<Notice>,
@@ -45,47 +87,48 @@ struct Notice {
 }
 
 impl Acquaintances {
-    fn knows_all_of(&self, ino: Ino) -> bool {
-        self.known_above.is_some_and(|index| ino.index() > index)
+    fn meetings(&self, kind: Kind) -> &Meetings {
+        if kind == Kind::Dir { &self.dirs } else { &self.others }
     }
 
-    fn add(&mut self, ino: Ino, node: NodeId) {
-        if !self.knows_all_of(ino) || !self.met.insert((ino, node)) {
-            return;
-        }
-        self.notices.iter_mut().filter(|it| it.ino == ino).for_each(|it| it.owed_to.extend([node]));
-        if self.met.len() > MEETINGS_MAX {
-            self.known_above = self.met.pop_first().map(|(oldest, _)| oldest.index());
+    fn add(&mut self, &Attr { ino, kind, .. }: &Attr, node: NodeId) {
+        if kind != Kind::Dir {
+            self.others.add(ino, node);
+        } else if self.dirs.add(ino, node) {
+            let notices = self.notices.iter_mut().filter(|it| it.ino == ino);
+            notices.for_each(|it| it.owed_to.extend([node]));
         }
     }
 
     fn note_push(&mut self, ino: Ino, what: Lasting, now: Time) {
         self.notices.retain(|it| it.until > now && what != Lasting::Settled { notice: it.number });
         if let Lasting::Moving { notice: number, to } = what
-            && self.knows_all_of(ino)
+            && self.dirs.knows_all_of(ino)
             && self.notices.iter().all(|it| it.number != number)
         {
             let (until, owed_to) = (now + PUSH_LIMIT, BTreeSet::new());
             self.notices.push(Notice { ino, number, to, until, owed_to });
         }
     }
-
-    fn may_have(&self, ino: Ino, node: NodeId) -> bool {
-        !self.knows_all_of(ino) || self.met.contains(&(ino, node))
-    }
 }
 
 impl Leader {
     /// Call it once the entries of earlier terms have been applied.
     pub(super) fn start_acquaintances(&self) {
-        self.acquaintances.borrow_mut().known_above = Some(self.group.applied());
+        let (mut known, applied) = (self.acquaintances.borrow_mut(), Some(self.group.applied()));
+        (known.dirs.known_above, known.others.known_above) = (applied, applied);
     }
 
     /// The session is shown this inode, or has made it.
     pub(super) fn acquaint(&self, attr: &Attr, session: SessionId) {
-        if attr.kind == Kind::Dir {
-            self.acquaintances.borrow_mut().add(attr.ino, session.node);
-        }
+        self.acquaintances.borrow_mut().add(attr, session.node);
+    }
+
+    /// Whether it is certain that no other mount has ever been shown the inode.
+    pub(super) fn is_private(&self, attr: &Attr, session: SessionId) -> bool {
+        let known = self.acquaintances.borrow();
+        let met = known.meetings(attr.kind).of(attr.ino);
+        met.is_some_and(|mut nodes| nodes.all(|node| node == session.node))
     }
 
     /// Wait for this before giving the mount an answer that may show directories.
@@ -96,17 +139,16 @@ impl Leader {
             known.notices.iter().find(is_owed).map(|it| (it.ino, it.number, it.to))
         };
         while let Some((ino, notice, to)) = next() {
-            let given = Box::pin(self.push_to(node, ino, Lasting::Moving { notice, to }));
+            let push = Push(vec![(ino, Lasting::Moving { notice, to })]);
+            let given = Box::pin(self.push_to(node, push));
             let _ = self.host().timeout(PUSH_LIMIT, given).await;
             let mut known = self.acquaintances.borrow_mut();
             if let Some(it) = known.notices.iter_mut().find(|it| it.number == notice) {
                 it.owed_to.remove(&node);
             } else {
                 // Its settlement may have arrived first.
-                let leader = self.clone();
-                self.spawn(
-                    async move { leader.push_to(node, ino, Lasting::Settled { notice }).await },
-                );
+                let (leader, push) = (self.clone(), Push(vec![(ino, Lasting::Settled { notice })]));
+                self.spawn(async move { leader.push_to(node, push).await });
             }
         }
     }
@@ -117,41 +159,58 @@ impl Leader {
         ino: Ino,
         what: Lasting,
     ) -> Result<Detail, Refusal> {
-        let work = self.clone().push_to_all(asker, ino, what);
-        match what {
-            // Its author gives up in time, so an earlier push that is still under way may be of an earlier change.
-            Lasting::Owner => work.await?,
-            _ => self.pushes.join_or_start(self, (asker, ino, what), work).await?,
+        let leader = self.clone();
+        if what == Lasting::Owner {
+            // It joins no batch that is under way, since that may have reached a mount before the change.
+            self.acquaintances.borrow_mut().gathered.insert((ino, asker.node));
+            let batch = self.acquaintances.borrow().next_batch;
+            self.owner_pushes.join_or_start(self, batch, leader.push_owners(batch)).await?;
+        } else {
+            let work = async move {
+                leader.acquaintances.borrow_mut().note_push(ino, what, leader.host().now());
+                leader.push_to_all([(ino, asker.node)].into(), what).await;
+                Ok(())
+            };
+            self.pushes.join_or_start(self, (asker, ino, what), work).await?;
         }
         Ok(Detail::Done)
     }
 
-    async fn push_to_all(
-        self: Rc<Self>,
-        asker: SessionId,
-        ino: Ino,
-        what: Lasting,
-    ) -> Result<(), Refusal> {
-        self.acquaintances.borrow_mut().note_push(ino, what, self.host().now());
-        let start = |node| {
+    async fn push_owners(self: Rc<Self>, batch: u64) -> Result<(), Refusal> {
+        let earlier = self.owner_pushes.landed(batch.wrapping_sub(1));
+        let _either_way = self.host().timeout(GATHER_MAX, earlier).await;
+        self.acquaintances.borrow_mut().next_batch += 1;
+        let changes = std::mem::take(&mut self.acquaintances.borrow_mut().gathered);
+        self.push_to_all(changes, Lasting::Owner).await;
+        Ok(())
+    }
+
+    /// Sends each mount one message, of those inodes that it may have and did not change itself.
+    async fn push_to_all(self: &Rc<Self>, changes: BTreeSet<(Ino, NodeId)>, what: Lasting) {
+        let mut news = BTreeMap::<_, Vec<_>>::new();
+        for (ino, author) in changes {
+            for node in self.audience(ino).into_iter().filter(|node| *node != author) {
+                news.entry(node).or_default().push((ino, what));
+            }
+        }
+        let start = |(node, list)| {
             let (leader, (done, is_done)) = (self.clone(), oneshot::channel());
             // It goes on for a mount that is no longer waited for.
             self.spawn(async move {
-                leader.push_to(node, ino, what).await;
+                leader.push_to(node, Push(list)).await;
                 done.send(())
             });
             race(is_done, self.until_unresponsive(node))
         };
-        join_all(self.audience(ino, what).into_iter().filter(|it| *it != asker.node).map(start))
-            .await;
-        Ok(())
+        join_all(news.into_iter().map(start)).await;
     }
 
-    fn audience(&self, ino: Ino, what: Lasting) -> Vec<NodeId> {
+    fn audience(&self, ino: Ino) -> Vec<NodeId> {
         let (known, map) = (self.acquaintances.borrow(), self.map.get());
+        // The notice of a directory that has gone must still be settled.
+        let met = known.meetings(self.records().inode(ino).map_or(Kind::Dir, |it| it.attr.kind));
         let alive = map.sessions.iter().filter(|(_, it)| it.incarnation > it.expired_through);
-        let nodes = alive.map(|(node, _)| *node);
-        nodes.filter(|node| what == Lasting::Owner || known.may_have(ino, *node)).collect()
+        alive.map(|(node, _)| *node).filter(|node| met.may_have(ino, *node)).collect()
     }
 
     /// Ends once a node counts as silent, unless its mount answers: only its disk may be of no use.
@@ -168,8 +227,9 @@ impl Leader {
     }
 
     /// A silent mount is not revoked: that would not make its kernel let go of these.
-    async fn push_to(&self, node: NodeId, ino: Ino, what: Lasting) {
-        let (push, began) = (Push(vec![(ino, what)]), self.host().now());
+    async fn push_to(&self, node: NodeId, push: Push) {
+        let is_of_owners = push.0.iter().all(|(_, what)| *what == Lasting::Owner);
+        let began = self.host().now();
         let mut silences = 0;
         while silences < SILENT_ATTEMPTS {
             let Some(is_done) = self.routes.call(node, &push).await else {
@@ -178,7 +238,7 @@ impl Leader {
             };
             silences = 0;
             self.acquaintances.borrow_mut().mute.remove(&node);
-            if is_done || what == Lasting::Owner && self.host().now() - began >= PUSH_LIMIT {
+            if is_done || is_of_owners && self.host().now() - began >= PUSH_LIMIT {
                 return;
             }
         }
@@ -194,7 +254,7 @@ mod tests {
 
     #[test]
     fn any_mount_may_have_a_directory_whose_acquaintances_were_forgotten() {
-        let mut known = Acquaintances { known_above: Some(1), ..Acquaintances::default() };
+        let mut known = Meetings { known_above: Some(1), ..Meetings::default() };
         let dir = |index| Ino::made_at(ShardId(3), index);
         (2..MEETINGS_MAX as u64 + 3).for_each(|index| known.add(dir(index), NodeId(0)));
         assert_eq!([1, 2, 3].map(|it| known.may_have(dir(it), NodeId(0))), [true; 3]);

@@ -1,14 +1,20 @@
 //! Which mounts hear of a directory's move, or of a new owner, before it returns.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    rc::Rc,
+};
 
 use baton_sim::name;
 use baton_wire::{
     Ino, NodeId,
     fs::{Kind, SetAttr},
+    shard::{Ask, Query},
     token::{Lasting, Push},
 };
 use baton_world::Verdict;
+use futures::future::join_all;
 
 use crate::{half_alive::mount_on_a_hung_disk, script::*};
 
@@ -137,5 +143,64 @@ fn a_mount_that_meets_a_young_directory_after_notice_of_its_move_is_given_the_no
         });
         s.a.stat(dir).await.unwrap();
         assert!(is_told.get());
+    });
+}
+
+/// Has `b` give these away at once. Gives how often it asked for a push, and the inodes in each push to `a`.
+async fn give_away(s: &Stage, inos: &[Ino], uid: u32) -> (usize, Vec<Vec<Ino>>) {
+    let seen = Rc::new(RefCell::new((0, Vec::new())));
+    let note = seen.clone();
+    s.world.set_filter(move |packet| {
+        let (asks, pushes) = &mut *note.borrow_mut();
+        let ask = packet.request::<Ask>();
+        *asks += usize::from(ask.is_some_and(|it| matches!(it.query, Query::Push { .. })));
+        let push = packet.request::<Push>().filter(|_| packet.to.node == A);
+        pushes.extend(push.map(|it| it.0.into_iter().map(|(ino, _)| ino).collect()));
+        Verdict::Pass
+    });
+    let set = SetAttr { uid: Some(uid), ..SetAttr::default() };
+    join_all(inos.iter().map(async |ino| s.b.set_attr(*ino, set).await.unwrap())).await;
+    seen.take()
+}
+
+#[test]
+fn a_young_inodes_new_owner_costs_no_message_until_another_mount_has_seen_it() {
+    play(async |s| {
+        s.world.sleep(MINUTE).await;
+        for (place, kind) in [("frame", Kind::File), ("shot", Kind::Dir)] {
+            let ino = s.b.make(ROOT, &name(place), kind, 0).await.unwrap();
+            assert_eq!(give_away(s, &[ino], 1).await, (0, vec![]));
+            s.c.stat(ino).await.unwrap();
+            assert_eq!(give_away(s, &[ino], 2).await, (1, vec![]));
+            s.a.list(ROOT).await.unwrap();
+            s.a.lookup(ROOT, &name(place)).await.unwrap();
+            assert_eq!(give_away(s, &[ino], 3).await, (1, vec![vec![ino]]));
+        }
+    });
+}
+
+#[test]
+fn a_young_inodes_new_owner_is_told_to_its_maker() {
+    play(async |s| {
+        s.world.sleep(MINUTE).await;
+        for (number, kind) in [Kind::File, Kind::Dir].repeat(5).into_iter().enumerate() {
+            let ino = s.a.make(ROOT, &name(&format!("n{number}")), kind, 0).await.unwrap();
+            assert_eq!(give_away(s, &[ino], 1).await.1, [[ino]]);
+        }
+    });
+}
+
+#[test]
+fn the_new_owners_of_files_from_an_earlier_term_reach_every_mount_in_batches() {
+    play(async |s| {
+        let mut files = Vec::new();
+        for number in 0..40 {
+            files.push(s.b.make(ROOT, &name(&format!("f{number}")), Kind::File, 0).await.unwrap());
+        }
+        s.world.kill(s.leader_of(ROOT).await);
+        s.world.sleep(MINUTE).await;
+        let (_, pushes) = give_away(s, &files, 1).await;
+        assert_eq!(BTreeSet::from_iter(pushes.concat()), BTreeSet::from_iter(files));
+        assert!(pushes.len() <= 10, "{pushes:?}");
     });
 }
