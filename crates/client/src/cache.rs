@@ -72,6 +72,8 @@ pub(crate) struct Inode {
     /// Another mount owns the file's pages.
     pub(crate) is_mapped: bool,
     pub(crate) entries: Option<Entries>,
+    /// A program has used that listing.
+    pub(crate) is_walked: Cell<bool>,
     /// The directory whose page brought this inode.
     pub(crate) listed_in: Option<Ino>,
     /// How many of this directory's small files have been read whole.
@@ -426,9 +428,19 @@ impl Landing<'_> {
         let (layouts, xattrs, entries, small_reads, cold_reads) = Default::default();
         let listed_in = self.answer.facts.page.as_ref().map(|page| page.dir);
         let is_mapped = view.is_mapped;
-        let mut inode =
-            Inode { attr, layouts, xattrs, is_mapped, entries, listed_in, small_reads, cold_reads };
+        let mut inode = Inode {
+            attr,
+            layouts,
+            xattrs,
+            is_mapped,
+            entries,
+            is_walked: Cell::new(false),
+            listed_in,
+            small_reads,
+            cold_reads,
+        };
         if let Some(old) = self.cache.take_inode(attr.ino) {
+            inode.is_walked = old.is_walked;
             inode.xattrs = old.xattrs.filter(|_| old.attr.version == attr.version);
             if old.attr.content_version == attr.content_version {
                 (inode.layouts, inode.entries) = (old.layouts, old.entries);

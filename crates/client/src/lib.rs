@@ -45,6 +45,7 @@ mod recall;
 mod request;
 mod runs;
 mod session;
+mod walk_ahead;
 mod watch;
 mod write;
 
@@ -120,6 +121,7 @@ struct Mount {
     last_replies: RefCell<Map<NodeId, detour::LastReply>>,
     cache: RefCell<cache::Cache>,
     scans: RefCell<Map<Ino, listing::Scan>>,
+    walk_ahead: RefCell<walk_ahead::WalkAhead>,
 
     /// The two names of each rename in flight.
     renames: RefCell<Vec<[Token; 2]>>,
@@ -155,6 +157,7 @@ impl Client {
             last_replies: RefCell::default(),
             cache: RefCell::default(),
             scans: RefCell::default(),
+            walk_ahead: RefCell::default(),
             renames: RefCell::default(),
             files: RefCell::default(),
             waiters: RefCell::default(),

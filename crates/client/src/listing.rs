@@ -66,6 +66,9 @@ impl Client {
 
     /// The entries whose cookies exceed `after`.
     pub async fn list(&self, dir: Ino, after: u64) -> Result<Listing> {
+        if !self.has_entries(dir, usize::MAX) {
+            self.join_prefetch(dir).await;
+        }
         let cached = self.cached(dir, |inode| {
             let first = (after.saturating_add(1), Name(Bytes::new()));
             let entries = inode.entries.as_ref()?.range(first..);
@@ -73,6 +76,7 @@ impl Client {
             Some(Listing { entries, last: true, parent: inode.attr.parent })
         });
         if let Some(listing) = cached {
+            self.note_walk(dir, None);
             return Ok(listing);
         }
         let names_only = after > 0 && self.is_to_list_names_only(dir);
@@ -82,6 +86,7 @@ impl Client {
         if after > 0 || !page.last {
             self.note_page(&page, names_only);
         }
+        self.note_walk(dir, None);
         let entries = page.entries.into_iter().map(|listed| (listed.name, listed.entry)).collect();
         Ok(Listing { entries, last: page.last, parent })
     }

@@ -46,11 +46,15 @@ impl Client {
 
     pub async fn lookup(&self, dir: Ino, name: &Name) -> Result<Option<Attr>> {
         let mut cached = self.cached_entry(dir, name);
+        if cached.is_none() && self.join_prefetch(dir).await {
+            cached = self.cached_entry(dir, name);
+        }
         for _ in 0..LOOKUP_TRIES {
             let (entry, attr) = match cached.take() {
                 Some(entry) => (entry, None),
                 None => self.ask_for_name(dir, name).await?,
             };
+            self.note_walk(dir, entry);
             match (entry, attr) {
                 (None, _) => return Ok(None),
                 (_, Some(attr)) => return Ok(Some(attr)),
@@ -64,10 +68,14 @@ impl Client {
     }
 
     async fn stat_on_the_way(&self, Entry { ino, kind }: Entry) -> Result<Attr> {
-        match kind {
-            Kind::Dir => self.attr_by(ino, Query::Enter { dir: ino }).await,
-            _ => self.stat(ino).await,
+        if kind != Kind::Dir {
+            return self.stat(ino).await;
         }
+        if let Some(attr) = self.cached_attr(ino) {
+            return Ok(attr);
+        }
+        self.join_prefetch(ino).await;
+        self.attr_by(ino, Query::Enter { dir: ino }).await
     }
 
     /// Gives the attributes too, if they came with the name.

@@ -20,7 +20,7 @@ const SWEEPS_PER_IDLE_CHECK: u32 = 60;
 /// A token that has not been used for this long goes back, so that writers need not recall it.
 const IDLE: Duration = Duration::from_secs(1800);
 /// Over the limit, the least recently used eighth goes back.
-const EVICTION_DIVISOR: usize = 8;
+pub(crate) const EVICTION_DIVISOR: usize = 8;
 const RETURN_BATCH: usize = 1024;
 /// Programs and renewals get a turn after each batch, unless the tokens are this many times too many.
 const OVERFLOW_FACTOR: usize = 2;

@@ -160,18 +160,35 @@ impl Client {
         loop {
             retries.patience.check(format_args!("shard {shard}"))?;
             let channel = self.channel(self.session().await?, shard);
-            let confirm = self.window().is_none();
-            let ask = Ask { header: self.header(&channel), confirm, query: query.clone() };
-            let flight = Flight::begin(&self.0.cache, shard);
-            let Some(answer) = self.attempt(&channel, &ask, &mut retries).await else { continue };
-            // Inside the window, a later leader cannot have answered anyone unless we know of it.
-            let believable = confirm || self.window().is_some();
-            if self.learn_term(shard, answer.stamp.term) && believable {
-                self.note_write_floors(&answer);
-                flight.learn(&answer, self.0.host.now());
+            if let Some(answer) = self.try_asking(&channel, query.clone(), &mut retries).await {
                 return answer.outcome.clone().map(|_| answer);
             }
         }
+    }
+
+    /// The same, with no second try.
+    pub(crate) async fn ask_once(&self, shard: ShardId, query: Query) -> Option<Answer> {
+        let channel = self.channel(self.usable_session()?, shard);
+        self.try_asking(&channel, query, &mut Retries::new(self, 0)).await
+    }
+
+    async fn try_asking(
+        &self,
+        channel: &Channel,
+        query: Query,
+        retries: &mut Retries<'_>,
+    ) -> Option<Answer> {
+        let confirm = self.window().is_none();
+        let ask = Ask { header: self.header(channel), confirm, query };
+        let flight = Flight::begin(&self.0.cache, channel.shard);
+        let answer = self.attempt(channel, &ask, retries).await?;
+        // Inside the window, a later leader cannot have answered anyone unless we know of it.
+        let believable = confirm || self.window().is_some();
+        (self.learn_term(channel.shard, answer.stamp.term) && believable).then(|| {
+            self.note_write_floors(&answer);
+            flight.learn(&answer, self.0.host.now());
+            answer
+        })
     }
 
     /// Numbers a change that will touch these tokens, all of them on `shard`.

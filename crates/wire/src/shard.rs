@@ -105,6 +105,9 @@ pub enum Query {
     Purge { ino: Ino },
     /// The file may be withheld from the sender, unless it has been shown it since the answer with this stamp.
     Close { ino: Ino, seen: Stamp },
+    /// From level 7: `Enter`, for a directory that no program has asked for yet. It gives `EAGAIN`
+    /// rather than recall, log or wait for anything, or grant what is likely to be recalled soon.
+    Prefetch { dir: Ino },
 }
 
 /// Changes something, at most once. A retry repeats `seq`, which counts from 1 per session and

@@ -98,6 +98,12 @@ impl HeatMap {
         self.0.get(token).is_some_and(|heat| heat.has_rivals(now) || heat.churns(now))
     }
 
+    /// Whether the inode is contended, or in the middle of a run of changes.
+    pub fn is_changing(&self, ino: Ino, now: Time) -> bool {
+        let heat = self.0.get(&Token::Inode(ino));
+        heat.is_some_and(|heat| heat.has_rivals(now) || now - heat.changed_at < PAUSE)
+    }
+
     /// Whether to grant a token that the session asks for.
     pub fn favours(&mut self, token: &Token, session: SessionId, now: Time) -> bool {
         let Some(heat) = self.0.get_mut(token) else { return true };

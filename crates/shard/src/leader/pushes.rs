@@ -131,14 +131,16 @@ impl Leader {
         met.is_some_and(|mut nodes| nodes.all(|node| node == session.node))
     }
 
+    /// The directory, number and destination of a notice that the mount has yet to be given.
+    pub(super) fn owed_notice(&self, node: NodeId) -> Option<(Ino, u64, Ino)> {
+        let known = self.acquaintances.borrow();
+        let is_owed = |it: &&Notice| it.owed_to.contains(&node) && it.until > self.host().now();
+        known.notices.iter().find(is_owed).map(|it| (it.ino, it.number, it.to))
+    }
+
     /// Wait for this before giving the mount an answer that may show directories.
     pub(super) async fn give_owed_notices(self: &Rc<Self>, node: NodeId) {
-        let next = || {
-            let known = self.acquaintances.borrow();
-            let is_owed = |it: &&Notice| it.owed_to.contains(&node) && it.until > self.host().now();
-            known.notices.iter().find(is_owed).map(|it| (it.ino, it.number, it.to))
-        };
-        while let Some((ino, notice, to)) = next() {
+        while let Some((ino, notice, to)) = self.owed_notice(node) {
             let push = Push(vec![(ino, Lasting::Moving { notice, to })]);
             let given = Box::pin(self.push_to(node, push));
             let _ = self.host().timeout(PUSH_LIMIT, given).await;
@@ -256,7 +258,7 @@ mod tests {
     fn any_mount_may_have_a_directory_whose_acquaintances_were_forgotten() {
         let mut known = Meetings { known_above: Some(1), ..Meetings::default() };
         let dir = |index| Ino::made_at(ShardId(3), index);
-        (2..MEETINGS_MAX as u64 + 3).for_each(|index| known.add(dir(index), NodeId(0)));
+        (2..MEETINGS_MAX as u64 + 3).for_each(|index| assert!(known.add(dir(index), NodeId(0))));
         assert_eq!([1, 2, 3].map(|it| known.may_have(dir(it), NodeId(0))), [true; 3]);
         assert_eq!([1, 2, 3].map(|it| known.may_have(dir(it), NodeId(1))), [true, true, false]);
     }

@@ -55,6 +55,10 @@ impl Leader {
             Query::Purge { ino } => Ok(self.purge(session, ino).await),
             Query::Settle { ino, version } => Ok(self.settle(session, ino, version).await),
             Query::Push { ino, what } => Ok(self.push(session, ino, what).await?),
+            Query::Prefetch { dir } => match self.prefetch(session, !ask.confirm, dir) {
+                Some(answer) => return Ok(answer),
+                None => Err(Errno::AGAIN),
+            },
             query => return self.describe(session, !ask.confirm, &query).await,
         };
         Ok(Report::new(&self, session, false).finish(outcome))
@@ -106,6 +110,23 @@ impl Leader {
             }
             self.check_session(session)?;
         }
+    }
+
+    /// What [`Self::describe`] would say to `Enter`, if it would say so at once.
+    fn prefetch(&self, session: SessionId, may_grant: bool, dir: Ino) -> Option<Answer> {
+        let (query, mut draft) = (Query::Enter { dir }, self.rehearsal());
+        let sender = Sender::keeping_all(session);
+        let is_free = may_grant
+            && self.phase.get() == Phase::Serving
+            && !self.heat.borrow().is_changing(dir, self.host().now())
+            && self.survey(&mut draft, session, &query).is_ok()
+            && !draft.inodes().any(|inode| self.withholds(inode, session.node))
+            && self.tokens.borrow().obstacles(sender, &draft.footprint).is_empty();
+        let mut report = is_free.then(|| Report::new(self, session, true))?;
+        let outcome = fill(&mut report, &mut draft, &query);
+        // To the mount, an answer that is kept back is one that was lost.
+        (self.check().is_ok() && self.owed_notice(session.node).is_none())
+            .then(|| report.finish(outcome))
     }
 
     /// Reads all that the answer must show, which leaves its footprint in the draft.

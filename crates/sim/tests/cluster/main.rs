@@ -34,4 +34,5 @@ mod times;
 mod tokens;
 mod trust;
 mod waits;
+mod walks;
 mod watchers;

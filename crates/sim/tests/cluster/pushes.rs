@@ -167,14 +167,14 @@ async fn give_away(s: &Stage, inos: &[Ino], uid: u32) -> (usize, Vec<Vec<Ino>>) 
 fn a_young_inodes_new_owner_costs_no_message_until_another_mount_has_seen_it() {
     play(async |s| {
         s.world.sleep(MINUTE).await;
-        for (place, kind) in [("frame", Kind::File), ("shot", Kind::Dir)] {
-            let ino = s.b.make(ROOT, &name(place), kind, 0).await.unwrap();
-            assert_eq!(give_away(s, &[ino], 1).await, (0, vec![]));
-            s.c.stat(ino).await.unwrap();
-            assert_eq!(give_away(s, &[ino], 2).await, (1, vec![]));
-            s.a.list(ROOT).await.unwrap();
-            s.a.lookup(ROOT, &name(place)).await.unwrap();
-            assert_eq!(give_away(s, &[ino], 3).await, (1, vec![vec![ino]]));
+        for kind in [Kind::File, Kind::Dir] {
+            for (number, viewer) in [&s.b, &s.c, &s.a].into_iter().enumerate() {
+                let ino =
+                    s.b.make(ROOT, &name(&format!("{kind:?}{number}")), kind, 0).await.unwrap();
+                viewer.stat(ino).await.unwrap();
+                let expected = [(0, vec![]), (1, vec![]), (1, vec![vec![ino]])];
+                assert_eq!(give_away(s, &[ino], 1).await, expected[number]);
+            }
         }
     });
 }
