@@ -14,6 +14,7 @@ use std::{
     time::Duration,
 };
 
+use baton_wire::shard::SMALL_DIRECTORY;
 use common::{Cluster, SHARD_REQUESTS, http_get};
 
 const KERNEL_REQUESTS: &str = "baton_mount_request_seconds_count";
@@ -154,6 +155,9 @@ fn common_calls_cost_no_more_requests_than_their_bounds() {
     let cluster = Cluster::up();
     let address = cluster.web_address(0);
     give_to_owner(&cluster.mount(1), 0o755);
+    // The subdirectories of a small root would be prefetched, and no call would be cold.
+    (0..SMALL_DIRECTORY)
+        .for_each(|n| fs::write(cluster.mount(1).join(format!("pad{n}")), "").unwrap());
     let users = BOUNDS.iter().flat_map(|&(name, call, owner, stranger)| {
         [(OWNER, owner), (STRANGER, stranger)].map(|(user, most)| (name, call, user, most))
     });
