@@ -16,6 +16,14 @@ impl BlockSet {
         self.0 = (self.bits() | mask(blocks)).to_le_bytes();
     }
 
+    pub fn remove(&mut self, blocks: Blocks) {
+        self.0 = (self.bits() & !mask(blocks)).to_le_bytes();
+    }
+
+    pub fn count(self) -> u32 {
+        self.bits().count_ones()
+    }
+
     pub fn contains(self, blocks: Blocks) -> bool {
         mask(blocks) & !self.bits() == 0
     }

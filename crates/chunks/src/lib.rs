@@ -8,13 +8,13 @@
 mod atlas;
 mod block_set;
 mod cache;
+mod disk_cache;
 mod fetch;
 mod hedge;
 mod loans;
 mod peers;
 mod place;
 mod prefetch;
-mod spill;
 mod write;
 
 use std::{ops::Range, rc::Rc};
@@ -31,10 +31,10 @@ pub use prefetch::{Destination, Nearness, Recipient};
 use crate::{
     atlas::Atlas,
     cache::{Cache, Run},
+    disk_cache::DiskCache,
     fetch::Fetcher,
     peers::Peers,
     prefetch::Prefetch,
-    spill::Spill,
     write::Writer,
 };
 
@@ -53,7 +53,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { memory_bytes: 256 << 20, disk_bytes: 128 << 30, prefetch_bytes_per_second: 8 << 20 }
+        Self { memory_bytes: 256 << 20, disk_bytes: u64::MAX, prefetch_bytes_per_second: 8 << 20 }
     }
 }
 
@@ -75,7 +75,7 @@ struct Parts {
     writer: Writer,
     fetcher: Fetcher,
     cache: Cache,
-    spill: Spill,
+    disk_cache: DiskCache,
     prefetching: Gate,
     prefetch: Prefetch,
 }
@@ -89,13 +89,13 @@ impl Chunks {
             writer: Writer::new(rpc.clone(), atlas.clone(), peers.clone()),
             fetcher: Fetcher::new(rpc.clone(), atlas, peers),
             cache: Cache::new(config.memory_bytes),
-            spill: Spill::new(rpc.host().clone(), config.disk_bytes),
+            disk_cache: DiskCache::new(rpc.host().clone(), &config),
             prefetching: Gate::new(PREFETCH_MAX),
             prefetch: Prefetch::new(&config),
         });
         let keeper = parts.clone();
         rpc.host().spawn(async move {
-            join(keeper.spill.keep(), keeper.spill.weed(&keeper.fetcher)).await;
+            join(keeper.disk_cache.keep(), keeper.disk_cache.weed(&keeper.fetcher)).await;
         });
         let lender = parts.clone();
         rpc.serve_with(move |_, BorrowBlocks { blocks }, _| {
@@ -123,7 +123,7 @@ impl Chunks {
 
     /// For this long, reading is slowed to the pace at which the disk cache can keep all of it.
     pub fn keep_all_for(&self, time: std::time::Duration) {
-        self.0.spill.be_thorough_for(time);
+        self.0.disk_cache.be_thorough_for(time);
     }
 
     /// The number in the next chunk's name. A session's numbers must only rise.
@@ -207,7 +207,7 @@ impl Chunks {
         if permit.is_none() {
             self.0.prefetch.missed(run.blocks, self.0.host.now());
         }
-        if let Some(image) = self.0.spill.read_cached(run.blocks) {
+        if let Some(image) = self.0.disk_cache.read_cached(run.blocks) {
             return self.0.cache.fill(&run, Ok(image), permit.is_some());
         }
         let parts = self.0.clone();
@@ -222,11 +222,11 @@ impl Chunks {
 
 impl Parts {
     async fn fill(&self, run: Rc<Run>, ahead: bool) {
-        if let Some(image) = self.spill.read(run.blocks).await {
+        if let Some(image) = self.disk_cache.read(run.blocks).await {
             return self.cache.fill(&run, Ok(image), ahead);
         }
-        if self.spill.is_thorough() {
-            self.spill.await_room().await;
+        if self.disk_cache.is_thorough() {
+            self.disk_cache.await_room().await;
         }
         self.keep(&run, self.fetch(run.blocks).await, ahead);
     }
@@ -245,7 +245,7 @@ impl Parts {
     fn keep(&self, run: &Rc<Run>, image: Result<Bytes, ReadError>, ahead: bool) {
         self.cache.fill(run, image, ahead);
         if let Some(image) = run.ready().filter(|_| !self.fetcher.is_local(run.blocks.chunk)) {
-            self.spill.offer(run.blocks, image);
+            self.disk_cache.offer(run.blocks, image);
         }
     }
 

@@ -161,12 +161,12 @@ impl Parts {
             changed.until(|| !candidates.borrow().is_empty()).await;
             self.await_time(Prefetch::turn_at).await;
             let Some(chunk) = candidates.borrow_mut().take_best(self.host.now()) else { continue };
-            let shuns_kernel = self.prefetch.given(chunk).was_lost || self.spill.is_thorough();
+            let shuns_kernel = self.prefetch.given(chunk).was_lost || self.disk_cache.is_thorough();
             match recipient.destination(chunk) {
                 Some(Destination::Kernel) if !shuns_kernel => {
                     self.fetch_chunk(chunk, Destination::Kernel).await
                 }
-                Some(_) if self.spill.takes_blocks() && !self.fetcher.is_local(chunk) => {
+                Some(_) if self.disk_cache.takes_blocks() && !self.fetcher.is_local(chunk) => {
                     self.fetch_chunk(chunk, Destination::Disk).await
                 }
                 _ => {}
@@ -181,12 +181,12 @@ impl Parts {
             !self.cache.has(chunk, first)
                 && !match destination {
                     Destination::Kernel => self.prefetch.given(chunk).blocks.contains(block),
-                    Destination::Disk => self.spill.has(block),
+                    Destination::Disk => self.disk_cache.has(block),
                 }
         };
         let mut rest = 0..Blocks::all(chunk).end;
         while rest.clone().any(lacks) {
-            self.spill.await_room().await;
+            self.disk_cache.await_room().await;
             let room = self.prefetch.staging.enter(u64::from(PIECE_BLOCKS) * BLOCK as u64).await;
             self.await_time(Prefetch::turn_at).await;
             let Some(first) = rest.find(|block| lacks(*block)) else { return };
@@ -199,7 +199,7 @@ impl Parts {
     }
 
     async fn fetch_piece(self: Rc<Self>, run: Rc<Run>, destination: Destination, room: Permit) {
-        let image = match self.spill.read(run.blocks).await {
+        let image = match self.disk_cache.read(run.blocks).await {
             Some(image) => Ok(image),
             None => self.fetch(run.blocks).await,
         };
@@ -222,7 +222,7 @@ impl Parts {
             let pieces = std::iter::from_fn(|| staged.borrow_mut().pop_front());
             for (run, _room) in pieces.take(HANDED_IN_A_ROW) {
                 let image = run.ready().expect("only pieces that have come are staged");
-                if !self.spill.is_thorough() && recipient.offer(run.blocks, &image) {
+                if !self.disk_cache.is_thorough() && recipient.offer(run.blocks, &image) {
                     self.prefetch.note_given(run.blocks);
                     self.cache.forget(&run);
                 } else {

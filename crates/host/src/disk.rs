@@ -24,6 +24,12 @@ pub trait Disk: Send + Sync {
     /// Makes the creations, renames and removals in a directory durable.
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
+    /// Says how much of the used space is a cache's, which gives way to whatever else needs it.
+    fn set_reclaimable(&self, _bytes: u64) {}
+    /// What any of the node's roles last said of that. Neither call blocks.
+    fn reclaimable(&self) -> u64 {
+        0
+    }
     /// Whether a call by any of the node's roles is waiting for the end of a shortage: of room,
     /// descriptors or memory. This never blocks.
     fn is_short(&self) -> bool {
@@ -57,6 +63,11 @@ pub trait File: Send + Sync {
     fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
     /// Makes the bytes and the size durable, but not the name.
     fn sync(&self) -> io::Result<()>;
+    /// Sends what has been written to the device, after any sync that the node is waiting for. It
+    /// promises nothing, and so need cost neither a journal commit nor a flush of the device's cache.
+    fn write_back(&self) -> io::Result<()> {
+        self.sync()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -10,9 +10,17 @@ use std::{
     fs::{self, DirBuilder, OpenOptions},
     io::{self, IoSliceMut},
     num::NonZeroU64,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    },
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
 };
 
 use baton_host::{Disk, File, Space};
@@ -24,10 +32,17 @@ use rustix::{
 pub(crate) use self::patient::{Patience, Shortages};
 use self::{ballast::Ballast, tenure::Tenure};
 
+/// How often, and for how long each time, a write-back lets syncs go first. They may never pause.
+const YIELDS_MAX: usize = 8;
+const YIELD: Duration = Duration::from_micros(250);
+
 /// A data directory that no other process is using. Only its owner can read what is put there.
 pub struct DataDir {
     root: PathBuf,
     ballast: Ballast,
+    reclaimable: AtomicU64,
+    /// How many of its files are being synced.
+    syncs: Arc<AtomicU64>,
     _tenure: Tenure,
 }
 
@@ -36,7 +51,8 @@ impl DataDir {
     pub fn lock(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         create_dirs(&root)?;
-        Ok(Self { _tenure: Tenure::take(&root)?, ballast: Ballast::default(), root })
+        let (ballast, reclaimable, syncs) = Default::default();
+        Ok(Self { _tenure: Tenure::take(&root)?, ballast, reclaimable, syncs, root })
     }
 
     /// Changes nothing, and fails if [`Self::lock`] would refuse the directory for its owner or mode.
@@ -60,7 +76,10 @@ impl Disk for DataDir {
     fn open(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(create).mode(0o600);
-        Ok(Arc::new(DataFile(options.open(self.root.join(path))?)))
+        Ok(Arc::new(DataFile {
+            file: options.open(self.root.join(path))?,
+            syncs: self.syncs.clone(),
+        }))
     }
 
     fn read_device(&self, path: &str, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -121,6 +140,14 @@ impl Disk for DataDir {
         Ok(Space { total: stats.f_blocks * stats.f_frsize, free: stats.f_bavail * stats.f_frsize })
     }
 
+    fn set_reclaimable(&self, bytes: u64) {
+        self.reclaimable.store(bytes, Relaxed);
+    }
+
+    fn reclaimable(&self) -> u64 {
+        self.reclaimable.load(Relaxed)
+    }
+
     fn restore_ballast(&self, state_bytes: u64) {
         let _a_node_runs_without =
             self.space().and_then(|it| self.ballast.restore(&self.root, it, state_bytes));
@@ -172,7 +199,10 @@ fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(format!("a sync failed: {error}"))
 }
 
-struct DataFile(fs::File);
+struct DataFile {
+    file: fs::File,
+    syncs: Arc<AtomicU64>,
+}
 
 impl DataFile {
     /// For file systems that cannot punch holes.
@@ -190,29 +220,29 @@ impl DataFile {
 
 impl File for DataFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> bool {
         let wanted = buffer.len();
-        preadv2(&self.0, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
+        preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
             == Ok(wanted)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn drop_cached(&self, offset: u64, len: u64) {
-        let _only_advice = fadvise(&self.0, offset, NonZeroU64::new(len), Advice::DontNeed);
+        let _only_advice = fadvise(&self.file, offset, NonZeroU64::new(len), Advice::DontNeed);
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size)
     }
 
     fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
@@ -220,14 +250,27 @@ impl File for DataFile {
             return Ok(());
         }
         let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match fallocate(&self.0, mode, offset, len) {
+        match fallocate(&self.file, mode, offset, len) {
             Err(Errno::OPNOTSUPP) => self.write_zeros(offset, len),
             result => Ok(result?),
         }
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data().map_err(failed_sync)
+        self.syncs.fetch_add(1, Relaxed);
+        let outcome = self.file.sync_data();
+        self.syncs.fetch_sub(1, Relaxed);
+        outcome.map_err(failed_sync)
+    }
+
+    fn write_back(&self) -> io::Result<()> {
+        for _ in (0..YIELDS_MAX).take_while(|_| self.syncs.load(Relaxed) > 0) {
+            thread::sleep(YIELD);
+        }
+        let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: it is given no memory.
+        let outcome = unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) };
+        if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 }
 

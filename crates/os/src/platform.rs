@@ -28,8 +28,8 @@ pub(crate) struct OsPlatform {
 fn disk_threads(role: Role) -> usize {
     match role {
         Role::Council | Role::Admin => 4,
-        Role::Shard | Role::Mount => 8,
-        Role::Store => 32,
+        Role::Shard => 8,
+        Role::Store | Role::Mount => 32,
     }
 }
 

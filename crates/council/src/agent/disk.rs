@@ -257,7 +257,9 @@ impl Agent {
                 present.get(SHARD_DIR).map_or(Ok(()), |dir| disk.sync_dir(dir))?;
                 disk.sync_dir("")?;
             }
-            Ok::<_, io::Error>((present, disk.space()?))
+            let mut space = disk.space()?;
+            space.free = space.total.min(space.free + disk.reclaimable());
+            Ok::<_, io::Error>((present, space))
         };
         self.vitals.expect_progress(Role::Council);
         let (present, space) = self.host().blocking(survey).await?;

@@ -142,6 +142,14 @@ impl Disk for Patient<dyn Disk> {
         self.persist(|| self.inner.space())
     }
 
+    fn set_reclaimable(&self, bytes: u64) {
+        self.inner.set_reclaimable(bytes);
+    }
+
+    fn reclaimable(&self) -> u64 {
+        self.inner.reclaimable()
+    }
+
     fn restore_ballast(&self, state_bytes: u64) {
         self.inner.restore_ballast(state_bytes);
     }
@@ -186,6 +194,10 @@ impl File for Patient<dyn File> {
 
     fn sync(&self) -> io::Result<()> {
         self.inner.sync()
+    }
+
+    fn write_back(&self) -> io::Result<()> {
+        self.inner.write_back()
     }
 }
 

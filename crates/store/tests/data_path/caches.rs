@@ -64,7 +64,7 @@ fn rot_in_the_disk_cache_is_only_a_miss() {
         let mut rng = farm.world.rng();
         for (path, size) in cached(&farm) {
             farm.world.flip_byte(READER, &path, rng.below(size));
-            farm.world.flip_byte(READER, &path, rng.below(40));
+            farm.world.flip_byte(READER, &path, rng.below(600));
         }
         restart(&farm).assert_reads(&written);
     }
@@ -78,6 +78,101 @@ fn the_disk_cache_keeps_to_its_size_and_gives_way_as_the_disk_fills() {
     farm.world.set_disk_faults(READER, DiskFaults { capacity, ..DiskFaults::default() });
     farm.world.run_for(secs(2));
     assert!(farm.used(READER.0) < 2 * MIB * 9 / 10, "{:?}", cached(&farm));
+}
+
+#[test]
+fn the_disk_cache_keeps_all_that_is_read_at_full_speed() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(24, 4 * MIB);
+    farm.mount_with(READER, Config::default()).assert_reads(&written);
+    farm.world.run_for(secs(3));
+    farm.world.disk(READER).sync_dir("cache").unwrap();
+    restart(&farm).assert_reads(&written);
+    assert_eq!(store_reads(&farm), 0);
+}
+
+#[test]
+fn tiles_take_only_their_own_space_and_join_up_in_the_disk_cache() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(2, 4 * MIB);
+    for half in 0..2 {
+        let mount = farm.mount_with(READER, Config { memory_bytes: 0, ..Config::default() });
+        for tile in (half..64).step_by(2) {
+            for (chunk, _) in &written {
+                farm.world.block_on(mount.chunks.get(*chunk, tile << 16, 1 << 16)).unwrap();
+            }
+        }
+        farm.world.run_for(secs(3));
+        assert_eq!(farm.used(READER.0) / MIB, 4 + 4 * half as usize);
+        farm.world.disk(READER).sync_dir("cache").unwrap();
+        farm.world.power_cut(READER);
+        farm.start(READER.0);
+    }
+    restart(&farm).assert_reads(&written);
+    assert_eq!(store_reads(&farm), 0);
+}
+
+#[test]
+fn a_power_cut_amid_the_disk_caches_writes_costs_only_one_more_fetch() {
+    for seed in 0..20 {
+        let farm = Farm::new(seed, 4, &[[0, 1, 2]]);
+        let written = farm.mount(HEAD).write(4, MIB + 5000);
+        let mount = farm.mount_with(READER, Config::default());
+        mount.assert_reads(&written[..1]);
+        farm.world.run_for(secs(3));
+        farm.world.disk(READER).sync_dir("cache").unwrap();
+        // A real write-back makes nothing durable either.
+        let faults =
+            DiskFaults { lost_writes: 1.0, bad_syncs_in: "cache", ..DiskFaults::default() };
+        farm.world.set_disk_faults(READER, faults);
+        mount.assert_reads(&written);
+        farm.world.run_for(secs(3));
+        farm.world.set_disk_faults(READER, DiskFaults::default());
+        restart(&farm).assert_reads(&written);
+        assert!(store_reads(&farm) > 0);
+        farm.world.run_for(secs(3));
+        farm.world.disk(READER).sync_dir("cache").unwrap();
+        restart(&farm).assert_reads(&written);
+        assert_eq!(store_reads(&farm), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_scan_does_not_evict_what_is_being_reused_from_the_disk_cache() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let written = farm.mount(HEAD).write(300, 100 * KIB);
+    let config = Config { memory_bytes: 0, disk_bytes: 8 * MIB as u64, ..Config::default() };
+    let (mount, hot) = (farm.mount_with(READER, config), [1, 7].map(|at| written[at].clone()));
+    for scan in written.chunks(20) {
+        mount.assert_reads(scan);
+        farm.world.run_for(secs(2));
+        farm.world.reset_counters();
+        mount.assert_reads(&hot);
+        assert_eq!(store_reads(&farm), 0);
+        assert!(farm.used(READER.0) < 9 * MIB);
+    }
+}
+
+#[test]
+fn by_default_the_disk_cache_takes_most_of_the_free_space() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let faults = DiskFaults { capacity: 32 * MIB as u64, ..DiskFaults::default() };
+    farm.world.set_disk_faults(READER, faults);
+    let written = farm.mount(HEAD).write(64, MIB);
+    farm.mount_with(READER, Config::default()).assert_reads(&written);
+    farm.world.run_for(secs(3));
+    assert!((24 * MIB..28 * MIB).contains(&farm.used(READER.0)), "{:?}", cached(&farm));
+}
+
+#[test]
+fn an_older_releases_cache_files_are_deleted() {
+    let farm = Farm::new(1, 4, &[[0, 1, 2]]);
+    let disk = farm.world.disk(READER);
+    disk.create_dir("cache").unwrap();
+    disk.open("cache/000000000007.v1", true).unwrap().write_at(&[1; 100_000], 0).unwrap();
+    let _mount = farm.mount_with(READER, Config::default());
+    farm.world.run_for(secs(1));
+    assert_eq!(cached(&farm), []);
 }
 
 #[test]
