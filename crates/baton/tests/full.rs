@@ -92,6 +92,23 @@ fn a_full_cluster_gives_enospc_loses_nothing_and_recovers_when_files_are_deleted
 }
 
 #[test]
+fn the_read_caches_space_is_reported_as_free() {
+    let cluster = Small::up(&[DISK_MIB; NODES]);
+    for number in (1..200).step_by(NODES) {
+        cluster.write(number).unwrap();
+        fs::read(cluster.path(0, number)).unwrap();
+    }
+    within(PATIENCE, || {
+        let disk = rustix::fs::statvfs(cluster.dir().join("data/0")).unwrap();
+        let cache = fs::read_dir(cluster.dir().join("data/0/cache")).unwrap().flatten();
+        let cached: u64 = cache.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
+        let reported = common::load::status(&cluster)["nodes"][0]["free_bytes"].as_u64()?;
+        let error = reported.abs_diff(disk.f_bavail * disk.f_frsize + cached);
+        (cached > 4 * MIB as u64 && error < cached / 2).then_some(())
+    });
+}
+
+#[test]
 fn the_read_cache_gives_its_space_up_before_any_write_is_refused() {
     let cluster = Small::up(&[DISK_MIB; NODES]);
     let cached = || {
@@ -103,9 +120,12 @@ fn the_read_cache_gives_its_space_up_before_any_write_is_refused() {
         fs::read(cluster.path(0, number)).unwrap();
     }
     within(PATIENCE, || (cached() > 4).then_some(()));
-    // This leaves less than a tenth, but more than the twentieth and a chunk that the store needs.
-    cluster.sh("free=$(df -m --output=avail data/0 | tail -1)
-        fallocate -l $((free - 20))M data/0/ballast");
-    within(PATIENCE, || (cached() == 0).then_some(()));
-    assert_eq!(common::load::status(&cluster)["nodes"][0]["full"], false);
+    // It gives up only as much as it must, so whatever it frees is taken until it has nothing.
+    within(PATIENCE, || {
+        // This leaves less than a tenth, but more than the twentieth and a chunk that the store needs.
+        cluster.sh("free=$(df -m --output=avail data/0 | tail -1)
+            [ $free -le 20 ] || fallocate -l $((free - 20))M $(mktemp -p data/0)");
+        assert_eq!(common::load::status(&cluster)["nodes"][0]["full"], false);
+        (cached() == 0).then_some(())
+    });
 }

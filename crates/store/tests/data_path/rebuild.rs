@@ -191,7 +191,8 @@ fn a_rebuild_yields_while_a_program_uses_its_sources() {
         let started = farm.world.now();
         while !farm.is_whole() {
             mount.assert_reads(&written[..if is_in_use { 10 } else { 0 }]);
-            farm.world.run_for(ms(50));
+            // An idle rebuild takes only about two such rounds, so its end is looked for more often.
+            (0..50).take_while(|_| !farm.is_whole()).for_each(|_| farm.world.run_for(ms(1)));
         }
         farm.world.now() - started
     };
