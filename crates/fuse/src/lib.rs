@@ -23,6 +23,7 @@ mod descent;
 mod follow;
 mod handover;
 mod kernel;
+mod knobs;
 mod life;
 mod ops;
 mod session;
