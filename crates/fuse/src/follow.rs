@@ -19,7 +19,6 @@ use crate::kernel::{
     aside,
     request::{Op, Request},
 };
-use crate::knobs::{self, count, has};
 
 /// A thread is followed once it has made this many requests with no other thread's between them.
 const STREAK_MIN: u32 = 8;
@@ -42,10 +41,6 @@ pub struct Follower {
     last_active: Cell<Option<Instant>>,
     /// Requests until the next look.
     next_look: Cell<u32>,
-    look_every: Cell<u32>,
-    crowded_for: Cell<Duration>,
-    pending: Cell<u32>,
-    is_polling: Cell<bool>,
     /// The caller's `/proc/PID/stat`.
     status: RefCell<Option<(u32, File)>>,
     pinned_to: Cell<Option<usize>>,
@@ -61,51 +56,20 @@ impl Follower {
         if request.pid == 0 || matches!(op, Op::Forget(_) | Op::Release { .. }) {
             return;
         }
-        count(0);
-        let waited = knobs::WAITED.take();
-        if waited {
-            count(2)
-        }
-        if let Some(back_at) = aside::take_rescue() {
-            count(4);
-            if has(knobs::NEW) {
-                self.unpin();
-                self.next_look.set(0);
-            }
-            if now - back_at < AT_ONCE && !(has(knobs::NEW) && waited) {
-                count(5);
-                self.is_shunned.set(false);
-                let again = self
-                    .crowded_until
-                    .get()
-                    .is_some_and(|end| now < end + Duration::from_millis(100));
-                self.crowded_for.update(|it| {
-                    if again { (it * 8).clamp(GAP_MAX, CROWDED_FOR) } else { GAP_MAX }
-                });
-                self.crowded_until.set(Some(
-                    now + if has(knobs::NEW) { self.crowded_for.get() } else { CROWDED_FOR / 8 },
-                ));
-            }
-        }
-        if self.pinned_to.get().is_some() {
-            count(1)
-        }
-        if has(knobs::NEW) && waited && aside::is_wanted() {
-            self.next_look.set(0);
+        if aside::take_rescue().is_some_and(|back_at| now - back_at < AT_ONCE) {
+            // This request was waiting while some other thread had the CPU.
+            self.is_shunned.set(false);
+            self.crowded_until.set(Some(now + CROWDED_FOR));
         }
         let is_bulk = matches!(op, Op::Read(io) | Op::Write(io, _) if io.size >= BULK);
         let is_late = self.last_active.replace(Some(now)).is_none_or(|last| now - last > GAP_MAX);
         if self.caller.replace(request.pid) != request.pid || is_bulk || is_late {
-            count(6);
             self.streak.set(0);
             self.next_look.set(0);
             return self.unpin();
         }
         self.streak.update(|streak| streak.saturating_add(1));
-        if self.streak.get() >= STREAK_MIN && has(knobs::POLL) && !self.is_polling.replace(true) {
-            tokio::task::spawn_local(self.clone().poll());
-        }
-        if !has(knobs::OFF) && self.streak.get() >= if has(knobs::EAGER) { 2 } else { STREAK_MIN } {
+        if self.streak.get() >= STREAK_MIN {
             match self.next_look.get().checked_sub(1) {
                 Some(left) => self.next_look.set(left),
                 None if is_safe_to_look(op) => self.join_caller(now),
@@ -116,28 +80,14 @@ impl Follower {
 
     /// Runs a request that could not be answered at once.
     pub async fn see_through(self: Rc<Self>, serving: impl Future<Output = ()>) {
-        self.pending.update(|it| it + 1);
         serving.await;
-        self.pending.update(|it| it - 1);
         // The caller has slept, and may have woken elsewhere.
         self.next_look.set(0);
         self.last_active.set(Some(Instant::now()));
     }
 
-    async fn poll(self: Rc<Self>) {
-        let limit = || Duration::from_micros(if self.pending.get() > 0 { 5000 } else { 300 });
-        while self.last_active.get().is_some_and(|it| it.elapsed() < limit()) {
-            aside::tick();
-            tokio::task::yield_now().await;
-            std::thread::yield_now();
-        }
-        self.is_polling.set(false);
-    }
-
     fn join_caller(self: &Rc<Self>, now: Instant) {
-        count(7);
-        self.look_every.update(|it| (it * 2 + 1).min(64));
-        self.next_look.set(if has(knobs::NEW) { self.look_every.get() } else { LOOK_EVERY });
+        self.next_look.set(LOOK_EVERY);
         let Some(cpu) = self.callers_cpu().filter(|cpu| Some(*cpu) != self.pinned_to.get()) else {
             return;
         };
@@ -147,15 +97,10 @@ impl Follower {
         }
         let mut only = CpuSet::new();
         only.set(cpu);
-        let is_roomy = self.crowded_until.get().is_none_or(|end| end < now);
-        if has(knobs::NEW) && is_roomy && !self.is_shunned.get() {
-            self.look_every.set(0);
-            self.next_look.set(0);
-        }
-        if (has(knobs::EAGER) || self.pinned_to.get().is_some()) && is_roomy {
+        if self.pinned_to.get().is_some() && self.crowded_until.get().is_none_or(|end| end < now) {
             self.is_shunned.set(true);
         }
-        aside::want(self.is_shunned.get() && !has(knobs::NO_ASIDE));
+        aside::want(self.is_shunned.get());
         if sched_setaffinity(None, &only).is_ok() && self.pinned_to.replace(Some(cpu)).is_none() {
             tokio::task::spawn_local(self.clone().unpin_when_quiet());
         }
@@ -202,7 +147,7 @@ fn is_safe_to_look(op: &Op) -> bool {
 }
 
 /// The main thread is never pinned, so its CPUs are the process's.
-pub fn allowed() -> Option<CpuSet> {
+fn allowed() -> Option<CpuSet> {
     sched_getaffinity(Some(rustix::process::getpid())).ok()
 }
 

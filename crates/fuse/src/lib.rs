@@ -23,7 +23,6 @@ mod descent;
 mod follow;
 mod handover;
 mod kernel;
-mod knobs;
 mod life;
 mod ops;
 mod session;

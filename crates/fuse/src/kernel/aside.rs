@@ -19,7 +19,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::knobs::{self, has};
 use libc::{SCHED_IDLE, SCHED_OTHER};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -55,30 +54,13 @@ struct Watched {
 pub fn want(is_wanted: bool) {
     ASIDE.with(|aside| {
         let aside = aside.get_or_init(|| Aside::start().ok()).as_ref();
-        if let Some(aside) = aside.filter(|it| !is_wanted && it.watched.is_aside.load(SeqCst)) {
-            aside.come_back();
-        }
         IS_WANTED.set(is_wanted && aside.is_some_and(|it| it.watched.is_watching.load(SeqCst)));
     });
 }
 
 /// When this thread got back to work, if the watchdog has had to step in since the last call.
 pub fn take_rescue() -> Option<Instant> {
-    with_aside(|aside| {
-        aside.notice_rescue();
-        aside.rescued_at.take()
-    })?
-}
-pub fn is_wanted() -> bool {
-    IS_WANTED.get()
-}
-pub fn tick() {
-    with_aside(|it| {
-        it.notice_rescue();
-        if it.watched.is_aside.load(SeqCst) {
-            it.leave()
-        }
-    });
+    with_aside(|aside| aside.rescued_at.take())?
 }
 
 /// Runs `write`, which must take no lock that another thread of ours could want.
@@ -88,7 +70,7 @@ pub fn for_reply<T>(write: impl FnOnce() -> T) -> T {
     }
     with_aside(Aside::leave);
     let outcome = write();
-    with_aside(if has(knobs::STAY) { Aside::notice_rescue } else { Aside::come_back });
+    with_aside(Aside::come_back);
     outcome
 }
 
@@ -115,21 +97,16 @@ impl Aside {
     /// The flag goes up first. So either the timer has yet to fire, and the watchdog will see the
     /// flag, or we see here that it is due, and set it again.
     fn leave(&self) {
-        let was_aside = self.watched.is_aside.swap(true, SeqCst);
+        self.watched.is_aside.store(true, SeqCst);
         let now = Instant::now();
         if self.timer_set_at.get().is_none_or(|set_at| now - set_at >= ABSENCE_MAX / 2) {
             self.timer_set_at.set(self.watched.set_timer().then_some(now));
         }
-        if !was_aside && self.timer_set_at.get().is_some() {
+        if self.timer_set_at.get().is_some() {
             set_policy(0, SCHED_IDLE, 0);
         }
     }
 
-    fn notice_rescue(&self) {
-        if self.watched.was_rescued.load(SeqCst) {
-            self.come_back()
-        }
-    }
     fn come_back(&self) {
         set_policy(0, SCHED_OTHER, 0);
         self.watched.is_aside.store(false, SeqCst);
@@ -165,14 +142,6 @@ impl Watched {
             if self.is_aside.load(SeqCst) {
                 self.was_rescued.store(true, SeqCst);
                 set_policy(self.thread, SCHED_OTHER, 0);
-                if has(knobs::NEW)
-                    && let Some(all) = crate::follow::allowed()
-                {
-                    let _ = rustix::thread::sched_setaffinity(
-                        rustix::process::Pid::from_raw(self.thread),
-                        &all,
-                    );
-                }
                 // The thread may have been stopped just before it lowered its priority.
                 self.set_timer();
             }

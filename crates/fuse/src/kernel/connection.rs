@@ -75,10 +75,7 @@ impl Connection {
             let mut ready = self.device.ready(Interest::READABLE | Interest::ERROR).await?;
             match rustix::io::read(self.device.get_ref(), &mut self.buffer[..]) {
                 Ok(len) => return Ok(Some(&self.buffer[..len])),
-                Err(OsError::AGAIN) => {
-                    crate::knobs::WAITED.set(true);
-                    ready.clear_ready()
-                }
+                Err(OsError::AGAIN) => ready.clear_ready(),
                 // The caller gave up before we had read its request.
                 Err(OsError::NOENT | OsError::INTR) => {}
                 Err(OsError::NODEV | OsError::CONNABORTED) => return Ok(None),

@@ -226,12 +226,6 @@ impl Filesystem {
         self.uses.add(attr.ino, handle.0, flags);
         // We drop old pages ourselves: the kernel would let a second opener at them meanwhile.
         let flags = flag::OPENED_KEEP_CACHE | if direct { flag::OPENED_DIRECT_IO } else { 0 };
-        let flags = flags
-            | if !direct && crate::knobs::has(crate::knobs::NO_FLUSH) {
-                flag::OPENED_NO_FLUSH
-            } else {
-                0
-            };
         abi::OpenOut { handle: handle.0, flags, padding: 0 }
     }
 
