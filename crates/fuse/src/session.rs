@@ -66,7 +66,11 @@ impl Session {
 
     async fn read(&mut self, is_parking: bool) -> io::Result<()> {
         let mut turn_began = Instant::now();
-        while let Some(message) = self.connection.next().await? {
+        while let Some((message, has_waited)) = self.connection.next().await? {
+            if has_waited {
+                turn_began = Instant::now();
+                self.server.follower.waited();
+            }
             let cut_short = || io::Error::other("a FUSE request had no header");
             let (request, op) = request::decode(message).ok_or_else(cut_short)?;
             if is_parking && !self.server.cannot_wait(&request, &op) {

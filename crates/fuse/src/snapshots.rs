@@ -53,7 +53,7 @@ impl SnapshotMount {
 }
 
 async fn serve(mut connection: Connection, server: Rc<Server>) -> io::Result<()> {
-    while let Some(message) = connection.next().await? {
+    while let Some((message, _)) = connection.next().await? {
         if let Some((request, op)) = request::decode(message) {
             server.begin(request, op);
         }

@@ -95,6 +95,7 @@ impl Pool {
     }
 
     fn start_thread(self: &Arc<Self>) -> io::Result<()> {
+        leave_idle_class();
         let pool = self.clone();
         thread::Builder::new().name(self.name.clone()).spawn(move || pool.work()).map(drop)
     }
@@ -142,6 +143,19 @@ impl Pool {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// A mount's thread may be standing aside for a program. A thread that it started so would starve, and
+/// might never get to change that. The main thread's class is the operator's choice.
+fn leave_idle_class() {
+    let [idle, usual] = [libc::SCHED_IDLE, libc::SCHED_OTHER].map(libc::c_long::from);
+    // SAFETY: the calls only read the priority, which is all that the kernel's structure holds.
+    unsafe {
+        let class_of = |thread: u32| libc::syscall(libc::SYS_sched_getscheduler, thread);
+        if class_of(0) == idle && class_of(std::process::id()) == usual {
+            libc::syscall(libc::SYS_sched_setscheduler, 0, usual, &0);
+        }
     }
 }
 

@@ -4,8 +4,10 @@
 //! are on it. But a CPU that runs only `SCHED_IDLE` threads counts as idle, so the reply is written
 //! in that class. The caller then takes the CPU at once, and gives it back with its next request.
 //!
-//! If it makes none, or someone else takes the CPU, we would starve, and the session's renewals with
-//! us. A watchdog therefore restores our priority after [`ABSENCE_MAX`].
+//! Changing class twice costs more than most requests do, so we stay in it from one reply to the next.
+//!
+//! If the caller makes no request, or someone else takes the CPU, we would starve, and the session's renewals
+//! with us. After [`ABSENCE_MAX`] a watchdog therefore gives us our priority back, and our other CPUs.
 
 use std::{
     cell::{Cell, OnceCell},
@@ -20,9 +22,13 @@ use std::{
 };
 
 use libc::{SCHED_IDLE, SCHED_OTHER};
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
+use rustix::{
+    process::{Pid, getpid},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+    time::{
+        Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+        timerfd_settime,
+    },
 };
 
 /// The longest that we stay aside. The timer is set anew when half of it has passed.
@@ -56,22 +62,49 @@ pub fn want(is_wanted: bool) {
         let aside = aside.get_or_init(|| Aside::start().ok()).as_ref();
         IS_WANTED.set(is_wanted && aside.is_some_and(|it| it.watched.is_watching.load(SeqCst)));
     });
+    if !is_wanted {
+        with_aside(Aside::come_back);
+    }
 }
 
 /// When this thread got back to work, if the watchdog has had to step in since the last call.
 pub fn take_rescue() -> Option<Instant> {
-    with_aside(|aside| aside.rescued_at.take())?
+    with_aside(|aside| {
+        aside.notice_rescue();
+        aside.rescued_at.take()
+    })?
 }
 
-/// Runs `write`, which must take no lock that another thread of ours could want.
 pub fn for_reply<T>(write: impl FnOnce() -> T) -> T {
     if !IS_WANTED.get() {
         return write();
     }
     with_aside(Aside::leave);
     let outcome = write();
-    with_aside(Aside::come_back);
+    with_aside(Aside::notice_rescue);
     outcome
+}
+
+/// Runs `start`, whose new process must inherit neither the idle class nor a pin.
+pub fn for_spawn<T>(start: impl FnOnce() -> T) -> T {
+    with_aside(Aside::come_back);
+    let cpus = sched_getaffinity(None);
+    run_anywhere(0);
+    let outcome = start();
+    let _stays_where_it_is = cpus.and_then(|cpus| sched_setaffinity(None, &cpus));
+    outcome
+}
+
+/// The main thread is never pinned, so its CPUs are the process's.
+pub fn allowed_cpus() -> Option<CpuSet> {
+    sched_getaffinity(Some(getpid())).ok()
+}
+
+/// Frees a thread from a pin. Thread 0 is the calling one.
+pub fn run_anywhere(thread: libc::pid_t) {
+    if let Some(allowed) = allowed_cpus() {
+        let _stays_where_it_is = sched_setaffinity(Pid::from_raw(thread), &allowed);
+    }
 }
 
 fn with_aside<T>(action: impl FnOnce(&Aside) -> T) -> Option<T> {
@@ -97,22 +130,30 @@ impl Aside {
     /// The flag goes up first. So either the timer has yet to fire, and the watchdog will see the
     /// flag, or we see here that it is due, and set it again.
     fn leave(&self) {
-        self.watched.is_aside.store(true, SeqCst);
+        let was_aside = self.watched.is_aside.swap(true, SeqCst);
         let now = Instant::now();
         if self.timer_set_at.get().is_none_or(|set_at| now - set_at >= ABSENCE_MAX / 2) {
             self.timer_set_at.set(self.watched.set_timer().then_some(now));
         }
-        if self.timer_set_at.get().is_some() {
+        if self.timer_set_at.get().is_none() {
+            self.come_back();
+        } else if !was_aside {
             set_policy(0, SCHED_IDLE, 0);
         }
     }
 
-    fn come_back(&self) {
-        set_policy(0, SCHED_OTHER, 0);
-        self.watched.is_aside.store(false, SeqCst);
+    fn notice_rescue(&self) {
         if self.watched.was_rescued.swap(false, SeqCst) {
             self.rescued_at.set(Some(Instant::now()));
             IS_WANTED.set(false);
+            self.come_back();
+        }
+    }
+
+    fn come_back(&self) {
+        if self.watched.is_aside.load(SeqCst) {
+            set_policy(0, SCHED_OTHER, 0);
+            self.watched.is_aside.store(false, SeqCst);
         }
     }
 }
@@ -142,6 +183,7 @@ impl Watched {
             if self.is_aside.load(SeqCst) {
                 self.was_rescued.store(true, SeqCst);
                 set_policy(self.thread, SCHED_OTHER, 0);
+                run_anywhere(self.thread);
                 // The thread may have been stopped just before it lowered its priority.
                 self.set_timer();
             }
@@ -171,25 +213,50 @@ mod tests {
         })
     }
 
-    #[test]
-    fn a_thread_that_does_not_come_back_from_a_reply_is_given_its_priority_again() {
+    /// False if this process may not stand aside.
+    fn start() -> bool {
         let can_return =
             || has_usual_policy() && set_policy(0, SCHED_IDLE, 0) && set_policy(0, SCHED_OTHER, 0);
-        if !thread::spawn(can_return).join().unwrap() {
-            want(true);
-            return assert!(!IS_WANTED.get());
-        }
+        let can_return = thread::spawn(can_return).join().unwrap();
         assert!(soon(|| {
             want(true);
-            IS_WANTED.get()
+            IS_WANTED.get() == can_return
         }));
+        can_return
+    }
+
+    #[test]
+    fn a_thread_stays_aside_after_a_reply_but_starts_no_other_so() {
+        let stays = || {
+            want(false);
+            want(true);
+            for_reply(|| ());
+            !has_usual_policy()
+        };
+        if start() {
+            assert!(soon(stays) && for_spawn(has_usual_policy));
+            let (pool, (sender, is_usual)) =
+                (baton_os::Pool::new("test".into(), 1), std::sync::mpsc::channel());
+            assert!(soon(stays));
+            pool.run(Box::new(move || sender.send(has_usual_policy()).unwrap()));
+            assert!(is_usual.recv().unwrap());
+        }
+    }
+
+    #[test]
+    fn a_thread_that_does_not_come_back_from_a_reply_is_given_its_priority_again() {
+        if !start() {
+            return;
+        }
         // A preemption during any try brings a rescue, after which standing aside must be asked for again.
         let want_again = || take_rescue().into_iter().for_each(|_| want(true));
         assert!(soon(|| {
             want_again();
             !for_reply(has_usual_policy)
         }));
+        want(false);
         assert!(has_usual_policy());
+        want(true);
         want_again();
         assert!(for_reply(|| soon(has_usual_policy)) && take_rescue().is_some());
     }

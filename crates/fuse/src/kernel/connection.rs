@@ -31,7 +31,7 @@ impl Connection {
 
     /// Answers the kernel's first request, and declines these features.
     async fn answer_init(&mut self, declined: u32) -> io::Result<Features> {
-        let first = self.next().await?.and_then(request::decode);
+        let first = self.next().await?.and_then(|(message, _)| request::decode(message));
         let Some((request, Op::Init { offer, more_flags })) = first else {
             return Err(io::Error::other("the kernel did not begin with INIT"));
         };
@@ -68,14 +68,19 @@ impl Connection {
         self.device.get_ref().clone()
     }
 
-    /// `None` once the file system has been unmounted. Dropping the future loses no request.
-    pub async fn next(&mut self) -> io::Result<Option<&[u8]>> {
+    /// A request, and whether it had to be waited for. `None` once the file system has been unmounted.
+    /// Dropping the future loses no request.
+    pub async fn next(&mut self) -> io::Result<Option<(&[u8], bool)>> {
+        let mut has_waited = false;
         loop {
             // An unmount shows as an error rather than as input.
             let mut ready = self.device.ready(Interest::READABLE | Interest::ERROR).await?;
             match rustix::io::read(self.device.get_ref(), &mut self.buffer[..]) {
-                Ok(len) => return Ok(Some(&self.buffer[..len])),
-                Err(OsError::AGAIN) => ready.clear_ready(),
+                Ok(len) => return Ok(Some((&self.buffer[..len], has_waited))),
+                Err(OsError::AGAIN) => {
+                    ready.clear_ready();
+                    has_waited = true;
+                }
                 // The caller gave up before we had read its request.
                 Err(OsError::NOENT | OsError::INTR) => {}
                 Err(OsError::NODEV | OsError::CONNABORTED) => return Ok(None),

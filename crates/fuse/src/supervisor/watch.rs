@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     crash::{Ledger, Pages},
-    kernel::{device::Device, mount},
+    kernel::{aside, device::Device, mount},
 };
 
 pub struct Watch {
@@ -50,7 +50,7 @@ impl Process {
         command.arg0(std::env::args_os().next().unwrap_or_default()).args(&how.args);
         command.envs(how.env.iter().cloned()).env(MOUNTPOINT_VARIABLE, mountpoint);
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).current_dir("/");
-        let child = command.spawn().map_err(|error| {
+        let child = aside::for_spawn(|| command.spawn()).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot start the mount's supervisor: {error}"))
         })?;
         Ok(Self(child, ours))
