@@ -10,6 +10,7 @@
 //! kernel has `syncfs` report that.
 
 pub mod holder;
+mod limits;
 
 use std::{
     cell::{Cell, RefCell},
@@ -24,12 +25,12 @@ use baton_host::{Signal, Time};
 use baton_wire::Errno;
 use zerocopy::IntoBytes;
 
-use self::holder::Holder;
+use self::{holder::Holder, limits::Limits};
 use crate::{
     cache::{Caches, DOOR},
     kernel::{
         abi, convert,
-        request::{Node, Op, Request},
+        request::{Node, Op, Request, UNKNOWN_THREAD},
     },
 };
 
@@ -44,8 +45,7 @@ const OPEN_FOR: Duration = Duration::from_millis(250);
 const WRITES_PATIENCE: Duration = Duration::from_secs(1);
 /// And after this the holder is replaced.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
-/// A flusher that sleeps on a barrier starts no other write-back. Reclaim under cgroup v1 waits only for
-/// pages that are being written back, and kills a job whose memory is full of any others.
+/// No barrier goes up while programs could dirty more pages than this under one of the [`limits`].
 const STRANDED_MAX: usize = 4 << 20;
 const ATTR_TTL: Duration = Duration::from_secs(3600);
 
@@ -55,6 +55,7 @@ pub struct Barriers {
     /// Before Linux 6.16 a write-back counts as over once the kernel has copied the page.
     can_work: bool,
     holder: Arc<Holder>,
+    limits: Limits,
     last_number: Cell<u64>,
     open: RefCell<Option<Barrier>>,
     closed: RefCell<Option<Barrier>>,
@@ -86,11 +87,17 @@ impl Barriers {
         // A predecessor's barrier may still be in the kernel.
         let last_number = Cell::new(caches.host.random() % IDS);
         let (holder, open, closed, losses_told, changed) = Default::default();
+        let limits = Limits::new(caches.device.clone());
+        if caches.may_dirty_over(0) {
+            // A predecessor has filled them.
+            limits.charge(UNKNOWN_THREAD, true);
+        }
         Rc::new(Self {
             client,
             caches,
             can_work,
             holder,
+            limits,
             last_number,
             open,
             closed,
@@ -101,7 +108,19 @@ impl Barriers {
 
     /// Has `syncfs` wait for all that is buffered when this returns. If false, that must be committed instead.
     pub async fn cover(self: &Rc<Self>) -> bool {
-        !self.can_work || !self.caches.may_dirty_over(STRANDED_MAX) && self.put_up().await
+        if !self.can_work {
+            return true;
+        }
+        let may_kill = self.caches.may_dirty_over(STRANDED_MAX)
+            && Box::pin(self.limits.may_apply(&self.caches.host)).await;
+        !may_kill && self.put_up().await
+    }
+
+    /// Call it before pages that can be stored into are counted as filled for this thread.
+    pub fn filling_pages(&self, thread: u32) {
+        if self.can_work {
+            self.limits.charge(thread, !self.caches.may_dirty_over(0));
+        }
     }
 
     /// Has `syncfs` report a loss that the kernel will not hear of otherwise.

@@ -15,7 +15,10 @@ use std::{
 
 use rustix::io::Errno;
 
-use crate::{Cluster, common::signals::signal};
+use crate::{
+    Cluster,
+    common::{SHARD_REQUESTS, cgroup::Cgroup, rise_of, signals::signal},
+};
 
 #[test]
 fn what_syncfs_has_returned_for_is_saved() {
@@ -100,41 +103,83 @@ fn on_a_node_that_is_cut_off_it_fails_each_time() {
     crate::within(Duration::from_secs(120), sync_root);
 }
 
-/// `syncfs` returns only once the flusher has been through all dirty files.
-#[test]
-fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping() {
+/// A writable mapping of more pages than a barrier may keep from the flusher under a memory limit.
+struct LargeMapping {
+    pages: *mut libc::c_void,
+    _file: File,
+}
+
+impl LargeMapping {
     const LEN: usize = 8 << 20;
-    let cluster = Cluster::up();
-    let daemon = cluster.pid(1);
-    File::create(cluster.mount(2).join("big")).unwrap().set_len(LEN as u64).unwrap();
-    let big = File::options().read(true).write(true).open(cluster.mount(1).join("big")).unwrap();
-    // SAFETY: the mapping is new, and the file has all of its bytes.
-    let pages = unsafe {
-        let (rights, fd) = (libc::PROT_READ | libc::PROT_WRITE, big.as_raw_fd());
-        let pages = libc::mmap(ptr::null_mut(), LEN, rights, libc::MAP_SHARED, fd, 0);
+
+    fn on(cluster: &Cluster, node: usize) -> Self {
+        File::create(cluster.mount(2).join("big")).unwrap().set_len(Self::LEN as u64).unwrap();
+        let file =
+            File::options().read(true).write(true).open(cluster.mount(node).join("big")).unwrap();
+        let (rights, fd) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
+        // SAFETY: the mapping is new, and the file has all of its bytes.
+        let pages =
+            unsafe { libc::mmap(ptr::null_mut(), Self::LEN, rights, libc::MAP_SHARED, fd, 0) };
         assert_ne!(pages, libc::MAP_FAILED);
-        pages
-    };
-    let log = File::create(cluster.mount(1).join("log")).unwrap();
-    let mut are_cached = vec![0u8; LEN / rustix::param::page_size()];
-    // A node that is late with a renewal loses its pages.
-    while are_cached.iter().any(|it| it & 1 == 0) {
-        rustix::fs::syncfs(&log).unwrap();
-        // SAFETY: the range is the mapping's, and there is a byte for each of its pages.
-        unsafe {
-            assert_eq!(libc::madvise(pages, LEN, libc::MADV_POPULATE_READ), 0);
-            log.write_all_at(&[1; 100_000], 0).unwrap();
-            assert_eq!(libc::mincore(pages, LEN, are_cached.as_mut_ptr()), 0);
+        Self { pages, _file: file }
+    }
+
+    /// Repeats `work` until all pages have stayed cached during it. A node that is late with a renewal loses them.
+    fn while_cached(&self, log: &File, mut work: impl FnMut()) {
+        let mut are_cached = vec![0u8; Self::LEN / rustix::param::page_size()];
+        while are_cached.iter().any(|it| it & 1 == 0) {
+            rustix::fs::syncfs(log).unwrap();
+            // SAFETY: the range is the mapping's, and there is a byte for each of its pages.
+            unsafe {
+                assert_eq!(libc::madvise(self.pages, Self::LEN, libc::MADV_POPULATE_READ), 0);
+                work();
+                assert_eq!(libc::mincore(self.pages, Self::LEN, are_cached.as_mut_ptr()), 0);
+            }
         }
     }
+}
+
+impl Drop for LargeMapping {
+    fn drop(&mut self) {
+        // SAFETY: it is not used again.
+        unsafe { libc::munmap(self.pages, Self::LEN) };
+    }
+}
+
+#[test]
+fn beside_a_large_mapping_with_no_memory_limit_writes_are_buffered_and_syncfs_saves_them() {
+    const WRITES: u64 = 500;
+    let cluster = Cluster::up();
+    let mapping = LargeMapping::on(&cluster, 0);
+    let log = File::create(cluster.mount(0).join("log")).unwrap();
+    let (mut requests, mut size) = (0, 0);
+    mapping.while_cached(&log, || {
+        let write = || (0..WRITES).for_each(|_| (&log).write_all(b"x").unwrap());
+        (requests, size) = (rise_of(&cluster, SHARD_REQUESTS, write), size + WRITES);
+    });
+    assert_eq!(requests >= WRITES, Cgroup::may_limit_memory(), "{requests} requests");
+    (&log).write_all(b"x").unwrap();
+    rustix::fs::syncfs(&log).unwrap();
+    assert_eq!(fs::metadata(cluster.mount(2).join("log")).unwrap().len(), size + 1);
+}
+
+/// `syncfs` returns only once the flusher has been through all dirty files.
+#[test]
+fn buffered_writes_do_not_keep_the_flusher_from_a_large_mapping_under_a_memory_limit() {
+    let cluster = Cluster::up();
+    let Some(job) = Cgroup::new("memory", &["memory.limit_in_bytes"], 16 << 30) else { return };
+    job.admit([std::process::id()]);
+    let daemon = cluster.pid(1);
+    let mapping = LargeMapping::on(&cluster, 1);
+    let log = File::create(cluster.mount(1).join("log")).unwrap();
+    mapping.while_cached(&log, || log.write_all_at(&[1; 100_000], 0).unwrap());
     signal(daemon, libc::SIGSTOP);
     let (sender, outcome) = mpsc::channel();
     let call = thread::spawn(move || sender.send(rustix::fs::syncfs(&log)));
     let outcome = outcome.recv_timeout(Duration::from_secs(60));
     signal(daemon, libc::SIGKILL);
     let _ = call.join();
-    // SAFETY: it is not used again.
-    unsafe { libc::munmap(pages, LEN) };
+    drop(mapping);
     assert_eq!(outcome, Ok(Ok(())));
     assert_eq!(fs::read(cluster.mount(2).join("log")).unwrap().len(), 100_000);
 }

@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test program uses only some of this")]
 
+pub mod cgroup;
 pub mod gate;
 pub mod jam;
 pub mod load;

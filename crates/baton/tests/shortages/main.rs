@@ -1,6 +1,5 @@
 //! Nodes that are sick but not dead: their machine runs short of something, or their disk hangs.
 
-mod cgroup;
 #[path = "../common/mod.rs"]
 mod common;
 mod daemon;

@@ -7,8 +7,7 @@ use std::{
 };
 
 use crate::{
-    cgroup::Cgroup,
-    common::{BATON, Cluster, process_figure, within},
+    common::{BATON, Cluster, cgroup::Cgroup, process_figure, within},
     daemon::Daemon,
 };
 

@@ -6,7 +6,11 @@ use std::{
     ptr,
 };
 
-use crate::{assert_works, cgroup::Cgroup, common::Cluster, family};
+use crate::{
+    assert_works,
+    common::{Cluster, cgroup::Cgroup},
+    family,
+};
 
 #[test]
 fn a_mapping_follows_another_nodes_write_while_no_thread_can_start() {

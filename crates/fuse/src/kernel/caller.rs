@@ -193,6 +193,10 @@ fn open_flags(call: &str) -> Option<i32> {
     Some(u64::from_str_radix(words.nth(place)?.strip_prefix("0x")?, 16).ok()? as i32)
 }
 
+pub fn control_groups(thread: u32) -> Option<String> {
+    read(thread, "cgroup").filter(|list| list.len() < HEAD_LEN)
+}
+
 pub fn is_named(thread: u32, name: &str) -> bool {
     read(thread, "comm").is_some_and(|it| it.trim_end() == name)
 }

@@ -338,6 +338,9 @@ impl Filesystem {
                     self.caches.with_inode(ino, |inode| inode.padded(args.offset + len));
                 }
                 self.caches.bringing_bytes(ino, &bytes);
+                if self.caches.needs_twins(ino) {
+                    self.barriers.filling_pages(request.pid);
+                }
                 self.caches.filling_pages(ino, pages, &parts);
                 return Ok(parts);
             }

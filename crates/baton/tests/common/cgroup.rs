@@ -11,16 +11,26 @@ use std::{
 /// Its members go back where they were when it is dropped.
 pub struct Cgroup(PathBuf);
 
+/// Our own group in the hierarchy of this controller, or with none in that of version 2.
+fn path_in(kind: &str) -> Option<String> {
+    let own = fs::read_to_string("/proc/self/cgroup").unwrap();
+    let mut lines = own.lines().filter_map(|line| line.split_once(':')?.1.split_once(':'));
+    lines.find(|line| line.0 == kind).map(|line| format!("/sys/fs/cgroup/{kind}{}", line.1))
+}
+
 impl Cgroup {
+    /// Whether the test itself is in a memory group of version 1 that is not seen to have no limit.
+    pub fn may_limit_memory() -> bool {
+        path_in("memory").is_some_and(|group| {
+            let counts = fs::read_to_string(group + "/memory.stat").unwrap_or_default();
+            !counts.contains("hierarchical_memory_limit 9223372036854")
+        })
+    }
+
     /// `limits` are the limit's names in either version of the interface. Gives `None` where the
     /// machine does not lend that controller out, as many containers do not.
     pub fn new(controller: &str, limits: &[&str], value: u64) -> Option<Self> {
         static MADE: AtomicUsize = AtomicUsize::new(0);
-        let own = fs::read_to_string("/proc/self/cgroup").unwrap();
-        let path_in = |kind: &str| {
-            let mut lines = own.lines().filter_map(|line| line.split_once(':')?.1.split_once(':'));
-            lines.find(|line| line.0 == kind).map(|line| format!("/sys/fs/cgroup/{kind}{}", line.1))
-        };
         let name = format!("baton-test-{}-{}", std::process::id(), MADE.fetch_add(1, Relaxed));
         let group = Self(Path::new(&path_in(controller).or_else(|| path_in(""))?).join(name));
         let set = |limit| fs::write(group.0.join(limit), value.to_string()).is_ok();
