@@ -28,7 +28,8 @@ With 8 MiB of dirty pages allowed, storing 96 MiB beside a writer took 1.5 s, ag
   its longest store still took 23 s. So later barriers fail as soon as they close, until the stuck file makes progress. Such a job can still wait out the first: its longest store took 8 s.
 - A job under a cgroup v1 limit, with 40 MB of dirty mapped pages, was killed for lack of memory when a `syncfs` met a pause of 5 s. Reclaim waits only for pages that are being written back, and the flusher slept on a barrier.
   Now no barrier goes up on a mount whose programs could dirty more than 4 MiB of pages: those cached for files that are open for reading and writing. The cost is high. Each write on such a node is committed before it
-  returns, with the slowdown given below. A barrier from the second before the pages were read can still be in the way. `buffered_writes_do_not_keep_the_flusher_from_a_large_mapping` shows it.
+  returns, with the slowdown given below. A barrier from the second before the pages were read can still be in the way. `buffered_writes_do_not_keep_the_flusher_from_a_large_mapping_under_a_memory_limit` shows it.
+  That rule has since been [narrowed to such jobs](cliffs-for-small-writes.md).
 
 That tester also found that a loss fails only the first `sync -f`, which opens a new descriptor each time. That is how Linux reports a failed write-back on any file system, and the writer's own descriptor still fails for good.
 So we left it, and `docs/semantics.md` now says so.

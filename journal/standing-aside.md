@@ -40,5 +40,7 @@ burst on an idle machine was staying put anyway.
 It stays for long runs of requests. With a build from before and one from after, alternately three times on 14 cores, 3,000 failed lookups in a row took 59 to 149 µs
 each without and 17 to 27 with; 300 took 28 to 43, and 17 to 29.
 
+It now [stays aside between replies](staying-aside.md).
+
 **What is left.** A trace shows 20 µs a request for as long as the two stay together. Any other thread that is woken on that CPU parts them, and
 on that machine the kernel's workers for other people's disks did so about once a millisecond. It does nothing for several busy threads on one mount.
