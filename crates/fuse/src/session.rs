@@ -106,7 +106,7 @@ impl Server {
         {
             return;
         }
-        if !self.filesystem.is_ours(&request) {
+        if self.filesystem.caches().door.errand(request.pid).is_none() {
             self.follower.arrived(&request, &op, Instant::now());
         }
         let may_wait = matches!(op, Op::Lock { wait: true, .. });

@@ -6,6 +6,7 @@
 use std::{
     cell::Cell,
     io,
+    iter::{once, repeat},
     mem::MaybeUninit,
     os::fd::OwnedFd,
     path::PathBuf,
@@ -19,14 +20,19 @@ use std::{
 };
 
 use baton_host::{Map, Set};
-use rustix::fs::{CWD, Mode, OFlags, RawDir, ResolveFlags, SeekFrom};
+use rustix::{
+    fs::{CWD, Mode, OFlags, RawDir, ResolveFlags, SeekFrom},
+    thread::{CpuSet, sched_getcpu, sched_setaffinity},
+};
 
-use crate::kernel::request::Node;
+use crate::kernel::{aside, request::Node};
 
 /// The offsets with which a reply to this thread says whether to ask again.
 pub const FINISHED: u64 = 1;
 pub const UNFINISHED: u64 = 2;
 const BUFFER_LEN: usize = 32 * 1024;
+/// The kernel allocates as much as is asked for, and most directories need a page.
+const FIRST_LEN: usize = 4096;
 /// The most replies that one directory takes, at one page each on older kernels.
 const REPLIES_MAX: usize = 256;
 /// A program that makes no request for this long is not waiting for the daemon's thread.
@@ -98,6 +104,27 @@ impl Renewer {
     }
 }
 
+/// While it lives, the thread stays on its CPU, where the mount's [joins it](crate::follow), and runs ahead of all others.
+/// So it acts on each reply at once, and has its next request queued when the reply's write returns.
+struct Haste;
+
+impl Haste {
+    fn begin() -> Self {
+        let mut only = CpuSet::new();
+        only.set(sched_getcpu() % CpuSet::MAX_CPU);
+        let _is_merely_slower = sched_setaffinity(None, &only);
+        aside::set_policy(0, libc::SCHED_FIFO, 1);
+        Self
+    }
+}
+
+impl Drop for Haste {
+    fn drop(&mut self) {
+        aside::set_policy(0, libc::SCHED_OTHER, 0);
+        aside::run_anywhere(0);
+    }
+}
+
 /// If the daemon is killed while this thread waits for its reply, the thread cannot exit until the
 /// connection closes. So it must not hold the connection open, nor the node's sockets and locks.
 fn drop_descriptors() {
@@ -108,19 +135,21 @@ fn drop_descriptors() {
 /// Failures are not reported: a directory that is not renewed is merely looked up again.
 fn renew(rounds: &Receiver<(Round, Arc<()>)>, in_use: &AtomicBool) {
     let mut open = Map::<Node, OwnedFd>::default();
-    let mut buffer = vec![MaybeUninit::uninit(); BUFFER_LEN];
     for (Round { due, kept }, _busy) in rounds {
         open.retain(|node, _| kept.contains(node));
         let deferring_until = Instant::now() + DEFERENCE;
+        let mut haste = None;
         for (node, path) in due {
             while in_use.swap(false, Relaxed) && Instant::now() < deferring_until {
+                haste = None;
                 thread::sleep(LULL);
             }
+            haste.get_or_insert_with(Haste::begin);
             let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
             let reopen =
                 || rustix::fs::openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS);
             if let Some(dir) = open.remove(&node).or_else(|| reopen().ok())
-                && list(&dir, &mut buffer).is_ok()
+                && list(&dir).is_ok()
                 && kept.contains(&node)
             {
                 open.insert(node, dir);
@@ -130,10 +159,11 @@ fn renew(rounds: &Receiver<(Round, Arc<()>)>, in_use: &AtomicBool) {
 }
 
 /// The kernel asks for attributes only at the start of a directory, so each request starts there.
-fn list(dir: &OwnedFd, buffer: &mut [MaybeUninit<u8>]) -> rustix::io::Result<()> {
-    for _ in 0..REPLIES_MAX {
+pub(super) fn list(dir: &OwnedFd) -> rustix::io::Result<()> {
+    let mut buffer = [MaybeUninit::uninit(); BUFFER_LEN];
+    for len in once(FIRST_LEN).chain(repeat(buffer.len())).take(REPLIES_MAX) {
         rustix::fs::seek(dir, SeekFrom::Start(0))?;
-        RawDir::new(dir, buffer).next().transpose()?;
+        RawDir::new(dir, &mut buffer[..len]).next().transpose()?;
         if rustix::fs::tell(dir)? != UNFINISHED {
             break;
         }
