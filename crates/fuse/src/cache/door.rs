@@ -138,6 +138,10 @@ impl Door {
         lock(&self.way).wants_copy = true;
     }
 
+    pub fn is_held(&self) -> bool {
+        lock(&self.way).held.is_some()
+    }
+
     /// Whether the door is held in a way that does not make the mount busy.
     pub fn is_held_aside(&self) -> bool {
         lock(&self.way).held.as_ref().is_some_and(|held| held.is_copy)

@@ -16,10 +16,10 @@ const SOUGHT_MAX: usize = 1 << 17;
 /// A lookup this long after a directory's first is a second visit.
 const REVISIT_AFTER: Duration = Duration::from_secs(1);
 /// How long a visit is remembered.
-const VISIT_MEMORY: Duration = Duration::from_secs(60);
-/// How long after a lookup lifetimes are renewed: this, and up to as much again, so that they do
-/// not all run out together.
-const RENEW_FOR: Duration = Duration::from_secs(15);
+const VISIT_MEMORY: Duration = RENEW_FOR.saturating_mul(2);
+/// How long after a lookup lifetimes are renewed: this, and up to an eighth more, so that they do
+/// not all run out together. Tasks of a farm come minutes apart.
+const RENEW_FOR: Duration = Duration::from_secs(480);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lease {
@@ -162,7 +162,7 @@ impl Names {
         if now - first < REVISIT_AFTER {
             return;
         }
-        let until = now + RENEW_FOR + RENEW_FOR * (fingerprint >> 24) / 256;
+        let until = now + RENEW_FOR + RENEW_FOR / 8 * (fingerprint >> 24) / 256;
         directory.renew_until = directory.renew_until.max(until);
         if let Some(lease) = directory.leases.get_mut(name).filter(|_| again) {
             lease.renew_until = until;
@@ -179,7 +179,7 @@ impl Names {
         else {
             return false;
         };
-        let is_behind = lease.renew_until.max(now) + RENEW_FOR / 2 < until;
+        let is_behind = lease.renew_until.max(now) + RENEW_FOR / 8 < until;
         if is_behind {
             (*last, lease.renew_until) = (now, until);
             directory.renew_until = directory.renew_until.max(until);

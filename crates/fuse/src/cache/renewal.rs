@@ -55,10 +55,10 @@ impl Caches {
             .filter(|(_, directory)| until > now && directory.is_renewed(now))
             .filter(|(_, directory)| directory.has_names_to_renew(now))
             .collect();
-        if wanted.len() > DIRECTORIES_MAX {
-            wanted.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.renew_until));
-            wanted.truncate(DIRECTORIES_MAX);
-        }
+        wanted.sort_by_key(|(_, directory)| std::cmp::Reverse(directory.renew_until));
+        // Its open directories would keep alive a mount that has been detached.
+        let is_detached = self.renewer.keeps_open && !self.door.is_held();
+        wanted.truncate(if is_detached { 0 } else { DIRECTORIES_MAX });
         let mut count = 0;
         wanted.retain(|(_, directory)| {
             count += directory.leases.len();
