@@ -308,7 +308,7 @@ impl Filesystem {
             Op::Flush(args) => Box::pin(self.flush(request, &args)).await,
             Op::Release { handle } => Box::pin(self.release(request, handle)).await,
             Op::OpenDir => self.open_dir(request).await,
-            Op::ReadDir { io, plus: true } if self.caches.renewer.is_thread(request.pid) => {
+            Op::ReadDir { io, plus: true } if self.lists_for_lifetimes(request) => {
                 self.renew(request, &io)
             }
             Op::ReadDir { io, plus } => Box::pin(self.read_dir(request, &io, plus)).await,

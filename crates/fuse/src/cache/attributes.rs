@@ -24,7 +24,7 @@ use baton_wire::{
 };
 use zerocopy::IntoBytes;
 
-use super::{Caches, Need, WAKE_MARGIN};
+use super::{Caches, Errand, Inode, Need, WAKE_MARGIN};
 use crate::kernel::{
     abi, convert,
     device::Device,
@@ -39,6 +39,10 @@ const COOL_DOWN: Duration = Duration::from_millis(500);
 /// file once asks twice.
 const DIRECTORY_ASKS: u8 = 2;
 const FILE_ASKS: u8 = 3;
+/// The same for the lookups that find files in a small directory, for one listing to give them all lifetimes.
+const LOOKUPS: u8 = 4;
+/// Any reply to a program undoes a lifetime, so fetching can be futile. This bounds the waste.
+const FETCH_EVERY: Duration = Duration::from_millis(100);
 /// How long a reply stands back for one that gives a lifetime, which it would undo or make void.
 const STAND_BACK: Duration = Duration::from_millis(2);
 const FETCHES_MAX: usize = 256;
@@ -106,7 +110,9 @@ impl Attributes {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
     asks: u8,
+    lookups: u8,
     since: Time,
+    next_fetch: Time,
     cool_at: Time,
     /// This mount's changes to it that are under way.
     changes: u32,
@@ -178,9 +184,11 @@ impl Caches {
         {
             return false;
         }
-        // A renewal is spared the look: under a lifetime that is running, no other values have been told.
+        // A listing is spared the look if no other values can be there: under a lifetime that is running, or in an
+        // inode that it is the first to tell of.
         let asked_for = self.door.inode_asked_for(thread);
-        if asked_for.is_some() || known.is_none_or(|it| it.until <= now) {
+        let is_new = || self.with_inode(attr.ino, |inode| inode.lookups) == Some(1);
+        if asked_for.is_some() || known.is_none_or(|it| it.until <= now) && !is_new() {
             let inode = asked_for.or_else(|| self.door.open_inode(node));
             let held = inode.and_then(|inode| inodes::held(inode.as_fd()));
             if !held.is_some_and(|held| is_same(&held, &values)) {
@@ -201,9 +209,7 @@ impl Caches {
     /// of those first, but `getxattr` does not. So a list may stay only beside a lifetime, and is dropped
     /// with that, or when the window ends. A drop also makes void the replies that are on their way.
     pub fn telling_list(&self, request: &Request, has_token: bool) {
-        let (attributes, soon) = (self.attributes.borrow(), self.host.now() + WAKE_MARGIN);
-        let runs = |it: &Lifetime| it.node == request.node && !it.is_ending && soon < it.until;
-        if !(has_token && attributes.lifetimes.get(&request.ino).is_some_and(runs)) {
+        if !has_token || !self.has_lifetime(request.ino) || self.is_spare(request.node) {
             self.device.drop_attr(request.node);
         }
     }
@@ -221,29 +227,54 @@ impl Caches {
 
     /// A program has been given attributes with no lifetime. True if it is time to fetch one.
     pub fn is_in_demand(&self, attr: &Attr) -> bool {
-        let now = self.host.now();
         let needed = if attr.kind == Kind::Dir { DIRECTORY_ASKS } else { FILE_ASKS };
-        let is_wanted = self.with_inode(attr.ino, |inode| {
-            let demand = &mut inode.demand;
+        self.count_demand(attr.ino, needed, |demand| &mut demand.asks)
+    }
+
+    /// A program has found a file in the directory. True if it is time to fetch lifetimes for all.
+    pub fn is_listing_in_demand(&self, dir: Ino) -> bool {
+        self.count_demand(dir, LOOKUPS, |demand| &mut demand.lookups)
+    }
+
+    fn count_demand(&self, ino: Ino, needed: u8, counter: fn(&mut Demand) -> &mut u8) -> bool {
+        let now = self.host.now();
+        let is_wanted = self.with_inode(ino, |Inode { demand, .. }| {
             if now - demand.since > WINDOW {
-                (demand.asks, demand.since) = (0, now);
+                (demand.asks, demand.lookups, demand.since) = (0, 0, now);
             }
-            demand.asks = (demand.asks + 1) % needed;
-            demand.asks == 0
+            let count = counter(demand);
+            *count = (*count + 1) % needed;
+            *count == 0
         });
         is_wanted == Some(true)
     }
 
-    /// Sends a thread of ours to ask for the attributes (rule 3).
-    pub fn fetch_lifetime(self: &Rc<Self>, node: Node, attr: &Attr) {
-        let (ino, is_directory) = (attr.ino, attr.kind == Kind::Dir);
+    /// Its name has been given no lifetime, so the next lookup would undo one of its attributes.
+    pub fn forget_demand(&self, ino: Ino) {
+        self.with_inode(ino, |inode| inode.demand.asks = 0);
+    }
+
+    pub fn has_lifetime(&self, ino: Ino) -> bool {
+        let runs = |it: &Lifetime| !it.is_ending && self.host.now() + WAKE_MARGIN < it.until;
+        self.attributes.borrow().lifetimes.get(&ino).is_some_and(runs)
+    }
+
+    /// Sends a thread of ours to ask for the attributes, or for a listing too (rule 3).
+    pub fn fetch(self: &Rc<Self>, errand: Errand, node: Node, attr: &Attr) {
+        let (ino, is_directory, now) = (attr.ino, attr.kind == Kind::Dir, self.host.now());
+        let is_due = |Inode { demand, .. }: &mut Inode| {
+            (demand.next_fetch <= now).then(|| demand.next_fetch = now + FETCH_EVERY)
+        };
+        if errand == Errand::FetchLifetime && self.with_inode(ino, is_due).flatten().is_none() {
+            return;
+        }
         let path = is_directory.then(|| self.path_of(node)).flatten();
         let fetching = &mut self.attributes.borrow_mut().fetching;
         if is_directory && path.is_none() || fetching.len() >= FETCHES_MAX || !fetching.insert(ino)
         {
             return;
         }
-        let (caches, asked) = (self.clone(), self.door.ask_for_lifetime(ino, path));
+        let (caches, asked) = (self.clone(), self.door.ask_for_lifetime(errand, ino, path));
         self.host.spawn(async move {
             // The thread may have gone on to its next errand, and have that one's reply in hand.
             if let Some(thread) = asked.await.filter(|it| caches.door.errand(*it).is_none()) {

@@ -14,7 +14,7 @@ use baton_wire::{
     timing::RENEW_EVERY,
 };
 
-use super::{Caches, renewer::Round};
+use super::{Caches, names::Directory, renewer::Round};
 use crate::kernel::request::{Node, Request};
 
 /// A lifetime that ends within this time would not last until the next chance to renew it.
@@ -81,11 +81,23 @@ impl Caches {
         self.renewer.send(round);
     }
 
+    /// The directory is to be listed out of turn, in the window that ends at `until`. False if it has been.
+    pub fn renew_at_once(&self, dir: Node, until: Time) -> bool {
+        let renew = |it: &mut Directory| std::mem::replace(&mut it.renewed_until, until) < until;
+        self.names.borrow_mut().directories.get_mut(&dir).is_some_and(renew)
+    }
+
     /// The names in a directory that this round has not renewed yet: from its listing if that is
     /// given, and otherwise those that were sought again.
-    pub fn due_names(&self, dir: Node, listing: Option<Vec<(Name, Entry)>>) -> Vec<(Name, Entry)> {
-        let (names, now) = (self.names.borrow(), self.host.now());
-        let Some(directory) = names.directories.get(&dir).filter(|d| d.is_renewed(now)) else {
+    pub fn due_names(
+        &self,
+        request: &Request,
+        listing: Option<Vec<(Name, Entry)>>,
+    ) -> Vec<(Name, Entry)> {
+        let (dir, names, now) = (request.node, self.names.borrow(), self.host.now());
+        let is_wanted =
+            |it: &&Directory| it.is_renewed(now) || !self.renewer.is_thread(request.pid);
+        let Some(directory) = names.directories.get(&dir).filter(is_wanted) else {
             return Vec::new();
         };
         let mut due = listing.unwrap_or_else(|| {

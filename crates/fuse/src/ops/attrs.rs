@@ -70,7 +70,7 @@ impl Filesystem {
         let errand = self.caches.door.errand(request.pid);
         match errand {
             Some(Errand::EndLifetime) => return self.answer_ender(request),
-            Some(Errand::FetchLifetime) => {}
+            Some(Errand::FetchLifetime | Errand::FetchListing) => {}
             None => self.caches.stand_back(request.ino).await,
         }
         // A handle comes with it when the kernel is about to read, or to seek to the end.
@@ -135,7 +135,7 @@ impl Filesystem {
         let mut attr = self.caches.with_newest_permissions(attr);
         attr.allocated = attr.allocated.max(self.caches.storable_bytes(attr.ino).min(attr.size));
         self.caches.telling_attr(request.node, &attr);
-        if errand.is_some() {
+        if errand == Some(Errand::FetchLifetime) {
             return self.answer_fetcher(request, &attr);
         }
         self.caches.note_caller(attr.ino, request.pid);

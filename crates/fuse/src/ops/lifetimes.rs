@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 
 use super::{Filesystem, Gatekeeper, Result, attrs::is_foreign};
 use crate::{
-    cache::{Change, DEPTH_MAX},
+    cache::{Change, DEPTH_MAX, Errand},
     kernel::{
         abi, convert,
         request::{Node, Op, Request},
@@ -47,8 +47,25 @@ impl Filesystem {
     /// A program has been given these attributes, with no lifetime.
     pub(super) fn note_demand(&self, node: Node, attr: &Attr) {
         if self.caches.is_in_demand(attr) && self.keepable(node, attr).is_some() {
-            self.caches.fetch_lifetime(node, attr);
+            self.caches.fetch(Errand::FetchLifetime, node, attr);
         }
+    }
+
+    /// A program has found a file in a small directory, whose listing is cached.
+    pub(super) fn note_lookup(&self, request: &Request) {
+        if self.caches.is_listing_in_demand(request.ino)
+            && let Some(dir) = self.client.cached_attr(request.ino)
+            && let Some(until) = self.keepable(request.node, &dir)
+            && self.caches.renew_at_once(request.node, until)
+        {
+            self.caches.fetch(Errand::FetchListing, request.node, &dir);
+        }
+    }
+
+    /// Whether a thread of ours is listing the directory for the sake of lifetimes.
+    pub(super) fn lists_for_lifetimes(&self, request: &Request) -> bool {
+        self.caches.renewer.is_thread(request.pid)
+            || self.caches.door.errand(request.pid) == Some(Errand::FetchListing)
     }
 
     pub(super) fn answer_fetcher(&self, request: &Request, attr: &Attr) -> Result {

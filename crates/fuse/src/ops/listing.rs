@@ -119,19 +119,24 @@ impl Filesystem {
             if !reply.has_room_for(name) {
                 break;
             }
-            let known =
-                (plus && cookie > DOT_DOT).then(|| self.known(&reply, request, name, entry));
+            // Attributes in this reply would undo their lifetime.
+            let is_cached = || {
+                self.caches.has_lifetime(entry.ino)
+                    && self.caches.cached_meaning((request.node, name)) == Some(entry.ino)
+            };
+            let known = (plus && cookie > DOT_DOT && !is_cached())
+                .then(|| self.known(&reply, request, name, entry));
             reply.push(known.flatten().unwrap_or_default(), name, entry, cookie);
         }
         reply.send(request);
         Ok(())
     }
 
-    /// Answers the renewer with the names whose lifetimes it is time to renew.
+    /// Answers a thread of ours with the names whose lifetimes it is time to renew.
     pub(super) fn renew(&self, request: &Request, args: &abi::IoIn) -> Result {
         let listing = self.client.cached_entries(request.ino, SMALL_DIRECTORY);
         let mut reply = Reply::new(self.caches.lifetimes(request), args.size, true);
-        for (name, entry) in self.caches.due_names(request.node, listing) {
+        for (name, entry) in self.caches.due_names(request, listing) {
             if !reply.has_room_for(&name) {
                 break;
             }

@@ -167,7 +167,16 @@ impl Filesystem {
         if stays_in_spare {
             self.caches.forbid_entry(request, name);
         }
-        self.caches.sought(request, name, self.client.has_entries(request.ino, SMALL_DIRECTORY));
+        let is_listed = self.client.has_entries(request.ino, SMALL_DIRECTORY);
+        self.caches.sought(request, name, is_listed);
+        if is_listed
+            && attr.is_some_and(|it| {
+                it.kind != Kind::Dir
+                    && self.caches.cached_meaning((request.node, name)) == Some(it.ino)
+            })
+        {
+            self.note_lookup(request);
+        }
         Ok(attr.map(|it| it.ino))
     }
 
@@ -239,9 +248,12 @@ impl Filesystem {
             .filter(|_| attr.kind == Kind::Dir || self.client.cached_attr(attr.ino).is_some());
         let name_ttl = lifetimes.of_name(place, Some(attr), trusted, occasion == Occasion::Made);
         self.caches.telling_attr(node, attr);
+        if name_ttl.is_zero() {
+            self.caches.forget_demand(attr.ino);
+        }
         // Looking at the inode ends the name's lifetime, so that must be starting again.
         let is_renewal = occasion == Occasion::Listed
-            && self.caches.renewer.is_thread(request.pid)
+            && self.lists_for_lifetimes(request)
             && !name_ttl.is_zero();
         let trusted = is_renewal.then(|| self.keepable(node, attr)).flatten();
         let attr_ttl = lifetimes.of_attr(node, attr, trusted);

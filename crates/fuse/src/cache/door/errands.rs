@@ -10,7 +10,10 @@ use baton_wire::Ino;
 use rustix::fs::{Mode, OFlags};
 
 use super::{Door, PEEK, Way, as_visitor, lock, step, this_thread};
-use crate::kernel::{abi, inodes, request::Node};
+use crate::{
+    cache::renewer,
+    kernel::{abi, aside::set_policy, inodes, request::Node},
+};
 
 /// The mount's thread answers them one at a time, so more would gain nothing.
 pub(super) const THREADS_MAX: usize = 4;
@@ -19,6 +22,8 @@ pub(super) const THREADS_MAX: usize = 4;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Errand {
     FetchLifetime,
+    /// For those of all that is in a directory.
+    FetchListing,
     EndLifetime,
 }
 
@@ -28,7 +33,8 @@ impl Door {
     }
 
     pub fn inode_asked_for(&self, thread: u32) -> Option<Arc<OwnedFd>> {
-        lock(&self.way).errands.get(&thread).map(|(_, inode)| inode.clone())
+        let (errand, inode) = lock(&self.way).errands.get(&thread).cloned()?;
+        (errand != Errand::FetchListing).then_some(inode)
     }
 
     /// See [`inodes::open`]. It never waits for a request.
@@ -46,6 +52,7 @@ impl Door {
     /// unless they have lifetimes. Gives the thread that did. Opening them by id would expire their names.
     pub fn ask_for_lifetime(
         &self,
+        errand: Errand,
         ino: Ino,
         path: Option<PathBuf>,
     ) -> impl Future<Output = Option<u32>> + 'static {
@@ -59,14 +66,18 @@ impl Door {
                     }
                     None => step(held.door.as_fd(), format!("{ino}.{}{PEEK}", this_thread()))?,
                 };
+                let listed = (errand == Errand::FetchListing).then(|| inode.try_clone().ok());
                 // The first reply may be discarded, or have new values.
                 on_errand(way, Errand::FetchLifetime, inode, |inode| {
                     inodes::consult(inode);
                     inodes::consult(inode);
                 });
-                Some(())
+                on_errand(way, errand, listed??, |dir| renewer::list(&open_directory(dir)?).ok())
             };
+            // A lifetime starts when this thread acts on its reply, so no program must keep it from that.
+            set_policy(0, libc::SCHED_FIFO, 1);
             as_visitor(way, ask);
+            set_policy(0, libc::SCHED_OTHER, 0);
             Some(this_thread())
         })
     }
@@ -89,9 +100,12 @@ impl Door {
 
 /// `None` unless we may open inodes by their ids.
 pub(super) fn anchor(door: &OwnedFd) -> Option<OwnedFd> {
+    open_directory(door.as_fd()).filter(|it| inodes::open(it.as_fd(), Ino::ROOT.into()).is_some())
+}
+
+fn open_directory(dir: BorrowedFd) -> Option<OwnedFd> {
     let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let anchor = rustix::fs::openat(door, ".", flags, Mode::empty()).ok();
-    anchor.filter(|it| inodes::open(it.as_fd(), Ino::ROOT.into()).is_some())
+    rustix::fs::openat(dir, ".", flags, Mode::empty()).ok()
 }
 
 /// Any `GETATTR` that `ask` causes must be for this inode.
