@@ -51,8 +51,16 @@ const BOUNDS: [(&str, Call, [u64; 2], [u64; 2]); 14] = [
     ("unlink", unlink, [5, 1], [9, 1]),
 ];
 
+/// The daemon fetches lifetimes in the background.
+fn warm_up(call: impl Fn()) {
+    for _ in 0..8 {
+        call();
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
 fn warm(dir: &Path, count: Count, call: fn(&Path)) {
-    (0..3).for_each(|_| call(dir));
+    warm_up(|| call(dir));
     count(&mut || call(dir));
 }
 
@@ -87,7 +95,7 @@ fn append(dir: &Path) {
 fn cached_read(dir: &Path, count: Count) {
     let file = File::open(dir.join("file")).unwrap();
     let mut read = || file.read_exact_at(&mut [0; PAGE.len()], 0).unwrap();
-    (0..3).for_each(|_| read());
+    warm_up(read);
     count(&mut read);
 }
 

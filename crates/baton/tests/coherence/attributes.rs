@@ -105,21 +105,84 @@ fn plate(cluster: &Cluster) -> [PathBuf; 2] {
     paths
 }
 
+/// Makes `change` while nothing of the first node can run, and gives what `look` then sees there.
+fn beside_frozen_node<T: Send>(
+    cluster: &Cluster,
+    change: impl FnOnce(),
+    look: impl FnOnce() -> T + Send,
+) -> T {
+    let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-0.pid")).unwrap();
+    let supervisor: libc::pid_t = supervisor.trim().parse().unwrap();
+    // It would wake from a mere stop.
+    let debug = |request| {
+        // SAFETY: these requests touch no memory. A detach needs the stop to have been reached.
+        within(SOON, || (unsafe { libc::ptrace(request, supervisor, 0, 0) } == 0).then_some(()));
+    };
+    [libc::PTRACE_SEIZE, libc::PTRACE_INTERRUPT].into_iter().for_each(debug);
+    signal(cluster.pid(0), libc::SIGSTOP);
+    change();
+    thread::scope(|scope| {
+        let seen = scope.spawn(look);
+        thread::sleep(Duration::from_millis(300));
+        debug(libc::PTRACE_DETACH);
+        signal(cluster.pid(0), libc::SIGCONT);
+        seen.join().unwrap()
+    })
+}
+
 #[test]
-fn a_lifetime_is_over_in_time_though_daemon_and_supervisor_are_both_stopped() {
+fn a_lifetime_is_over_in_time_though_daemon_and_supervisor_are_both_frozen() {
     let cluster = Cluster::up();
     let [here, there] = plate(&cluster);
     let file = handle(&here);
-    until_cached(&cluster, || _ = file.metadata().unwrap());
-    let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-0.pid")).unwrap();
-    let stopped = [cluster.pid(0), supervisor.trim().parse().unwrap()];
-    stopped.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
-    fs::write(there, "22").unwrap();
-    thread::scope(|scope| {
-        let len = scope.spawn(|| file.metadata().unwrap().len());
-        thread::sleep(Duration::from_millis(300));
-        stopped.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
-        assert_eq!(len.join().unwrap(), 2);
+    let len = || file.metadata().unwrap().len();
+    until_cached(&cluster, || _ = len());
+    assert_eq!(beside_frozen_node(&cluster, || fs::write(there, "22").unwrap(), len), 2);
+}
+
+/// A departure: the kernel has one cache of lists, with no lifetime, for checks and for `getxattr`.
+#[test]
+fn fgetxattr_shows_a_new_access_control_list_on_a_node_that_is_frozen() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    let dir = File::open(here).unwrap();
+    let has_list = || fgetxattr(&dir, LIST, &mut [0; 64]).is_ok();
+    until_cached(&cluster, || assert!(dir.metadata().is_ok() && !has_list()));
+    assert!(beside_frozen_node(&cluster, || shut_nobody_out(&there), has_list));
+}
+
+#[test]
+fn a_few_lookups_bring_lifetimes_for_all_the_files_of_a_directory() {
+    const FILES: usize = 40;
+    const FEW: usize = 8;
+    let cluster = Cluster::up();
+    let mut rounds = 0..;
+    within(SOON, || {
+        let [here, there] = directory(&cluster, rounds.next().unwrap());
+        (0..FILES).for_each(|n| make_file(&there.join(n.to_string())));
+        // What has only just changed is not cached.
+        thread::sleep(WINDOW);
+        let look = |n: usize| _ = fs::metadata(here.join(n.to_string())).unwrap();
+        for n in 0..FEW {
+            look(n);
+            thread::sleep(Duration::from_millis(20));
+        }
+        (rise_of(&cluster, LOOKS, || (FEW..FILES).for_each(look)) == 0).then_some(())
+    });
+}
+
+#[test]
+fn another_users_walk_costs_no_request_after_a_pause_that_outlasts_a_lifetime() {
+    let cluster = Cluster::up();
+    let [here, there] = directory(&cluster, 0);
+    fs::create_dir_all(there.join("shot/look")).unwrap();
+    make_file(&there.join("shot/look/plate"));
+    let start = handle(&here.join("shot"));
+    let look = || as_nobody(|| _ = statat(&start, "look/plate", AtFlags::empty()).unwrap());
+    within(2 * SOON, || {
+        fs::metadata(here.join("shot")).unwrap();
+        thread::sleep(WINDOW);
+        (rise_of(&cluster, LOOKS, look) == 0).then_some(())
     });
 }
 
@@ -131,14 +194,17 @@ fn another_user_walks_with_no_request_and_is_shut_out_by_a_new_list_at_once() {
     let start = handle(here.parent().unwrap());
     let look = || as_nobody(|| statat(&start, "plate", AtFlags::empty()).is_ok());
     until_cached(&cluster, || assert!(look()));
-    // The mode stays as it is.
+    shut_nobody_out(there.parent().unwrap());
+    assert!(!look());
+}
+
+/// The mode stays as it is.
+fn shut_nobody_out(dir: &Path) {
     let entries = [(1, 7, !0), (2, 0, NOBODY), (4, 5, !0), (0x10, 5, !0), (0x20, 5, !0)];
     let entries = entries.map(|(tag, rights, id): (u32, u32, u32)| [tag | rights << 16, id]);
     let words = [2].iter().chain(entries.as_flattened());
     let list: Vec<_> = words.flat_map(|word| word.to_le_bytes()).collect();
-    let dir = there.parent().unwrap();
     setxattr(dir, LIST, &list, XattrFlags::empty()).unwrap();
-    assert!(!look());
 }
 
 #[test]

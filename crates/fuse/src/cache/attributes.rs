@@ -117,6 +117,8 @@ pub struct Demand {
     /// This mount's changes to it that are under way.
     changes: u32,
     has_unseen_users: bool,
+    /// The kernel has asked for its access control list, as it does for any user but the owner.
+    is_list_used: bool,
 }
 
 /// While it lives, these inodes get no lifetime.
@@ -209,9 +211,16 @@ impl Caches {
     /// of those first, but `getxattr` does not. So a list may stay only beside a lifetime, and is dropped
     /// with that, or when the window ends. A drop also makes void the replies that are on their way.
     pub fn telling_list(&self, request: &Request, has_token: bool) {
+        if !self.renewer.is_thread(request.pid) && !self.door.is_thread(request.pid) {
+            self.with_inode(request.ino, |inode| inode.demand.is_list_used = true);
+        }
         if !has_token || !self.has_lifetime(request.ino) || self.is_spare(request.node) {
             self.device.drop_attr(request.node);
         }
+    }
+
+    pub(super) fn is_list_used(&self, node: Node) -> bool {
+        self.with_inode(self.ino_of(node), |inode| inode.demand.is_list_used) == Some(true)
     }
 
     /// Whether a walk or a read may be under way that a lifetime has let begin with no request.

@@ -7,7 +7,7 @@
 
 use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
 
-use baton_host::{Set, Time};
+use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::{Entry, Name},
@@ -68,9 +68,14 @@ impl Caches {
         // the task that met that one large round would be the slowest.
         wanted.sort_by_key(|(_, directory)| directory.renewed_until);
         let share = wanted.len().div_ceil(ROUNDS_PER_LIFETIME);
-        let mut round = Round { due: Vec::new(), kept: Set::default() };
+        let mut round = Round::default();
         for (node, directory) in wanted {
             round.kept.insert(*node);
+            if self.is_list_used(*node)
+                && let Some(parent) = self.parent_of(*node)
+            {
+                round.with_lists.entry(parent).or_default().push(*node);
+            }
             let within = if round.due.len() < share { EARLY_WITHIN } else { DUE_WITHIN };
             if directory.renewed_until < now + within {
                 directory.renewed_until = until;

@@ -30,6 +30,7 @@ use crate::kernel::{aside, request::Node};
 /// The offsets with which a reply to this thread says whether to ask again.
 pub const FINISHED: u64 = 1;
 pub const UNFINISHED: u64 = 2;
+const ACCESS_LIST: &str = "system.posix_acl_access";
 const BUFFER_LEN: usize = 32 * 1024;
 /// The kernel allocates as much as is asked for, and most directories need a page.
 const FIRST_LEN: usize = 4096;
@@ -40,11 +41,14 @@ const LULL: Duration = Duration::from_millis(2);
 /// How long a round may stand back for programs. The lifetimes that are due last a little longer.
 const DEFERENCE: Duration = Duration::from_millis(150);
 
+#[derive(Default)]
 pub struct Round {
     /// The directories that are due, each with its path.
     pub due: Vec<(Node, PathBuf)>,
     /// The directories to keep open for later rounds. While there are any, the mount is busy.
     pub kept: Set<Node>,
+    /// For each directory, those in it whose access control lists programs use. A listing makes the kernel forget them.
+    pub with_lists: Map<Node, Vec<Node>>,
 }
 
 pub struct Renewer {
@@ -135,7 +139,7 @@ fn drop_descriptors() {
 /// Failures are not reported: a directory that is not renewed is merely looked up again.
 fn renew(rounds: &Receiver<(Round, Arc<()>)>, in_use: &AtomicBool) {
     let mut open = Map::<Node, OwnedFd>::default();
-    for (Round { due, kept }, _busy) in rounds {
+    for (Round { due, kept, with_lists }, _busy) in rounds {
         open.retain(|node, _| kept.contains(node));
         let deferring_until = Instant::now() + DEFERENCE;
         let mut haste = None;
@@ -153,6 +157,9 @@ fn renew(rounds: &Receiver<(Round, Arc<()>)>, in_use: &AtomicBool) {
                 && kept.contains(&node)
             {
                 open.insert(node, dir);
+            }
+            for child in with_lists.get(&node).into_iter().flatten().filter_map(|it| open.get(it)) {
+                let _ = rustix::fs::fgetxattr(child, ACCESS_LIST, &mut [0; 0]);
             }
         }
     }
