@@ -204,9 +204,11 @@ pub fn rise_of(cluster: &Cluster, counter: &str, work: impl FnOnce()) -> u64 {
         let metrics = http_get(&cluster.web_address(0), "/metrics");
         metrics.lines().find_map(|line| line.strip_prefix(counter)?.trim().parse::<u64>().ok())
     };
-    let before = read().unwrap();
+    // The page leaves out a mount that is slow to answer.
+    let read = || within(Duration::from_secs(30), read);
+    let before = read();
     work();
-    read().unwrap() - before
+    read() - before
 }
 
 /// Whether the tests run on a release of Linux that is older than this.
