@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Host, Task, Time, race};
+use baton_host::{Either, Host, Streak, Task, Time, race};
 use baton_rpc::Rpc;
 use baton_wire::{Address, NodeId, ReplicaId, Role, council::DiskRolledBack};
 use futures::{
@@ -40,6 +40,7 @@ pub(crate) struct Engine<M: Machine> {
     /// Copied on write, so that a machine may start or erase groups while it is being run.
     running: RefCell<Rc<Running<M>>>,
     is_flush_due: Cell<bool>,
+    syncs: Streak,
     /// Flushes if a commit is late.
     alarm: RefCell<Option<(Time, Task)>>,
     /// The replicas that were on the disk when it turned out to have been rolled back.
@@ -51,12 +52,21 @@ pub(crate) struct Engine<M: Machine> {
 impl<M: Machine> Engine<M> {
     /// It runs until the last handle on it is dropped.
     pub fn start(rpc: Rpc, store: Rc<Store>) -> Rc<Self> {
-        let (running, is_flush_due, alarm, distrusted) = Default::default();
+        let (running, is_flush_due, syncs, alarm, distrusted) = Default::default();
         let _scrub = rpc.host().spawn_owned(store.clone().scrub().map(drop));
         let (vouched, asked) = store.config.succession.claim(store.end());
         let vouched = RefCell::new(vouched);
-        let engine =
-            Rc::new(Self { rpc, store, _scrub, running, is_flush_due, alarm, distrusted, vouched });
+        let engine = Rc::new(Self {
+            rpc,
+            store,
+            _scrub,
+            running,
+            is_flush_due,
+            syncs,
+            alarm,
+            distrusted,
+            vouched,
+        });
         let weak = Rc::downgrade(&engine);
         engine.host().spawn(Self::keep_time(weak.clone()));
         engine.host().spawn(Self::bequeath(weak.clone(), asked).map(drop));
@@ -125,6 +135,7 @@ impl<M: Machine> Engine<M> {
         }
         outbox.send();
         if let Some(sync) = self.store.start_sync() {
+            self.syncs.note(self.host());
             let engine = self.clone();
             self.host().spawn(async move {
                 sync.await;

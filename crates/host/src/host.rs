@@ -20,8 +20,8 @@ pub trait Platform {
     /// The task first runs after the caller yields.
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
     fn sleep_until(&self, time: Time) -> LocalBoxFuture<'static, ()>;
-    /// A hint that work is about to come which many are waiting for. For this long the role's thread
-    /// polls rather than sleeps, if nothing else wants its CPU.
+    /// A hint that work is about to come which somebody is waiting for. For this long the role's thread, and
+    /// one of its disk threads, poll rather than sleep, if nothing else wants their CPUs.
     fn stay_awake(&self, _time: Duration) {}
     /// Runs the job where it may block. It starts even if nobody waits for it.
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>);

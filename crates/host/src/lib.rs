@@ -10,6 +10,7 @@ mod host;
 mod level;
 mod net;
 mod panic;
+mod streak;
 mod sync;
 mod time;
 
@@ -18,6 +19,7 @@ pub use host::{Elapsed, Host, Platform, Task};
 pub use level::ClusterLevel;
 pub use net::{BACKLOG_AFTER, NetEvent, PACKET_MAX, Packet};
 pub use panic::{contain_panic, is_panic_contained};
+pub use streak::Streak;
 pub use sync::{Either, Gate, Permit, Signal, race};
 pub use time::Time;
 

@@ -84,6 +84,7 @@ impl Platform for OsPlatform {
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.vigil.until().inspect(|until| self.pool.poll_until(*until));
         self.pool.run(job);
     }
 

@@ -1,21 +1,28 @@
 //! Threads for work that blocks or takes long, started on demand and ended when idle.
 //!
 //! The thread that went idle last is woken first. Its caches are warm, and the others time out.
+//! While the role's thread [polls](crate::vigil), so does one of these, which then needs no waking.
 
 mod reserve;
 
 use std::{
     collections::VecDeque,
     io,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::{self, Thread},
     time::{Duration, Instant},
 };
 
+use baton_host::Time;
 use rustix::{
     process::getpid,
     thread::{sched_getaffinity, sched_setaffinity},
 };
+
+use crate::{clock, vigil::Backoff};
 
 const KEEP_IDLE: Duration = Duration::from_secs(10);
 
@@ -27,6 +34,8 @@ pub struct Pool {
     /// While one thread is on its way to the queue, it is left to that one to wake the next.
     wakes_in_chain: bool,
     state: Mutex<State>,
+    /// A thread is polling, and no job counts on it yet. It changes only under the lock.
+    has_free_poller: AtomicBool,
 }
 
 #[derive(Default)]
@@ -38,6 +47,9 @@ struct State {
     running: usize,
     /// Taken off the idle list, and not yet at the queue.
     waking: usize,
+    polls_until: Time,
+    /// Away while a thread polls.
+    backoff: Option<Backoff>,
 }
 
 impl State {
@@ -60,7 +72,14 @@ impl Pool {
 
     fn build(name: String, max_threads: usize, wakes_in_chain: bool) -> Arc<Self> {
         reserve::muster();
-        Arc::new(Self { name, max_threads, wakes_in_chain, state: Mutex::default() })
+        let state = Mutex::new(State { backoff: Some(Backoff::default()), ..State::default() });
+        let has_free_poller = AtomicBool::new(false);
+        Arc::new(Self { name, max_threads, wakes_in_chain, state, has_free_poller })
+    }
+
+    /// Until then, a thread that runs out of jobs polls for the next.
+    pub(crate) fn poll_until(&self, time: Time) {
+        self.state().polls_until = time;
     }
 
     pub fn run(self: &Arc<Self>, job: Job) {
@@ -71,7 +90,7 @@ impl Pool {
 
     /// Sees to it that a thread will come for the first job in the queue.
     fn summon(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        if self.wakes_in_chain && state.waking > 0 {
+        if self.wakes_in_chain && state.waking > 0 || self.has_free_poller.swap(false, Relaxed) {
             return;
         }
         if let Some(worker) = state.idle.pop() {
@@ -118,7 +137,7 @@ impl Pool {
     fn next_job(self: &Arc<Self>) -> Option<Job> {
         let me = thread::current();
         let deadline = Instant::now() + KEEP_IDLE;
-        let mut state = self.state();
+        let mut state = self.poll_for_job();
         loop {
             if let Some(job) = state.begin_job() {
                 if self.wakes_in_chain && !state.jobs.is_empty() {
@@ -139,6 +158,21 @@ impl Pool {
                 None => state.waking -= 1,
             }
         }
+    }
+
+    /// The caller must look for a job before it lets go of the lock, since one may count on it.
+    fn poll_for_job(&self) -> MutexGuard<'_, State> {
+        let (mut state, now) = (self.state(), clock::now());
+        let (until, is_idle) = (state.polls_until, state.jobs.is_empty());
+        let backoff = state.backoff.take_if(|it| is_idle && now < until && it.may_poll(now));
+        let Some(mut backoff) = backoff else { return state };
+        self.has_free_poller.store(true, Relaxed);
+        drop(state);
+        while self.has_free_poller.load(Relaxed) && clock::now() < until && backoff.yield_cpu() {}
+        state = self.state();
+        self.has_free_poller.store(false, Relaxed);
+        state.backoff = Some(backoff);
+        state
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -188,5 +222,19 @@ mod tests {
         }
         assert_eq!(results.iter().take(400).count(), 400);
         assert_eq!(pool.state().threads, 4);
+    }
+
+    #[test]
+    fn jobs_still_overlap_and_all_run_while_a_thread_polls() {
+        let pool = Pool::new("test".into(), 2);
+        let together = Arc::new(Barrier::new(3));
+        for round in 0..400 {
+            pool.poll_until(clock::now() + Duration::from_micros(round));
+            for together in [together.clone(), together.clone()] {
+                pool.run(Box::new(move || _ = together.wait()));
+            }
+            together.wait();
+        }
+        assert_eq!(pool.state().threads, 2);
     }
 }
