@@ -358,6 +358,9 @@ impl Landing<'_> {
         facts.views.iter().for_each(|view| self.view(view));
         for Binding { dir, name, entry, granted } in &facts.names {
             self.name(*dir, name, *entry, *granted);
+            if let Some(held) = self.cache.access.get(dir).filter(|_| self.own) {
+                held.value.walks.take();
+            }
         }
         if let Some(page) = &facts.page {
             for listed in &page.entries {
@@ -418,9 +421,6 @@ impl Landing<'_> {
         let attr = view.attr;
         if view.grants_access {
             self.permissions(attr);
-        }
-        if let Some(held) = self.cache.access.get(&attr.ino).filter(|_| self.own) {
-            held.value.walks.take();
         }
         if !self.admit(Token::Inode(attr.ino), view.granted) {
             return;

@@ -15,7 +15,7 @@ use baton_wire::{
     token::{Progress, Recall, RecallWrite, Stamp, Token, WriteToken},
 };
 
-use super::{Leader, tokens::Sender};
+use super::{Leader, tokens::Sender, waits::Waits};
 use crate::state::{Command, draft::Footprint, inode::Writer};
 
 /// How long a mount may work on a recall before the council is asked to void its tokens.
@@ -37,6 +37,8 @@ pub struct Recalls {
     /// Notified when a session's grants have ended all at once. Each recall under way waits on this,
     /// so with hundreds of holders it must not be the signal that each of their answers gives.
     pub voided: Signal,
+    /// The inodes that some request is to see once its recalls are over.
+    pub viewers: Waits<Ino>,
     /// Gathered until the leader's tasks next yield, so that each holder gets one message.
     unsent: RefCell<BTreeMap<SessionId, Vec<Token>>>,
     /// For each session that is being revoked, the serial through which that is needed.
@@ -87,7 +89,7 @@ impl Leader {
         footprint: &Footprint,
         pins: &mut Pins<'_>,
     ) -> Vec<Token> {
-        let mut recalled = Vec::new();
+        let (mut recalled, mut viewing) = (Vec::new(), Vec::new());
         pins.add(&footprint.changed);
         loop {
             let obstacles = self.tokens.borrow().obstacles(sender, footprint);
@@ -98,6 +100,10 @@ impl Leader {
                 recalled.extend(obstacles.iter().map(|(_, token)| token.clone()));
                 recalled.dedup();
                 pins.add(&recalled);
+                let is_viewed =
+                    |it: &&Token| matches!(it, Token::Inode(_)) && !footprint.changed.contains(it);
+                let viewed = footprint.seen.iter().filter(is_viewed);
+                viewing.extend(viewed.map(|token| self.recalls.viewers.join(token.ino())));
             }
             let last = obstacles.last().filter(|_| obstacles.len() > RECOUNT_MAX).cloned();
             self.recall(obstacles);

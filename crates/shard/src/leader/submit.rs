@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use baton_wire::{
-    Errno, SessionId,
+    Errno, Ino, SessionId,
     fs::Kind,
     shard::{Answer, Change, Detail, Refusal, Submit},
     timing::PATIENCE,
@@ -206,11 +206,29 @@ impl Leader {
         self.may_have_cuts.get() && self.records().inode(token.ino()).is_some_and(|it| it.has_cut)
     }
 
+    /// A busy directory's times would show other mounts' changes in it, so the answer would have to wait for
+    /// a recall from each of them. The sender could not cache those times, and has the permissions already.
+    ///
+    /// But while somebody is waiting to see them, answers wait too. Otherwise new changes could keep coming
+    /// faster than they are recalled.
+    fn omit_busy_directories(&self, session: SessionId, subjects: &mut Vec<Token>) {
+        let (table, heat, now) = (self.tokens.borrow(), self.heat.borrow(), self.host().now());
+        let is_needless = |dir: &Ino| {
+            heat.has_rivals(*dir, now)
+                && table.holds(&Token::Access(*dir), session)
+                && !table.holds(&Token::Inode(*dir), session)
+                && !self.recalls.viewers.has(dir)
+        };
+        let names = subjects.iter().filter(|token| matches!(token, Token::Name(..)));
+        let omitted: Vec<_> = names.map(Token::ino).filter(is_needless).map(Token::Inode).collect();
+        subjects.retain(|token| !omitted.contains(token));
+    }
+
     /// Answers a change. The answer shows the state now, which others may have changed again.
     async fn acknowledge(
         self: &Rc<Self>,
         session: SessionId,
-        Receipt { outcome, subjects }: Receipt,
+        Receipt { outcome, mut subjects }: Receipt,
     ) -> Result<Answer, Refusal> {
         if !self.may_show_all(&subjects) {
             self.ready().await?;
@@ -228,6 +246,9 @@ impl Leader {
             Some(ino) => self.begin_open(session, ino).await?,
             None => None,
         };
+        if outcome.is_ok() {
+            self.omit_busy_directories(session, &mut subjects);
+        }
         let shown = Footprint { seen: subjects, ..Footprint::default() };
         self.clear(Sender::keeping_all(session), &shown, &mut self.pins()).await;
         self.check()?;
