@@ -16,7 +16,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 
 use crate::{
-    Client, Result, buffer::Batch, files::File, patience::Patience, request::Abandoned, runs::Runs,
+    Client, Handle, Result, buffer::Batch, files::File, patience::Patience, request::Abandoned,
+    runs::Runs,
 };
 
 /// A batch is sealed at this age, so that `stat` on other nodes is never a second behind.
@@ -84,6 +85,27 @@ impl Client {
     pub(crate) fn give_back_now(&self, file: &Rc<File>) {
         file.buffer.borrow_mut().iter_mut().for_each(|buffer| buffer.returning = true);
         self.give_back(file);
+    }
+
+    /// The first `fsync` of a new file is usually followed by its `close`, so its commit returns the token.
+    /// A writer that goes on pays one commit to get it again, and then keeps it through every `fsync`.
+    ///
+    /// True if so. That commit then proves that no other mount had written to the file.
+    pub(crate) fn give_back_at_first_sync(&self, handle: Handle) -> bool {
+        let Ok(open) = self.handle(handle) else { return false };
+        let file = &open.file;
+        let is_due = self.is_only_writer(handle)
+            && file.buffer.borrow().as_ref().is_some_and(|buffer| {
+                buffer.is_from_birth
+                    && buffer.holds == 0
+                    && buffer.batch_count() > buffer.sealed_count()
+            });
+        if is_due {
+            // It is no shared log, to which the first few appends are written through.
+            open.appends.set(u32::MAX);
+            self.give_back(file);
+        }
+        is_due
     }
 
     /// The last writer has gone. If all of a new file is saved, the token lingers: returning it is a

@@ -413,7 +413,11 @@ impl Client {
     /// `fsync`: everything written to the file so far, on any mount, is on three disks, and no mount
     /// can show anything older. What another node has lost with its write token is not reported.
     pub async fn sync(&self, handle: Handle) -> Result<()> {
+        let has_had_token = self.give_back_at_first_sync(handle);
         let file = self.save(handle).await?;
+        if has_had_token {
+            return self.settle(&file).await;
+        }
         match self.save_others(&file).await {
             Ok(version) => self.settle_with_others(&file, version).await,
             // The file has gone, and so has no writer.
