@@ -8,7 +8,7 @@ use std::{
 
 use baton_host::{Gate, Map, Set, Signal, Time};
 use baton_wire::{
-    Errno, Ino, SessionId,
+    Errno, Ino, Level, SessionId,
     fs::{Attr, Strip},
     shard::{Answer, Detail, Query},
     timing::KEEP_ALIVE_EVERY,
@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Client, Hold, OpenHandle, Result, buffer::Buffer, closing::Closing, dating::Dater,
-    handoff::LockCalls, locks::HeldLocks, read_ahead::ReadAhead, watch::Freshness,
+    handoff::LockCalls, locks::HeldLocks, read_ahead::ReadAhead, request::view_of,
+    watch::Freshness,
 };
 
 /// How much of the extent map an open asks for, so that the first read needs no second trip.
@@ -86,6 +87,8 @@ pub(crate) struct File {
     /// See [`Client::strip_with_writes`].
     pub(crate) strip: Cell<Strip>,
     pub(crate) freshness: Cell<Freshness>,
+    /// The newest attributes that any leader has shown. No token vouches for them.
+    pub(crate) last_seen: Cell<Option<Attr>>,
     pub(crate) claims: Cell<crate::claim::Claims>,
     pub(crate) locks: RefCell<HeldLocks>,
     /// How many closed descriptors have yet to drop their locks.
@@ -313,6 +316,7 @@ impl Client {
             exclusion: RefCell::default(),
             strip: Cell::default(),
             freshness: Cell::default(),
+            last_seen: Cell::default(),
             claims: Cell::default(),
             locks: RefCell::default(),
             releasing: Cell::default(),
@@ -437,8 +441,21 @@ impl Client {
         let granted_at = file.buffer.borrow().as_ref().and_then(Buffer::version_if_kept);
         match granted_at {
             Some(version) => Ok(version),
-            None => self.stat_for_read(file.ino).await.map(|attr| attr.content_version),
+            None => self.version_after_writer(file).await,
         }
+    }
+
+    async fn version_after_writer(&self, file: &File) -> Result<u64> {
+        let (ino, tells_of_watchers) = (file.ino, self.0.host.level().get() >= Level(7));
+        if let Some(attr) = self.cached_attr(ino) {
+            return Ok(attr.content_version);
+        }
+        let answer = self.ask(ino.shard(), Query::Read { ino, offset: 0, len: 1 }).await?;
+        let view = view_of(&answer, ino)?;
+        if tells_of_watchers && !view.is_watched {
+            file.note_settled(view.attr.content_version);
+        }
+        Ok(view.attr.content_version)
     }
 
     /// As [`Self::sync`], for this mount's own changes only.

@@ -43,6 +43,12 @@ pub trait Kernel {
         Box::pin(ready(Ok(())))
     }
 
+    /// Gives the kernel the size in these committed attributes, which may not be the newest. False if it takes
+    /// more than that to show their version, and so a [`Self::refresh`].
+    fn raise_size(&self, _attr: Attr) -> LocalBoxFuture<'static, bool> {
+        Box::pin(ready(false))
+    }
+
     /// Drops the pages of an open file that another mount's change may have made old. Reads of pages that
     /// have yet to be answered start again, and are not waited for.
     fn purge(&self, _ino: Ino) -> LocalBoxFuture<'static, ()> {

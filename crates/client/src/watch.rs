@@ -116,6 +116,18 @@ impl File {
         self.with_freshness(|it| it.accounted.raise_here(attr.content_version));
     }
 
+    /// No other mount's kernel can show less than this version.
+    pub(crate) fn note_settled(&self, version: u64) {
+        self.with_freshness(|it| {
+            it.unsettled.take_if(|newest| *newest <= version);
+            it.accounted.elsewhere = it.accounted.elsewhere.max(version);
+        });
+    }
+
+    pub(crate) fn note_seen(&self, attr: Attr) {
+        self.last_seen.update(|seen| seen.filter(|it| it.version > attr.version).or(Some(attr)));
+    }
+
     /// The node's last process may have left any change unsettled, or not shown.
     pub(crate) fn inherit_unsettled(&self) {
         self.with_freshness(|it| (it.unsettled, it.accounted.here) = (Some(u64::MAX), 0));
@@ -222,13 +234,21 @@ impl Client {
             || file.shows(version) && file.holds.get() == 0 && !self.0.kernel.is_changing(file.ino)
     }
 
-    /// Has the kernel show this version, which has been committed.
-    async fn refresh_kernel(&self, file: &File, version: u64) -> Result<()> {
+    /// Has the kernel show this version, which has been committed. Attributes that were `seen` may spare it a `Stat`.
+    async fn refresh_kernel(&self, file: &File, version: u64, seen: Option<Attr>) -> Result<()> {
         let before = file.freshness.get().accounted;
-        self.0.kernel.refresh(file.ino).await?;
+        let version = version.max(before.newest());
+        let will_do = |it: &Attr| it.content_version >= version && file.buffer.borrow().is_none();
+        let is_shown = match seen.filter(will_do) {
+            Some(attr) => self.0.kernel.raise_size(attr).await,
+            None => false,
+        };
+        if !is_shown {
+            self.0.kernel.refresh(file.ino).await?;
+        }
         file.with_freshness(|Freshness { accounted, .. }| {
             if accounted.doubts == before.doubts {
-                accounted.raise_here(version.max(before.newest()));
+                accounted.raise_here(version);
             }
         });
         Ok(())
@@ -260,7 +280,7 @@ impl Client {
     /// The same for other mounts' commits up to this version, which our own kernel must show too.
     pub(crate) async fn settle_with_others(&self, file: &File, version: u64) -> Result<()> {
         if !file.shows(version) {
-            self.refresh_kernel(file, version).await?;
+            self.refresh_kernel(file, version, file.last_seen.get()).await?;
         }
         file.with_freshness(|it| {
             if it.accounted.elsewhere < version {
@@ -310,9 +330,12 @@ impl Client {
         tokens.iter().any(|it| matches!(it, Token::Inode(ino) if self.file_if_open(*ino).is_some()))
     }
 
-    pub(crate) async fn on_refresh(self, Refresh { session, files, .. }: Refresh) -> Refreshed {
+    pub(crate) async fn on_refresh(self, Refresh { session, files, attrs }: Refresh) -> Refreshed {
         if !self.session_is(session) {
             return Refreshed::NotMine;
+        }
+        for attr in attrs {
+            self.file_if_open(attr.ino).inspect(|file| file.note_seen(attr));
         }
         let is_open = |(ino, version)| Some((self.file_if_open(ino)?, version));
         let open: Vec<_> = files.into_iter().filter_map(is_open).collect();
@@ -356,7 +379,7 @@ impl Client {
         while let Freshness { wanted, shown, .. } = file.freshness.get()
             && shown < wanted
             && (self.surely_shows(&file, wanted)
-                || self.refresh_kernel(&file, wanted).await.is_ok())
+                || self.refresh_kernel(&file, wanted, file.last_seen.get()).await.is_ok())
         {
             // That version was committed before the attributes were fetched.
             file.with_freshness(|it| it.shown = it.shown.max(wanted));
@@ -417,7 +440,7 @@ impl Client {
             // Without a version to go by, the next `fsync` would have to refresh it again.
             let version = self.stat(ino).await.map_or(0, |attr| attr.content_version);
             let file = self.file_if_open(ino)?;
-            self.refresh_kernel(&file, version).await.is_err().then_some(ino)
+            self.refresh_kernel(&file, version, None).await.is_err().then_some(ino)
         };
         let outcomes = stream::iter(inos).map(refresh).buffer_unordered(REFRESHES_MAX);
         outcomes.filter_map(std::future::ready).collect().await

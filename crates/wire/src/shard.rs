@@ -170,6 +170,7 @@ pub struct View {
     /// must not lay what they still have buffered over this view: others may have written since.
     pub write_floor: u64,
     /// In the answer to a change: another mount may have the file open. See [`Query::Settle`].
+    /// From level 7, also in that to [`Query::Read`]: another mount's kernel may show an older version.
     pub is_watched: bool,
     /// Another mount owns the file's pages, so a change may have to wait for it.
     pub is_mapped: bool,

@@ -83,7 +83,7 @@ pub enum Progress {
 pub struct Refresh {
     pub session: SessionId,
     pub files: Vec<(Ino, u64)>,
-    /// Reserved for the attributes of some of those versions, which would spare the mount a `Stat`.
+    /// The attributes of some of those versions, which may spare the mount a `Stat`.
     pub attrs: Vec<Attr>,
 }
 call!(304, Mount, Refresh => Refreshed);

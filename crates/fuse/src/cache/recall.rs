@@ -90,6 +90,13 @@ impl Kernel for Link {
         }
     }
 
+    fn raise_size(&self, attr: Attr) -> LocalBoxFuture<'static, bool> {
+        match self.filesystem.get().and_then(Weak::upgrade) {
+            Some(filesystem) => Box::pin(filesystem.raise_for_writers(attr)),
+            None => Box::pin(async { false }),
+        }
+    }
+
     fn purge(&self, ino: Ino) -> LocalBoxFuture<'static, ()> {
         let (caches, filesystem) = (self.caches(), self.filesystem.get().and_then(Weak::upgrade));
         Box::pin(async move {

@@ -207,6 +207,32 @@ impl Filesystem {
         Ok(())
     }
 
+    /// With no reader, all that the kernel uses of a file is its size, to place an append. Raising that needs no
+    /// newer attributes. Lowering it would, since these may be from before a write here.
+    pub async fn raise_for_writers(self: Rc<Self>, attr: Attr) -> bool {
+        let (ino, since) = (attr.ino, self.caches.now());
+        let only_rises = |it: &mut Inode| {
+            it.handles > 0
+                && it.readers == 0
+                && it.largest_size() <= attr.size
+                && !it.supersedes(&attr, since)
+        };
+        if self.caches.with_inode(ino, only_rises) != Some(true) || self.caches.may_be_behind(ino) {
+            return false;
+        }
+        let (filesystem, (sender, outcome)) = (self.clone(), oneshot::channel());
+        self.host().spawn(async move {
+            _ = sender.send(filesystem.tellable(attr, since, Need::End).await)
+        });
+        // A call that has frozen the size may be waiting for the node that waits for us. A refresh gets round that.
+        let is_raised = matches!(self.host().timeout(READS_PATIENCE, outcome).await, Ok(Ok(Ok(_))));
+        if is_raised {
+            // Only a reader can have had a read lease.
+            self.caches.note_announced(ino, attr.content_version);
+        }
+        is_raised
+    }
+
     /// Waits for other nodes' refreshes, on behalf of a call that has frozen the file.
     pub(super) async fn settle_frozen(
         self: &Rc<Self>,

@@ -30,6 +30,7 @@ pub struct Report<'a> {
     /// Files in contended directories get no layout, since they are seldom read back at once.
     pub is_sparing: bool,
     pub answers_change: bool,
+    answers_read: bool,
     serial: u64,
     now: Time,
     inline_left: u64,
@@ -51,6 +52,7 @@ impl<'a> Report<'a> {
             names_only: false,
             is_sparing: false,
             answers_change: false,
+            answers_read: false,
             serial: leader.tokens.borrow_mut().next_serial(),
             now,
             inline_left: UNASKED_INLINE_MAX,
@@ -81,6 +83,7 @@ impl<'a> Report<'a> {
     }
 
     pub fn view_for_read(&mut self, inode: &Inode, offset: u64, len: u64) {
+        self.answers_read = true;
         let granted = self.grant_inode(inode);
         let layout = match inode.attr.kind {
             Kind::Dir => Layout { from: offset, to: u64::MAX, extents: Vec::new() },
@@ -149,8 +152,10 @@ impl<'a> Report<'a> {
         if is_file && !granted {
             self.leader.watchers.add(attr.ino, self.session, self.serial, false);
         }
-        let is_watched =
-            is_file && self.answers_change && self.leader.is_watched(attr.ino, self.session);
+        let version = if self.answers_change { u64::MAX } else { attr.content_version };
+        let is_watched = is_file
+            && (self.answers_change || self.answers_read)
+            && self.leader.is_watched(attr.ino, self.session, version);
         let is_mapped = is_file && self.records.other_owner(attr.ino, self.session).is_some();
         let is_private = self.answers_change
             && self.leader.host().level().get() >= Level(7)

@@ -179,6 +179,7 @@ impl Leader {
         let is_create = matches!(order.change, Change::Create { .. });
         if let Some(ino) = rewritten {
             self.watch_for_author(ino, session);
+            self.weed_watchers(ino, session);
         }
         let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
         match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {

@@ -20,12 +20,13 @@ use std::{
 use baton_host::{Either, Set, Time, race};
 use baton_wire::{
     Call, Ino, NodeId, SessionId,
+    fs::Attr,
     shard::Detail,
     token::{Purge, Recall, Refresh, Refreshed, Token},
 };
 use futures::future::join_all;
 
-use super::{Leader, Phase, recall::RETRY, waits::Waits};
+use super::{Leader, Phase, recall::RETRY, tokens::Sender, waits::Waits};
 
 /// How often watchers are asked which files they have closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
@@ -48,7 +49,11 @@ struct Watch {
     serial: u64,
     /// The version of the content that the mount's kernel is known to have reached.
     shown: u64,
+    /// The highest that a request has waited for it to reach.
+    wanted: u64,
     is_refreshing: bool,
+    /// The mount has been asked whether it has the file open.
+    was_asked: bool,
     /// It may have the file open, and has not merely been shown it. Only a watch of the leader's own mount is sure to say so.
     may_be_open: bool,
 }
@@ -65,7 +70,13 @@ impl Watchers {
     pub fn recalled(&self, recall: &Recall, is_open: bool) {
         for token in recall.tokens.iter().filter(|token| matches!(token, Token::Inode(_))) {
             match is_open {
-                true => self.add(token.ino(), recall.session, recall.stamp.serial, true),
+                true => {
+                    self.add(token.ino(), recall.session, recall.stamp.serial, true);
+                    let mut watches = self.watches.borrow_mut();
+                    watches
+                        .entry((token.ino(), recall.session))
+                        .and_modify(|it| it.was_asked = true);
+                }
                 false => self.remove((token.ino(), recall.session), recall.stamp.serial),
             }
         }
@@ -106,9 +117,16 @@ impl Leader {
         }
     }
 
-    /// Whether another session may be watching the file.
-    pub(super) fn is_watched(&self, ino: Ino, asker: SessionId) -> bool {
-        !self.knows_watchers(ino) || !self.watchers_before(ino, asker, u64::MAX).is_empty()
+    /// Whether another session may be watching the file, and showing less than this version.
+    pub(super) fn is_watched(&self, ino: Ino, asker: SessionId, version: u64) -> bool {
+        let watches = self.watchers.watches.borrow();
+        let mut others = watches.range(keys_of(ino)).filter(|((_, session), _)| *session != asker);
+        !self.knows_watchers(ino)
+            || others.any(|((_, session), watch)| self.is_behind(*session, watch, version))
+    }
+
+    fn is_behind(&self, session: SessionId, watch: &Watch, version: u64) -> bool {
+        watch.shown < version && !self.is_void(session, watch.serial)
     }
 
     /// Until the notice of this term has settled, some mounts have yet to name their open files.
@@ -124,7 +142,7 @@ impl Leader {
     fn watchers_before(&self, ino: Ino, asker: SessionId, version: u64) -> Vec<SessionId> {
         let watches = self.watchers.watches.borrow();
         let others = watches.range(keys_of(ino)).filter(|((_, session), watch)| {
-            *session != asker && watch.shown < version && !self.is_void(*session, watch.serial)
+            *session != asker && self.is_behind(*session, watch, version)
         });
         others.map(|((_, session), _)| *session).collect()
     }
@@ -133,6 +151,16 @@ impl Leader {
     /// before proposing, so that whoever sees the change also finds the watch.
     pub(super) fn watch_for_author(&self, ino: Ino, author: SessionId) {
         self.watchers.add(ino, author, self.tokens.borrow_mut().next_serial(), false);
+    }
+
+    /// Most watches of a shared log are those of its last appenders, who have closed it. Asking them
+    /// while a change commits often leaves its author nothing to settle.
+    pub(super) fn weed_watchers(self: &Rc<Self>, ino: Ino, author: SessionId) {
+        for ((_, session), watch) in self.watchers.watches.borrow_mut().range_mut(keys_of(ino)) {
+            if *session != author && !std::mem::replace(&mut watch.was_asked, true) {
+                self.spawn(self.clone().forget_closed(*session, vec![ino]));
+            }
+        }
     }
 
     /// The author may never settle its change, so the others are refreshed soon in any case.
@@ -152,14 +180,25 @@ impl Leader {
         let (version, waiting) =
             (version.min(self.content_version(ino)), self.watchers.refreshed.join(ino));
         // Whoever begins to watch after this has seen the version.
-        let mut awaited = self.watchers_before(ino, asker, version);
-        while !awaited.is_empty() {
-            awaited.iter().for_each(|session| self.start_refresh(ino, *session));
-            waiting.signal.wait().await;
-            let left = self.watchers_before(ino, asker, version);
-            awaited.retain(|session| left.binary_search(session).is_ok());
+        let awaited = self.watchers_before(ino, asker, version);
+        awaited.iter().for_each(|session| _ = self.urge(ino, *session, version));
+        // Counting them all after each answer would take time in the square of their number.
+        for session in awaited {
+            waiting.signal.until(|| !self.urge(ino, session, version)).await;
         }
         Detail::Done
+    }
+
+    /// Has a watcher refreshed until it shows this version. False if there is no need.
+    fn urge(self: &Rc<Self>, ino: Ino, session: SessionId, version: u64) -> bool {
+        match self.watchers.watches.borrow_mut().get_mut(&(ino, session)) {
+            Some(watch) if self.is_behind(session, watch, version) => {
+                watch.wanted = watch.wanted.max(version)
+            }
+            _ => return false,
+        }
+        self.start_refresh(ino, session);
+        true
     }
 
     /// Waits until every other watcher has dropped the pages that it has now, or can show nothing.
@@ -184,6 +223,7 @@ impl Leader {
             return;
         };
         if !std::mem::replace(&mut watch.is_refreshing, true) {
+            watch.was_asked = true;
             self.watchers.behind.borrow_mut().remove(&(ino, session));
             self.spawn(self.clone().refresh(ino, session));
         }
@@ -192,15 +232,33 @@ impl Leader {
     /// It belongs to the leader, like a recall, and so outlasts the request that needed it.
     async fn refresh(self: Rc<Self>, ino: Ino, session: SessionId) {
         let (version, serial) = (self.content_version(ino), self.tokens.borrow_mut().next_serial());
-        let request = Refresh { session, files: vec![(ino, version)], attrs: Vec::new() };
+        let attrs = Vec::from_iter(self.attr_to_offer(ino, session));
+        let request = Refresh { session, files: vec![(ino, version)], attrs };
         let is_open = !self.ask_to_refresh(session, &request, serial).await.is_empty();
+        let mut wanted = 0;
         if let Some(watch) = self.watchers.watches.borrow_mut().get_mut(&(ino, session)) {
-            (watch.shown, watch.is_refreshing) = (version, false);
+            (watch.shown, watch.is_refreshing, wanted) = (version, false, watch.wanted);
         }
         if !is_open {
             self.watchers.remove((ino, session), serial);
         }
+        // A file that has gone has no version to reach.
+        if version > 0 {
+            self.urge(ino, session, wanted);
+        }
         self.watchers.refreshed.notify(&ino);
+    }
+
+    /// The file's attributes, if a `Stat` by the session would get them with no more ado.
+    fn attr_to_offer(&self, ino: Ino, session: SessionId) -> Option<Attr> {
+        let mut draft = self.rehearsal();
+        let attr = draft.inode(ino).ok()?.attr;
+        let sender = Sender::keeping_all(session);
+        let is_free = self.phase.get() == Phase::Serving
+            && self.check().is_ok()
+            && !self.needs_quorum(&draft, session.node)
+            && self.tokens.borrow().obstacles(sender, &draft.footprint).is_empty();
+        is_free.then_some(attr)
     }
 
     /// A mount that is at work is waited for however long it takes, since it is in touch, and so its
