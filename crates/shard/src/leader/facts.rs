@@ -87,6 +87,15 @@ impl<'a> Report<'a> {
         let granted = self.grant_inode(inode);
         let layout = match inode.attr.kind {
             Kind::Dir => Layout { from: offset, to: u64::MAX, extents: Vec::new() },
+            // A writer's `open` and an `fsync` ask for one byte. Those of a shared log would get hundreds of records.
+            _ if len == 1 && offset == 0 && !granted => {
+                let extents = self.records.extents(inode.attr.ino, 0, 1, 1);
+                Layout {
+                    from: 0,
+                    to: 1,
+                    extents: extents.iter().filter_map(|it| it.clip(0, 1)).collect(),
+                }
+            }
             _ => self.records.layout(inode, offset, len),
         };
         self.push_view(inode, Some(layout), granted);
