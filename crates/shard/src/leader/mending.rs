@@ -32,7 +32,8 @@ impl Leader {
 
     async fn log_fix(self: Rc<Self>, fix: Fix) -> Result<(), Refusal> {
         // Incarnations count from 1, so this is nobody's session.
-        let sender = Sender { session: SessionId::default(), keeps: Keeps::Nothing };
+        let sender =
+            Sender { session: SessionId::default(), keeps: Keeps::Nothing, searches: None };
         let mut pins = self.pins();
         loop {
             self.check()?;

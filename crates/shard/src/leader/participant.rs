@@ -109,7 +109,7 @@ impl Leader {
             Step::Bind { dir, .. } if waits => Some(Keeps::Within(*dir)),
             _ => None,
         });
-        Sender { session, keeps: keeps.unwrap_or(Keeps::Nothing) }
+        Sender { session, keeps: keeps.unwrap_or(Keeps::Nothing), searches: None }
     }
 
     pub async fn finish(self: Rc<Self>, finish: Finish) -> Result<(), Refusal> {

@@ -87,7 +87,9 @@ impl Leader {
                     is_confirmed = true;
                 }
                 Ok(found) => {
-                    let sender = Sender::keeping_all(session);
+                    let searches =
+                        if let Query::Lookup { dir, .. } = query { Some(*dir) } else { None };
+                    let sender = Sender { searches, ..Sender::keeping_all(session) };
                     if self.clear(sender, &draft.footprint, &mut pins).await.is_empty() {
                         pins = self.pins();
                         let mut report = Report::new(self, session, may_grant);

@@ -101,7 +101,7 @@ impl Leader {
                 recalled.dedup();
                 pins.add(&recalled);
                 let is_viewed =
-                    |it: &&Token| matches!(it, Token::Inode(_)) && !footprint.changed.contains(it);
+                    |it: &&Token| matches!(it, Token::Inode(_)) && sender.is_shown(it, footprint);
                 let viewed = footprint.seen.iter().filter(is_viewed);
                 viewing.extend(viewed.map(|token| self.recalls.viewers.join(token.ino())));
             }

@@ -71,7 +71,7 @@ impl Leader {
     }
 
     async fn log_graft(self: Rc<Self>, graft: Graft) -> Result<Result<(), Errno>, Refusal> {
-        let sender = Sender { session: NOBODY, keeps: Keeps::Nothing };
+        let sender = Sender { session: NOBODY, keeps: Keeps::Nothing, searches: None };
         let (mut pins, mut coordinator) = (self.pins(), Coordinator::new(&self));
         let (mut order, deadline) = (as_link(&graft), self.host().now() + PATIENCE);
         while !self.map.is_cut_off() && self.host().now() < deadline {

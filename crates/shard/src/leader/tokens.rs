@@ -20,6 +20,8 @@ const LAPS: u8 = 2;
 pub struct Sender {
     pub session: SessionId,
     pub keeps: Keeps,
+    /// A directory in which it only looks a name up. That does not show the directory's times.
+    pub searches: Option<Ino>,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +34,13 @@ pub enum Keeps {
 
 impl Sender {
     pub fn keeping_all(session: SessionId) -> Self {
-        Self { session, keeps: Keeps::All }
+        Self { session, keeps: Keeps::All, searches: None }
+    }
+
+    /// Changes to a directory's other names show nothing of the directory, and nor do lookups of them.
+    pub fn is_shown(&self, token: &Token, footprint: &Footprint) -> bool {
+        matches!(token, Token::Name(..))
+            || !footprint.changed.contains(token) && self.searches != Some(token.ino())
     }
 
     fn keeps(&self, token: &Token) -> bool {
@@ -303,9 +311,7 @@ impl TokenTable {
             let holders = self.others_ahead(token, sender.session);
             obstacles.extend(holders.map(|session| (session, token.clone())));
         }
-        // Changes to a directory's other names show nothing, and need not wait.
-        let shows = |it: &&Token| matches!(it, Token::Name(..)) || !footprint.changed.contains(it);
-        for token in footprint.tokens().filter(shows) {
+        for token in footprint.tokens().filter(|token| sender.is_shown(token, footprint)) {
             obstacles.extend(self.behind_traces(token, sender.session));
         }
         for token in footprint.tokens().chain(&gone) {
