@@ -83,7 +83,7 @@ pub enum Progress {
 pub struct Refresh {
     pub session: SessionId,
     pub files: Vec<(Ino, u64)>,
-    /// The attributes of some of those versions, which may spare the mount a `Stat`.
+    /// The attributes of some of those versions, which spare a mount with no reader a `Stat`.
     pub attrs: Vec<Attr>,
 }
 call!(304, Mount, Refresh => Refreshed);

@@ -15,7 +15,12 @@ use std::{
 use baton_wire::timing::WINDOW;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::{Blind, Cluster, aio_write, appender, common::signals::signal, rings::Ring, save};
+use crate::{
+    Blind, Cluster, aio_write, appender,
+    common::{SHARD_REQUESTS, rise_of, signals::signal},
+    rings::Ring,
+    save,
+};
 
 const RECORDS: usize = 8;
 const LARGE: usize = 5 << 19;
@@ -333,4 +338,21 @@ fn the_position_after_an_append_is_the_end_of_its_record() {
     let position = mine.stream_position().unwrap();
     assert_eq!(fs::read(cluster.mount(0).join("f")).unwrap(), b"theirs\nmine\n");
     assert_eq!(position, 12);
+}
+
+#[test]
+fn a_node_that_only_appends_learns_each_new_end_without_asking_and_each_lower_one_too() {
+    let cluster = Cluster::up();
+    let [here, there] = [0, 1].map(|node| cluster.mount(node).join("log"));
+    let (mut mine, mut fewest) = (appender(&here), u64::MAX);
+    for _ in 0..20 {
+        let mut position_after_append =
+            || mine.write_all(b"m").and_then(|()| mine.stream_position()).unwrap();
+        appender(&there).set_len(1).unwrap();
+        assert_eq!(position_after_append(), 2);
+        save(&there, b"abc");
+        fewest = fewest.min(rise_of(&cluster, SHARD_REQUESTS, || save(&there, b"def")));
+        assert_eq!(position_after_append(), 9);
+    }
+    assert_eq!(fewest, 0);
 }

@@ -4,14 +4,20 @@ use std::{
     fs::{self, File, Permissions},
     io::{ErrorKind, Write},
     os::unix::fs::{MetadataExt, PermissionsExt},
+    path::PathBuf,
     process::Command,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
 };
 
+use rustix::{
+    fs::{CWD, RenameFlags, renameat_with},
+    io::Errno,
+};
+
 use crate::{
     Progress,
-    common::Cluster,
+    common::{Cluster, SHARD_REQUESTS, is_linux_before, rise_of},
     names::{NOBODY, as_nobody, directory},
     rounds, while_checking,
 };
@@ -115,4 +121,70 @@ fn overlapping_creates_have_one_winner_and_are_made_when_they_return() {
     });
     let sees_callers = fs::read_to_string("/proc/self/stack").is_ok_and(|it| !it.is_empty());
     assert!(overlapped.into_inner() > 0 || !sees_callers, "no create overlapped another");
+}
+
+/// Runs each try on the first mount, in a directory that two others have just taken turns to change.
+/// They have made `N.a` to `N.f` for the Nth, each with its letter in it. True once a try succeeds.
+fn try_in_busy_directory(
+    cluster: &Cluster,
+    tries: usize,
+    attempt: impl Fn(&dyn Fn(&str) -> PathBuf) -> bool,
+) -> bool {
+    fs::create_dir(cluster.mount(0).join("busy")).unwrap();
+    (0..tries).any(|number| {
+        let path = |node, name: &str| cluster.mount(node).join(format!("busy/{number}.{name}"));
+        for (turn, name) in ["a", "b", "c", "d", "e", "f"].into_iter().enumerate() {
+            fs::write(path(1 + turn % 2, name), name).unwrap();
+        }
+        attempt(&|name| path(0, name))
+    })
+}
+
+#[test]
+fn a_rename_in_a_busy_directory_does_not_look_its_target_up() {
+    let cluster = Cluster::up();
+    let sees_callers = fs::read_to_string("/proc/self/stack").is_ok_and(|it| !it.is_empty());
+    let is_spared = try_in_busy_directory(&cluster, 100, |path| {
+        // In a directory of its own, the source stays cached even if this node leads the busy one.
+        let source = cluster.mount(0).join("source");
+        fs::write(&source, "x").unwrap();
+        fs::metadata(path("a")).unwrap();
+        rise_of(&cluster, SHARD_REQUESTS, || fs::rename(&source, path("new")).unwrap()) == 1
+    });
+    assert!(is_spared || !sees_callers || is_linux_before([6, 16]));
+}
+
+#[test]
+fn a_rename_in_a_busy_directory_finds_both_of_its_names_though_they_were_never_looked_up() {
+    let cluster = Cluster::up();
+    try_in_busy_directory(&cluster, 8, |path| {
+        let rename = |from, to, flags| renameat_with(CWD, path(from), CWD, path(to), flags);
+        let elsewhere =
+            |name| cluster.mount(1).join(path(name).strip_prefix(cluster.mount(0)).unwrap());
+        let plain = RenameFlags::empty();
+        fs::create_dir_all(elsewhere("full").join("inner")).unwrap();
+        ["dir", "empty", "other"]
+            .into_iter()
+            .for_each(|name| fs::create_dir(elsewhere(name)).unwrap());
+        fs::hard_link(elsewhere("e"), elsewhere("link")).unwrap();
+
+        rename("a", "new", plain).unwrap();
+        assert_eq!(rename("absent", "nowhere", plain), Err(Errno::NOENT));
+        rename("f", "absent", plain).unwrap();
+        assert_eq!(rename("new", "b", RenameFlags::NOREPLACE), Err(Errno::EXIST));
+        assert_eq!(rename("new", "other", plain), Err(Errno::ISDIR));
+        rename("new", "c", RenameFlags::EXCHANGE).unwrap();
+        rename("new", "d", plain).unwrap();
+        rename("e", "link", plain).unwrap();
+        assert_eq!(rename("dir", "full", plain), Err(Errno::NOTEMPTY));
+        rename("full", "empty", plain).unwrap();
+
+        let contents = ["absent", "b", "c", "d", "e", "link"]
+            .map(|name| fs::read_to_string(path(name)).unwrap());
+        assert_eq!(contents, ["f", "b", "a", "c", "e", "e"]);
+        assert_eq!(fs::metadata(path("e")).unwrap().nlink(), 2);
+        assert!(path("empty").join("inner").is_dir());
+        assert!(["a", "f", "new", "full"].into_iter().all(|name| !path(name).exists()));
+        false
+    });
 }

@@ -26,7 +26,7 @@ use baton_wire::{
 };
 use futures::future::join_all;
 
-use super::{Leader, Phase, recall::RETRY, tokens::Sender, waits::Waits};
+use super::{Leader, Phase, recall::RETRY, waits::Waits};
 
 /// How often watchers are asked which files they have closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
@@ -249,16 +249,14 @@ impl Leader {
         self.watchers.refreshed.notify(&ino);
     }
 
-    /// The file's attributes, if a `Stat` by the session would get them with no more ado.
+    /// Nothing is recalled first, as it is for a `Stat`. A mount uses these only to place appends, and an append recalls.
     fn attr_to_offer(&self, ino: Ino, session: SessionId) -> Option<Attr> {
-        let mut draft = self.rehearsal();
-        let attr = draft.inode(ino).ok()?.attr;
-        let sender = Sender::keeping_all(session);
+        let inode = self.records().inode(ino)?;
         let is_free = self.phase.get() == Phase::Serving
             && self.check().is_ok()
-            && !self.needs_quorum(&draft, session.node)
-            && self.tokens.borrow().obstacles(sender, &draft.footprint).is_empty();
-        is_free.then_some(attr)
+            && !inode.is_in_doubt()
+            && !self.withholds(&inode, session.node);
+        is_free.then_some(inode.attr)
     }
 
     /// A mount that is at work is waited for however long it takes, since it is in touch, and so its

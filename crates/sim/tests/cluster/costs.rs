@@ -8,14 +8,15 @@ use std::{
     time::Duration,
 };
 
-use baton_sim::name;
+use baton_sim::{Mount, name};
 use baton_wire::{
-    NodeId, Role,
+    Ino, NodeId, Role,
     fs::{Kind, LockMode, RenameMode, SetAttr, SetTime, Timestamp},
     shard::PAGE_ENTRIES,
-    shard::{Ask, Query},
+    shard::{Ask, Change, Query, Submit},
+    token::Recall,
 };
-use baton_world::{DiskFaults, Verdict, Weather};
+use baton_world::{DiskFaults, Envelope, Verdict, Weather};
 
 use crate::script::*;
 
@@ -185,7 +186,7 @@ fn a_contended_lock_brings_the_file_with_it_and_only_the_write_under_it_costs_a_
     const ROUNDS: u64 = 20;
     play_once(0, async |s| {
         let ino = s.quiet_file("counter", vec![0].into()).await;
-        let count = async |mount: &baton_sim::Mount| {
+        let count = async |mount: &Mount| {
             let handle = mount.open(ino, true).await?;
             for _ in 0..ROUNDS {
                 mount.lock(handle, whole_file(1, LockMode::Exclusive), MINUTE).await?;
@@ -214,10 +215,7 @@ fn a_contended_lock_brings_the_file_with_it_and_only_the_write_under_it_costs_a_
 #[test]
 fn a_walk_through_a_busy_directory_asks_nobody() {
     play_once(0, async |stage| {
-        let dir = stage.far_directory().await;
-        for (number, mount) in [&stage.a, &stage.b].repeat(3).into_iter().enumerate() {
-            mount.put(dir, &name(&number.to_string()), 0, text("x")).await.unwrap();
-        }
+        let dir = busy_directory(stage).await;
         let meter = Meter::new(stage);
         stage.a.permissions(dir).await.unwrap();
         assert_eq!(meter.requests.take(), 0);
@@ -295,5 +293,111 @@ fn a_directorys_listing_outlasts_the_mounts_own_rename_in_it() {
         assert!(stage.a.lookup(dir, &name("next")).await.unwrap().is_none());
         assert_eq!(meter.requests.take(), 0);
         assert_eq!(stage.a.list(dir).await.unwrap(), stage.b.list(dir).await.unwrap());
+    });
+}
+
+/// From now on, notes the requests for which `describe` has a word.
+fn record(
+    stage: &Stage,
+    describe: impl Fn(&Envelope) -> Option<&'static str> + 'static,
+) -> Rc<RefCell<Vec<&'static str>>> {
+    let requests = Rc::<RefCell<Vec<_>>>::default();
+    let notes = requests.clone();
+    stage.world.set_filter(move |packet| {
+        notes.borrow_mut().extend(describe(packet));
+        Verdict::Pass
+    });
+    requests
+}
+
+fn commit_in(packet: &Envelope) -> Option<&'static str> {
+    Some(match packet.request::<Submit>()?.change {
+        Change::Flush { release: true, .. } => "last flush",
+        Change::Flush { .. } => "flush",
+        Change::Acquire { .. } => "acquire",
+        _ => "other",
+    })
+}
+
+#[test]
+fn syncing_and_closing_a_new_file_is_one_commit() {
+    play_once(0, async |stage| {
+        let (ino, handle) = stage.a.create(ROOT, &name("frame"), 0).await.unwrap();
+        let commits = record(stage, commit_in);
+        stage.a.write(ino, handle, 0, text("x")).await.unwrap();
+        stage.a.sync(handle).await.unwrap();
+        stage.a.close(handle).await.unwrap();
+        stage.world.sleep(SECOND).await;
+        assert_eq!(stage.b.get(ino).await.unwrap(), b"x");
+        assert_eq!(commits.take(), ["last flush"]);
+    });
+}
+
+#[test]
+fn a_new_log_that_is_synced_often_gets_its_token_again_only_once() {
+    play_once(0, async |stage| {
+        let (ino, handle) = stage.a.create(ROOT, &name("log"), 0).await.unwrap();
+        let commits = record(stage, commit_in);
+        for _ in 0..3 {
+            stage.a.append(ino, handle, text("a")).await.unwrap();
+            stage.a.append(ino, handle, text("b")).await.unwrap();
+            stage.a.sync(handle).await.unwrap();
+        }
+        assert_eq!(commits.take(), ["last flush", "acquire", "flush", "flush"]);
+        assert_eq!(stage.b.get(ino).await.unwrap(), b"ababab");
+    });
+}
+
+async fn busy_directory(stage: &Stage) -> Ino {
+    let dir = stage.far_directory().await;
+    for (number, mount) in [&stage.a, &stage.b].repeat(3).into_iter().enumerate() {
+        mount.put(dir, &name(&number.to_string()), 0, text("x")).await.unwrap();
+    }
+    dir
+}
+
+/// Writes a file under a name that it has looked up, renames it and removes it.
+async fn pass_a_file_through(mount: &Mount, dir: Ino, stem: String) {
+    let (temporary, lasting) = (name(&format!("{stem}.tmp")), name(&stem));
+    assert!(mount.lookup(dir, &temporary).await.unwrap().is_none());
+    mount.put(dir, &temporary, 0, text("x")).await.unwrap();
+    mount.rename((dir, &temporary), (dir, &lasting), RenameMode::Replace).await.unwrap();
+    mount.remove(dir, &lasting, false).await.unwrap();
+}
+
+#[test]
+fn mounts_that_keep_to_their_own_names_in_a_busy_directory_recall_nothing_from_each_other() {
+    play(async |stage| {
+        let dir = busy_directory(stage).await;
+        let recalls = record(stage, |packet| packet.request::<Recall>().map(|_| "recall"));
+        for (number, mount) in [&stage.a, &stage.b].repeat(5).into_iter().enumerate() {
+            pass_a_file_through(mount, dir, format!("frame-{number}")).await;
+        }
+        assert_eq!(recalls.take().len(), 0);
+        stage.c.stat(dir).await.unwrap();
+        assert!(!recalls.take().is_empty(), "the directory's times show their changes");
+    });
+}
+
+#[test]
+fn a_stat_of_a_directory_is_not_starved_by_a_stream_of_renames_in_it() {
+    play(async |stage| {
+        let dir = busy_directory(stage).await;
+        let mounts = Vec::from_iter((0..24).map(|_| stage.mount(stage.add(None))));
+        stage.world.sleep(SECOND).await;
+        stage.world.set_weather(Weather { delay: HOP..2 * HOP, ..Weather::default() });
+        let churn = async |(place, mount)| {
+            for number in 0.. {
+                pass_a_file_through(mount, dir, format!("{place}-{number}")).await;
+            }
+        };
+        let stats = async {
+            for _ in 0..3 {
+                stage.world.sleep(100 * MILLI).await;
+                stage.within(200 * MILLI, stage.c.stat(dir)).await.unwrap();
+            }
+        };
+        baton_host::race(futures::future::join_all(mounts.iter().enumerate().map(churn)), stats)
+            .await;
     });
 }

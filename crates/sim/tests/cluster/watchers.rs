@@ -1,10 +1,18 @@
 //! A writer's `close` waits for the mounts that have the file open, and for no others.
 
-use std::{cell::Cell, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+};
 
 use baton_sim::Mount;
-use baton_wire::{Errno, Ino, NodeId, timing::WINDOW, token::Refresh};
-use baton_world::Verdict;
+use baton_wire::{
+    Errno, Ino, NodeId,
+    shard::{Ask, Query},
+    timing::WINDOW,
+    token::Refresh,
+};
+use baton_world::{Verdict, Weather};
 
 use crate::script::*;
 
@@ -89,5 +97,49 @@ fn a_mount_refreshes_its_many_open_files_a_few_at_a_time() {
         s.world.kill(s.leader_of(ROOT).await);
         s.world.sleep(5 * SECOND).await;
         assert!((1..50).contains(&begun.get()), "{begun:?} at once");
+    });
+}
+
+#[test]
+fn appenders_that_take_turns_have_nothing_to_settle() {
+    play(async |s| {
+        let ino = s.quiet_file("log", text("")).await;
+        s.world.set_weather(Weather { delay: MILLI..MILLI, ..Weather::default() });
+        s.intercept(Verdict::Hold, |packet| {
+            matches!(packet.request::<Ask>(), Some(Ask { query: Query::Settle { .. }, .. }))
+        });
+        for mount in [&s.a, &s.b, &s.c].repeat(3) {
+            s.within(20 * MILLI, append(mount, ino)).await.unwrap();
+        }
+        for mount in [&s.a, &s.b, &s.c] {
+            let handle = mount.open(ino, true).await.unwrap();
+            mount.append(ino, handle, text("x")).await.unwrap();
+            s.within(3 * MILLI, mount.sync(handle)).await.unwrap();
+            s.within(MILLI, mount.close(handle)).await.unwrap();
+        }
+    });
+}
+
+/// None can be left out: its kernel would give its next append a wrong position (X12).
+#[test]
+fn a_close_beside_400_appenders_sends_each_the_new_size_in_one_round() {
+    play_once(0, async |s| {
+        let ino = s.quiet_file("log", text("")).await;
+        let mounts = Vec::from_iter((0..400).map(|_| s.mount(s.add(None))));
+        futures::future::try_join_all(mounts.iter().map(|it| it.open(ino, true))).await.unwrap();
+        append(&s.a, ino).await.unwrap();
+        let hop = MILLI / 10;
+        s.world.set_weather(Weather { delay: hop..hop, ..Weather::default() });
+        let sizes = Rc::<RefCell<Vec<_>>>::default();
+        let sent = sizes.clone();
+        s.world.set_filter(move |packet| {
+            let refresh = packet.request::<Refresh>().filter(|it| it.files[0].1 > 0);
+            sent.borrow_mut().extend(refresh.map(|it| it.attrs.first().map(|attr| attr.size)));
+            Verdict::Pass
+        });
+        let handle = s.a.open(ino, true).await.unwrap();
+        s.a.append(ino, handle, text("x")).await.unwrap();
+        s.within(5 * hop, s.a.close(handle)).await.unwrap();
+        assert_eq!(sizes.take(), [Some(2); 400]);
     });
 }
