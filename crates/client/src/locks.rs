@@ -284,7 +284,9 @@ impl Client {
         if let Either::Left(answer) = ending {
             if answer.map_err(|_| Errno::IO)?.outcome == Ok(Detail::GrantedEarly) {
                 file.locks.borrow_mut().early.push(ticket);
-                self.0.host.stay_awake(TURN_AT_LOCK);
+                if !baton_host::off('m') {
+                    self.0.host.stay_awake(TURN_AT_LOCK);
+                }
             }
             return Ok(());
         }

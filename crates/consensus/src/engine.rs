@@ -135,7 +135,9 @@ impl<M: Machine> Engine<M> {
         }
         outbox.send();
         if let Some(sync) = self.store.start_sync() {
-            self.syncs.note(self.host());
+            if !baton_host::off('s') {
+                self.syncs.note(self.host());
+            }
             let engine = self.clone();
             self.host().spawn(async move {
                 sync.await;

@@ -27,3 +27,10 @@ pub use time::Time;
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// A hash set whose order is the same in every run.
 pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+
+/// Whether the experiment has switched this change off.
+pub fn off(change: char) -> bool {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("BATON_OFF").unwrap_or_default());
+    OFF.contains(change)
+}

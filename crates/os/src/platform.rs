@@ -84,7 +84,10 @@ impl Platform for OsPlatform {
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.vigil.until().inspect(|until| self.pool.poll_until(*until));
+        self.vigil
+            .until()
+            .filter(|_| !baton_host::off('d'))
+            .inspect(|until| self.pool.poll_until(*until));
         self.pool.run(job);
     }
 

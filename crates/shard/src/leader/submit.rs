@@ -179,7 +179,9 @@ impl Leader {
         let is_create = matches!(order.change, Change::Create { .. });
         if let Some(ino) = rewritten {
             self.watch_for_author(ino, session);
-            self.weed_watchers(ino, session);
+            if !baton_host::off('w') {
+                self.weed_watchers(ino, session);
+            }
         }
         let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
         match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {
@@ -247,7 +249,7 @@ impl Leader {
             Some(ino) => self.begin_open(session, ino).await?,
             None => None,
         };
-        if outcome.is_ok() {
+        if outcome.is_ok() && !baton_host::off('o') {
             self.omit_busy_directories(session, &mut subjects);
         }
         let shown = Footprint { seen: subjects, ..Footprint::default() };
