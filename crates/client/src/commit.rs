@@ -94,8 +94,7 @@ impl Client {
     pub(crate) fn give_back_at_first_sync(&self, handle: Handle) -> bool {
         let Ok(open) = self.handle(handle) else { return false };
         let file = &open.file;
-        let is_due = !baton_host::off('f')
-            && self.is_only_writer(handle)
+        let is_due = self.is_only_writer(handle)
             && file.buffer.borrow().as_ref().is_some_and(|buffer| {
                 buffer.is_from_birth
                     && buffer.holds == 0

@@ -55,7 +55,7 @@ use std::{
 };
 
 use baton_chunks::Chunks;
-use baton_host::{Gate, Host, Map, Signal, Streak};
+use baton_host::{Gate, Host, Map, Signal};
 use baton_rpc::{CouncilLink, MapWatch, Rpc, Seed};
 use baton_wire::{
     Errno, Ino, NodeId, SessionId, ShardId, activity::ShardTraffic, council::Usage, token::Token,
@@ -133,7 +133,6 @@ struct Mount {
     /// How often a buffered commit has finished, or a long one has gone further.
     commits: Cell<u64>,
     line: line::Line,
-    changes: Streak,
     traffic: RefCell<ShardTraffic>,
 }
 
@@ -164,7 +163,6 @@ impl Client {
             waiters: RefCell::default(),
             commits: Cell::default(),
             line: Default::default(),
-            changes: Streak::default(),
             traffic: RefCell::default(),
         }));
         client.serve_recalls();

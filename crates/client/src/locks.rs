@@ -1,7 +1,7 @@
 //! `fcntl` and `flock` locks. The shard's log holds them; the mount remembers only enough to write
 //! through inside them and to drop them at close.
 
-use std::{collections::BTreeMap, future::pending, pin::pin, rc::Rc, time::Duration};
+use std::{collections::BTreeMap, future::pending, pin::pin, rc::Rc};
 
 use baton_host::{Either, race};
 use baton_wire::{
@@ -17,9 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Client, Handle, Result, files::File, handover::Waiter, patience::Patience, request::unexpected,
 };
-
-/// How long the mount polls once it has been handed a contended lock. The queue waits for each call under that.
-const TURN_AT_LOCK: Duration = Duration::from_micros(1500);
 
 pub(crate) type Owner = (LockFamily, u64);
 
@@ -284,9 +281,6 @@ impl Client {
         if let Either::Left(answer) = ending {
             if answer.map_err(|_| Errno::IO)?.outcome == Ok(Detail::GrantedEarly) {
                 file.locks.borrow_mut().early.push(ticket);
-                if !baton_host::off('m') {
-                    self.0.host.stay_awake(TURN_AT_LOCK);
-                }
             }
             return Ok(());
         }

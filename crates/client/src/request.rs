@@ -226,9 +226,6 @@ impl Client {
     ) -> std::result::Result<Answer, Abandoned> {
         let (channel, shard) = (&pending.channel, pending.channel.shard);
         let own = self.own_change(&change);
-        if !baton_host::off('m') {
-            self.0.changes.note(&self.0.host);
-        }
         let mut submit = Submit { header: self.header(channel), seq: pending.seq, change };
         let mut retries = Retries::new(self, WORKING_MAX);
         while self.session_is(channel.session)

@@ -239,7 +239,7 @@ impl Client {
         let before = file.freshness.get().accounted;
         let version = version.max(before.newest());
         let will_do = |it: &Attr| it.content_version >= version && file.buffer.borrow().is_none();
-        let is_shown = match seen.filter(will_do).filter(|_| !baton_host::off('a')) {
+        let is_shown = match seen.filter(will_do) {
             Some(attr) => self.0.kernel.raise_size(attr).await,
             None => false,
         };

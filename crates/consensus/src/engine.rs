@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use baton_host::{Either, Host, Streak, Task, Time, race};
+use baton_host::{Either, Host, Task, Time, race};
 use baton_rpc::Rpc;
 use baton_wire::{Address, NodeId, ReplicaId, Role, council::DiskRolledBack};
 use futures::{
@@ -26,6 +26,7 @@ use crate::{
     node::LostEntry,
     replica::Replica,
     store::Store,
+    streak::Streak,
 };
 
 /// A shortage that is over sooner costs no snapshots.
@@ -135,9 +136,7 @@ impl<M: Machine> Engine<M> {
         }
         outbox.send();
         if let Some(sync) = self.store.start_sync() {
-            if !baton_host::off('s') {
-                self.syncs.note(self.host());
-            }
+            self.syncs.note(self.host());
             let engine = self.clone();
             self.host().spawn(async move {
                 sync.await;

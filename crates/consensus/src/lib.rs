@@ -26,6 +26,7 @@ mod node;
 mod replica;
 mod snapshot;
 mod store;
+mod streak;
 mod succession;
 mod table;
 #[cfg(test)]

@@ -10,7 +10,6 @@ mod host;
 mod level;
 mod net;
 mod panic;
-mod streak;
 mod sync;
 mod time;
 
@@ -19,7 +18,6 @@ pub use host::{Elapsed, Host, Platform, Task};
 pub use level::ClusterLevel;
 pub use net::{BACKLOG_AFTER, NetEvent, PACKET_MAX, Packet};
 pub use panic::{contain_panic, is_panic_contained};
-pub use streak::Streak;
 pub use sync::{Either, Gate, Permit, Signal, race};
 pub use time::Time;
 
@@ -27,10 +25,3 @@ pub use time::Time;
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// A hash set whose order is the same in every run.
 pub type Set<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
-
-/// Whether the experiment has switched this change off.
-pub fn off(change: char) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BATON_OFF").unwrap_or_default());
-    OFF.contains(change)
-}

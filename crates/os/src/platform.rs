@@ -81,13 +81,10 @@ impl Platform for OsPlatform {
 
     fn stay_awake(&self, time: Duration) {
         self.vigil.extend(time);
+        self.vigil.until().inspect(|until| self.pool.poll_until(*until));
     }
 
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.vigil
-            .until()
-            .filter(|_| !baton_host::off('d'))
-            .inspect(|until| self.pool.poll_until(*until));
         self.pool.run(job);
     }
 

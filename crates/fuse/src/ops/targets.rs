@@ -47,8 +47,7 @@ impl Filesystem {
         let (thread, targets) = (request.pid, &self.targets);
         targets.candidate.borrow_mut().take_if(|it| it.thread == thread);
         // Only the kernel knows all of a caller's rights over what is replaced, and the order of the errors.
-        let may_be = !baton_host::off('r')
-            && self.caches.features.cheap_look_at_calls
+        let may_be = self.caches.features.cheap_look_at_calls
             && self.client.cached_permissions(request.ino).is_some_and(|dir| {
                 u32::from(dir.mode) & libc::S_ISVTX == 0
                     && !self.client.knows_name(request.ino, name)

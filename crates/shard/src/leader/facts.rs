@@ -88,7 +88,7 @@ impl<'a> Report<'a> {
         let layout = match inode.attr.kind {
             Kind::Dir => Layout { from: offset, to: u64::MAX, extents: Vec::new() },
             // A writer's `open` and an `fsync` ask for one byte. Those of a shared log would get hundreds of records.
-            _ if len == 1 && offset == 0 && !granted && !baton_host::off('l') => {
+            _ if len == 1 && offset == 0 && !granted => {
                 let extents = self.records.extents(inode.attr.ino, 0, 1, 1);
                 Layout {
                     from: 0,

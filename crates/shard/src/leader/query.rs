@@ -87,11 +87,8 @@ impl Leader {
                     is_confirmed = true;
                 }
                 Ok(found) => {
-                    let searches = if let Query::Lookup { dir, .. } = query {
-                        Some(*dir).filter(|_| !baton_host::off('k'))
-                    } else {
-                        None
-                    };
+                    let searches =
+                        if let Query::Lookup { dir, .. } = query { Some(*dir) } else { None };
                     let sender = Sender { searches, ..Sender::keeping_all(session) };
                     if self.clear(sender, &draft.footprint, &mut pins).await.is_empty() {
                         pins = self.pins();

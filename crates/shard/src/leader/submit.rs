@@ -179,9 +179,7 @@ impl Leader {
         let is_create = matches!(order.change, Change::Create { .. });
         if let Some(ino) = rewritten {
             self.watch_for_author(ino, session);
-            if !baton_host::off('w') {
-                self.weed_watchers(ino, session);
-            }
+            self.weed_watchers(ino, session);
         }
         let receipt = self.propose(Command::Change(Box::new(order))).await?.receipt;
         match (receipt.as_ref().map(|receipt| &receipt.outcome), rewritten) {
@@ -249,7 +247,7 @@ impl Leader {
             Some(ino) => self.begin_open(session, ino).await?,
             None => None,
         };
-        if outcome.is_ok() && !baton_host::off('o') {
+        if outcome.is_ok() {
             self.omit_busy_directories(session, &mut subjects);
         }
         let shown = Footprint { seen: subjects, ..Footprint::default() };

@@ -5,7 +5,7 @@
 
 use std::{cell::Cell, time::Duration};
 
-use crate::{Host, Time};
+use baton_host::{Host, Time};
 
 /// In a streak the mean gap is shorter than this, and so the thread polls for this long.
 const GAP_MAX: Duration = Duration::from_millis(2);
@@ -14,7 +14,7 @@ const PAUSE: Duration = Duration::from_millis(10);
 /// The mean is a moving average over about this many gaps.
 const AVERAGE_OVER: u32 = 8;
 
-pub struct Streak {
+pub(crate) struct Streak {
     last: Cell<Time>,
     mean_gap: Cell<Duration>,
 }
@@ -26,7 +26,7 @@ impl Default for Streak {
 }
 
 impl Streak {
-    /// Call it as the role begins its part in a commit.
+    /// Call it as a sync of the log begins.
     pub fn note(&self, host: &Host) {
         if self.goes_on_at(host.now()) {
             host.stay_awake(GAP_MAX);
