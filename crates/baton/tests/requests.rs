@@ -36,11 +36,11 @@ type Call = fn(&Path, Count);
 /// The most requests from the kernel and to the shards: for the files' owner, and for a stranger.
 const BOUNDS: [(&str, Call, [u64; 2], [u64; 2]); 14] = [
     ("cold stat", |dir, count| count(&mut || stat(dir)), [7, 3], [10, 3]),
-    ("warm stat", |dir, count| warm(dir, count, stat), [0, 0], [1, 0]),
+    ("warm stat", |dir, count| warm(dir, count, stat), [0, 0], [0, 0]),
     ("cold miss", |dir, count| count(&mut || miss(dir)), [6, 3], [9, 3]),
-    ("warm miss", |dir, count| warm(dir, count, miss), [0, 0], [1, 0]),
+    ("warm miss", |dir, count| warm(dir, count, miss), [0, 0], [0, 0]),
     ("cold open, read, close", |dir, count| count(&mut || read(dir)), [11, 3], [15, 3]),
-    ("warm open, read, close", |dir, count| warm(dir, count, read), [2, 0], [3, 0]),
+    ("warm open, read, close", |dir, count| warm(dir, count, read), [2, 0], [2, 0]),
     ("cached read", cached_read, [0, 0], [0, 0]),
     ("cold listing", |dir, count| count(&mut || list(dir)), [8, 3], [11, 3]),
     ("warm listing", |dir, count| warm(dir, count, list), [6, 0], [9, 0]),

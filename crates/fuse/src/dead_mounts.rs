@@ -29,9 +29,9 @@ use crate::{
     descent,
     kernel::{
         device::Device,
+        init::Features,
         mount,
         processes::{self, FileId},
-        restrictions::Restrictions,
     },
 };
 
@@ -63,7 +63,7 @@ fn end(path: &Path) -> io::Result<()> {
 }
 
 /// Mounts in place of the dead mounts at this path, or on top of those that must stay.
-pub fn replace(path: &Path, owner: u64, restrictions: Restrictions) -> io::Result<Device> {
+pub fn replace(path: &Path, owner: u64, manner: mount::Manner) -> io::Result<(Device, Features)> {
     end(path)?;
     for dead in DeadMount::detached(&mount::connections_at(path)?, owner) {
         end_pages(dead, ())?;
@@ -72,7 +72,7 @@ pub fn replace(path: &Path, owner: u64, restrictions: Restrictions) -> io::Resul
         }
     }
     let signed = Estate::signed_by(owner);
-    let device = mount::mount(path, restrictions, |dead| {
+    let mounted = mount::mount(path, manner, |dead| {
         let locks = DeadLocks::of(DeadMount::attached(dead));
         // Only the end of the file system shows that an unseen holder has gone, so it must not stay.
         if locks.has_unseen_holder() && signed.iter().any(|it| it.0 == dead) {
@@ -85,7 +85,7 @@ pub fn replace(path: &Path, owner: u64, restrictions: Restrictions) -> io::Resul
         must_stay
     })?;
     mount::connection_at(path)?.inspect(|connection| Estate::of(*connection).begin());
-    Ok(device)
+    Ok(mounted)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

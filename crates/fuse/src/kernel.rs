@@ -25,6 +25,7 @@ pub mod reckoning;
 pub mod remains;
 pub mod request;
 pub mod restrictions;
+pub mod root;
 pub mod seal;
 pub mod shelf;
 pub mod sleeve;

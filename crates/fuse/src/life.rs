@@ -10,7 +10,7 @@ use std::{
 
 use baton_client::Client;
 use baton_host::{Either, Host, race};
-use baton_wire::{Errno, Ino, fs::SetAttr, timing::PATIENCE};
+use baton_wire::{Errno, Ino, Level, fs::SetAttr, timing::PATIENCE};
 use futures::{
     FutureExt, StreamExt,
     channel::{
@@ -202,9 +202,12 @@ impl Makings {
 
     async fn mount_afresh(self) -> io::Result<Mount> {
         let owner = dead_mounts::owner(self.options.supervisor.owner, &self.mountpoint);
-        let device = dead_mounts::replace(&self.mountpoint, owner, self.options.restrictions)?;
-        let mut connection = Connection::new(device)?;
-        let features = connection.negotiate().await?;
+        // Below this level the mount may yet be handed to a release that knows only FUSE's own root.
+        let may_descend = self.host.level().get() >= Level(7);
+        let manner = mount::Manner { restrictions: self.options.restrictions, may_descend };
+        let (device, features) = dead_mounts::replace(&self.mountpoint, owner, manner)?;
+        let connection = Connection::new(device)?;
+        let features = connection.probe(features);
         let caches = Rc::new(self.new_caches(&connection, features, Kept::default())?);
         self.link.attach(&caches);
         caches.validate_ledger();

@@ -18,7 +18,11 @@ use futures::{FutureExt, channel::oneshot};
 
 use self::ops::Server;
 use crate::kernel::{
-    connection::Connection, device::Device, mount, request, restrictions::Restrictions,
+    abi::feature::{FLOCK_LOCKS, POSIX_LOCKS},
+    connection::Connection,
+    device::Device,
+    init, mount, request,
+    restrictions::Restrictions,
 };
 
 /// It is unmounted when dropped.
@@ -37,10 +41,11 @@ impl SnapshotMount {
         restrictions: Restrictions,
     ) -> io::Result<Self> {
         let path = mount::resolve(path)?;
-        let mut connection = Connection::new(mount::mount_snapshots(&path, restrictions)?)?;
+        let connection = Connection::new(mount::mount_snapshots(&path, restrictions)?)?;
         let (end, ended) = oneshot::channel();
         let mount = Self { path, device: connection.device(), ended };
-        connection.negotiate_for_snapshots().await?;
+        // Locks on what cannot change are left to each kernel.
+        init::answer(&mount.device, POSIX_LOCKS | FLOCK_LOCKS)?;
         let server = Rc::new(Server::new(reader.clone(), only, connection.device()));
         reader.host().spawn(serve(connection, server).map(|outcome| drop(end.send(outcome))));
         Ok(mount)

@@ -14,6 +14,7 @@ mod programs;
 mod renames;
 mod rings;
 mod rollbacks;
+mod root;
 mod syncfs;
 
 use std::{

@@ -4,13 +4,10 @@ use std::{io, sync::Arc};
 
 use rustix::io::Errno as OsError;
 use tokio::io::{Interest, unix::AsyncFd};
-use zerocopy::IntoBytes;
 
 use super::{
-    abi::feature::{FLOCK_LOCKS, POSIX_LOCKS},
     device::Device,
     init::{self, Features},
-    request::{self, Op},
 };
 
 /// The largest write, and room for its headers.
@@ -29,25 +26,8 @@ impl Connection {
         Ok(Self { device, buffer: vec![0; BUFFER_LEN].into() })
     }
 
-    /// Answers the kernel's first request, and declines these features.
-    async fn answer_init(&mut self, declined: u32) -> io::Result<Features> {
-        let first = self.next().await?.and_then(|(message, _)| request::decode(message));
-        let Some((request, Op::Init { offer, more_flags })) = first else {
-            return Err(io::Error::other("the kernel did not begin with INIT"));
-        };
-        let (mut answer, features) = init::negotiate(&offer, more_flags)?;
-        answer.flags &= !declined;
-        self.device.get_ref().reply(request.unique, answer.as_bytes());
-        Ok(features)
-    }
-
-    /// Locks on what cannot change are left to each kernel.
-    pub async fn negotiate_for_snapshots(&mut self) -> io::Result<()> {
-        self.answer_init((POSIX_LOCKS | FLOCK_LOCKS) as u32).await.map(drop)
-    }
-
-    pub async fn negotiate(&mut self) -> io::Result<Features> {
-        let features = self.answer_init(0).await?;
+    /// Adds the features that `INIT` does not tell of. Call it before any request is served.
+    pub fn probe(&self, features: Features) -> Features {
         // Nobody has the root locked yet: they would have had to ask for its attributes first.
         let drop_names = self.device().pass_lock(baton_wire::Ino::ROOT.into());
         if !drop_names {
@@ -61,7 +41,7 @@ impl Connection {
                 "cannot see callers' stacks in /proc, so the kernel gets no names to cache: lookups are slow"
             );
         }
-        Ok(Features { drop_names: drop_names && sees_callers, ..features })
+        Features { drop_names: drop_names && sees_callers, ..features }
     }
 
     pub fn device(&self) -> Arc<Device> {

@@ -1,8 +1,10 @@
 //! One connection to the kernel. Any thread may write to it.
 
 use std::{
-    io::IoSlice,
+    io::{self, IoSlice},
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
+    sync::OnceLock,
+    time::Duration,
 };
 
 use baton_wire::{Errno, Ino, fs::Name};
@@ -15,16 +17,45 @@ use zerocopy::IntoBytes;
 use super::{
     abi::{self, flag, notify},
     aside,
-    request::Node,
+    connection::BUFFER_LEN,
+    request::{self, Node, Op, Request},
+    root,
 };
 
 const HEADER_LEN: usize = size_of::<abi::OutHeader>();
 
-pub struct Device(OwnedFd);
+pub struct Device {
+    fd: OwnedFd,
+    root_id: OnceLock<u64>,
+}
 
 impl Device {
     pub fn new(fd: OwnedFd) -> Self {
-        Self(fd)
+        Self { fd, root_id: OnceLock::new() }
+    }
+
+    /// The number by which the kernel knows a node. Only the [root]'s can differ from ours, and the kernel
+    /// is asked about that, since another process may have made the mount.
+    pub fn id_of(&self, node: Node) -> u64 {
+        if node != Ino::ROOT.into() {
+            return node.0;
+        }
+        *self.root_id.get_or_init(|| {
+            let args = abi::InvalInode { node: root::ID, offset: -1, len: 0 };
+            self.send(0, notify::INVAL_INODE, [args.as_bytes(), &[]]).map_or(node.0, |()| root::ID)
+        })
+    }
+
+    /// Blocks until there is a request, or for this long. It is for a mount that has no session yet.
+    pub fn receive(&self, patience: Duration) -> io::Result<Option<(Request, Op)>> {
+        let patience = Timespec::try_from(patience).map_err(io::Error::other)?;
+        let poll = || rustix::event::poll(&mut [PollFd::new(self, PollFlags::IN)], Some(&patience));
+        if rustix::io::retry_on_intr(poll)? == 0 {
+            return Ok(None);
+        }
+        let mut buffer = vec![0; BUFFER_LEN];
+        let len = rustix::io::read(self, &mut buffer[..])?;
+        Ok(request::decode(&buffer[..len]))
     }
 
     /// False once it has been unmounted or aborted.
@@ -54,7 +85,7 @@ impl Device {
     /// Makes the kernel ask again for attributes, and discard the replies that are on their way.
     /// It never blocks. False if the kernel has no such inode, or has not built it yet.
     pub fn drop_attr(&self, node: Node) -> bool {
-        let args = abi::InvalInode { node: node.0, offset: -1, len: 0 };
+        let args = abi::InvalInode { node: self.id_of(node), offset: -1, len: 0 };
         self.notify(notify::INVAL_INODE, [args.as_bytes(), &[]])
     }
 
@@ -115,7 +146,7 @@ impl Device {
     /// Linux 6.19 to an early 7.1 look for the name first. They miss absent names and those on their
     /// way, and give themselves away by refusing this one, which no directory has cached.
     pub fn pass_lock(&self, dir: Node) -> bool {
-        let args = abi::InvalEntry { dir: dir.0, name_len: 1, flags: 0 };
+        let args = abi::InvalEntry { dir: self.id_of(dir), name_len: 1, flags: 0 };
         self.send(0, notify::INVAL_ENTRY, [args.as_bytes(), b".\0"]) != Err(OsError::ACCESS)
     }
 
@@ -123,7 +154,7 @@ impl Device {
     pub fn prune(&self, nodes: &[Node]) -> bool {
         // A count, and three words of padding.
         let args = [nodes.len() as u32, 0, 0, 0];
-        let ids: Vec<u64> = nodes.iter().map(|node| node.0).collect();
+        let ids: Vec<u64> = nodes.iter().map(|node| self.id_of(*node)).collect();
         self.send(0, notify::PRUNE, [args.as_bytes(), ids.as_bytes()]).is_ok()
     }
 
@@ -143,7 +174,7 @@ impl Device {
     }
 
     fn invalidate_entry(&self, dir: Node, name: &Name, flags: u32) {
-        let args = abi::InvalEntry { dir: dir.0, name_len: name.0.len() as u32, flags };
+        let args = abi::InvalEntry { dir: self.id_of(dir), name_len: name.0.len() as u32, flags };
         self.notify(notify::INVAL_ENTRY, [args.as_bytes(), &[&name.0, &b"\0"[..]].concat()]);
     }
 
@@ -178,12 +209,12 @@ impl Device {
 
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.fd.as_fd()
     }
 }
 
 impl AsRawFd for Device {
     fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+        self.fd.as_raw_fd()
     }
 }

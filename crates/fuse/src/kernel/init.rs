@@ -1,10 +1,15 @@
 //! Agreeing on features with the kernel.
 
-use std::io;
+use std::{io, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
 
-use super::abi::{self, feature::*};
+use super::{
+    abi::{self, feature::*},
+    device::Device,
+    request::Op,
+};
 
 const MAJOR: u32 = 7;
 /// The newest version whose layouts we know.
@@ -52,6 +57,17 @@ impl Features {
     pub fn waits_for_write_backs(self) -> bool {
         self.cheap_look_at_calls
     }
+}
+
+/// Answers the first request, which the kernel has queued in making the file system, and declines these features.
+pub fn answer(device: &Device, declined: u64) -> io::Result<Features> {
+    let Some((request, Op::Init { offer, more_flags })) = device.receive(Duration::ZERO)? else {
+        return Err(io::Error::other("the kernel did not begin with INIT"));
+    };
+    let (mut answer, features) = negotiate(&offer, more_flags)?;
+    answer.flags &= !declined as u32;
+    device.reply(request.unique, answer.as_bytes());
+    Ok(features)
 }
 
 pub fn negotiate(offer: &abi::InitIn, more_flags: u32) -> io::Result<(abi::InitOut, Features)> {

@@ -1,10 +1,16 @@
 //! Reaching an inode in the kernel by its id alone, and seeing which attributes it has there.
 
-use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::{
+    io,
+    os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd},
+};
 
-use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::{
+    fs::{AtFlags, StatxFlags, statx},
+    io::Errno,
+};
 
-use super::{abi, request::Node};
+use super::{abi, request::Node, root};
 
 /// FUSE's kind of file handle: the two halves of an id, and a generation.
 const FILEID_INO64_GEN: i32 = 0x81;
@@ -20,14 +26,23 @@ struct FileHandle {
 ///
 /// This sends no request and takes no directory's lock. But it ends the lifetime of one of the
 /// inode's names, and only root may do it.
-pub fn open(anchor: BorrowedFd, Node(id): Node) -> Option<OwnedFd> {
+pub fn open(anchor: BorrowedFd, node: Node) -> Option<OwnedFd> {
+    match (node == root::node_of(root::ID)).then(|| open_id(anchor, root::ID)) {
+        // This mount has the tree at FUSE's own root.
+        None | Some(Err(Errno::STALE)) => open_id(anchor, node.0).ok(),
+        Some(outcome) => outcome.ok(),
+    }
+}
+
+fn open_id(anchor: BorrowedFd, id: u64) -> Result<OwnedFd, Errno> {
     let words = [(id >> 32) as u32, id as u32, 0];
     let handle = FileHandle { len: size_of_val(&words) as u32, kind: FILEID_INO64_GEN, words };
     let flags = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: the call only reads the handle, and nothing else owns the descriptor that it gives.
     unsafe {
         let fd = libc::syscall(libc::SYS_open_by_handle_at, anchor.as_raw_fd(), &handle, flags);
-        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32))
+        let cause = || Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO);
+        (fd >= 0).then(|| OwnedFd::from_raw_fd(fd as i32)).ok_or_else(cause)
     }
 }
 

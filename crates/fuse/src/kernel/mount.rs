@@ -27,7 +27,13 @@ use rustix::{
     process::geteuid,
 };
 
-use super::{device::Device, restrictions::Restrictions, sleeve::Sleeve};
+use super::{
+    device::Device,
+    init::{self, Features},
+    restrictions::Restrictions,
+    root,
+    sleeve::Sleeve,
+};
 
 pub(super) const TYPE: &str = "fuse.baton";
 const SNAPSHOTS_TYPE: &str = "fuse.baton-snapshot";
@@ -36,6 +42,14 @@ const HELPER: &str = "fusermount3";
 const HELPER_OPTIONS: &str = "default_permissions,fsname=baton";
 /// The most mounts of ours that are removed from one path.
 const STACKED_MAX: usize = 16;
+
+/// How to mount.
+#[derive(Clone, Copy)]
+pub struct Manner {
+    pub restrictions: Restrictions,
+    /// The tree may be attached from [below the root](root).
+    pub may_descend: bool,
+}
 
 /// The path as the mount table shows it.
 pub fn resolve(path: &Path) -> io::Result<PathBuf> {
@@ -50,25 +64,23 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 /// need a [`Sleeve`] to replace one at all.
 pub fn mount(
     path: &Path,
-    restrictions: Restrictions,
+    manner: Manner,
     must_stay: impl Fn(u32) -> bool,
-) -> io::Result<Device> {
-    let fd = match Sleeve::of(path) {
-        _ if geteuid().is_root() => mount_directly(path, restrictions, must_stay)?,
-        Some(sleeve) => sleeve.mount(|path| mount_by_helper(path, TYPE, restrictions))?,
-        None => mount_by_helper(path, TYPE, restrictions)?,
-    };
-    rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
-    Ok(Device::new(fd))
+) -> io::Result<(Device, Features)> {
+    match Sleeve::of(path) {
+        _ if geteuid().is_root() => mount_directly(path, manner, must_stay),
+        Some(sleeve) => {
+            begin(sleeve.mount(|path| mount_by_helper(path, TYPE, manner.restrictions))?)
+        }
+        None => begin(mount_by_helper(path, TYPE, manner.restrictions)?),
+    }
 }
 
 /// Mounts read-only, in place of any snapshots that a process which has ended left at this resolved path.
 pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<Device> {
     unmount_snapshots(path)?;
     let mount = if geteuid().is_root() { mount_on_top } else { mount_by_helper };
-    let fd = mount(path, SNAPSHOTS_TYPE, restrictions.and_read_only())?;
-    rustix::fs::fcntl_setfl(&fd, OFlags::NONBLOCK)?;
-    Ok(Device::new(fd))
+    nonblocking(mount(path, SNAPSHOTS_TYPE, restrictions.and_read_only())?)
 }
 
 /// It is no error if there are none.
@@ -80,26 +92,38 @@ pub fn unmount_snapshots(path: &Path) -> io::Result<()> {
     }
 }
 
+fn nonblocking(device: OwnedFd) -> io::Result<Device> {
+    rustix::fs::fcntl_setfl(&device, OFlags::NONBLOCK)?;
+    Ok(Device::new(device))
+}
+
+fn begin(device: OwnedFd) -> io::Result<(Device, Features)> {
+    let device = nonblocking(device)?;
+    init::answer(&device, 0).map(|features| (device, features))
+}
+
 fn mount_directly(
     path: &Path,
-    restrictions: Restrictions,
+    manner: Manner,
     must_stay: impl Fn(u32) -> bool,
-) -> io::Result<OwnedFd> {
+) -> io::Result<(Device, Features)> {
     // The last dead mount stays until the new one is there, so no call finds the bare directory.
     let dead = connections_at(path)?;
     for (at, _) in dead.iter().enumerate().take_while(|(_, dead)| !must_stay(**dead)) {
         if at + 1 < dead.len() {
             detach(path)?;
-        } else if let Ok(fd) = mount_beneath(path, restrictions) {
-            return detach(path).map(|()| fd);
+        } else if let Ok(mounted) = mount_beneath(path, manner) {
+            return detach(path).map(|()| mounted);
         }
     }
-    match restrictions.is_read_only() {
-        true => mount_in_steps(path, restrictions, MoveMountFlags::empty()).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot mount at {}: {error}", path.display()))
-        }),
-        false => mount_on_top(path, TYPE, restrictions),
-    }
+    mount_in_steps(path, manner, MoveMountFlags::empty()).or_else(|error| {
+        if manner.restrictions.is_read_only() {
+            let cause = format!("cannot mount at {}: {error}", path.display());
+            return Err(io::Error::new(error.kind(), cause));
+        }
+        // A seccomp filter may know only the old call.
+        begin(mount_on_top(path, TYPE, manner.restrictions)?)
+    })
 }
 
 /// A descriptor serves for one attempt to mount, even if that fails.
@@ -124,17 +148,17 @@ pub(super) fn mount_on_top(
 }
 
 /// Slips a mount under the topmost one. Linux can do that since 6.5.
-fn mount_beneath(path: &Path, restrictions: Restrictions) -> io::Result<OwnedFd> {
-    mount_in_steps(path, restrictions, MoveMountFlags::MOVE_MOUNT_BENEATH)
+fn mount_beneath(path: &Path, manner: Manner) -> io::Result<(Device, Features)> {
+    mount_in_steps(path, manner, MoveMountFlags::MOVE_MOUNT_BENEATH)
 }
 
 /// Unlike `mount`, this can make the mount read-only and not its file system, on which no lease could
 /// then be [broken](super::file_leases).
 fn mount_in_steps(
     path: &Path,
-    restrictions: Restrictions,
+    Manner { restrictions, may_descend }: Manner,
     place: MoveMountFlags,
-) -> io::Result<OwnedFd> {
+) -> io::Result<(Device, Features)> {
     let device = open_device()?;
     let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
     let fd = device.as_raw_fd().to_string();
@@ -147,8 +171,10 @@ fn mount_in_steps(
     fsconfig_set_flag(&context, "allow_other")?;
     fsconfig_create(&context)?;
     let mount = fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?;
+    let (device, features) = begin(device)?;
+    let mount = if may_descend { root::descend(&device, mount)? } else { mount };
     move_mount(mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | place)?;
-    Ok(device)
+    Ok((device, features))
 }
 
 /// Adds restrictions to the topmost mount. It lifts none, since root may have added them by hand.

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
-use super::abi::{self, opcode};
+use super::{
+    abi::{self, opcode},
+    root::node_of,
+};
 
 /// Stands for every thread outside our pid namespace.
 pub const UNKNOWN_THREAD: u32 = 0;
@@ -117,10 +120,11 @@ pub enum Op {
 /// `None` if there is not even a header to answer to.
 pub fn decode(message: &[u8]) -> Option<(Request, Op)> {
     let (header, body) = abi::InHeader::read_from_prefix(message).ok()?;
+    let node = node_of(header.node);
     let request = Request {
         unique: header.unique,
-        node: Node(header.node),
-        ino: Ino(header.node),
+        node,
+        ino: Ino(node.0),
         caller: Caller { uid: header.uid, gid: header.gid },
         pid: header.pid,
     };
@@ -151,11 +155,12 @@ fn decode_op(header: &abi::InHeader, mut body: Body) -> Result<Op, Errno> {
         opcode::LINK => Op::Link(Node(body.take()?), body.name()?),
         opcode::UNLINK => Op::Remove { name: body.name()?, directory: false },
         opcode::RMDIR => Op::Remove { name: body.name()?, directory: true },
-        opcode::RENAME => {
-            let args = abi::Rename2In { to_dir: body.take()?, ..Default::default() };
-            Op::Rename(args, body.name()?, body.name()?)
+        opcode::RENAME | opcode::RENAME2 => {
+            let to_dir = node_of(body.take()?).0;
+            let [flags, padding] =
+                if header.opcode == opcode::RENAME { [0; 2] } else { body.take()? };
+            Op::Rename(abi::Rename2In { to_dir, flags, padding }, body.name()?, body.name()?)
         }
-        opcode::RENAME2 => Op::Rename(body.take()?, body.name()?, body.name()?),
         opcode::OPEN => Op::Open(body.take()?),
         opcode::CREATE => Op::Create(body.take()?, body.name()?),
         opcode::READ => Op::Read(body.take()?),
