@@ -15,8 +15,13 @@ Rejected: dropping the name, which detaches mounts although most recalls change 
 **Cost.** A starved thread holds up walks through that one directory on its own node until it runs. A recall may read `/proc` for each thread that has the name in hand.
 A daemon that is not root caches no names, and callers outside its pid namespace get no lifetimes.
 
-**A stopped daemon** cannot take a late lifetime back. But [attributes have no lifetime](bug-x6-x7-x9-attributes-inside-the-kernel.md), so every walk asks it for each directory's permissions before it uses a name there,
+**A stopped daemon** cannot take a late lifetime back. But [no program starts a lifetime of attributes](attribute-lifetimes.md), so once the window is over every walk asks it for each directory's permissions before it uses a name there,
 and waits. That holds whether or not the supervisor runs.
+
+**A crash** left a form open, which another test met by chance, once in seven runs. The successor knew nothing of the replies in hand, so a listing that was stalled across the crash
+brought an old name back for 2 s: every time, in `a_listing_that_is_stalled_through_a_crash_does_not_bring_an_old_name_back`. Now the ledger has the thread and the directory of each such reply,
+and the successor closes that directory until a window after the thread has moved on. Rejected: holding the takeover, or the whole mount, which one stalled program could do for good.
+The test still failed, since a listing that waits for a `userfaultfd` is asleep, and so counted as having moved on. It no longer does.
 
 **A suspend** stops the kernel's clock and not ours, so for 2 s after a resume the kernel still used names whose lifetimes we took to be over. Before it gives a directory's permissions the daemon now compares
 the two clocks, and after a suspend it holds those replies back for 2 s (`cache/suspend.rs`). This was found by reading. No test can suspend a machine: ours shows the daemon such clocks, and sees a walk wait.

@@ -84,7 +84,7 @@ use crate::{
 
 /// Lifetimes end this much before the window does. That covers a caller that acts on its reply
 /// promptly. For any other, see [`landing`].
-const WAKE_MARGIN: Duration = Duration::from_millis(100);
+pub const WAKE_MARGIN: Duration = Duration::from_millis(100);
 pub const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// How long after its end a lifetime is still revoked, so that nothing rests on exact times.
 const AFTERLIFE: Duration = Duration::from_secs(1);

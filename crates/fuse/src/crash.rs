@@ -18,7 +18,11 @@ pub use ledger::{Entry, Ledger, Pages};
 use crate::{
     cache,
     handover::Handover,
-    kernel::{device::Device, request},
+    kernel::{
+        device::Device,
+        request,
+        stack::{self, Progress},
+    },
     ops::{self, Listings, OpenFile},
 };
 
@@ -69,6 +73,13 @@ pub fn salvage(
     let callers = requests.iter().filter_map(|it| Some(request::decode(it)?.0.pid)).collect();
     // No counter has risen faster than once a nanosecond.
     let unused_number = now.0;
+    let late_caller = |entry: &Entry| match *entry {
+        Entry::InHand { thread, dir } if stack::progress(thread) == Progress::MayBeWaking => {
+            Some((thread, dir))
+        }
+        _ => None,
+    };
+    let late_callers = Vec::from_iter(entries.iter().filter_map(late_caller));
     Ok(Some(Handover {
         features,
         caches: cache::Handover::after_crash(door, &entries, callers, unused_number),
@@ -80,6 +91,11 @@ pub fn salvage(
         client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
         requests,
         is_after_crash: true,
-        level: baton_wire::Level::FIRST,
+        level: if late_callers.is_empty() {
+            baton_wire::Level::FIRST
+        } else {
+            baton_wire::Level(7)
+        },
+        late_callers,
     }))
 }

@@ -5,14 +5,18 @@
 
 use std::io;
 
-use baton_wire::{Level, WIRE_VERSION, decode, encode};
+use baton_wire::{Level, Since, WIRE_VERSION, decode, encode};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_reflection::{
     ContainerFormat, Format, FormatHolder, Named, Tracer, TracerConfig, VariantFormat,
 };
 
-use crate::{cache, kernel::init::Features, ops};
+use crate::{
+    cache,
+    kernel::{init::Features, request::Node},
+    ops,
+};
 
 /// Raise it if a field of [`Handover`] comes to mean something else, in the same layout.
 const MEANING: u32 = 1;
@@ -65,8 +69,11 @@ pub struct Handover {
     /// Requests that were read and not answered, as the kernel wrote them, in order.
     pub requests: Vec<Bytes>,
     pub is_after_crash: bool,
-    /// The cluster's, at which all this is written.
+    /// All this is written at that. It is the cluster's, unless there was a crash.
     pub level: Level,
+    /// The threads that are yet to act on a crashed daemon's reply, and the directories of its names.
+    #[serde(with = "Since::<7>")]
+    pub late_callers: Vec<(u32, Node)>,
 }
 
 impl Handover {

@@ -229,10 +229,12 @@ impl Makings {
         let caches = Rc::new(caches);
         self.link.attach(&caches);
         caches.purge_open_files(|_| true);
+        for (thread, dir) in handover.late_callers {
+            caches.outwait_late_caller(thread, dir);
+        }
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
         let host = caches.host.clone();
-        host.level().learn(handover.level);
         if handover.is_after_crash {
             tracing::warn!(
                 "files that lost writes in the crash now give EIO; if it cost any lock, so do all that are open for writing or were locked"
@@ -242,6 +244,7 @@ impl Makings {
                 caches.validate_ledger();
             });
         } else {
+            host.level().learn(handover.level);
             caches.validate_ledger();
         }
 
@@ -347,6 +350,7 @@ impl Mount {
             client: self.client.hand_over(),
             requests: self.session.unanswered(),
             is_after_crash: false,
+            late_callers: Vec::new(),
             level: self.caches.host.level().get(),
         };
         self.caches.watch.borrow_mut().leave_behind(&handover.encode())

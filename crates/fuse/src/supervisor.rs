@@ -35,7 +35,7 @@ use std::{
 
 pub use appenders::HOLD_APPENDS;
 use baton_host::Time;
-use baton_wire::{Ino, fs::Kind};
+use baton_wire::{Ino, fs::Kind, timing::WINDOW};
 pub use holders::Holder;
 pub use kept::Kept;
 use rustix::{
@@ -54,6 +54,7 @@ use self::{
     warden::Warden,
 };
 use crate::{
+    cache::WAKE_MARGIN,
     crash,
     dead_mounts::Estate,
     kernel::{device::Device, mount},
@@ -227,7 +228,9 @@ fn legacy(
     let handover = salvaged.inspect_err(failed).ok()??;
     tracing::warn!("the daemon has crashed; its mount is being kept for the next");
     // The successor cannot take back lifetimes that it does not know of, so they must be over.
-    Some((handover.encode(), Time(shared.table().window_end.load(SeqCst))))
+    // One may have begun only just now.
+    let over = Time(shared.table().window_end.load(SeqCst)).max(now() + WINDOW - WAKE_MARGIN);
+    Some((handover.encode(), over))
 }
 
 fn now() -> Time {

@@ -153,3 +153,17 @@ fn a_working_directory_that_was_moved_during_a_crash_keeps_a_path_when_its_old_n
     idler.kill().and_then(|()| idler.wait()).unwrap();
     assert_eq!(shown, [old, new]);
 }
+
+/// The kernel starts the lifetimes in a listing as it gets to each name, and the new daemon did not give them.
+#[test]
+fn a_listing_that_is_stalled_through_a_crash_does_not_bring_an_old_name_back() {
+    let farm = Farm::up();
+    farm.run(START);
+    farm.run("mkdir mnt/1/wip; touch mnt/1/wip/old; sleep 1");
+    let listing = Listing::of(&farm.mount(0).join("wip"));
+    farm.end(0, "KILL");
+    farm.run("mv mnt/1/wip/old mnt/1/wip/new");
+    farm.run(START);
+    drop(listing);
+    assert!(!farm.mount(0).join("wip/old").try_exists().unwrap());
+}

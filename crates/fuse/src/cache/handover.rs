@@ -70,6 +70,7 @@ impl Caches {
             || self.door.is_busy()
             || !self.attributes.borrow().are_idle()
             || !self.moves.borrow().is_empty()
+            || self.names.borrow().has_closures()
             || self.renewer.is_busy()
             || self.suspends.stretch().is_some()
             || self.names.borrow().directories.values().any(|directory| directory.evictions > 0)

@@ -8,7 +8,11 @@
 use std::{rc::Rc, time::Duration};
 
 use baton_host::{Map, Set, Time};
-use baton_wire::{Ino, fs::Name, timing::PUSH_LIMIT};
+use baton_wire::{
+    Ino,
+    fs::Name,
+    timing::{PUSH_LIMIT, WINDOW},
+};
 
 use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
 use crate::kernel::{
@@ -153,7 +157,26 @@ impl Caches {
         self.attributes.borrow_mut().makers.remove(&thread);
         if let Some(mut reply) = self.in_hand.borrow_mut().replies.remove(&thread) {
             self.prolong(&mut reply, WAKE_MARGIN);
+            if !reply.gifts.length.is_zero() {
+                self.enter_reply(thread, None);
+            }
         }
+    }
+
+    /// A daemon that has crashed had answered this thread. Nobody knows which names it gave lifetimes to, so
+    /// no walk passes through their directory until those are over.
+    pub fn outwait_late_caller(self: &Rc<Self>, thread: u32, dir: Node) {
+        self.enter_reply(thread, Some(dir));
+        let mut in_hand = self.in_hand.borrow_mut();
+        in_hand.give(thread, Gifts { length: WINDOW, ..Gifts::default() }, self.host.now());
+        let (caches, ticket) = (self.clone(), Ticket(thread, in_hand.issued));
+        self.names.borrow_mut().close(dir);
+        self.host.spawn(async move {
+            caches.landed(vec![ticket]).await;
+            caches.host.sleep(WINDOW).await;
+            caches.names.borrow_mut().reopen(dir);
+            caches.progress.notify();
+        });
     }
 
     /// Call it before concluding from the time that any lifetime is over.

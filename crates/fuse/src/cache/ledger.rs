@@ -30,6 +30,14 @@ impl Caches {
         });
     }
 
+    /// `None` once the thread has acted on its reply.
+    pub(super) fn enter_reply(&self, thread: u32, dir: Option<Node>) {
+        self.watch.borrow_mut().with_ledger(|ledger, pages| match dir {
+            Some(dir) => ledger.put(pages, Entry::InHand { thread, dir }),
+            None => ledger.erase(pages, Entry::InHand { thread, dir: Node(0) }),
+        });
+    }
+
     pub(super) fn enter_homes(&self) {
         let mut nodes = self.nodes.borrow_mut();
         while let Some(ino) = nodes.moved.pop() {

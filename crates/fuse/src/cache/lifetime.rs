@@ -112,6 +112,9 @@ impl Lifetimes<'_> {
     /// Writes the reply. If it has become too late for its lifetimes, `without` is sent instead.
     pub fn send(self, unique: u64, body: &[u8], without: impl FnOnce() -> Vec<u8>) {
         let Caches { device, guard, in_hand, .. } = self.caches;
+        if let Some(((dir, _), _)) = self.gifts.borrow().names.first() {
+            self.caches.enter_reply(self.thread, Some(*dir));
+        }
         if self.start.get().is_none() {
             device.reply(unique, body);
         } else if guard.reply(device, unique, body) {

@@ -27,6 +27,7 @@ const HOME: u64 = 2;
 const HANDLE: u64 = 3;
 const STAKE: u64 = 4;
 const ANNOUNCED: u64 = 5;
+const IN_HAND: u64 = 6;
 /// A tag's upper part holds an inode's kind.
 const KIND_SHIFT: u32 = 8;
 
@@ -58,6 +59,11 @@ pub enum Entry {
         ino: Ino,
         version: u64,
     },
+    /// The thread may be yet to act on a reply that gives lifetimes to names in this directory.
+    InHand {
+        thread: u32,
+        dir: Node,
+    },
 }
 
 impl Entry {
@@ -71,6 +77,7 @@ impl Entry {
             Self::Handle { handle, ino, file } => [HANDLE, handle, ino.0, file.to_word()],
             Self::Stake { ino, stake } => [STAKE, ino.0, u64::from(stake == Stake::Locks), 0],
             Self::Announced { ino, version } => [ANNOUNCED, ino.0, version, 0],
+            Self::InHand { thread, dir } => [IN_HAND, thread.into(), dir.0, 0],
         }
     }
 
@@ -89,6 +96,7 @@ impl Entry {
                 Self::Stake { ino: Ino(key), stake }
             }
             ANNOUNCED => Self::Announced { ino: Ino(key), version: first },
+            IN_HAND => Self::InHand { thread: key as u32, dir: Node(first) },
             _ => return None,
         })
     }

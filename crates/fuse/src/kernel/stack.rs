@@ -139,10 +139,17 @@ pub fn progress(thread: u32) -> Progress {
             Some(stack) if !stack.contains(" fuse_") || waits_for_page(&stack) => Progress::NoSign,
             _ => Progress::MayBeWaking,
         },
+        Some(_) if waits_for_listings_buffer(thread) => Progress::MayBeWaking,
         Some(_) => Progress::MovedOn,
         None if has_ended(thread) => Progress::MovedOn,
         None => Progress::MayBeWaking,
     }
+}
+
+/// That is an ordinary sleep if a `userfaultfd` is to supply the page. Other sleepers' stacks may be behind an `execve`.
+fn waits_for_listings_buffer(thread: u32) -> bool {
+    caller::read(thread, "wchan").is_some_and(|it| it.contains("userfault"))
+        && caller::read(thread, "stack").is_some_and(|it| it.contains(" fuse_readdir"))
 }
 
 /// The same for the step that follows a check of a directory's permissions: to find a name there, and ask
