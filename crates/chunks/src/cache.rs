@@ -129,20 +129,14 @@ impl Cache {
 
     /// The run that holds this block, or will.
     pub fn find(&self, chunk: ChunkRef, block: u32) -> Option<Rc<Run>> {
-        let runs = self.runs.borrow();
-        let (_, run) = runs.range((chunk, 0)..=(chunk, block)).next_back()?;
-        (block < run.blocks.end).then(|| {
-            run.wanted.set(true);
-            run.clone()
-        })
+        self.peek(chunk, block).inspect(|run| run.wanted.set(true))
     }
 
     /// Unlike [`Self::find`], this does not count as wanting the block.
-    pub fn has(&self, chunk: ChunkRef, block: u32) -> bool {
+    pub fn peek(&self, chunk: ChunkRef, block: u32) -> Option<Rc<Run>> {
         let runs = self.runs.borrow();
-        runs.range((chunk, 0)..=(chunk, block))
-            .next_back()
-            .is_some_and(|(_, run)| block < run.blocks.end)
+        let (_, run) = runs.range((chunk, 0)..=(chunk, block)).next_back()?;
+        (block < run.blocks.end).then(|| run.clone())
     }
 
     /// Adds an empty run for as many of the blocks as come before the next run. No run may hold the

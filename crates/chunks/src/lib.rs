@@ -156,6 +156,7 @@ impl Chunks {
             begun += 1;
             self.load(run, None)
         });
+        self.0.prefetch.served(chunk, &wanted);
         let is_shared = begun < runs.len();
         match Self::gather(runs, &wanted).await {
             // A fetch that we joined may have failed for an outage that was over before we came.

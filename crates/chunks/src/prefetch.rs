@@ -12,6 +12,7 @@ mod throttle;
 use std::{
     cell::{Cell, RefCell},
     collections::VecDeque,
+    ops::Range,
     rc::Rc,
     time::Duration,
 };
@@ -63,13 +64,20 @@ struct Given {
     was_lost: bool,
 }
 
+/// A piece for the kernel. Readers find it in the memory cache meanwhile.
+struct Staged {
+    run: Rc<Run>,
+    /// Otherwise it came for a reader, and the memory cache has it to keep.
+    is_ours: bool,
+    _room: Permit,
+}
+
 pub struct Prefetch {
     is_on: bool,
     candidates: RefCell<Candidates>,
     pub throttle: RefCell<Throttle>,
     given: RefCell<Map<ChunkRef, Given>>,
-    /// Pieces for the kernel. Readers find them in the memory cache meanwhile.
-    staged: RefCell<VecDeque<(Rc<Run>, Permit)>>,
+    staged: RefCell<VecDeque<Staged>>,
     staging: Gate,
     /// How many loads are under way for readers.
     demand: Cell<usize>,
@@ -108,9 +116,18 @@ impl Prefetch {
 
     /// A reader has asked for blocks that were not in memory.
     pub fn missed(&self, blocks: Blocks, now: Time) {
-        if self.is_on {
-            self.note_given(blocks);
-            self.suggest(blocks.chunk, Nearness::Chunk, now);
+        if let Some(given) = self.given.borrow_mut().get_mut(&blocks.chunk) {
+            given.was_lost |= given.blocks.contains(blocks);
+        }
+        self.suggest(blocks.chunk, Nearness::Chunk, now);
+    }
+
+    /// A reader is getting these bytes, which leaves the whole blocks among them with the kernel.
+    pub fn served(&self, chunk: ChunkRef, bytes: &Range<u32>) {
+        let (all, first) = (Blocks::all(chunk), bytes.start.div_ceil(BLOCK as u32));
+        let end = if bytes.end == chunk.len { all.end } else { bytes.end / BLOCK as u32 };
+        if self.is_on && first < end {
+            self.note_given(Blocks { chunk, first, end });
         }
     }
 
@@ -131,9 +148,7 @@ impl Prefetch {
         if all.len() >= GIVEN_MAX {
             all.clear();
         }
-        let given = all.entry(blocks.chunk).or_default();
-        given.was_lost |= given.blocks.contains(blocks);
-        given.blocks.insert(blocks);
+        all.entry(blocks.chunk).or_default().blocks.insert(blocks);
     }
 
     /// When programs will have paused, unless they call again.
@@ -164,6 +179,7 @@ impl Parts {
             let shuns_kernel = self.prefetch.given(chunk).was_lost || self.disk_cache.is_thorough();
             match recipient.destination(chunk) {
                 Some(Destination::Kernel) if !shuns_kernel => {
+                    self.stage_cached(chunk).await;
                     self.fetch_chunk(chunk, Destination::Kernel).await
                 }
                 Some(_) if self.disk_cache.takes_blocks() && !self.fetcher.is_local(chunk) => {
@@ -174,11 +190,29 @@ impl Parts {
         }
     }
 
+    /// Read-ahead may have brought what no reader has come for yet.
+    async fn stage_cached(&self, chunk: ChunkRef) {
+        let Prefetch { staged, staging, changed, .. } = &self.prefetch;
+        for first in 0..Blocks::all(chunk).end {
+            let is_due = |run: &Rc<Run>| {
+                run.blocks.first == first
+                    && run.ready().is_some()
+                    && !self.prefetch.given(chunk).blocks.contains(run.blocks)
+                    && !staged.borrow().iter().any(|it| Rc::ptr_eq(&it.run, run))
+            };
+            if let Some(run) = self.cache.peek(chunk, first).filter(is_due) {
+                let _room = staging.enter(run.blocks.span().len() as u64).await;
+                staged.borrow_mut().push_back(Staged { run, is_ours: false, _room });
+                changed.notify();
+            }
+        }
+    }
+
     /// Starts to fetch each piece that the destination lacks.
     async fn fetch_chunk(self: &Rc<Self>, chunk: ChunkRef, destination: Destination) {
         let lacks = |first| {
             let block = Blocks { chunk, first, end: first + 1 };
-            !self.cache.has(chunk, first)
+            self.cache.peek(chunk, first).is_none()
                 && !match destination {
                     Destination::Kernel => self.prefetch.given(chunk).blocks.contains(block),
                     Destination::Disk => self.disk_cache.has(block),
@@ -205,7 +239,7 @@ impl Parts {
         };
         if image.is_ok() && destination == Destination::Kernel {
             run.finish(image);
-            self.prefetch.staged.borrow_mut().push_back((run, room));
+            self.prefetch.staged.borrow_mut().push_back(Staged { run, is_ours: true, _room: room });
         } else {
             self.keep(&run, image, true);
         }
@@ -220,13 +254,17 @@ impl Parts {
             changed.until(|| !staged.borrow().is_empty()).await;
             self.await_time(Prefetch::pause_at).await;
             let pieces = std::iter::from_fn(|| staged.borrow_mut().pop_front());
-            for (run, _room) in pieces.take(HANDED_IN_A_ROW) {
+            for Staged { run, is_ours, .. } in pieces.take(HANDED_IN_A_ROW) {
                 let image = run.ready().expect("only pieces that have come are staged");
-                if !self.disk_cache.is_thorough() && recipient.offer(run.blocks, &image) {
+                let is_taken =
+                    !self.disk_cache.is_thorough() && recipient.offer(run.blocks, &image);
+                if is_taken {
                     self.prefetch.note_given(run.blocks);
-                    self.cache.forget(&run);
-                } else {
-                    self.keep(&run, Ok(image), true);
+                }
+                match (is_ours, is_taken) {
+                    (true, true) => self.cache.forget(&run),
+                    (true, false) => self.keep(&run, Ok(image), true),
+                    (false, _) => {}
                 }
             }
             if !staged.borrow().is_empty() {

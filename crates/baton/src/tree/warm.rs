@@ -47,7 +47,10 @@ fn warm(pass: &Pass, path: &Path) -> io::Result<()> {
     if metadata.is_dir() {
         pass.each_entry(path, |entry| warm(pass, &entry.path()))?;
     } else if metadata.is_file() {
-        let file = pass.bar.wrap_read(File::open(path)?);
+        let file = File::open(path)?;
+        // Prefetch may have given the kernel pages that never went to the disk cache.
+        let _only_advice = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        let file = pass.bar.wrap_read(file);
         io::copy(&mut BufReader::with_capacity(BLOCK, file), &mut io::sink())?;
         pass.count_file();
     }

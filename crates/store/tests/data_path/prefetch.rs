@@ -93,6 +93,19 @@ fn a_set_that_fits_comes_at_once_and_then_costs_nothing() {
 }
 
 #[test]
+fn what_was_read_ahead_and_not_read_goes_on_to_the_kernel_with_no_second_fetch() {
+    let (farm, mount, written, received) = textures(2, ms(2));
+    mount.kernel.takes.set(true);
+    written.iter().for_each(|(chunk, _)| mount.chunks.prefetch(*chunk, 0, chunk.len));
+    mount.assert_reads(&written[..1]);
+    farm.world.run_for(ms(50));
+    written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Directory));
+    farm.world.run_for(secs(1));
+    assert_eq!(mount.kernel.blocks.get(), 32);
+    assert!(received.get() < 2 * MIB + 4 * KIB, "something was fetched twice");
+}
+
+#[test]
 fn beyond_its_burst_prefetch_keeps_to_its_budget() {
     for rate in [0, 16 * KIB] {
         let (farm, _, written, received) = textures(40, ms(1));
