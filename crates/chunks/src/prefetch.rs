@@ -24,9 +24,12 @@ use baton_wire::{
 };
 use bytes::Bytes;
 pub use candidates::Nearness;
-use futures::future::join;
+use futures::future::join3;
 
-use self::{candidates::Candidates, throttle::Throttle};
+use self::{
+    candidates::{CANDIDATES_MAX, Candidate, Candidates},
+    throttle::Throttle,
+};
 use crate::{Config, Parts, block_set::BlockSet, cache::Run};
 
 /// Programs count as pausing once they have made no call for this long.
@@ -37,8 +40,12 @@ const DISTANT: Duration = Duration::from_millis(1);
 const PIECE_BLOCKS: u32 = 8;
 /// The share of the memory cache's size that may be waiting for a pause.
 const STAGED_DIVISOR: u64 = 8;
-/// How many pieces the kernel is given before the thread looks for requests again.
+/// How many pieces or introductions the kernel is given before a break, in which requests get a turn.
 const HANDED_IN_A_ROW: usize = 8;
+const BREAK: Duration = Duration::from_micros(100);
+/// How long the kernel gets to learn of one more level of a tree, and how often.
+const DELAY: Duration = Duration::from_millis(50);
+const DELAYS_MAX: u8 = 8;
 /// For how many chunks it is remembered what the kernel was given.
 const GIVEN_MAX: usize = 64 * 1024;
 
@@ -46,6 +53,8 @@ const GIVEN_MAX: usize = 64 * 1024;
 pub trait Recipient {
     /// Where the chunk should go, or `None` if no file is known to have it any more.
     fn destination(&self, chunk: ChunkRef) -> Option<Destination>;
+    /// Starts to acquaint the kernel with the chunk's file, or with the next directory on its path.
+    fn introduce(&self, chunk: ChunkRef);
     /// Offers it these blocks' verified image. False if it has not taken them.
     fn offer(&self, blocks: Blocks, image: &Bytes) -> bool;
 }
@@ -53,6 +62,8 @@ pub trait Recipient {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Destination {
     Kernel,
+    /// The kernel takes no pages of a file that it has not looked up.
+    KernelOnceIntroduced,
     Disk,
 }
 
@@ -75,6 +86,7 @@ struct Staged {
 pub struct Prefetch {
     is_on: bool,
     candidates: RefCell<Candidates>,
+    delayed: RefCell<Vec<Candidate>>,
     pub throttle: RefCell<Throttle>,
     given: RefCell<Map<ChunkRef, Given>>,
     staged: RefCell<VecDeque<Staged>>,
@@ -87,12 +99,13 @@ pub struct Prefetch {
 
 impl Prefetch {
     pub fn new(config: &Config) -> Self {
-        let (candidates, given, staged, demand, used_at, changed) = Default::default();
+        let (candidates, delayed, given, staged, demand, used_at, changed) = Default::default();
         Self {
             is_on: config.memory_bytes > 0 && config.prefetch_bytes_per_second > 0,
             throttle: Throttle::new(config.prefetch_bytes_per_second).into(),
             staging: Gate::new(config.memory_bytes.div_ceil(STAGED_DIVISOR)),
             candidates,
+            delayed,
             given,
             staged,
             demand,
@@ -134,7 +147,7 @@ impl Prefetch {
     pub fn suggest(&self, chunk: ChunkRef, nearness: Nearness, now: Time) {
         let (all, given) = (Blocks::all(chunk), self.given(chunk));
         if self.is_on && all.is_valid() && (given.was_lost || !given.blocks.contains(all)) {
-            self.candidates.borrow_mut().add(chunk, nearness, now);
+            self.candidates.borrow_mut().add(Candidate::new(chunk, nearness, now));
             self.changed.notify();
         }
     }
@@ -167,17 +180,28 @@ impl Prefetch {
 
 impl Parts {
     pub(crate) async fn keep_prefetching(self: &Rc<Self>, recipient: &dyn Recipient) {
-        join(self.fetch_candidates(recipient), self.hand_on_staged(recipient)).await;
+        join3(
+            self.fetch_candidates(recipient),
+            self.introduce_delayed(recipient),
+            self.hand_on_staged(recipient),
+        )
+        .await;
     }
 
     async fn fetch_candidates(self: &Rc<Self>, recipient: &dyn Recipient) {
-        let Prefetch { candidates, changed, .. } = &self.prefetch;
+        let Prefetch { candidates, delayed, changed, .. } = &self.prefetch;
         loop {
             changed.until(|| !candidates.borrow().is_empty()).await;
             self.await_time(Prefetch::turn_at).await;
-            let Some(chunk) = candidates.borrow_mut().take_best(self.host.now()) else { continue };
+            let Some(best) = candidates.borrow_mut().take_best(self.host.now()) else { continue };
+            let chunk = best.chunk;
             let shuns_kernel = self.prefetch.given(chunk).was_lost || self.disk_cache.is_thorough();
+            let may_wait = best.delays < DELAYS_MAX && delayed.borrow().len() < CANDIDATES_MAX;
             match recipient.destination(chunk) {
+                Some(Destination::KernelOnceIntroduced) if may_wait && !shuns_kernel => {
+                    delayed.borrow_mut().push(best);
+                    changed.notify();
+                }
                 Some(Destination::Kernel) if !shuns_kernel => {
                     self.stage_cached(chunk).await;
                     self.fetch_chunk(chunk, Destination::Kernel).await
@@ -187,6 +211,26 @@ impl Parts {
                 }
                 _ => {}
             }
+        }
+    }
+
+    async fn introduce_delayed(&self, recipient: &dyn Recipient) {
+        let Prefetch { candidates, delayed, changed, .. } = &self.prefetch;
+        loop {
+            changed.until(|| !delayed.borrow().is_empty()).await;
+            self.await_time(Prefetch::pause_at).await;
+            let batch = delayed.take();
+            for some in batch.chunks(HANDED_IN_A_ROW) {
+                self.await_time(Prefetch::pause_at).await;
+                some.iter().for_each(|candidate| recipient.introduce(candidate.chunk));
+                self.host.sleep(BREAK).await;
+            }
+            self.host.sleep(DELAY).await;
+            for mut candidate in batch {
+                candidate.delays += 1;
+                candidates.borrow_mut().add(candidate);
+            }
+            changed.notify();
         }
     }
 
@@ -214,8 +258,8 @@ impl Parts {
             let block = Blocks { chunk, first, end: first + 1 };
             self.cache.peek(chunk, first).is_none()
                 && !match destination {
-                    Destination::Kernel => self.prefetch.given(chunk).blocks.contains(block),
                     Destination::Disk => self.disk_cache.has(block),
+                    _ => self.prefetch.given(chunk).blocks.contains(block),
                 }
         };
         let mut rest = 0..Blocks::all(chunk).end;
@@ -268,7 +312,7 @@ impl Parts {
                 }
             }
             if !staged.borrow().is_empty() {
-                self.host.sleep(Duration::from_millis(1)).await;
+                self.host.sleep(BREAK).await;
             }
         }
     }

@@ -97,6 +97,14 @@ pub trait Kernel {
         Box::pin(ready(()))
     }
 
+    /// Whether the kernel has looked the inode up, and not forgotten it.
+    fn knows(&self, _ino: Ino) -> bool {
+        true
+    }
+
+    /// Starts a listing of a small directory that the kernel knows, so that it will know its children.
+    fn introduce_children(&self, _dir: Ino) {}
+
     /// Offers bytes of the file that has these attributes, which nobody has asked for yet. False if
     /// they were not taken.
     fn preload(&self, _attr: &Attr, _offset: u64, _parts: &[Bytes]) -> bool {

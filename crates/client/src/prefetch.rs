@@ -52,9 +52,7 @@ impl Client {
         for _ in 0..DEPTH_MAX {
             let counted = self.cached(ino, |inode| {
                 inode.cold_reads.update(|reads| reads.saturating_add(1));
-                let is_dir = inode.attr.kind == Kind::Dir;
-                let parent = if is_dir { Some(inode.attr.parent) } else { inode.listed_in };
-                Some((inode.cold_reads.get(), is_dir, parent))
+                Some((inode.cold_reads.get(), inode.attr.kind == Kind::Dir, parent_of(inode)))
             });
             let Some((misses, is_dir, parent)) = counted else { return };
             if is_dir && (misses <= SURVEYS_IN_A_ROW || misses.is_power_of_two()) {
@@ -104,6 +102,10 @@ impl Client {
     }
 }
 
+fn parent_of(inode: &Inode) -> Option<Ino> {
+    if inode.attr.kind == Kind::Dir { Some(inode.attr.parent) } else { inode.listed_in }
+}
+
 fn chunk_of(extent: &Extent) -> Option<ChunkRef> {
     match extent.data {
         Data::Chunk { chunk, .. } => Some(chunk),
@@ -114,12 +116,24 @@ fn chunk_of(extent: &Extent) -> Option<ChunkRef> {
 impl Recipient for Client {
     /// Programs keep large files open, when the kernel takes nothing, and a set of them outgrows memory.
     fn destination(&self, chunk: ChunkRef) -> Option<Destination> {
-        self.cached(chunk.id.ino, |file| {
+        let size = self.cached(chunk.id.ino, |file| {
             let mut extents = file.layouts.iter().flat_map(|layout| &layout.extents);
             extents.find(|extent| chunk_of(extent) == Some(chunk))?;
-            let is_small = file.attr.size <= CHUNK_MAX as u64;
-            Some(if is_small { Destination::Kernel } else { Destination::Disk })
+            Some(file.attr.size)
+        })?;
+        Some(match size <= CHUNK_MAX as u64 {
+            true if self.0.kernel.knows(chunk.id.ino) => Destination::Kernel,
+            true => Destination::KernelOnceIntroduced,
+            false => Destination::Disk,
         })
+    }
+
+    fn introduce(&self, chunk: ChunkRef) {
+        let path = std::iter::successors(Some(chunk.id.ino), |ino| self.cached(*ino, parent_of));
+        let known = path.take(DEPTH_MAX).find(|ino| self.0.kernel.knows(*ino));
+        if let Some(dir) = known.filter(|ino| *ino != chunk.id.ino) {
+            self.0.kernel.introduce_children(dir);
+        }
     }
 
     /// Nothing is awaited, so the attributes and the extents are of one version, and it is current.

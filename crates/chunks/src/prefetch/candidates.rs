@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use baton_host::{Map, Time};
 use baton_wire::fs::ChunkRef;
 
-const CANDIDATES_MAX: usize = 32 * 1024;
+pub const CANDIDATES_MAX: usize = 32 * 1024;
 /// A chunk that nothing has pointed to for this long is given up, so prefetch ends soon after a job.
 const RELEVANT_FOR: Duration = Duration::from_secs(60);
 
@@ -17,24 +17,45 @@ pub enum Nearness {
     Chunk = 8,
 }
 
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub chunk: ChunkRef,
+    weight: u32,
+    /// When the weight last grew.
+    noted_at: Time,
+    /// How often it has been put off until the kernel knows its file.
+    pub delays: u8,
+}
+
+impl Candidate {
+    pub fn new(chunk: ChunkRef, nearness: Nearness, now: Time) -> Self {
+        Self { chunk, weight: nearness as u32, noted_at: now, delays: 0 }
+    }
+
+    /// The bytes to fetch for each miss that it is expected to save.
+    fn rank(&self) -> (u32, ChunkRef) {
+        (self.chunk.len / self.weight, self.chunk)
+    }
+}
+
 #[derive(Default)]
 pub struct Candidates {
-    /// Each one's weight, and when that last grew.
-    weights: Map<ChunkRef, (u32, Time)>,
-    /// By the bytes to fetch for each miss that it is expected to save.
+    all: Map<ChunkRef, Candidate>,
     order: BTreeSet<(u32, ChunkRef)>,
 }
 
 impl Candidates {
-    pub fn add(&mut self, chunk: ChunkRef, nearness: Nearness, now: Time) {
-        let (weight, at) = self.weights.entry(chunk).or_default();
-        self.order.remove(&(chunk.len / (*weight).max(1), chunk));
-        (*weight, *at) = (weight.saturating_add(nearness as u32), now);
-        self.order.insert((chunk.len / *weight, chunk));
+    pub fn add(&mut self, mut new: Candidate) {
+        if let Some(old) = self.all.get(&new.chunk) {
+            self.order.remove(&old.rank());
+            new.weight = new.weight.saturating_add(old.weight);
+        }
+        self.order.insert(new.rank());
+        self.all.insert(new.chunk, new);
         if self.order.len() > CANDIDATES_MAX
             && let Some((_, worst)) = self.order.pop_last()
         {
-            self.weights.remove(&worst);
+            self.all.remove(&worst);
         }
     }
 
@@ -42,12 +63,8 @@ impl Candidates {
         self.order.is_empty()
     }
 
-    pub fn take_best(&mut self, now: Time) -> Option<ChunkRef> {
-        loop {
-            let (_, chunk) = self.order.pop_first()?;
-            if self.weights.remove(&chunk).is_some_and(|(_, at)| now - at < RELEVANT_FOR) {
-                return Some(chunk);
-            }
-        }
+    pub fn take_best(&mut self, now: Time) -> Option<Candidate> {
+        std::iter::from_fn(|| self.all.remove(&self.order.pop_first()?.1))
+            .find(|it| now - it.noted_at < RELEVANT_FOR)
     }
 }

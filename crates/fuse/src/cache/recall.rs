@@ -181,6 +181,20 @@ impl Kernel for Link {
         })
     }
 
+    fn knows(&self, ino: Ino) -> bool {
+        self.caches().is_some_and(|caches| caches.with_inode(ino, |_| ()).is_some())
+    }
+
+    fn introduce_children(&self, dir: Ino) {
+        if let Some((caches, filesystem)) =
+            self.caches().zip(self.filesystem.get().and_then(Weak::upgrade))
+        {
+            let node = caches.own_node(dir);
+            caches.names.borrow_mut().directories.entry(node).or_default();
+            filesystem.list_at_once(node, dir);
+        }
+    }
+
     fn preload(&self, attr: &Attr, offset: u64, parts: &[Bytes]) -> bool {
         self.caches().is_some_and(|caches| caches.preload(attr, offset, parts))
     }

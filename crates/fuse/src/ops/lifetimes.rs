@@ -53,12 +53,17 @@ impl Filesystem {
 
     /// A program has found a file in a small directory, whose listing is cached.
     pub(super) fn note_lookup(&self, request: &Request) {
-        if self.caches.is_listing_in_demand(request.ino)
-            && let Some(dir) = self.client.cached_attr(request.ino)
-            && let Some(until) = self.keepable(request.node, &dir)
-            && self.caches.renew_at_once(request.node, until)
+        if self.caches.is_listing_in_demand(request.ino) {
+            self.list_at_once(request.node, request.ino);
+        }
+    }
+
+    pub(crate) fn list_at_once(&self, node: Node, ino: Ino) {
+        if let Some(dir) = self.client.cached_attr(ino)
+            && let Some(until) = self.keepable(node, &dir)
+            && self.caches.renew_at_once(node, until)
         {
-            self.caches.fetch(Errand::FetchListing, request.node, &dir);
+            self.caches.fetch(Errand::FetchListing, node, &dir);
         }
     }
 

@@ -16,6 +16,7 @@ mod leases;
 mod link_counts;
 mod metadata;
 mod pieces;
+mod prefetch;
 mod pushes;
 mod reads;
 mod recoveries;

@@ -71,13 +71,22 @@ pub struct Mount {
 #[derive(Default)]
 pub struct Kernel {
     pub has_large_files: Cell<bool>,
+    pub unknown_levels: Cell<u32>,
     pub takes: Cell<bool>,
     pub blocks: Cell<u32>,
 }
 
 impl baton_chunks::Recipient for Kernel {
     fn destination(&self, _: ChunkRef) -> Option<Destination> {
-        Some(if self.has_large_files.get() { Destination::Disk } else { Destination::Kernel })
+        Some(match self.unknown_levels.get() {
+            _ if self.has_large_files.get() => Destination::Disk,
+            0 => Destination::Kernel,
+            _ => Destination::KernelOnceIntroduced,
+        })
+    }
+
+    fn introduce(&self, _: ChunkRef) {
+        self.unknown_levels.update(|levels| levels.saturating_sub(1));
     }
 
     fn offer(&self, blocks: baton_wire::block::Blocks, image: &Bytes) -> bool {

@@ -106,6 +106,18 @@ fn what_was_read_ahead_and_not_read_goes_on_to_the_kernel_with_no_second_fetch()
 }
 
 #[test]
+fn a_file_that_the_kernel_does_not_know_is_introduced_first_or_else_goes_to_the_disk() {
+    for (levels, blocks, mib_on_disk) in [(3, 32, 0), (u32::MAX, 0, 1)] {
+        let (farm, mount, written, _) = textures(1, ms(2));
+        mount.kernel.takes.set(true);
+        mount.kernel.unknown_levels.set(levels);
+        mount.chunks.suggest(written[0].0, Nearness::Tree);
+        farm.world.run_for(secs(3));
+        assert_eq!((mount.kernel.blocks.get(), farm.used(READER.0) / MIB), (blocks, mib_on_disk));
+    }
+}
+
+#[test]
 fn beyond_its_burst_prefetch_keeps_to_its_budget() {
     for rate in [0, 16 * KIB] {
         let (farm, _, written, received) = textures(40, ms(1));
