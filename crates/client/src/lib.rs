@@ -107,6 +107,7 @@ struct Mount {
     rpc: Rpc,
     map: MapWatch,
     chunks: Chunks,
+    streams: read_ahead::Streams,
     kernel: Rc<dyn Kernel>,
     config: Config,
 
@@ -142,6 +143,7 @@ impl Client {
         let map = MapWatch::new(rpc.clone(), CouncilLink::new(rpc.clone(), &config.seeds));
         let client = Self(Rc::new(Mount {
             chunks: Chunks::new(rpc.clone(), map.clone(), config.chunks.clone()),
+            streams: Default::default(),
             dirty: Gate::new(config.dirty_bytes),
             host,
             rpc,

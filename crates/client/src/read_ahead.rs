@@ -1,5 +1,8 @@
 //! Guessing what will be read next: the rest of a stream, or the other files of a directory.
 
+use std::{cell::Cell, time::Duration};
+
+use baton_host::Time;
 use baton_wire::{
     Ino,
     fs::{Data, Extent},
@@ -11,7 +14,11 @@ use crate::{Client, cache::Inode, files::Open};
 const STREAM_MIN: u64 = 256 << 10;
 /// The kernel's own read-ahead arrives a little out of order.
 const STREAM_SLACK: u64 = 256 << 10;
-const READ_AHEAD_MAX: u64 = 16 << 20;
+/// How far all of a mount's streams together are read ahead. Much more would be evicted unread.
+const READ_AHEAD_SHARED: u64 = 64 << 20;
+const READ_AHEAD_MAX: u64 = 24 << 20;
+/// A stream has a share for as long as it is read this often.
+const STREAM_PERIOD: Duration = Duration::from_millis(500);
 /// Read-ahead is asked for in pieces of at least this size.
 const READ_AHEAD_STEP: u64 = 1 << 20;
 
@@ -28,20 +35,49 @@ pub(crate) struct ReadAhead {
     next: u64,
     streamed: u64,
     requested_to: u64,
+    /// The end of the last period in which it was counted among the [`Streams`].
+    counted_until: Time,
+}
+
+/// Counts a mount's streams in this period and the one before.
+#[derive(Default)]
+pub(crate) struct Streams {
+    period_end: Cell<Time>,
+    current: Cell<u64>,
+    previous: Cell<u64>,
+}
+
+impl Streams {
+    /// How far this stream may be read ahead.
+    fn share(&self, stream: &mut ReadAhead, now: Time) -> u64 {
+        if now >= self.period_end.get() {
+            let is_next = now < self.period_end.replace(now + STREAM_PERIOD) + STREAM_PERIOD;
+            self.previous.set(self.current.take() * u64::from(is_next));
+        }
+        if stream.counted_until != self.period_end.get() {
+            stream.counted_until = self.period_end.get();
+            self.current.update(|count| count + 1);
+        }
+        let count = self.current.get().max(self.previous.get());
+        (READ_AHEAD_SHARED / count).clamp(2 * READ_AHEAD_STEP, READ_AHEAD_MAX)
+    }
 }
 
 impl ReadAhead {
     /// Notes a read, and gives what to fetch beyond it.
-    fn after(&mut self, from: u64, to: u64) -> Option<(u64, u64)> {
+    fn after(&mut self, from: u64, to: u64, streams: &Streams, now: Time) -> Option<(u64, u64)> {
         if from.abs_diff(self.next) > STREAM_SLACK.min(self.streamed) {
             *self = Self::default();
         }
         self.next = self.next.max(to);
         self.streamed += to - from;
+        if self.streamed < STREAM_MIN {
+            return None;
+        }
         let start = self.requested_to.max(self.next);
-        let reach = (self.streamed * 2).min(READ_AHEAD_MAX);
+        let reach = (self.streamed * 2).min(streams.share(self, now));
         let end = self.next.saturating_add(reach) / READ_AHEAD_STEP * READ_AHEAD_STEP;
-        (self.streamed >= STREAM_MIN && start < end).then(|| {
+        (start < end).then(|| {
             self.requested_to = end;
             (start, end)
         })
@@ -55,7 +91,9 @@ impl Client {
             return self.read_siblings(open.file.ino);
         }
         let mut state = open.read_ahead.get();
-        let wanted = state.after(from, to).filter(|(start, _)| *start < size);
+        let wanted = state
+            .after(from, to, &self.0.streams, self.0.host.now())
+            .filter(|(start, _)| *start < size);
         open.read_ahead.set(state);
         let (ino, Some((start, end))) = (open.file.ino, wanted) else { return };
         self.spawn(|client| async move {
@@ -104,16 +142,36 @@ mod tests {
     fn random_tiles_are_not_read_ahead() {
         let mut state = ReadAhead::default();
         for tile in [900, 17, 400, 401, 3, 650, 90, 1000] {
-            assert_eq!(state.after(tile * TILE, (tile + 1) * TILE), None);
+            assert_eq!(
+                state.after(tile * TILE, (tile + 1) * TILE, &Streams::default(), Time::default()),
+                None
+            );
         }
     }
 
     #[test]
     fn a_stream_is_read_ahead_once_and_without_gaps() {
-        let mut state = ReadAhead::default();
-        let wanted: Vec<_> =
-            (0..1024).filter_map(|i| state.after(i * TILE, (i + 1) * TILE)).collect();
+        let (mut state, streams, now) = (ReadAhead::default(), Streams::default(), Time::default());
+        let wanted: Vec<_> = (0..1024)
+            .filter_map(|i| state.after(i * TILE, (i + 1) * TILE, &streams, now))
+            .collect();
         assert!(wanted.windows(2).all(|pair| pair[0].1 == pair[1].0));
         assert_eq!(wanted.last().map(|range| range.1), Some(1024 * TILE + READ_AHEAD_MAX));
+    }
+
+    #[test]
+    fn streams_share_the_read_ahead_for_as_long_as_they_are_read() {
+        let (mut states, streams) = ([ReadAhead::default(); 16], Streams::default());
+        let mut ahead_after = |readers: usize, tiles: std::ops::Range<u64>| {
+            for tile in tiles {
+                for state in &mut states[..readers] {
+                    let now = Time::default() + Duration::from_millis(2 * tile);
+                    state.after(tile * TILE, (tile + 1) * TILE, &streams, now);
+                }
+            }
+            states[..readers].iter().map(|it| it.requested_to - it.next).sum::<u64>()
+        };
+        assert_eq!(ahead_after(16, 0..1024), READ_AHEAD_SHARED);
+        assert_eq!(ahead_after(1, 1024..2048), READ_AHEAD_MAX);
     }
 }
