@@ -56,7 +56,7 @@ use crate::{
     supervisor::HOLD_APPENDS,
 };
 
-const COPIERS_MAX: usize = 4;
+const COPIERS_MAX: usize = 8;
 
 /// A handler either answers its request and returns `Ok`, or leaves the error to be sent.
 type Result<T = ()> = std::result::Result<T, Errno>;
@@ -110,7 +110,7 @@ impl Filesystem {
     ) -> Rc<Self> {
         let (files, listings, sequels, lock_waiters, page_reads, births) = Default::default();
         let activity = meter::publish(&client);
-        let copiers = Pool::at_most(COPIERS_MAX, "fuse-copy", caches.device.clone());
+        let copiers = Pool::for_short_jobs(COPIERS_MAX, "fuse-copy", caches.device.clone());
         let lookers = Pool::new("fuse-look", caches.device.clone());
         Rc::new(Self {
             barriers: Barriers::new(client.clone(), caches.clone()),

@@ -26,6 +26,10 @@ impl Pool {
         Self { threads: baton_os::Pool::new(name.into(), threads_max), device }
     }
 
+    pub fn for_short_jobs(threads_max: usize, name: &'static str, device: Arc<Device>) -> Self {
+        Self { threads: baton_os::Pool::for_short_jobs(name.into(), threads_max), device }
+    }
+
     /// Starts the job now, whether or not anyone waits for it. `None` if it panicked.
     pub fn run<T: Send + 'static>(
         &self,

@@ -30,6 +30,9 @@ const COOL_DOWN: Duration = Duration::from_secs(5);
 const READ_TRIES: usize = 64;
 /// Copying a reply of this size takes longer than handing it to another thread.
 const COPIED_APART: usize = 256 * 1024;
+/// The same while [`MANY_READS`] are unanswered, when a copier is usually awake already.
+const COPIED_APART_WHEN_BUSY: usize = 32 * 1024;
+const MANY_READS: usize = 6;
 /// The kernel's mark on the open that `execve` makes.
 const FOR_EXEC: i32 = 0x20;
 /// Where the opener is in the ledger's word. A thread's id has at most 22 bits.
@@ -264,7 +267,8 @@ impl Filesystem {
         self.activity.borrow_mut().bytes_read += len as u64;
         // That, and a short read into the page cache, must land before anything else happens here.
         let may_lag = if is_paged { len == args.size as usize } else { !may_fill_mapping };
-        if may_lag && len >= COPIED_APART {
+        let is_busy = self.page_reads.count() >= MANY_READS;
+        if may_lag && len >= if is_busy { COPIED_APART_WHEN_BUSY } else { COPIED_APART } {
             let unique = request.unique;
             self.copiers.run(move |device| device.reply_in_parts(unique, &parts)).await;
         } else {

@@ -34,6 +34,10 @@ impl PageReads {
         Reading(self, (handle, request.unique))
     }
 
+    pub(super) fn count(&self) -> usize {
+        self.unanswered.borrow().len()
+    }
+
     /// Waits for the handle's reads that came before this request.
     pub(super) async fn await_earlier(&self, handle: u64, request: &Request) {
         let earlier = (handle, 0)..(handle, request.unique);
