@@ -178,14 +178,15 @@ impl Chunks {
         Ok(pieces)
     }
 
-    /// Starts to bring these bytes into the cache, unless too much is on its way already.
-    pub fn prefetch(&self, chunk: ChunkRef, offset: u32, len: u32) {
-        if let Some(blocks) = Blocks::covering(chunk, offset, len)
-            && let Some(permit) = self.0.prefetching.try_enter(blocks.span().len() as u64)
-        {
-            let permit = Rc::new(permit);
-            self.0.cache.cover(blocks, |run| self.load(run, Some(permit.clone())));
-        }
+    /// Starts to bring these bytes into the cache. False if too much is on its way already.
+    pub fn prefetch(&self, chunk: ChunkRef, offset: u32, len: u32) -> bool {
+        let Some(blocks) = Blocks::covering(chunk, offset, len) else { return true };
+        let Some(permit) = self.0.prefetching.try_enter(blocks.span().len() as u64) else {
+            return false;
+        };
+        let permit = Rc::new(permit);
+        self.0.cache.cover(blocks, |run| self.load(run, Some(permit.clone())));
+        true
     }
 
     /// Says that a reader has missed near the chunk, which makes it worth prefetching.

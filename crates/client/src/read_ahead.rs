@@ -1,6 +1,6 @@
 //! Guessing what will be read next: the rest of a stream, or the other files of a directory.
 
-use std::{cell::Cell, time::Duration};
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use baton_host::Time;
 use baton_wire::{
@@ -86,7 +86,7 @@ impl ReadAhead {
 
 impl Client {
     /// Call it for each read of `from..to` in a file of this size.
-    pub(crate) fn read_ahead(&self, open: &Open, from: u64, to: u64, size: u64) {
+    pub(crate) fn read_ahead(&self, open: &Rc<Open>, from: u64, to: u64, size: u64) {
         if from == 0 && to >= size && size <= SMALL_FILE {
             return self.read_siblings(open.file.ino);
         }
@@ -96,9 +96,16 @@ impl Client {
             .filter(|(start, _)| *start < size);
         open.read_ahead.set(state);
         let (ino, Some((start, end))) = (open.file.ino, wanted) else { return };
+        let open = Rc::downgrade(open);
         self.spawn(|client| async move {
             let Ok((_, runs)) = client.committed_runs(ino, start, end).await else { return };
-            runs.iter().for_each(|extent| client.prefetch(extent));
+            let refused = runs.iter().find(|extent| !client.prefetch(extent));
+            // The next read asks again. A gap would be fetched in small pieces, each of them waited for.
+            if let Some((extent, open)) = refused.zip(open.upgrade()) {
+                let state = open.read_ahead.get();
+                let requested_to = state.requested_to.min(extent.offset);
+                open.read_ahead.set(ReadAhead { requested_to, ..state });
+            }
         });
     }
 
@@ -120,15 +127,14 @@ impl Client {
             };
             let layouts = siblings.into_iter().filter_map(|ino| client.cached(ino, small));
             for layout in layouts.take(SIBLINGS_MAX) {
-                layout.extents.iter().for_each(|extent| client.prefetch(extent));
+                layout.extents.iter().for_each(|extent| _ = client.prefetch(extent));
             }
         });
     }
 
-    fn prefetch(&self, extent: &Extent) {
-        if let Data::Chunk { chunk, skip, len } = extent.data {
-            self.0.chunks.prefetch(chunk, skip, len);
-        }
+    fn prefetch(&self, extent: &Extent) -> bool {
+        let Data::Chunk { chunk, skip, len } = extent.data else { return true };
+        self.0.chunks.prefetch(chunk, skip, len)
     }
 }
 
