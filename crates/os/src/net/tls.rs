@@ -6,7 +6,7 @@ use baton_wire::WIRE_VERSION;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
-    crypto::{CryptoProvider, aws_lc_rs},
+    crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier},
     time_provider::TimeProvider,
@@ -24,11 +24,11 @@ pub(super) fn protocol() -> Vec<u8> {
     format!("baton/{WIRE_VERSION}").into_bytes()
 }
 
-/// Where there is AVX-512, this provider's cipher is over twice as fast as ring's (journal/data-lanes.md).
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, as SECURITY.md says")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        ..aws_lc_rs::default_provider()
+        cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        ..ring::default_provider()
     })
 }
 
