@@ -11,6 +11,7 @@ mod cache;
 mod disk_cache;
 mod fetch;
 mod hedge;
+mod in_flight;
 mod loans;
 mod peers;
 mod place;

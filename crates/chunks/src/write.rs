@@ -2,11 +2,12 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ops::RangeInclusive,
     rc::Rc,
     time::Duration,
 };
 
-use baton_host::{Gate, Time};
+use baton_host::Time;
 use baton_rpc::{CallError, EXCUSE_MAX, Rpc, Traffic};
 use baton_wire::{
     ChunkId, Errno, Ino, NodeId, SessionId,
@@ -22,12 +23,14 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use crate::{
     atlas::Atlas,
     hedge::{Hedger, Terms},
+    in_flight::InFlight,
     peers::{Health, Peers},
     place::{Fills, Target, choose},
 };
 
 /// The most bytes being written at once. More would only wait in the stores' queues.
-const IN_FLIGHT_MAX: u64 = 24 << 20;
+/// All of them may be for one store, whose connection holds 64 MiB.
+const IN_FLIGHT: RangeInclusive<u64> = 24 << 20..=56 << 20;
 /// The most attempts for one chunk that run side by side.
 const ATTEMPTS_MAX: usize = 3;
 /// A hedge writes three more copies, so few may be wasted.
@@ -50,7 +53,7 @@ pub struct Writer {
     traffic: Traffic,
     hedger: Hedger,
     fills: Fills,
-    in_flight: Gate,
+    in_flight: InFlight,
     pub next_seq: Cell<u64>,
     last_success: Cell<Time>,
     /// When an attempt was last seen to be waiting only for its bytes to get through.
@@ -88,7 +91,7 @@ impl Attempt {
 
 impl Writer {
     pub fn new(rpc: Rpc, atlas: Atlas, peers: Peers) -> Self {
-        let (hedger, in_flight) = (Hedger::new(HEDGING), Gate::new(IN_FLIGHT_MAX));
+        let (hedger, in_flight) = (Hedger::new(HEDGING), InFlight::new(IN_FLIGHT));
         let (next_seq, last_success) =
             (Cell::new(rpc.host().random_below(FIRST_SEQ_MAX)), Cell::default());
         Self {
@@ -116,7 +119,7 @@ impl Writer {
             return Err(Errno::INVAL);
         }
         let called = self.now();
-        let _permit = self.in_flight.enter(len as u64).await;
+        let _permit = self.in_flight.gate.enter(len as u64).await;
         // Waiting behind writes that succeed is progress. Waiting behind failures is not.
         let deadline = called.max(self.last_success.get()) + PATIENCE;
         let begin = |target: Target| {
@@ -191,6 +194,7 @@ impl Writer {
                         self.hedger.refund(len);
                     }
                     self.last_success.set(self.now());
+                    self.in_flight.got_through(len as u64, self.now());
                     return Ok(attempt.chunk);
                 }
                 Err(cause) => failure = cause,
@@ -251,7 +255,7 @@ impl Writer {
     async fn run(&self, attempt: &Attempt, parts: &[Bytes]) -> Result<(), Failure> {
         let (chunk, parts) = (attempt.chunk, parts.to_vec());
         // A lone chunk would only wait for two hand-offs.
-        let apart = Blocks::all(chunk).is_bulk() && self.in_flight.taken() > chunk.len.into();
+        let apart = Blocks::all(chunk).is_bulk() && self.in_flight.gate.taken() > chunk.len.into();
         let image = self.rpc.host().compute(apart, move || make_image(chunk, &parts)).await;
         let request = PutChunk { chunk: attempt.chunk, epoch: attempt.target.epoch };
         let send = async |node| (node, self.send(node, &request, &image).await);

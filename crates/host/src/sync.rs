@@ -80,7 +80,7 @@ impl Drop for Wait {
 pub struct Gate(Rc<Units>);
 
 struct Units {
-    capacity: u64,
+    capacity: Cell<u64>,
     taken: Cell<u64>,
     next_ticket: Cell<u64>,
     queue: RefCell<BTreeMap<u64, Option<Waker>>>,
@@ -98,7 +98,7 @@ struct Ticket<'a>(&'a Units, u64);
 impl Gate {
     pub fn new(capacity: u64) -> Self {
         let (taken, next_ticket, queue) = Default::default();
-        Self(Rc::new(Units { capacity, taken, next_ticket, queue }))
+        Self(Rc::new(Units { capacity: Cell::new(capacity), taken, next_ticket, queue }))
     }
 
     /// Asking for more than the capacity takes all of it.
@@ -121,13 +121,19 @@ impl Gate {
         self.0.queue.borrow().is_empty().then(|| self.take(units)).flatten()
     }
 
+    /// Units that have been taken stay so.
+    pub fn resize(&self, capacity: u64) {
+        self.0.capacity.set(capacity);
+        self.0.wake_first();
+    }
+
     pub fn taken(&self) -> u64 {
         self.0.taken.get()
     }
 
     fn take(&self, units: u64) -> Option<Permit> {
-        let units = units.min(self.0.capacity);
-        (self.taken() + units <= self.0.capacity).then(|| {
+        let units = units.min(self.0.capacity.get());
+        (self.taken() + units <= self.0.capacity.get()).then(|| {
             self.0.taken.set(self.taken() + units);
             Permit { gate: self.0.clone(), units }
         })
