@@ -15,6 +15,7 @@ mod frame;
 mod lane;
 mod link;
 mod listener;
+mod load;
 mod meter;
 mod pump;
 mod socket;

@@ -19,7 +19,8 @@ const SMALLEST_POWER: u32 = 16;
 const STEPS: usize = 4;
 /// ...and this many in all, which takes in the image of a whole chunk.
 const CLASSES: usize = 25;
-const SPARE_MAX: usize = 64 << 20;
+/// A mount's buffered writes and their images can all fall free at once.
+const SPARE_MAX: usize = 256 << 20;
 /// Buffers that were not needed in one whole period are freed.
 const TRIM_EVERY: Duration = Duration::from_secs(3);
 

@@ -32,7 +32,7 @@ const READ_TRIES: usize = 64;
 const COPIED_APART: usize = 256 * 1024;
 /// The same while [`MANY_READS`] are unanswered, when a copier is usually awake already.
 const COPIED_APART_WHEN_BUSY: usize = 32 * 1024;
-const MANY_READS: usize = 6;
+const MANY_READS: usize = 4;
 /// The kernel's mark on the open that `execve` makes.
 const FOR_EXEC: i32 = 0x20;
 /// Where the opener is in the ledger's word. A thread's id has at most 22 bits.

@@ -54,7 +54,7 @@ impl Couriers {
     /// Counts a small write, and says whether to hand it over.
     pub(super) fn want_next(&self) -> bool {
         let now = clock::now();
-        self.writes.count(now);
+        self.writes.count(1, now);
         self.writes.is_high(now)
     }
 

@@ -93,6 +93,11 @@ impl Decoder {
         !self.prefix.is_empty()
     }
 
+    /// The whole length of the bulk that has begun to come, or 0.
+    pub(super) fn bulk_len(&self) -> usize {
+        self.bulk.capacity()
+    }
+
     /// Takes bytes from the input, up to the end of a packet.
     pub(super) fn next(&mut self, input: &mut &[u8]) -> io::Result<Option<Packet>> {
         if !fill(&mut self.prefix, PREFIX, input) {

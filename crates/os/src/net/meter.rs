@@ -19,13 +19,13 @@ impl Meter {
         Self { threshold, period: Cell::default(), high_until: Cell::default() }
     }
 
-    pub(super) fn count(&self, now: Time) {
+    pub(super) fn count(&self, more: u32, now: Time) {
         let (end, events) = match self.period.get() {
-            (end, events) if now < end => (end, events + 1),
-            _ => (now + PERIOD, 1),
+            (end, events) if now < end => (end, events.saturating_add(more)),
+            _ => (now + PERIOD, more),
         };
         self.period.set((end, events));
-        if events == self.threshold {
+        if events >= self.threshold {
             self.high_until.set(end + PERIOD);
         }
     }

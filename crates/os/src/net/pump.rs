@@ -8,7 +8,6 @@
 //! hand-offs. Bulk goes to a [lane](super::lane).
 
 use std::{
-    cell::Cell,
     io, mem,
     pin::{Pin, pin},
     rc::Rc,
@@ -17,7 +16,6 @@ use std::{
     time::Duration,
 };
 
-use baton_host::Time;
 use baton_wire::Role;
 use tokio::{
     net::TcpStream,
@@ -29,8 +27,7 @@ use super::{
     couriers::PARCEL_MAX,
     lane::Lane,
     link::Link,
-    meter::Meter,
-    stream::{Progress, Stream, TURN_BYTES},
+    stream::{Progress, Stream},
 };
 use crate::clock;
 
@@ -39,36 +36,14 @@ use crate::clock;
 const IDLE_DIALLED: Duration = Duration::from_millis(if cfg!(test) { 150 } else { 120_000 });
 const IDLE_ACCEPTED: Duration = Duration::from_secs(300);
 
-/// Receiving a packet of this size costs more than handing the connection to a worker.
-const LARGE_PACKET: usize = 32 * 1024;
-/// A connection that is served this soon after another was waiting for it.
-const BACK_TO_BACK: Duration = Duration::from_micros(20);
-/// This many such waits in a [`Meter`]'s period show that the role's thread is the limit.
-const WAITS_WHEN_CONTENDED: u32 = 8;
-
-/// Whether connections that bring large packets are queuing for the role's thread. A lone reader's
-/// never are, however quick it is.
-pub(super) struct Contention {
-    last_served: Cell<Time>,
-    waits: Meter,
-}
-
-impl Default for Contention {
-    fn default() -> Self {
-        Self { last_served: Cell::default(), waits: Meter::new(WAITS_WHEN_CONTENDED) }
-    }
-}
-
 pub(super) struct Pump<'a> {
     switch: &'a Switch,
     link: &'a Rc<Link>,
     lane: Arc<Lane>,
     /// Only such connections are lent, so no renewal, recall or vote waits behind bulk for a worker.
     carries_chunks: bool,
-    /// The last packet was large, or the next has taken a whole turn already.
-    brings_bulk: bool,
-    /// When it last read all the bulk that had come. More of the same packet is no sign of a queue.
-    drained_at: Time,
+    /// The length of the last packet, or of the one that has begun if that is longer.
+    expected_len: usize,
     was_used: bool,
 }
 
@@ -87,15 +62,7 @@ impl<'a> Pump<'a> {
         let lane = Lane::new(Stream::new(socket, tls, link.queue.clone()));
         let ends = [switch.address().role, link.peer.role];
         let carries_chunks = ends.iter().all(|role| matches!(role, Role::Mount | Role::Store));
-        Self {
-            switch,
-            link,
-            lane,
-            carries_chunks,
-            brings_bulk: false,
-            drained_at: Time::default(),
-            was_used: false,
-        }
+        Self { switch, link, lane, carries_chunks, expected_len: 0, was_used: false }
     }
 
     pub(super) async fn run(mut self) -> io::Result<()> {
@@ -128,37 +95,24 @@ impl<'a> Pump<'a> {
         let lane = self.lane.clone();
         let mut stream = lane.stream();
         let may_lend = self.carries_chunks && !self.link.retired.get();
-        let has_bulk = may_lend && self.brings_bulk && stream.is_readable(context);
-        let outcome = if may_lend && self.is_worth_lending(&stream, has_bulk, context) {
+        if !may_lend {
+            return self.take_turn(&mut stream, context);
+        }
+        let (load, now, has_arrivals) =
+            (&self.switch.load, clock::now(), stream.is_readable(context));
+        let outcome = if has_arrivals && load.arrived(self.link.peer, self.expected_len, now)
+            || load.should_lend_to_send(stream.queued(), now) && stream.is_writable(context)
+        {
             drop(stream);
             lane.lend(&self.switch.workers, context.waker().clone());
             Poll::Pending
         } else {
-            let outcome = self.take_turn(&mut stream, context);
-            self.announce(mem::take(&mut stream.progress));
-            outcome
+            self.take_turn(&mut stream, context)
         };
-        if has_bulk {
-            let now = clock::now();
-            self.switch.contention.last_served.set(now);
-            if outcome.is_pending() {
-                self.drained_at = now;
-            }
+        if has_arrivals {
+            load.served(self.link.peer, clock::now());
         }
         outcome
-    }
-
-    fn is_worth_lending(&self, stream: &Stream, has_bulk: bool, context: &mut Context<'_>) -> bool {
-        let (now, Contention { last_served, waits }) = (clock::now(), &self.switch.contention);
-        if has_bulk
-            && last_served.get() != self.drained_at
-            && now - last_served.get() < BACK_TO_BACK
-        {
-            waits.count(now);
-        }
-        let is_contended = waits.is_high(now);
-        let least_to_send = if is_contended { 1 } else { 2 * TURN_BYTES };
-        has_bulk && is_contended || stream.queued() >= least_to_send && stream.is_writable(context)
     }
 
     fn take_turn(
@@ -168,10 +122,11 @@ impl<'a> Pump<'a> {
     ) -> Poll<io::Result<Pause>> {
         let read_a_turn = stream.poll_receive(context)?.is_ready();
         self.announce(mem::take(&mut stream.progress));
-        self.brings_bulk |= read_a_turn;
+        self.expected_len = self.expected_len.max(stream.incoming_len());
         stream.is_closing = self.link.retired.get();
         let sent_a_turn =
             !self.hand_over(stream, context)? && stream.poll_send(context)?.is_ready();
+        self.announce(mem::take(&mut stream.progress));
         if stream.is_closed() {
             Poll::Ready(Ok(Pause::Closed))
         } else if read_a_turn || sent_a_turn {
@@ -189,12 +144,15 @@ impl<'a> Pump<'a> {
             self.was_used |= received > 0 || !self.link.retired.get() || self.link.queue.len() > 0;
             self.switch.traffic().count_sent(sent);
             self.switch.traffic().count_received(received);
+            if self.carries_chunks {
+                self.switch.load.moved(sent + received, clock::now());
+            }
         }
         if let Some(time) = backlog_moved {
             self.switch.note_movement(self.link.peer, time);
         }
         for packet in packets {
-            self.brings_bulk = packet.bulk.len() >= LARGE_PACKET;
+            self.expected_len = packet.bulk.len();
             self.switch.received(self.link, packet);
         }
         if got_close {

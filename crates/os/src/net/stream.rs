@@ -116,6 +116,10 @@ impl Stream {
         self.queue.len()
     }
 
+    pub(super) fn incoming_len(&self) -> usize {
+        self.decoder.bulk_len()
+    }
+
     /// Whether the socket has taken all that has been encrypted.
     pub(super) fn is_flushed(&self) -> bool {
         !self.tls.wants_write()

@@ -13,13 +13,8 @@ use baton_wire::{Address, NodeId, Role};
 use tokio::{net::TcpStream, sync::mpsc, task::spawn_local};
 
 use super::{
-    Exchange, Traffic,
-    couriers::Couriers,
-    dial,
-    exchange::Arrival,
-    link::Link,
-    pump::{Contention, Pump},
-    tls,
+    Exchange, Traffic, couriers::Couriers, dial, exchange::Arrival, link::Link, load::Load,
+    pump::Pump, tls,
 };
 use crate::{clock, machine::thread_name, pool::Pool};
 
@@ -55,7 +50,7 @@ pub(crate) struct Switch {
     complained: RefCell<Map<NodeId, Time>>,
     /// Their connections from before their removal are still open, but are not listened to.
     banished: RefCell<Set<NodeId>>,
-    pub(super) contention: Contention,
+    pub(super) load: Load,
     /// For work on bulk data, which never blocks.
     pub(crate) workers: Arc<Pool>,
     pub(super) couriers: Couriers,
@@ -78,7 +73,7 @@ impl Switch {
             backlogs: RefCell::default(),
             complained,
             banished,
-            contention: Contention::default(),
+            load: Load::new(role),
             workers: Pool::for_short_jobs(
                 format!("{}-bulk", thread_name(role)),
                 cores.min(WORKERS_MAX),
