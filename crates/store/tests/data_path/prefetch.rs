@@ -96,7 +96,7 @@ fn a_set_that_fits_comes_at_once_and_then_costs_nothing() {
 fn what_was_read_ahead_and_not_read_goes_on_to_the_kernel_with_no_second_fetch() {
     let (farm, mount, written, received) = textures(2, ms(2));
     mount.kernel.takes.set(true);
-    written.iter().for_each(|(chunk, _)| mount.chunks.prefetch(*chunk, 0, chunk.len));
+    written.iter().for_each(|(chunk, _)| _ = mount.chunks.prefetch(*chunk, 0, chunk.len));
     mount.assert_reads(&written[..1]);
     farm.world.run_for(ms(50));
     written.iter().for_each(|(chunk, _)| mount.chunks.suggest(*chunk, Nearness::Directory));
