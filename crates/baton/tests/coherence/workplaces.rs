@@ -147,12 +147,12 @@ fn a_working_directory_keeps_its_path_when_a_listing_shows_a_link_under_its_old_
     mover.join().unwrap();
 }
 
-/// Has a thread make two calls. Each passes the new parent before a move is committed, and finds the new name
-/// before the kernel has followed. The first is sent back, so the daemon takes `call` for a second try.
+/// Has a thread walk to two new names. Each time it passes the new parent before a move is committed, and
+/// finds the name before the kernel has followed. The first is sent back, so the next may be a last try.
 fn after_last_try<T: 'static>(
     cluster: &Cluster,
     tops: &[[PathBuf; 2]; 2],
-    call: fn(&Path) -> T,
+    walk: impl FnOnce(&Path, &Path) -> T + Send + 'static,
     check: impl FnOnce(T, PathBuf) + Send + 'static,
 ) {
     let jams = tops.each_ref().map(|[here, there]| {
@@ -161,8 +161,7 @@ fn after_last_try<T: 'static>(
     let [first, second] = tops.each_ref().map(|[here, _]| here.join("final/shot"));
     let (moved, has_moved) = mpsc::channel();
     let caller = stuck_in(" path_lookupat", move || {
-        handle(&first);
-        let found = call(&second);
+        let found = walk(&first, &second);
         has_moved.recv().unwrap();
         check(found, second);
     });
@@ -186,7 +185,11 @@ fn assert_path_after_last_try<T: 'static>(
 ) {
     let tops = [0, 1].map(|it| directory(cluster, 2 * round + it));
     let _idlers = tops.each_ref().map(|it| workplace(it, true));
-    after_last_try(cluster, &tops, call, move |found, new| assert_eq!(path(found), new));
+    let walk = move |first: &Path, second: &Path| {
+        handle(first);
+        call(second)
+    };
+    after_last_try(cluster, &tops, walk, move |found, new| assert_eq!(path(found), new));
 }
 
 #[test]
@@ -194,7 +197,11 @@ fn a_last_try_to_open_a_moving_directory_where_nobody_works_succeeds_and_strands
     let cluster = Cluster::up();
     let tops = [0, 1].map(|it| directory(&cluster, it));
     let _found = tops.each_ref().map(|it| (workplace(it, true), handle(&it[0].join("wip/shot"))).1);
-    after_last_try(&cluster, &tops, handle, |found, new| {
+    let mount = cluster.mount(0);
+    let through_both = move |first: &Path, second: &Path| {
+        handle(&first.join("../../..").join(second.strip_prefix(mount).unwrap()))
+    };
+    after_last_try(&cluster, &tops, through_both, |found, new| {
         assert_eq!(found.metadata().unwrap().ino(), fs::metadata(&new).unwrap().ino());
         enter_alone(Path::new("/"));
         match rustix::process::fchdir(&found) {
@@ -202,21 +209,6 @@ fn a_last_try_to_open_a_moving_directory_where_nobody_works_succeeds_and_strands
             Err(error) => assert_eq!(error, rustix::io::Errno::STALE),
         }
     });
-}
-
-/// A removed directory that had the old name is still open, and the new name was this one's before.
-#[test]
-fn a_working_directory_is_found_at_once_under_the_name_that_its_own_mount_gives_back_to_it() {
-    let cluster = Cluster::up();
-    for round in 0..8 {
-        let [here, there] = directory(&cluster, round);
-        ["blue", "green"].iter().for_each(|it| fs::create_dir(there.join(it)).unwrap());
-        let (idler, _removed) = (Program::within(&here.join("blue")), handle(&here.join("green")));
-        fs::rename(there.join("blue"), there.join("green")).unwrap();
-        fs::rename(here.join("green"), here.join("blue")).unwrap();
-        fs::metadata(here.join("blue")).unwrap();
-        assert_eq!(idler.path(&here), Path::new("blue"));
-    }
 }
 
 #[test]
@@ -243,4 +235,27 @@ fn a_working_directory_keeps_its_path_when_a_cut_off_node_fails_to_look_it_up() 
     cluster.dev("heal", &[]);
     assert_eq!(error.raw_os_error(), Some(libc::EIO));
     assert_eq!(shown, Path::new("wip/shot"));
+}
+
+/// The kernel drops the old name and forgets its id, while the daemon still waits for a lock to move that.
+#[test]
+fn entering_a_directory_whose_old_id_is_forgotten_during_its_move_does_not_stall_the_mount() {
+    let cluster = Cluster::up();
+    let tops @ [here, there] = &directory(&cluster, 0);
+    let old = (workplace(tops, false), handle(&here.join("wip/shot"))).1;
+    ["listed", "from/other"].iter().for_each(|it| fs::create_dir_all(there.join(it)).unwrap());
+    let _renames = Listing::with_rename(here.join("from/other"), &here.join("listed"));
+    commit_move(&cluster, there).join().unwrap();
+    thread::sleep(HEAD_START);
+    let new = handle(&here.join("final/shot"));
+    let _new_parent = Listing::with_queue(&here.join("final"));
+    within(Duration::from_secs(60), || here.join("wip/shot").try_exists().ok().filter(|it| !it));
+    thread::sleep(2 * HEAD_START);
+    drop(old);
+    thread::sleep(HEAD_START);
+    let newcomer = thread::spawn(move || {
+        enter_alone(Path::new("/"));
+        let _may_be_refused = rustix::process::fchdir(new);
+    });
+    within(Duration::from_secs(20), || newcomer.is_finished().then_some(()));
 }

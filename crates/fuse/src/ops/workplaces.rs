@@ -108,6 +108,8 @@ impl Filesystem {
     pub(super) async fn await_name(&self, request: &Request) -> bool {
         self.caches.is_endangered(request.ino)
             && self.stack_of(request).await.is_some_and(|it| it.enters_directory())
+            // Otherwise there is nothing to wait for, and the caller would loop without ever yielding.
+            && self.caches.keeps_id(request.ino)
             && Box::pin(self.followed(request.ino, |_| false)).await
     }
 }
