@@ -382,16 +382,17 @@ impl Filesystem {
         self.caches.rename_aliases(inos, places, swapped.is_some());
         self.caches.renamed(request, places, moved, swapped);
         [moved].into_iter().chain(other).for_each(|entry| self.caches.changed(entry.ino));
-        self.caches.show_changes(&[request.node, to_dir]).await;
         let dirs = [Some(moved), swapped].into_iter().flatten().filter(|it| it.kind == Kind::Dir);
         let dirs = Vec::from_iter(dirs.map(|it| it.ino));
         let mut closure = None;
         if !dirs.is_empty() {
             // Until the reply, the kernel has the old names, and the old `..` in what has moved.
+            // Nothing vouches for those names from `renamed` to `drain`, so await nothing in between.
             let moved = dirs.iter().map(|it| self.caches.own_node(*it));
             closure = Some(self.caches.close(&Vec::from_iter(moved.chain([request.node, to_dir]))));
             join(join_all(own.iter().map(|it| it.drain())), self.announce_move(&dirs)).await;
         }
+        self.caches.show_changes(&[request.node, to_dir]).await;
         if mode == RenameMode::Replace {
             self.keep_linked(&files, &[request.node, to_dir]).await;
         }

@@ -55,8 +55,14 @@ impl Filesystem {
         {
             return Ok(None);
         }
-        if is_same && stack.is_some() {
-            // We have lost track of its place, but this answer is true, and moves nothing.
+        let has_replaced = async |old: Ino| {
+            self.is_removed(old).await && self.has_name(request.ino, name, ino).await == Ok(true)
+        };
+        if let Some(found) = found.filter(|_| stack.is_some())
+            && (is_same || Box::pin(has_replaced(found.ino)).await)
+        {
+            // We have lost track of its place, or our own rename has overtaken this lookup. Either way
+            // this answer is true, and moves nothing.
             return Ok(caches.show_id(request, name, caches.own_node(ino)));
         }
         // The shard has the last word on a change.
