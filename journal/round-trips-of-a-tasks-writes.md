@@ -24,6 +24,9 @@ The sender could not even cache them. And the recall took the other mount's toke
 The answer now leaves the directory out if it has rivals and the sender holds its `Access` token. By itself that saved the create's round trip, but not the unlink's:
 a lookup of any name recalled as much, so each lookup caused the next. A lookup shows no times, and now waits only for changes to its own name.
 
+The trace then looked right, but the median create had hardly moved, because every other one took 12 ms and not 6. The lifetime of the directory's own name had run out,
+and the lookup that confirmed it fetched the directory's attributes, with all those recalls. That lookup is now answered from the `Access` token, as a permission check already was.
+
 Those waits had one use. A `stat` of the directory needs an instant at which nothing is left to recall, and changers that waited too made one come. So they still wait while somebody is waiting to see the directory.
 
 ## `fsync` and then `close`

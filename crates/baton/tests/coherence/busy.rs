@@ -124,15 +124,15 @@ fn overlapping_creates_have_one_winner_and_are_made_when_they_return() {
 }
 
 /// Runs each try on the first mount, in a directory that two others have just taken turns to change.
-/// They have made `N.a` to `N.f` for the Nth, each with its letter in it. True once a try succeeds.
+/// They have made `a` to `f`, each with its name in it. True once a try succeeds.
 fn try_in_busy_directory(
     cluster: &Cluster,
     tries: usize,
     attempt: impl Fn(&dyn Fn(&str) -> PathBuf) -> bool,
 ) -> bool {
-    fs::create_dir(cluster.mount(0).join("busy")).unwrap();
     (0..tries).any(|number| {
-        let path = |node, name: &str| cluster.mount(node).join(format!("busy/{number}.{name}"));
+        fs::create_dir(cluster.mount(0).join(number.to_string())).unwrap();
+        let path = |node, name: &str| cluster.mount(node).join(format!("{number}/{name}"));
         for (turn, name) in ["a", "b", "c", "d", "e", "f"].into_iter().enumerate() {
             fs::write(path(1 + turn % 2, name), name).unwrap();
         }
@@ -187,4 +187,17 @@ fn a_rename_in_a_busy_directory_finds_both_of_its_names_though_they_were_never_l
         assert!(["a", "f", "new", "full"].into_iter().all(|name| !path(name).exists()));
         false
     });
+}
+
+#[test]
+fn a_walk_into_a_busy_directory_asks_nobody_after_its_names_lifetime_has_run_out() {
+    let cluster = Cluster::up();
+    let sees_callers = fs::read_to_string("/proc/self/stack").is_ok_and(|it| !it.is_empty());
+    let is_free = try_in_busy_directory(&cluster, 20, |path| {
+        let walk = || assert!(path("..").is_dir());
+        walk();
+        thread::sleep(baton_wire::timing::WINDOW);
+        rise_of(&cluster, SHARD_REQUESTS, walk) == 0 || !sees_callers
+    });
+    assert!(is_free);
 }

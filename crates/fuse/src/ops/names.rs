@@ -87,10 +87,24 @@ impl Filesystem {
         self.answer(request, &convert::entry_out(dir.0, attr, Duration::ZERO, Duration::ZERO))
     }
 
+    /// The busy directory that the kernel has under this name, if tokens vouch for the name and the permissions.
+    /// The times may be old. They get no lifetime, so no `stat` shows them.
+    fn confirmed_busy_directory(&self, request: &Request, name: &Name) -> Option<Attr> {
+        let dir = self.caches.occupant((request.node, name))?;
+        let attr = self.client.cached_permissions(dir).filter(|it| it.parent == request.ino)?;
+        self.client.trust_name(request.ino, name, Some(dir))?;
+        let is_plain_walk =
+            !self.caches.door.is_thread(request.pid) && !self.refusals.may_be_last_try(request.pid);
+        (is_plain_walk && self.client.cached_attr(dir).is_none()).then_some(attr)
+    }
+
     /// Answers a lookup, and gives what it has found.
     async fn find(&self, request: &Request, name: &Name, may_pause: bool) -> Result<Option<Ino>> {
         let since = self.caches.now();
-        let found = self.client.lookup(request.ino, name).await?;
+        let found = match self.confirmed_busy_directory(request, name) {
+            None => self.client.lookup(request.ino, name).await?,
+            confirmed => confirmed,
+        };
         if let Some(found) = &found {
             self.prepare_last_try(request, found).await;
         }
