@@ -387,6 +387,8 @@ fn a_stat_of_a_directory_is_not_starved_by_a_stream_of_renames_in_it() {
         stage.world.sleep(SECOND).await;
         stage.world.set_weather(Weather { delay: HOP..2 * HOP, ..Weather::default() });
         let churn = async |(place, mount)| {
+            // In step, they would all pause together.
+            stage.world.sleep(place as u32 * 3 * HOP / 2).await;
             for number in 0.. {
                 pass_a_file_through(mount, dir, format!("{place}-{number}")).await;
             }
