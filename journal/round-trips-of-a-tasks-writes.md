@@ -28,6 +28,7 @@ The trace then looked right, but the median create had hardly moved, because eve
 and the lookup that confirmed it fetched the directory's attributes, with all those recalls. That lookup is now answered from the `Access` token, as a permission check already was.
 
 Those waits had one use. A `stat` of the directory needs an instant at which nothing is left to recall, and changers that waited too made one come. So they still wait while somebody is waiting to see the directory.
+Beside 24 simulated mounts that rename without a pause, a `stat` then takes 60 to 70 ms. Without that rule it took from 6 ms to over 200.
 
 ## `fsync` and then `close`
 

@@ -168,7 +168,9 @@ impl Pool {
         let Some(mut backoff) = backoff else { return state };
         self.has_free_poller.store(true, Relaxed);
         drop(state);
-        while self.has_free_poller.load(Relaxed) && clock::now() < until && backoff.yield_cpu() {}
+        while self.has_free_poller.load(Relaxed) && clock::now() < until && backoff.yield_cpu() {
+            std::hint::spin_loop();
+        }
         state = self.state();
         self.has_free_poller.store(false, Relaxed);
         state.backoff = Some(backoff);
