@@ -9,7 +9,7 @@ between gets the previous ones. No request is involved. The first test in `coher
 
 A reply with no lifetime is not safe either while an earlier lifetime is running. A recall leaves that in `i_time` and only sets `inval_mask`, which the reply clears first.
 
-**Fix.** Attributes get no lifetime at all, so every `stat` shows the reply to its own request. What took those lifetimes back has been deleted.
+**Fix.** Attributes get no lifetime at all, so every `stat` shows the reply to its own request. What took those lifetimes back has been deleted. They have since [come back, under rules that keep this closed](attribute-lifetimes.md).
 
 **Cost.** It is large. Every step of every path and every cached `read` is a request to the mount's one thread, though none leaves the node. In a development build on a busy machine, the fastest `stat` at depth five went from
 2.7 to 47 µs, or from 11 to 93 for another user, and a cached read of 4 KiB from 0.8 to 8.8. Those calls no longer scale with the cores, and they wait while the daemon is stopped or reloads.

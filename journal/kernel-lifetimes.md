@@ -1,6 +1,6 @@
 # Short kernel lifetimes, renewed in bulk (trade-off 5)
 
-Since this was written, [attributes have lost their lifetimes](bug-x6-x7-x9-attributes-inside-the-kernel.md). It still holds for names.
+Since this was written, [attributes have lost their lifetimes](bug-x6-x7-x9-attributes-inside-the-kernel.md). They have [got them back](attribute-lifetimes.md), and renewal now goes on for longer.
 
 **Problem.** No lifetime that we give the kernel may outlast the 2 s window. In the paced `shot` job a mount sees a task every
 2 s, so each task finds every name expired. Counting with the `fuse_request_send` tracepoint gave 2,200 requests a task, of
