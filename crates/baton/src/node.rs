@@ -103,8 +103,7 @@ fn check_places(config: &Config) -> Result<()> {
     if let Some(snapshots) = &config.snapshots {
         let mount =
             config.mount.as_deref().context("only a node that mounts can show snapshots")?;
-        places::check_apart(mount, snapshots)?;
-        places::check(&config.data_dir, &config.credentials, Some(snapshots))?;
+        places::check_snapshots(&config.data_dir, &config.credentials, mount, snapshots)?;
     }
     places::check(&config.data_dir, &config.credentials, config.mount.as_deref())
 }

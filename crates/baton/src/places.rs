@@ -58,7 +58,12 @@ pub fn check(data_dir: &Path, credentials: &Path, mount: Option<&Path>) -> Resul
     Ok(())
 }
 
-pub fn check_apart(mount: &Path, snapshots: &Path) -> Result<()> {
+pub fn check_snapshots(
+    data_dir: &Path,
+    credentials: &Path,
+    mount: &Path,
+    snapshots: &Path,
+) -> Result<()> {
     let tree = Walk::to(mount, None)?.end;
     ensure!(
         !tree.starts_with(Walk::to(snapshots, Some(&tree))?.end),
@@ -66,7 +71,7 @@ pub fn check_apart(mount: &Path, snapshots: &Path) -> Result<()> {
         mount.display(),
         snapshots.display()
     );
-    Ok(())
+    check(data_dir, credentials, Some(snapshots))
 }
 
 /// Unlike `stat`, this asks no daemon about a mount point.

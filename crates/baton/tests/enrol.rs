@@ -7,7 +7,7 @@ use common::Cluster;
 /// Machine N has the address `$net.N` and the directory `N`.
 const MACHINES: &str = r#"
     net=127.$((RANDOM % 250 + 1)).$((RANDOM % 250))
-    trap 'kill $(jobs -p) 2>/dev/null; wait; umount -l ?/mnt 2>/dev/null || chattr -fi ?/mnt || true' EXIT
+    trap 'kill $(jobs -p) 2>/dev/null; wait; umount -l 7/past 2>/dev/null || true; umount -l ?/mnt 2>/dev/null || chattr -fi ?/mnt || true' EXIT
     place() { echo --config $1/node.toml --data-dir $1/data --mount $1/mnt; }
     await() { for _ in $(seq 600); do "$@" 2>/dev/null && return; sleep 0.1; done; "$@"; }
     start() { baton node --config $1/node.toml >$1/log 2>&1 & }
@@ -38,8 +38,9 @@ fn five_machines_found_a_cluster_and_more_are_invited() {
         baton invite -c 1/node.toml >storing & await grep -Eq '[0-9a-f]{{64}}' storing
         join storing --address $net.6 $(place 6); wait $!
         baton invite -c 1/node.toml --workstations >mounting & await grep -Eq '[0-9a-f]{{64}}' mounting
-        join mounting --address $net.7 $(place 7); wait $!
+        join mounting --address $net.7 --snapshots 7/past $(place 7); wait $!
         for i in 6 7; do start $i; await mountpoint -q $i/mnt; grep hello $i/mnt/greeting; done
+        baton snapshot create first -c 1; await grep hello 7/past/first/greeting
 
         fails 'used up or expired' join storing --address $net.8 $(place 8)
         fails 'token expired' baton invite -c 1/node.toml --minutes 0

@@ -32,6 +32,9 @@ pub struct Place {
     /// Only store, without mounting
     #[arg(long, conflicts_with = "mount")]
     no_mount: bool,
+    /// Where the snapshots appear on this machine, for users to copy old files from
+    #[arg(long, value_name = "DIR", conflicts_with = "no_mount", value_parser = typed::path)]
+    snapshots: Option<PathBuf>,
     /// An empty directory on a local disk, for this node's share of the data
     #[arg(long, value_name = "DIR", default_value = "/var/lib/baton", value_parser = typed::path)]
     data_dir: PathBuf,
@@ -66,6 +69,9 @@ impl Place {
         check_places()?;
         if let Some(mount) = self.mount() {
             powers::check()?;
+            if let Some(snapshots) = &self.snapshots {
+                places::check_snapshots(&self.data_dir, self.config_dir(), mount, snapshots)?;
+            }
             let entries = fs::read_dir(mount);
             ensure!(
                 !entries.as_ref().is_err_and(|it| it.kind() == ErrorKind::NotADirectory),
@@ -124,6 +130,7 @@ impl Place {
         let (listen, data_dir) = (listen_address(&me.endpoint), absolute(&self.data_dir)?);
         let config = Config {
             mount,
+            snapshots: self.snapshots.as_ref().map(absolute).transpose()?,
             rack: self.rack.clone(),
             http: Some(Local(WEB_ADDRESS)),
             ..Config::new(me.endpoint.clone(), listen, data_dir, seeds.clone())

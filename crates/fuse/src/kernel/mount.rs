@@ -79,6 +79,9 @@ pub fn mount(
 /// Mounts read-only, in place of any snapshots that a process which has ended left at this resolved path.
 pub fn mount_snapshots(path: &Path, restrictions: Restrictions) -> io::Result<Device> {
     unmount_snapshots(path)?;
+    if fs::read_dir(path)?.next().is_some() {
+        return Err(io::Error::other(format!("they would hide the files in {}", path.display())));
+    }
     let mount = if geteuid().is_root() { mount_on_top } else { mount_by_helper };
     nonblocking(mount(path, SNAPSHOTS_TYPE, restrictions.and_read_only())?)
 }

@@ -1,0 +1,84 @@
+# Snapshots, restores and diffs
+
+**The problem.** Three copies do nothing against `rm -r` or a runaway job. Nothing undid a mistake, and a `tar` of the live tree silently missed a shot that was being moved.
+
+The figures are of the dev build, with five nodes on four cores of a machine whose load was about 60. Trust their order of magnitude.
+
+## The cut
+
+| Option | Verdict |
+|---|---|
+| Pause every shard, as GPFS does | Not built. One slow shard would stall the farm every five minutes. |
+| A snapshot for each subtree, as Ceph has | Not built. Renames and hard links between subtrees each need special cases. |
+| A trash for unlinked files | Not built. It undoes no overwrite, and would keep every scratch frame. |
+| **An expiry number that expires nobody** | Chosen. For I3 that number already rode on requests, answers and votes, which is Chandy and Lamport's marker. |
+
+`crates/models/src/snapshot.rs` has six rules, and drops each in turn. Two are easy to miss. A participant must log the decision's number before it finishes. And so must the lock's shard, although that
+transaction only ever *aborts*: otherwise a snapshot can have the second of two directory moves without the first, and so a loop. The design also put the number on sightings. Nothing needs it there, since
+the prepare checks what was sighted, and the lock orders the moves.
+
+`create` cannot return when the council has logged the snapshot. A shard hears of it later, so `create && rm -r` could put the `rm` into the snapshot. It asks every shard: 24 to 27 ms in all.
+
+## Changes that straddle the cut
+
+The design back-dated three kinds of change. We did none of them that way.
+
+| Change | Design | What we built |
+|---|---|---|
+| A transaction that a participant finishes after the cut | Back-date its records, and show `nlink` 1 for directories, whose counts could miss it | Run its steps again in each snapshot that followed the decision. The claims are there too, so they are as valid as in the present, and counts and mtimes are exact. |
+| A large truncation that is half done | Back-date each step, and make readers wait | Snapshots keep the pending pieces like extents, and a reader lays them over the rest. |
+| An orphan that is reaped after the cut | Back-date its death | A version is kept only up to the last snapshot in which its inode has a link. |
+
+## Garbage
+
+The design kept old versions of each chunk's count. With the rule for orphans that would have lost data: a count is filed under the inode that *wrote* the chunk, and after a restore that inode is gone while
+another names the chunk. So each old extent *pins* its chunk in a count of its own, and a chunk is garbage when both counts are gone. `fsck` reads the old extents and not the pins, so it does not take their word.
+
+Versions are indexed by their last snapshot and their birth. Dropping a snapshot then skips straight to those that neither neighbour has, and moves nothing. Lists for each snapshot, as ZFS has, would have been merged
+into the neighbour's 288 times a day.
+
+Retention counts snapshots and does not age them. The simulator's clocks jump by a day, and by age one such jump on the council's leader would drop all the recent ones.
+
+The margin at which scheduled snapshots are dropped had to fit between two others. The read cache fills a disk until a tenth is free, and a store until a twentieth is, so the obvious tenth would have
+dropped every snapshot of a healthy cluster. It is a thirteenth.
+
+## Where users find them
+
+| Option | Verdict |
+|---|---|
+| `.snapshots` inside the tree | Not built. Every cache of the mount takes a node's number for an inode's, and would have needed an exception. |
+| `baton snapshot mount` by the user | It needs a storage node's key. |
+| **A second mount that the node serves** | Chosen. It shares the mount's connections and cache, so a workstation can have one. It is a setting, since only the admin knows a free path, and 0.2.0 refuses a file that has it. |
+
+A `find` that stats 20,000 files took 0.36 s cold and 0.28 s warm in a snapshot, against 2.5 and 0.83 s in the live tree. A cold 400 MiB read ran at 690 against 749 MB/s. Each is one run.
+
+## Restoring
+
+| Option | Verdict |
+|---|---|
+| Through a mount, with a call that shares extents | Not built. New directories land on random shards, and a chunk's count cannot cross shards. |
+| Build a detached tree, and attach it | Not built. A crash leaves inodes with links and no names, which only `fsck --repair` finds. |
+| **Clone each inode as an orphan, and graft it by an ordinary transaction** | Chosen. Every moment is a sound tree, and the reaper takes what is left. It needs no session: a late copy of a graft finds another version of the inode. |
+
+20,202 names with 419 MiB took 3.2, 3.5 and 4.0 s. That is two commits a file, with 128 files under way; nothing is batched yet.
+
+Two holes showed while writing it, and one test has both. A clone whose shard hears of its graft ten minutes late would have been reaped, leaving a dangling name. And as an orphan it was not kept for a snapshot
+that the late commit then gave it a name in.
+
+## Diffs
+
+The design had each shard scan all its records. That is not needed: the index of versions lists what changed, and a new file shows in its directory. One change among 20,000 files took 19 ms, and
+60,607 new paths 0.23 s. An inode remembers only one of its names, so the diff counts the names that it meets, and reads every directory only if some are missing.
+
+- Four of the first 600 seeds found paths that had not changed. A late commit gives each snapshot a record of its own, so the shard now compares the inode's version too.
+- `rsync --delete-missing-args` fails on a path whose parent has gone, hence `--prune`. It also takes mtimes within one second for equal, hence `--modify-window=-1`.
+
+## What they cost the live tree
+
+@COST@
+
+## Evidence
+
+Three safeguards were taken out together, and a test of each failed: the participant's wait for the decision's number, the late commits, and the pinned chunks in the lists that repair trusts.
+
+The first six failures in the simulator were the checker's own. It demanded buffered writes of a snapshot, through an iterator that an earlier guard had used up.
