@@ -42,6 +42,15 @@ Retention counts snapshots and does not age them. The simulator's clocks jump by
 The margin at which scheduled snapshots are dropped had to fit between two others. The read cache fills a disk until a tenth is free, and a store until a twentieth is, so the obvious tenth would have
 dropped every snapshot of a healthy cluster. It is a thirteenth.
 
+### A full shard
+
+Our first tests filled the cluster with large files, which leaves the shards their reserve. Filled with 55,279 files of 1,000 bytes, and then given a snapshot, five disks of 96 MiB went from 2.4 MiB free to none within
+4,147 unlinks. The cluster stopped, and deleting the snapshot could no longer be logged. An unlink adds two versions, and the reaper then moves the file's inline bytes to new pages while the old ones are still partly in use.
+
+No reserve is enough for that, since it grows with the number of files. So a shard that may not grow refuses what would add a version, as ZFS does, and passes over the orphans that snapshots have. Such a deletion would have freed nothing.
+
+We also first dropped scheduled snapshots when any one shard was full. On a farm whose disks are shared with scratch space, three of 400 would then have cost the whole tree its month.
+
 ## Where users find them
 
 | Option | Verdict |
@@ -80,5 +89,7 @@ The design had each shard scan all its records. That is not needed: the index of
 ## Evidence
 
 Three safeguards were taken out together, and a test of each failed: the participant's wait for the decision's number, the late commits, and the pinned chunks in the lists that repair trusts.
+
+Random seeds found the same build out at the 124th.
 
 The first six failures in the simulator were the checker's own. It demanded buffered writes of a snapshot, through an iterator that an earlier guard had used up.

@@ -173,7 +173,8 @@ pub fn advice(status: &Status) -> Option<String> {
         ),
         false => return None,
     };
-    let of_named = " Deleting a file frees nothing while a named snapshot has it; see `baton \
+    let of_named = " Deleting a file frees nothing while a named snapshot has it, and may be refused; \
+                    see `baton \
                     snapshot list`.";
     Some(warning + if named > 0 { of_named } else { "" })
 }

@@ -107,10 +107,12 @@ pub struct SetSchedule(pub Schedule);
 call!(772, Council, SetSchedule => Led<Result<(), Declined>>);
 
 /// A shard's leader says, now and then, how many bytes it keeps only for snapshots.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportPinned {
     pub shard: ShardId,
     pub bytes: u64,
+    /// It has no room to keep any more, so it refuses to delete what a snapshot has.
+    pub is_cramped: bool,
 }
 call!(773, Council, ReportPinned => Led<()>);
 

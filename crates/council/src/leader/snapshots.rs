@@ -5,34 +5,24 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 use baton_consensus::NotLeader;
 use baton_wire::{
     NodeId, ShardId,
-    map::Snapshot,
+    map::{Snapshot, Standing},
     snapshot::{self, Declined, DropSnapshot, ReportPinned, SetSchedule, Summary, TakeSnapshot},
 };
 
 use super::{Answer, Leader};
-use crate::{
-    retention,
-    state::{Command, QUORUM},
-};
+use crate::{retention, state::Command};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// After one snapshot has been dropped for room, its space gets this long to come back.
 const RECLAIM_TIME: Duration = Duration::from_secs(4);
+/// A disk lacks room with less than this share of it free, up to a limit. That is less than the read
+/// cache leaves, and more than a store does.
+const MARGIN_SHARE: u64 = 13;
+const MARGIN_MAX: u64 = 8 << 30;
 
-/// Some free space: one part in `share` of a disk, but no more than `most` bytes.
-struct Margin {
-    share: u64,
-    most: u64,
-}
-
-/// Less than the read cache leaves free, and more than a store does.
-const FOR_CHUNKS: Margin = Margin { share: 13, most: 8 << 30 };
-/// What the shards leave free.
-const FOR_METADATA: Margin = Margin { share: 40, most: 1 << 30 };
-
-/// The bytes that each shard keeps only for snapshots, as it last told this leader.
+/// What each shard last told this leader.
 #[derive(Default)]
-pub struct Pinned(RefCell<BTreeMap<ShardId, u64>>);
+pub struct Pinned(RefCell<BTreeMap<ShardId, ReportPinned>>);
 
 impl Leader {
     pub async fn take_snapshot(
@@ -85,7 +75,7 @@ impl Leader {
 
     pub async fn report_pinned(self: Rc<Self>, _: NodeId, report: ReportPinned) -> Answer<()> {
         if self.council.state().map().shards.contains_key(&report.shard) {
-            self.pinned.0.borrow_mut().insert(report.shard, report.bytes);
+            self.pinned.0.borrow_mut().insert(report.shard, report);
         }
         Ok(())
     }
@@ -100,8 +90,8 @@ impl Leader {
         Summary {
             named: map.snapshots.len() - scheduled,
             scheduled,
-            pinned: self.pinned.0.borrow().values().copied().fold(0, u64::saturating_add),
-            lacks_room: self.lacks_room(),
+            pinned: self.pinned.0.borrow().values().map(|it| it.bytes).fold(0, u64::saturating_add),
+            lacks_room: self.most_disks_lack_room() || self.most_shards_are_cramped(),
         }
     }
 
@@ -110,8 +100,11 @@ impl Leader {
         loop {
             self.host().sleep(LOOK_EVERY).await;
             let Summary { lacks_room, pinned, .. } = self.summarize_snapshots();
-            if lacks_room && pinned > 0 {
-                self.drop_oldest_scheduled().await;
+            if self.most_shards_are_cramped() {
+                // Nothing that any of them has can be deleted.
+                self.drop_for_room(usize::MAX).await;
+            } else if lacks_room && pinned > 0 {
+                self.drop_for_room(1).await;
             } else if !lacks_room && let Some(command) = self.due(self.host().now() - since) {
                 let _ = self.commit(command).await;
             }
@@ -136,28 +129,34 @@ impl Leader {
         state.may_take(&next).is_ok().then_some(Command::TakeSnapshot(next))
     }
 
-    /// Otherwise deleting files would free nothing for a month.
-    async fn drop_oldest_scheduled(&self) {
-        let snapshots = self.council.state().map().snapshots.clone();
-        if let Some((number, oldest)) = snapshots.into_iter().find(|(_, it)| it.is_scheduled) {
-            let name = oldest.name;
-            tracing::warn!(name, "the disks are nearly full; dropping a scheduled snapshot early");
-            let _ = self.commit(Command::DropSnapshots(vec![number])).await;
+    /// Drops the oldest so many scheduled ones, or deleting files would free nothing for a month.
+    async fn drop_for_room(&self, count: usize) {
+        let snapshots = self.council.state().map().snapshots.clone().into_iter();
+        let doomed = snapshots.filter(|(_, it)| it.is_scheduled).take(count);
+        let (numbers, names): (Vec<_>, Vec<_>) =
+            doomed.map(|(number, it)| (number, it.name)).unzip();
+        if !numbers.is_empty() {
+            tracing::warn!(?names, "the disks are nearly full; dropping scheduled snapshots early");
+            let _ = self.commit(Command::DropSnapshots(numbers)).await;
             self.host().sleep(RECLAIM_TIME).await;
         }
     }
 
-    /// Whether most stores are about to refuse chunks, or some group is refusing to grow.
-    fn lacks_room(&self) -> bool {
+    /// A few disks that other programs have filled must not cost the whole tree its past.
+    fn most_disks_lack_room(&self) -> bool {
         let (state, roster) = (self.council.state(), self.roster.borrow());
-        let lacks = |node: NodeId, Margin { share, most }| {
-            roster.last_report(node).is_some_and(|it| it.free < most.min(it.capacity / share))
+        let lacks_room = |node| {
+            roster
+                .last_report(node)
+                .is_some_and(|it| it.full || it.free < MARGIN_MAX.min(it.capacity / MARGIN_SHARE))
         };
-        let serving = state.map().nodes.iter().filter(|(_, info)| info.is_serving());
-        let short = serving.clone().filter(|(node, info)| info.full || lacks(**node, FOR_CHUNKS));
-        let cramped = |group| state.working_voters(group).filter(|it| lacks(*it, FOR_METADATA));
-        let short = short.count();
-        2 * short > serving.count()
-            || short >= QUORUM && state.groups().any(|(group, _)| cramped(group).count() >= QUORUM)
+        let stores =
+            state.map().nodes.iter().filter(|(_, it)| it.stores && it.standing == Standing::Active);
+        2 * stores.clone().filter(|(node, _)| lacks_room(**node)).count() > stores.count()
+    }
+
+    fn most_shards_are_cramped(&self) -> bool {
+        let cramped = self.pinned.0.borrow().values().filter(|it| it.is_cramped).count();
+        2 * cramped > self.council.state().map().shards.len()
     }
 }

@@ -34,6 +34,8 @@ pub struct Server {
     only: Option<u64>,
     device: Arc<Device>,
     nodes: RefCell<Nodes>,
+    /// Every path through the directory of snapshots looks one of these up.
+    roots: RefCell<Map<u64, Attr>>,
     /// The last page of each open directory, with the cookie that it was asked for from.
     listings: RefCell<Map<u64, (u64, Rc<Past>)>>,
 }
@@ -50,7 +52,14 @@ struct Row<'a> {
 
 impl Server {
     pub fn new(reader: Reader, only: Option<u64>, device: Arc<Device>) -> Self {
-        Self { reader, only, device, nodes: RefCell::default(), listings: RefCell::default() }
+        Self {
+            reader,
+            only,
+            device,
+            nodes: RefCell::default(),
+            roots: RefCell::default(),
+            listings: RefCell::default(),
+        }
     }
 
     pub fn begin(self: &Rc<Self>, request: Request, op: Op) {
@@ -122,7 +131,7 @@ impl Server {
                 let name = str::from_utf8(&name.0).map_err(|_| Errno::NOENT)?;
                 let snapshot = self.reader.map().get().snapshot_named(name).ok_or(Errno::NOENT)?;
                 let root = Frozen::root_of(snapshot);
-                reply(&self.entry(root, &self.reader.stat(root).await?, TOP_LIFETIME))
+                reply(&self.entry(root, &self.root_attr(root).await?, TOP_LIFETIME))
             }
             Op::ReadDir { io, plus } => {
                 let map = self.reader.map().get();
@@ -175,6 +184,16 @@ impl Server {
             }
             _ => Err(Errno::ROFS),
         }
+    }
+
+    async fn root_attr(&self, root: Frozen) -> Result<Attr, Errno> {
+        if let Some(attr) = self.roots.borrow().get(&root.snapshot) {
+            return Ok(*attr);
+        }
+        let (attr, mut roots) = (self.reader.stat(root).await?, self.roots.borrow_mut());
+        roots.retain(|snapshot, _| self.reader.map().get().snapshots.contains_key(snapshot));
+        roots.insert(root.snapshot, attr);
+        Ok(attr)
     }
 
     /// One that has a child beyond the reader's offset, unless the directory has none.

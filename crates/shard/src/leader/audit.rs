@@ -39,7 +39,13 @@ impl Leader {
                 Some(Record::Name { dir, name: named.0, entry: named.1 })
             })
         } else if Space::Extent.contains(after) {
+            let records = self.records();
+            let is_only_past = |ino| !records.has(Space::Inode.of(ino)) && records.has_past(ino);
             self.page(Space::Extent, after, Some(Space::Version), |ino, data: Data| match data {
+                // A full shard leaves these where they are.
+                Data::Chunk { chunk, skip, len } if is_only_past(ino) => {
+                    Some(Record::Pinned { ino, chunk, skip, len })
+                }
                 Data::Chunk { chunk, skip, len } => Some(Record::Chunk { ino, chunk, skip, len }),
                 Data::Inline(_) => None,
             })

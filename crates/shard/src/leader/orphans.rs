@@ -14,7 +14,7 @@ use baton_wire::{
 use futures::future::join_all;
 
 use super::{Leader, chores::Lag};
-use crate::state::{Command, inode::Inode};
+use crate::state::{Command, inode::Inode, reclaim::REAP_MAX};
 
 /// How long after its unlink a file is asked about. Most that are open the first time are closed
 /// by the second.
@@ -24,6 +24,8 @@ const CENSUS_AFTER: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs
 const PAUSE_PER_MOUNT: Duration = Duration::from_millis(50);
 const CENSUS_PATIENCE: Duration = Duration::from_secs(2);
 const CENSUS_BATCH: usize = 4096;
+/// How many orphans each tick looks at while the shard may not grow.
+const CRAMPED_BATCH: usize = 4096;
 /// The most inodes that one entry removes, so that it holds up other changes briefly.
 const DISCARD_BATCH: usize = 256;
 
@@ -51,7 +53,7 @@ impl Suspects {
 
 impl Leader {
     pub(super) async fn reap_orphans(self: Rc<Self>) -> Result<(), Refusal> {
-        let mut lag = Lag::new(ORPHAN_GRACE);
+        let (mut lag, mut passed) = (Lag::new(ORPHAN_GRACE), Default::default());
         loop {
             let through = lag.tick(&self).await;
             // Without a council no mount can send a keep-alive, so their silence shows nothing.
@@ -62,9 +64,31 @@ impl Leader {
             while !self.records().orphans((0, Ino(0)), through, 1).is_empty()
                 && !self.map.get().awaits_repair()
             {
+                if self.records().keeping().latest > 0 && !self.fitness.room.may_grow(self.shard) {
+                    passed = self.reap_without_room(passed, through).await?;
+                    break;
+                }
                 self.propose(Command::Reap { through }).await?;
             }
         }
+    }
+
+    /// The extents of an orphan that a snapshot has would only move, which takes room. So this reaps
+    /// the others in one stretch of the queue, and says where the next begins.
+    async fn reap_without_room(
+        &self,
+        after: (u64, Ino),
+        through: u64,
+    ) -> Result<(u64, Ino), Refusal> {
+        let mut due = self.records().orphans(after, through, CRAMPED_BATCH);
+        let next = due.get(CRAMPED_BATCH - 1).copied().unwrap_or_default();
+        due.retain(|(_, ino)| !self.records().has_past(*ino));
+        for orphans in due.chunks(REAP_MAX) {
+            while orphans.iter().any(|orphan| self.records().is_queued(*orphan)) {
+                self.propose(Command::ReapSome { orphans: orphans.to_vec() }).await?;
+            }
+        }
+        Ok(next)
     }
 
     pub(super) async fn discard_unused_orphans(self: Rc<Self>) -> Result<(), Refusal> {

@@ -57,12 +57,18 @@ impl Leader {
     pub(super) async fn report_pinned(self: Rc<Self>) {
         self.fenced.until(|| self.records().has_had_snapshots()).await;
         self.host().level().reached(snapshot::LEVEL).await;
+        let (shard, room) = (self.shard, &self.fitness.room);
+        let current = || ReportPinned {
+            shard,
+            bytes: self.records().keeping().bytes,
+            is_cramped: !room.may_grow(shard),
+        };
         loop {
-            let bytes = self.records().keeping().bytes;
-            self.map.council().call(&ReportPinned { shard: self.shard, bytes }).await;
+            let report = current();
+            self.map.council().call(&report).await;
             let reported = self.host().now();
-            let is_due = |waited| match self.records().keeping().bytes == bytes {
-                true => bytes > 0 && waited >= REPORT_AGAIN_AFTER,
+            let is_due = |waited| match current() == report {
+                true => (report.bytes > 0 || report.is_cramped) && waited >= REPORT_AGAIN_AFTER,
                 false => waited >= REPORT_CHANGE_AFTER,
             };
             while !is_due(self.host().now() - reported) {

@@ -130,7 +130,10 @@ pub fn run(draft: &mut Draft, order: &Order) -> Result<Result<Detail, Errno>, St
         return Err(Stall::Abandoned);
     }
     (draft.now, draft.cut_max) = (order.now, order.evidence.cut_max);
-    let outcome = verdict(dispatch(draft, order))?;
+    let mut outcome = verdict(dispatch(draft, order))?;
+    if order.evidence.is_cramped && outcome.is_ok() && draft.may_add_versions() {
+        outcome = Err(Errno::NOSPC);
+    }
     // A flock that cannot be converted is lost all the same, as it is on a local file system.
     if outcome.is_err() && !matches!(order.change, Change::Lock { .. }) {
         draft.discard();

@@ -269,6 +269,18 @@ impl<'a> Draft<'a> {
         self.splice = Some(splice);
     }
 
+    /// Whether it may move something aside for a snapshot, which takes room even if it is a deletion.
+    pub fn may_add_versions(&self) -> bool {
+        let records = self.records;
+        let is_altered =
+            |inode: &&Inode| records.inode(inode.attr.ino).is_some_and(|it| it.attr != inode.attr);
+        let inodes = self.inodes().filter(is_altered).map(|inode| inode.attr.ino);
+        let spliced = self.splice.as_ref().map(|splice| splice.ino);
+        let keys = inodes.chain(spliced).map(|ino| Space::Inode.of(ino));
+        keys.chain(self.writes.iter().map(|(key, _)| *key)).any(|key| records.is_shared(key))
+            || spliced.is_some_and(|ino| records.has_past(ino))
+    }
+
     /// Drops every effect. What would have been changed has still been seen.
     pub fn discard(&mut self) {
         self.inodes.clear();

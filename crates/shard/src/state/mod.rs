@@ -116,6 +116,8 @@ pub enum Command {
     Clone(clones::Cloning),
     /// Gives a clone a name. If that crosses shards, this entry is also the transaction's decision.
     Graft(Box<clones::Grafting>),
+    /// As `Reap`, for these places in the queue.
+    ReapSome { orphans: Vec<(u64, Ino)> },
 }
 
 impl Command {
@@ -163,6 +165,7 @@ impl Machine for ShardMachine {
             Command::Spare { inos } => reclaim::spare(&mut draft, &inos),
             Command::Discard { inos } => reclaim::discard(&mut draft, &inos),
             Command::Reap { through } => reclaim::reap(&mut draft, through),
+            Command::ReapSome { orphans } => reclaim::reap_some(&mut draft, &orphans),
             Command::Collected { index, chunk } => reclaim::collected(draft.records, index, chunk),
             Command::Condemn { chunks } => reclaim::condemn(draft.records, &chunks),
             Command::RaiseTrioFloor { trio, floor } => draft.records.raise_trio_floor(trio, floor),

@@ -71,6 +71,16 @@ impl Records<'_> {
         self.has(chunk_key(Space::Pin, chunk))
     }
 
+    /// Whether replacing or deleting this record would add a version.
+    pub fn is_shared(self, key: Key) -> bool {
+        Slot::of(key).is_some() && self.shared_version(key).is_some()
+    }
+
+    /// Whether the inode has changed since some snapshot, which may still share its extents.
+    pub fn has_past(self, ino: Ino) -> bool {
+        !self.under::<Version>(Slot([Space::Inode as u64, ino.0, 0]).versions(), 1).is_empty()
+    }
+
     pub fn count_pinned_bytes(self, change: i64) {
         let keeping = self.keeping();
         let bytes = keeping.bytes.saturating_add_signed(change);

@@ -13,7 +13,7 @@ use super::{
 };
 
 /// The most inodes and extents that one entry reclaims, so that it holds up other changes briefly.
-const REAP_MAX: usize = 256;
+pub const REAP_MAX: usize = 256;
 
 /// A chunk that nothing has named since the log reached `index`.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +30,10 @@ impl Records<'_> {
         let (from, to) = (orphan_key(after.0, after.1).next(), Space::Orphan.key().and(through));
         let orphans = self.scan::<()>(from, to.end(), limit);
         orphans.into_iter().map(|(key, ())| (key.number(0), Ino(key.number(1)))).collect()
+    }
+
+    pub fn is_queued(self, (index, ino): (u64, Ino)) -> bool {
+        self.has(orphan_key(index, ino))
     }
 
     /// The first `limit` chunks that have been garbage since the index `through`, or longer.
@@ -93,8 +97,13 @@ pub fn discard(draft: &mut Draft, inos: &[Ino]) {
 }
 
 pub fn reap(draft: &mut Draft, through: u64) {
-    let mut budget = REAP_MAX;
-    for (index, ino) in draft.records.orphans((0, Ino(0)), through, REAP_MAX) {
+    let orphans = draft.records.orphans((0, Ino(0)), through, REAP_MAX);
+    reap_some(draft, &orphans);
+}
+
+pub fn reap_some(draft: &mut Draft, orphans: &[(u64, Ino)]) {
+    let (records, mut budget) = (draft.records, REAP_MAX);
+    for &(index, ino) in orphans.iter().filter(|orphan| records.is_queued(**orphan)) {
         budget -= reclaim(draft, index, ino, budget);
         if budget == 0 {
             return;

@@ -10,6 +10,7 @@ use baton_wire::{
     council::WatchMap,
     fs::{Kind, RenameMode},
     snapshot::{Declined, DropSnapshot, Schedule, SetSchedule},
+    timing::ORPHAN_GRACE,
 };
 use baton_world::{DiskFaults, Verdict, World};
 use futures::future::join;
@@ -238,6 +239,50 @@ fn full_disks_cost_the_scheduled_snapshots_and_never_a_named_one() {
         stage.world.sleep(10 * SECOND).await;
         put(next + 1).await.unwrap();
         assert!(stage.picture(named).await["/f"].bytes == big(1));
+    });
+}
+
+#[test]
+fn shards_with_no_room_for_old_versions_delete_only_what_no_named_snapshot_has() {
+    play_once(0, async |stage| {
+        let small = bytes::Bytes::from(vec![1; 10_000]);
+        let put = async |label: &str| stage.a.put(ROOT, &name(label), 0, small.clone()).await;
+        let remove = async |label| stage.a.remove(ROOT, &name(label), false).await;
+        let held = stage.b.open(put("held").await.unwrap(), false).await.unwrap();
+        put("old").await.unwrap();
+        let named = stage.take("mine").await;
+        remove("held").await.unwrap();
+        put("new").await.unwrap();
+        stage.until(|status| status.snapshots.scheduled == 1).await;
+        for node in (0..5).map(NodeId) {
+            stage
+                .world
+                .set_disk_faults(node, DiskFaults { capacity: 64 << 20, ..Default::default() });
+        }
+        let mut next = 0;
+        while put(&next.to_string()).await.is_ok() {
+            next += 1;
+        }
+        stage.within(10 * SECOND, stage.until(|status| status.snapshots.scheduled == 0)).await;
+        // A checkpoint may give a little room back.
+        for _ in 0..30 {
+            stage.world.sleep(SECOND).await;
+            next += 1;
+            while put(&next.to_string()).await.is_ok() {
+                next += 1;
+            }
+        }
+        assert_eq!([remove("old").await, remove("new").await], [Err(Errno::NOSPC), Ok(())]);
+        stage.b.close(held).await.unwrap();
+        stage.world.sleep(ORPHAN_GRACE + MINUTE).await;
+        assert!(stage.status().await.snapshots.pinned < 10_000, "the orphan's bytes were moved");
+        assert_eq!(stage.picture(named).await["/held"].bytes, small);
+
+        stage.ask(DropSnapshot(named)).await;
+        stage.world.sleep(SECOND).await;
+        remove("old").await.unwrap();
+        stage.world.sleep(20 * SECOND).await;
+        assert_eq!(stage.fsck(&Options::default()).await.unwrap().orphans, 0);
     });
 }
 
