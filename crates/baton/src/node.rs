@@ -20,11 +20,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use baton_fuse::Restrictions;
-use baton_host::Disk;
+use baton_host::{ClusterLevel, Disk};
 use baton_os::{Credentials, DataDir, Listener, Machine, NoDisk, Rights};
 use baton_rpc::Rpc;
 use baton_wire::{Level, Role};
 use futures::{FutureExt, channel::mpsc, future::select_all};
+use tokio::sync::watch;
 
 use self::ending::Node;
 use crate::{
@@ -150,6 +151,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     // This thread takes the handshakes and the signals, and serves the web page.
     machine.run(Role::Admin, async |host| {
         host.spawn(crate::allocator::BUFFERS.keep());
+        host.spawn(follow_level(machine.level(), host.level().clone()));
         let rpc = Rpc::new(host);
         web::start(&rpc, &machine, &config);
         let (orders, obeyed) = mpsc::channel(0);
@@ -186,6 +188,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             .await
     })??;
     Ok(ExitCode::SUCCESS)
+}
+
+/// On a workstation this thread talks only to the mount, and no role takes a mount's frame for proof.
+async fn follow_level(mut of_machine: watch::Receiver<Level>, ours: ClusterLevel) {
+    while of_machine.changed().await.is_ok() {
+        ours.learn(*of_machine.borrow());
+    }
 }
 
 /// Lets the units that wait for this one go ahead.

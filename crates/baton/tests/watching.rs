@@ -74,3 +74,11 @@ fn top_finds_the_busy_file_and_the_busy_node() {
         });
     });
 }
+
+#[test]
+fn a_workstations_metrics_have_its_mounts_counters() {
+    let cluster = Cluster::up_with(&["--mounts", "6"]);
+    let has_counters =
+        || common::http_get(&cluster.web_address(5), "/metrics").contains(common::SHARD_REQUESTS);
+    within(PATIENCE, || has_counters().then_some(()));
+}
