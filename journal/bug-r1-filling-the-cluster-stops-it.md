@@ -51,3 +51,8 @@ A disk that another program fills for over 10 s now costs its node snapshots aft
 **Found in review.** A leader takes a hollow replica's request as proof that the next entry was committed. But a replica that has just started hears heartbeats
 without taking their term. So it could drop its table on a new leader's word, and then ask a deposed one, which committed and acknowledged an entry that only it had.
 Heartbeats now count only once the replica takes their term. Test: `room::a_plea_never_makes_a_deposed_leader_commit`.
+
+## What is left
+
+Five disks of 80 MiB were filled with 45,688 files of 1,000 bytes, until 2 MiB were free on each. Forty threads then unlinked them in the order of their listings. After 6,260 unlinks every disk had no byte left, and every call gave `EIO`.
+That was release 0.2.0, and 0.3.0 does the same with no snapshot. It was not traced. Our guess is that unlinks in that order add orphans' records and empty no page.

@@ -84,7 +84,8 @@ The design had each shard scan all its records. That is not needed: the index of
 
 ## What they cost the live tree
 
-@COST@
+No call gains a request. Each record that is written costs one or two more look-ups in the table, and the first change of a record after a snapshot two more records. Each snapshot costs every shard two small entries.
+We have not timed `shot` with and without them.
 
 ## Evidence
 
