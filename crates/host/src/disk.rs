@@ -63,9 +63,9 @@ pub trait File: Send + Sync {
     fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
     /// Makes the bytes and the size durable, but not the name.
     fn sync(&self) -> io::Result<()>;
-    /// Sends what has been written to the device, after any sync that the node is waiting for. It
+    /// Sends these written bytes to the device, after any sync that the node is waiting for. It
     /// promises nothing, and so need cost neither a journal commit nor a flush of the device's cache.
-    fn write_back(&self) -> io::Result<()> {
+    fn write_back(&self, _offset: u64, _len: u64) -> io::Result<()> {
         self.sync()
     }
 }

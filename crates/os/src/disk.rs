@@ -263,13 +263,14 @@ impl File for DataFile {
         outcome.map_err(failed_sync)
     }
 
-    fn write_back(&self) -> io::Result<()> {
+    fn write_back(&self, offset: u64, len: u64) -> io::Result<()> {
         for _ in (0..YIELDS_MAX).take_while(|_| self.syncs.load(Relaxed) > 0) {
             thread::sleep(YIELD);
         }
         let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: it is given no memory.
-        let outcome = unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) };
+        let outcome =
+            unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset as _, len as _, flags) };
         if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 }

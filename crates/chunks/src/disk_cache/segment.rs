@@ -98,7 +98,8 @@ pub fn slots(file: &dyn File) -> Vec<Slot> {
     slots.filter_map(|(number, bytes)| Slot::parse(number, bytes)).collect()
 }
 
-/// Left to the kernel, the pages would go out by the hundred megabytes, in front of some commit.
+/// The additions are in order. Left to the kernel, their pages would go out by the hundred
+/// megabytes, in front of some commit. The table's few are left to it.
 pub fn add(file: &dyn File, additions: &[Addition]) -> io::Result<()> {
     for Addition { slot, blocks, image } in additions {
         file.write_at(image, slot.position(*blocks))?;
@@ -109,7 +110,10 @@ pub fn add(file: &dyn File, additions: &[Addition]) -> io::Result<()> {
             file.write_at(MAGIC, 0)?;
         }
     }
-    file.write_back()?;
+    if let Some((first, last)) = additions.first().zip(additions.last()) {
+        let start = first.slot.position(first.blocks);
+        file.write_back(start, last.slot.position(last.blocks) + last.image.len() as u64 - start)?;
+    }
     // A stream would push everything else out of memory, and is read ahead from the device anyway.
     for Addition { slot, blocks, image } in additions.iter().filter(|it| it.blocks.is_bulk()) {
         file.drop_cached(slot.position(*blocks), image.len() as u64);

@@ -24,9 +24,11 @@ const FREE_ENOUGH: u64 = 16 << 30;
 /// Any cache leaves as much free as it takes, up to this share. Stores count a tenth as tight.
 const AMPLE_SHARE: u64 = 8;
 /// How much is sent to the device at a time, and how many such steps at once. That is all that a
-/// sync of the log can find in its way.
+/// sync of the log finds in its way.
 pub const STEP: usize = 1 << 20;
 const WRITERS: usize = 4;
+/// But with another whole batch waiting, blocks are about to be skipped.
+const HURRIED_WRITERS: usize = 12;
 /// The free space is looked at again after this much.
 const BATCH_MAX: usize = 32 << 20;
 /// How often the writer looks for less than a step to write, and at the free space.
@@ -158,6 +160,7 @@ impl DiskCache {
             room = room.saturating_sub(image.len() as u64);
             room > 0
         });
+        let writers = if self.queued_bytes.get() < BATCH_MAX { WRITERS } else { HURRIED_WRITERS };
         let writes = self.plan(batch, space).into_iter().map(|(number, additions)| {
             let disk = self.host.disk();
             self.host.blocking(move || {
@@ -166,7 +169,7 @@ impl DiskCache {
                 (number, file, additions.iter().map(|it| it.blocks).collect::<Vec<_>>())
             })
         });
-        let (mut writes, mut failed) = (stream::iter(writes).buffer_unordered(WRITERS), Vec::new());
+        let (mut writes, mut failed) = (stream::iter(writes).buffer_unordered(writers), Vec::new());
         while let Some((number, file, written)) = writes.next().await {
             let Ok(file) = file else {
                 failed.push(number);

@@ -196,8 +196,8 @@ impl File for Patient<dyn File> {
         self.inner.sync()
     }
 
-    fn write_back(&self) -> io::Result<()> {
-        self.inner.write_back()
+    fn write_back(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.inner.write_back(offset, len)
     }
 }
 
