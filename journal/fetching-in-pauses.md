@@ -60,3 +60,4 @@ fetched next to nothing, which is as it should be. The figures for loopback abov
 up more than one core, and a node may use a quarter of one, so the lower price is the better trade.
 
 What is fetched now goes [into the kernel's cache](warming-the-kernel.md), and a quick network may fetch more.
+[One budget](one-prefetch-budget.md) has since replaced the prices, the savings and the reserve.

@@ -322,7 +322,7 @@ impl Parts {
             let changed = self.prefetch.changed.wait();
             match time(&self.prefetch) {
                 Some(time) if time <= self.host.now() => return,
-                Some(time) => drop(race(changed, self.host.sleep_until(time)).await),
+                Some(time) => _ = race(changed, self.host.sleep_until(time)).await,
                 None => changed.await,
             }
         }
