@@ -6,6 +6,7 @@
 //! checks those first, and we drop old pages before we tell the kernel of a newer version. Mappings
 //! check nothing, so after a change the leader has us refresh each open file.
 
+pub mod absences;
 mod aliases;
 mod attributes;
 mod claims;
@@ -106,8 +107,8 @@ pub struct Caches {
     names: RefCell<names::Names>,
     attributes: RefCell<attributes::Attributes>,
     in_hand: RefCell<landing::InHand>,
-    /// The task that waits until the window is about to end.
-    closing: RefCell<Option<Task>>,
+    /// The window's end and the task that waits for it, until what could outlast it has been taken back.
+    closing: RefCell<Option<(Time, Task)>>,
     pub suspends: suspend::Suspends,
     nodes: RefCell<nodes::Nodes>,
     moves: RefCell<Map<Node, parents::Move>>,
@@ -226,6 +227,7 @@ impl Caches {
         self.suspends.stretch();
         self.attributes.borrow_mut().sweep(&self.device, self.host.now());
         self.names.borrow_mut().sweep(self.host.now());
+        self.watch.borrow_mut().with_ledger(|ledger, _| ledger.absences.sweep());
         self.nodes.borrow_mut().sweep(self.host.now());
         self.retries.borrow_mut().sweep(self.host.now());
         self.victims.borrow_mut().sweep(&self.nodes.borrow());

@@ -5,6 +5,7 @@
 //! lose. From that the supervisor makes a handover that assumes the worst of everything else. The
 //! session is not passed on, since nobody knows which of its changes were made.
 
+mod absences;
 mod ledger;
 mod queue;
 
@@ -80,6 +81,7 @@ pub fn salvage(
         _ => None,
     };
     let late_callers = Vec::from_iter(entries.iter().filter_map(late_caller));
+    let absences = pages.absences.places();
     Ok(Some(Handover {
         features,
         caches: cache::Handover::after_crash(door, &entries, callers, unused_number),
@@ -91,11 +93,12 @@ pub fn salvage(
         client: baton_client::Handover::after_crash(handles, &stakes, unused_number),
         requests,
         is_after_crash: true,
-        level: if late_callers.is_empty() {
+        level: if late_callers.is_empty() && absences.is_empty() {
             baton_wire::Level::FIRST
         } else {
             baton_wire::Level(7)
         },
         late_callers,
+        absences,
     }))
 }

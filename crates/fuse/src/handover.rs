@@ -5,7 +5,7 @@
 
 use std::io;
 
-use baton_wire::{Level, Since, WIRE_VERSION, decode, encode};
+use baton_wire::{Level, Since, WIRE_VERSION, decode, encode, fs::Name};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_reflection::{
@@ -74,6 +74,9 @@ pub struct Handover {
     /// The threads that are yet to act on a crashed daemon's reply, and the directories of its names.
     #[serde(with = "Since::<7>")]
     pub late_callers: Vec<(u32, Node)>,
+    /// The [lasting absences](cache::absences) that a crashed daemon could not take back.
+    #[serde(with = "Since::<7>")]
+    pub absences: Vec<(Node, Name)>,
 }
 
 impl Handover {

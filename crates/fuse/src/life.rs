@@ -232,6 +232,7 @@ impl Makings {
         for (thread, dir) in handover.late_callers {
             caches.outwait_late_caller(thread, dir);
         }
+        caches.evict_absences(handover.absences);
         let mount = self.into_mount(connection, caches.clone())?;
         mount.filesystem.take_over(handover.handles);
         let host = caches.host.clone();
@@ -351,6 +352,7 @@ impl Mount {
             requests: self.session.unanswered(),
             is_after_crash: false,
             late_callers: Vec::new(),
+            absences: Vec::new(),
             level: self.caches.host.level().get(),
         };
         self.caches.watch.borrow_mut().leave_behind(&handover.encode())

@@ -23,7 +23,7 @@ use crate::{
     rounds,
 };
 
-const LOOKS: &str = "baton_mount_request_seconds_count{work=\"look\"}";
+pub const LOOKS: &str = "baton_mount_request_seconds_count{work=\"look\"}";
 const WAITED_OUT: &str = "had to be waited out";
 const LIST: &str = "system.posix_acl_access";
 const INODES: usize = 200;

@@ -3,6 +3,7 @@
 //! A mount stops caching what changes often, so each test works in rounds on fresh files, which
 //! start out cached. Readers note what had finished before each call, and accept nothing older.
 
+mod absences;
 mod aliases;
 mod attributes;
 mod busy;

@@ -12,7 +12,7 @@ use baton_wire::{
     fs::{Entry, Kind, Name},
 };
 
-use super::{Caches, WAKE_MARGIN, names::Lease};
+use super::{Caches, TIDY_EVERY, WAKE_MARGIN, absences, names::Lease};
 use crate::kernel::{
     device::Device,
     request::{Node, Request},
@@ -42,6 +42,11 @@ impl Caches {
             directory.evictions += 1;
             directory.evicted_until = directory.evicted_until.max(until);
         }
+        // Not later: if this process were paused meanwhile, other nodes would stop waiting for it.
+        let is_lasting = batch.iter().any(|(_, lease)| lease.is_lasting());
+        if is_lasting {
+            self.bar(dir);
+        }
         // A kernel that cannot expire names is left to let the lifetimes of directories run out.
         let is_dir = |lease: &Lease| lease.entry.is_some_and(|entry| entry.kind == Kind::Dir);
         let (outlived, told): (Batch, Batch) =
@@ -52,7 +57,12 @@ impl Caches {
             let now = caches.host.now();
             until = until.max(now + length.max(WAIT_MIN));
             let mut telling = pin!(telling);
-            let over = caches.host.sleep_until(until);
+            let over = async {
+                for _ in 0..if is_lasting { absences::SWEEPS } else { 0 } {
+                    caches.host.sleep(TIDY_EVERY).await;
+                }
+                caches.host.sleep_until(until).await
+            };
             let unfinished = matches!(race(&mut telling, over).await, Either::Right(()));
             if !outlived.is_empty() {
                 caches.host.sleep_until(until).await;
@@ -118,12 +128,13 @@ impl Caches {
     ///
     /// A change checks the directory's permissions once more when it has the lock, for which the eviction
     /// is waiting. It may pass: its walk came before the bar.
-    pub async fn unbarred(&self, request: &Request) {
+    pub async fn unbarred(self: &Rc<Self>, request: &Request) {
         while let Some(left) = self.suspends.stretch()
             && !self.door.is_thread(request.pid)
         {
             self.host.sleep(left).await;
         }
+        self.heed_window();
         let may_pass = || {
             (!self.is_barred(request.node) || self.door.is_thread(request.pid))
                 && !self.meets_exchange(request)
@@ -168,8 +179,11 @@ impl Caches {
         let mut names = self.names.borrow_mut();
         names.supersede(to, moved);
         let Some(source) = names.directories.get(&from.0) else { return };
-        let mut lease =
-            source.leases.get(from.1).map(|lease| Lease { entry: Some(moved), ..*lease });
+        let mut lease = source.leases.get(from.1).map(|lease| Lease {
+            entry: Some(moved),
+            sweeps_left: 0,
+            ..*lease
+        });
         if source.evictions > 0 {
             // The old name may be among those being evicted, and must not escape under the new one.
             let evicted =

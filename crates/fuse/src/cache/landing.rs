@@ -14,7 +14,7 @@ use baton_wire::{
     timing::{PUSH_LIMIT, WINDOW},
 };
 
-use super::{Caches, WAKE_MARGIN, eviction::Batch, nodes::Place};
+use super::{Caches, WAKE_MARGIN, absences::SWEEPS, eviction::Batch, nodes::Place};
 use crate::kernel::{
     census,
     request::{Node, Request, UNKNOWN_THREAD},
@@ -32,6 +32,8 @@ pub struct Gifts {
     pub names: Vec<(Place, bool)>,
     /// The inodes whose attributes have one.
     pub inos: Vec<Ino>,
+    /// It is a lasting absence, which `length` does not cover.
+    pub is_lasting: bool,
     /// The longest of the lifetimes, with [`WAKE_MARGIN`] added.
     pub length: Duration,
     /// The directory that it lets a walk pass through or enter.
@@ -58,6 +60,7 @@ pub struct InHand {
     issued: u64,
     /// The directories in which hidden callers have begun changes, each with the number of the last.
     changed_unseen: Map<Node, u64>,
+    pub has_seen_hidden_change: bool,
 }
 
 impl InHand {
@@ -134,6 +137,7 @@ impl Caches {
     /// A caller that we cannot follow is changing a name. It has the directory locked until it has finished.
     pub fn note_unseen_change(&self, dir: Node) {
         if self.features.drop_names {
+            self.in_hand.borrow_mut().has_seen_hidden_change = true;
             let InHand { issued, changed_unseen, .. } = &mut *self.in_hand.borrow_mut();
             *issued += 1;
             changed_unseen.insert(dir, *issued);
@@ -224,6 +228,7 @@ impl Caches {
 
     /// Has what could outlast the window taken back just before it ends, unless it moves again.
     pub(super) fn watch_window(self: &Rc<Self>, end: Time) {
+        self.heed_window();
         let (caches, closing) = (Rc::downgrade(self), end.max(self.host.now()) - WAKE_MARGIN / 2);
         let due = self.host.sleep_until(closing);
         let task = self.host.spawn_owned(async move {
@@ -231,16 +236,24 @@ impl Caches {
             let Some(caches) = caches.upgrade() else { return };
             caches.take_back_beyond(end);
         });
-        self.closing.replace(Some(task));
+        self.closing.replace(Some((end, task)));
     }
 
-    /// That is the lifetimes which may have begun late.
+    /// Does that now if the window has ended. After a pause, a request may be served before the timer.
+    pub(super) fn heed_window(self: &Rc<Self>) {
+        let ended = self.closing.borrow_mut().take_if(|(end, _)| *end <= self.host.now());
+        ended.inspect(|(end, _)| self.take_back_beyond(*end));
+    }
+
+    /// That is the lasting absences, and the lifetimes which may have begun late.
     fn take_back_beyond(self: &Rc<Self>, end: Time) {
         for reply in self.in_hand.borrow_mut().replies.values_mut() {
             self.prolong(reply, Duration::ZERO);
         }
         let batches: Vec<(Node, Batch)> = (self.names.borrow_mut().directories.iter_mut())
-            .map(|(dir, it)| (*dir, it.leases.extract_if(|_, lease| lease.end() > end).collect()))
+            .map(|(dir, it)| {
+                (*dir, it.leases.extract_if(|_, it| it.end() > end || it.is_lasting()).collect())
+            })
             .collect();
         for (dir, batch) in batches.into_iter().filter(|(_, batch)| !batch.is_empty()) {
             self.evict(dir, batch);
@@ -280,6 +293,10 @@ impl Caches {
             return;
         }
         *allowed_from = now;
+        if let Some(((dir, name), _)) = gifts.names.first().filter(|_| gifts.is_lasting) {
+            self.names.borrow_mut().prolong_lasting((*dir, name));
+            self.watch.borrow_mut().with_ledger(|ledger, _| ledger.absences.prolong(SWEEPS));
+        }
         for ((dir, name), is_absence) in &gifts.names {
             self.names.borrow_mut().prolong((*dir, name), *is_absence, now + gifts.length);
         }

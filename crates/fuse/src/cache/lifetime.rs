@@ -8,7 +8,7 @@ use std::{
 use baton_host::Time;
 use baton_wire::fs::{Attr, Entry, Kind, Name, Timestamp};
 
-use super::{Caches, WAKE_MARGIN, landing::Gifts, names::Lease, unrest::News};
+use super::{Caches, WAKE_MARGIN, absences, landing::Gifts, names::Lease, unrest::News};
 use crate::kernel::request::{Node, Request, UNKNOWN_THREAD};
 
 /// The lifetimes of one reply. Nothing may be awaited between making it and sending it, so that no
@@ -84,29 +84,37 @@ impl Lifetimes<'_> {
         }
         let is_free = entry.is_none_or(|entry| self.caches.may_lease(entry.ino, (dir, name)));
         let mut names = self.caches.names.borrow_mut();
-        // A name that is missed for the first time is most likely about to be created.
-        let worthwhile = (entry.is_some() || names.was_sought(dir, name))
-            && is_free
+        let is_safe = is_free
             && !names.is_at_risk(dir, news, self.now)
             && self.caches.features.drop_names
             && !self.caches.is_spare(dir)
             && !self.caches.retries.borrow().withholds((dir, name));
-        let Some(until) = self.if_followed(trusted).filter(|_| worthwhile) else {
+        let trusted = self.if_followed(trusted).filter(|_| is_safe);
+        let is_lasting = entry.is_none()
+            && trusted.is_some()
+            && names.missed(dir, self.now)
+            && self.caches.make_lasting((dir, name));
+        // Any other name that is missed for the first time is most likely about to be created.
+        let worthwhile = entry.is_some() || is_lasting || names.was_sought(dir, name);
+        let Some(until) = trusted.filter(|_| worthwhile) else {
             entry.inspect(|entry| names.supersede((dir, name), *entry));
             return Duration::ZERO;
         };
         let absent_until = if entry.is_none() { until } else { Time::default() };
         let was_found = matches!(news, News::Found(_));
+        let sweeps_left = if is_lasting { absences::SWEEPS } else { 0 };
         names.record(
             dir,
             name,
-            Lease { until, absent_until, entry, was_found, ..Lease::default() },
+            Lease { until, absent_until, sweeps_left, entry, was_found, ..Lease::default() },
         );
         if let Some(file) = entry.filter(|entry| entry.kind != Kind::Dir) {
             self.caches.with_inode(file.ino, |inode| inode.aliases.lease((dir, name)));
         }
         self.gifts.borrow_mut().names.push(((dir, name.clone()), entry.is_none()));
-        self.until(until)
+        self.gifts.borrow_mut().is_lasting |= is_lasting;
+        let short = self.until(until);
+        if is_lasting { absences::LIFETIME } else { short }
     }
 
     /// Writes the reply. If it has become too late for its lifetimes, `without` is sent instead.

@@ -6,13 +6,17 @@ use baton_host::{Map, Time};
 use baton_wire::fs::{Entry, Name};
 
 use super::{
-    AFTERLIFE, nodes,
+    AFTERLIFE,
+    absences::SWEEPS,
+    nodes,
     unrest::{News, Unrest},
 };
 use crate::kernel::request::Node;
 
 /// How many names are remembered as sought, at most.
 const SOUGHT_MAX: usize = 1 << 17;
+/// The most lasting absences in one directory. A recall waits until the kernel has dropped each.
+const LASTING_MAX: usize = 1024;
 /// A lookup this long after a directory's first is a second visit.
 const REVISIT_AFTER: Duration = Duration::from_secs(1);
 /// How long a visit is remembered.
@@ -28,6 +32,8 @@ pub struct Lease {
     pub late_until: Time,
     /// The end of the last lifetime that was given to the name's absence.
     pub absent_until: Time,
+    /// Until this is 0, the kernel may have a [lasting absence](super::absences) of the name.
+    pub sweeps_left: u8,
     /// What the name was last said to mean, unless that was nothing.
     pub entry: Option<Entry>,
     /// That was by a lookup or a listing, and not by making it.
@@ -40,7 +46,12 @@ impl Lease {
         self.until.max(self.late_until)
     }
 
+    pub fn is_lasting(&self) -> bool {
+        self.sweeps_left > 0
+    }
+
     pub fn merge(&mut self, other: Self) {
+        self.sweeps_left = self.sweeps_left.max(other.sweeps_left);
         self.late_until = self.late_until.max(other.late_until);
         self.until = self.until.max(other.until);
         self.absent_until = self.absent_until.max(other.absent_until);
@@ -54,6 +65,10 @@ pub struct Directory {
     pub leases: Map<Name, Lease>,
     /// The latest [`Lease::absent_until`] among them, or later.
     absent_until: Time,
+    /// How many of them are lasting, at most.
+    pub lasting: usize,
+    /// A lookup has found nothing here since this mount last changed the directory.
+    has_missed: bool,
     unrest: Unrest,
     /// When a program first and last looked a name up here.
     visits: Option<(Time, Time)>,
@@ -77,8 +92,11 @@ pub struct Directory {
 impl Directory {
     pub fn take_absences(&mut self, now: Time) -> Vec<(Name, Lease)> {
         let may_run = |until: Time| until + AFTERLIFE > now;
-        match may_run(self.absent_until) {
-            true => self.leases.extract_if(|_, lease| may_run(lease.absent_until)).collect(),
+        match std::mem::take(&mut self.lasting) > 0 || may_run(self.absent_until) {
+            true => self
+                .leases
+                .extract_if(|_, it| it.is_lasting() || may_run(it.absent_until))
+                .collect(),
             false => Vec::new(),
         }
     }
@@ -111,6 +129,14 @@ impl Names {
     /// Whether a name is likely to be recalled.
     pub fn is_at_risk(&self, dir: Node, news: News, now: Time) -> bool {
         self.directories.get(&dir).is_some_and(|directory| directory.unrest.threatens(news, now))
+    }
+
+    /// Notes a miss. True if programs seem to be searching the directory, and nobody to be changing it.
+    pub fn missed(&mut self, dir: Node, now: Time) -> bool {
+        let directory = self.directories.entry(dir).or_default();
+        std::mem::replace(&mut directory.has_missed, true)
+            && directory.unrest.is_forgotten(now)
+            && directory.lasting < LASTING_MAX
     }
 
     /// One name is recalled. Gives its lease.
@@ -191,6 +217,7 @@ impl Names {
     pub fn changed_here(&mut self, dir: Node, now: Time) {
         let directory = self.directories.entry(dir).or_default();
         (directory.visits, directory.renew_until) = Default::default();
+        directory.has_missed = false;
         directory.unrest.changed_here(now);
     }
 
@@ -208,6 +235,11 @@ impl Names {
         }
     }
 
+    pub fn prolong_lasting(&mut self, (dir, name): (Node, &Name)) {
+        let lease = self.directories.get_mut(&dir).and_then(|it| it.leases.get_mut(name));
+        lease.filter(|it| it.is_lasting()).into_iter().for_each(|it| it.sweeps_left = SWEEPS);
+    }
+
     /// What the kernel takes a name to mean, if a lifetime may be running for that.
     pub fn cached_meaning(&self, (dir, name): (Node, &Name)) -> Option<Entry> {
         let directory = self.directories.get(&dir)?;
@@ -223,7 +255,9 @@ impl Names {
     }
 
     pub fn record(&mut self, dir: Node, name: &Name, lease: Lease) {
-        let Directory { leases, absent_until, .. } = self.directories.entry(dir).or_default();
+        let Directory { leases, absent_until, lasting, .. } =
+            self.directories.entry(dir).or_default();
+        *lasting += usize::from(lease.is_lasting());
         *absent_until = lease.absent_until.max(*absent_until);
         match leases.get_mut(name) {
             Some(known) => known.merge(lease),
@@ -234,7 +268,12 @@ impl Names {
     /// Forgets the lifetimes that are long over.
     pub fn sweep(&mut self, now: Time) {
         self.directories.retain(|_, directory| {
-            directory.leases.retain(|_, lease| lease.end() + AFTERLIFE > now);
+            directory.lasting = 0;
+            directory.leases.retain(|_, lease| {
+                lease.sweeps_left = lease.sweeps_left.saturating_sub(1);
+                directory.lasting += usize::from(lease.is_lasting());
+                lease.is_lasting() || lease.end() + AFTERLIFE > now
+            });
             directory.visits.take_if(|(_, last)| now - *last > VISIT_MEMORY);
             !directory.leases.is_empty()
                 || directory.evictions > 0

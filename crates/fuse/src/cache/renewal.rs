@@ -61,7 +61,7 @@ impl Caches {
         wanted.truncate(if is_detached { 0 } else { DIRECTORIES_MAX });
         let mut count = 0;
         wanted.retain(|(_, directory)| {
-            count += directory.leases.len();
+            count += directory.leases.len().saturating_sub(directory.lasting);
             count <= NAMES_MAX
         });
         // Directories that a program found together would otherwise fall due together for ever, and

@@ -13,6 +13,7 @@ use baton_client::Stake;
 use baton_host::Map;
 use baton_wire::{Ino, decode, encode, fs::Kind};
 
+use super::absences;
 use crate::{
     kernel::{init::Features, request::Node},
     ops::OpenFile,
@@ -110,6 +111,7 @@ pub struct Pages {
     door: AtomicU64,
     used: AtomicU64,
     slots: [[AtomicU64; 4]; SLOTS],
+    pub absences: absences::Logs,
 }
 
 impl Pages {
@@ -131,6 +133,7 @@ pub struct Ledger {
     slots: Map<(u64, u64), usize>,
     free: Vec<usize>,
     has_overflowed: bool,
+    pub absences: absences::Writer,
 }
 
 impl Ledger {

@@ -164,8 +164,8 @@ impl Watch {
         self.free.push(slot);
     }
 
-    pub fn with_ledger(&mut self, write: impl FnOnce(&mut Ledger, &Pages)) {
-        write(&mut self.ledger, &self.shared.table().ledger);
+    pub fn with_ledger<T>(&mut self, write: impl FnOnce(&mut Ledger, &Pages) -> T) -> T {
+        write(&mut self.ledger, &self.shared.table().ledger)
     }
 
     pub fn connection(&self) -> u32 {

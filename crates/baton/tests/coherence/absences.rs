@@ -1,0 +1,119 @@
+//! Absences that the kernel keeps for longer than a window.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use rustix::{
+    fs::{AtFlags, statat},
+    io::Errno,
+};
+
+use crate::{
+    attributes::LOOKS,
+    common::{
+        Cluster, is_linux_before,
+        jam::Listing,
+        rise_of,
+        signals::{has_ended, signal},
+        within,
+    },
+    evictions::LIFETIME,
+    ids::handle,
+    names::directory,
+};
+
+const NAMES: usize = 100;
+const PATIENT: Duration = Duration::from_secs(90);
+/// Time for a search to give a wrong answer, if it is going to.
+const HEAD_START: Duration = Duration::from_millis(300);
+
+/// How many of the names exist.
+fn search(dir: &File) -> usize {
+    let exists = |name: &usize| match statat(dir, name.to_string(), AtFlags::empty()) {
+        Err(Errno::NOENT) => false,
+        found => found.map(|_| true).unwrap(),
+    };
+    (0..NAMES).filter(exists).count()
+}
+
+/// A directory of whose names the first mount's kernel has lasting absences, and its paths on the first two mounts.
+fn searched_directory(cluster: &Cluster) -> (File, [PathBuf; 2]) {
+    let paths = directory(cluster, 0);
+    let dir = handle(&paths[0]);
+    within(PATIENT, || {
+        assert_eq!(search(&dir), 0);
+        thread::sleep(LIFETIME);
+        let requests = rise_of(cluster, LOOKS, || assert_eq!(search(&dir), 0));
+        (requests < NAMES as u64 || is_linux_before([6, 2])).then_some(())
+    });
+    (dir, paths)
+}
+
+fn make_names(dir: &Path) {
+    (0..NAMES).for_each(|name| drop(File::create_new(dir.join(name.to_string())).unwrap()));
+}
+
+/// Begins a search while something holds the daemon up, and then calls `release`.
+fn assert_all_found(dir: &File, release: impl FnOnce()) {
+    thread::scope(|scope| {
+        let found = scope.spawn(|| search(dir));
+        thread::sleep(HEAD_START);
+        release();
+        assert_eq!(found.join().unwrap(), NAMES);
+    });
+}
+
+#[test]
+fn lasting_absences_are_not_used_after_a_recall_however_long_their_eviction_is_stuck() {
+    let cluster = Cluster::up();
+    let (dir, [here, there]) = searched_directory(&cluster);
+    let jam = Listing::of(&here);
+    make_names(&there);
+    thread::sleep(LIFETIME);
+    assert_all_found(&dir, || drop(jam));
+}
+
+#[test]
+fn lasting_absences_are_not_used_during_or_after_a_stop_of_daemon_and_supervisor() {
+    let cluster = Cluster::up();
+    let (dir, [here, there]) = searched_directory(&cluster);
+    // Or the eviction would win the race with the search.
+    let jam = Listing::of(&here);
+    let supervisor = fs::read_to_string(cluster.dir().join("pid/supervisor-0.pid")).unwrap();
+    let stopped = [cluster.pid(0), supervisor.trim().parse().unwrap()];
+    stopped.iter().for_each(|pid| signal(*pid, libc::SIGSTOP));
+    make_names(&there);
+    assert_all_found(&dir, || {
+        stopped.iter().for_each(|pid| signal(*pid, libc::SIGCONT));
+        thread::sleep(HEAD_START);
+        drop(jam);
+    });
+}
+
+#[test]
+fn lasting_absences_do_not_outlive_a_reload() {
+    let cluster = Cluster::up();
+    let (dir, [_, there]) = searched_directory(&cluster);
+    cluster.dev("reload", &["0"]);
+    make_names(&there);
+    assert_eq!(search(&dir), NAMES);
+}
+
+#[test]
+fn lasting_absences_do_not_outlive_a_crash_that_the_mount_survives() {
+    if is_linux_before([6, 9]) {
+        return eprintln!("no mount survives a crash on this kernel");
+    }
+    let cluster = Cluster::empty();
+    cluster.sh("BATON_SURVIVE_CRASHES=true baton dev up .");
+    let ((dir, [_, there]), daemon) = (searched_directory(&cluster), cluster.pid(0));
+    signal(daemon, libc::SIGKILL);
+    within(PATIENT, || has_ended(daemon).then_some(()));
+    cluster.sh("BATON_SURVIVE_CRASHES=true baton dev restart . 0");
+    make_names(&there);
+    assert_eq!(search(&dir), NAMES);
+}
