@@ -12,7 +12,7 @@ An earlier fix recalled the inode's last name, so that a call by that path looke
 so whether its test passed depended on where the shards had put the file. It has been removed.
 
 **Cost.** A `chown` that may change the owner takes one more round trip, and a message to every mount, so it waits for the slowest. While a node is silent and its lease lasts,
-that is 100 ms or more. This has not been measured at 400 nodes, where `chown -R` will be much slower.
+that is 100 ms or more. This has not been measured at 400 nodes, where `chown -R` will be much slower. Young inodes [are now spared that](renames-and-new-owners.md).
 
 **Left.** A mount that is stopped or cut off cannot be told: no notification carries attributes, and waiting for it would break promise 5.
 Nor can the kernel be made to ask. `fuse_do_setattr` skips its check (`ATTR_FORCE`) only on a mount without `default_permissions`, and `process_init_reply` turns that on for any mount with access control lists.
