@@ -35,6 +35,8 @@ use crate::kernel::{
 
 /// What has just changed, or been recalled, gets no lifetime for this long.
 const COOL_DOWN: Duration = Duration::from_millis(500);
+/// A directory that has been asked for this often since then has cost more than a lifetime would, even a short one.
+const WALKS_TO_COOL: u8 = 32;
 /// How often programs must have asked within a window for a lifetime to be worth fetching. Reading a
 /// file once asks twice.
 const DIRECTORY_ASKS: u8 = 2;
@@ -114,6 +116,8 @@ pub struct Demand {
     since: Time,
     next_fetch: Time,
     cool_at: Time,
+    /// The requests for a directory since `cool_at` was set.
+    walks: u8,
     /// This mount's changes to it that are under way.
     changes: u32,
     has_unseen_users: bool,
@@ -130,7 +134,7 @@ impl Drop for Change<'_> {
         for ino in &self.1 {
             self.0.with_inode(*ino, |inode| {
                 let changes = inode.demand.changes.saturating_sub(1);
-                inode.demand = Demand { changes, cool_at, asks: 0, ..inode.demand };
+                inode.demand = Demand { changes, cool_at, asks: 0, walks: 0, ..inode.demand };
             });
         }
     }
@@ -236,8 +240,16 @@ impl Caches {
 
     /// A program has been given attributes with no lifetime. True if it is time to fetch one.
     pub fn is_in_demand(&self, attr: &Attr) -> bool {
-        let needed = if attr.kind == Kind::Dir { DIRECTORY_ASKS } else { FILE_ASKS };
-        self.count_demand(attr.ino, needed, |demand| &mut demand.asks)
+        if attr.kind != Kind::Dir {
+            return self.count_demand(attr.ino, FILE_ASKS, |demand| &mut demand.asks);
+        }
+        self.with_inode(attr.ino, |Inode { demand, .. }| {
+            demand.walks = demand.walks.saturating_add(1);
+            if demand.walks == WALKS_TO_COOL {
+                (demand.cool_at, demand.next_fetch) = Default::default();
+            }
+        });
+        self.count_demand(attr.ino, DIRECTORY_ASKS, |demand| &mut demand.asks)
     }
 
     /// A program has found a file in the directory. True if it is time to fetch lifetimes for all.
@@ -342,7 +354,9 @@ impl Caches {
         }
         lifetime.is_ending = true;
         drop(attributes);
-        self.with_inode(ino, |inode| inode.demand.cool_at = now + COOL_DOWN);
+        self.with_inode(ino, |Inode { demand, .. }| {
+            (demand.cool_at, demand.walks) = (now + COOL_DOWN, 0)
+        });
         let caches = self.clone();
         self.host.spawn(async move {
             let ended = caches.host.timeout(end - now, caches.overwrite(ino, node, until)).await;
