@@ -36,14 +36,14 @@ use crate::kernel::{
 /// What has just changed, or been recalled, gets no lifetime for this long.
 const COOL_DOWN: Duration = Duration::from_millis(500);
 /// A directory that has been asked for this often since then has cost more than a lifetime would, even a short one.
-const WALKS_TO_COOL: u8 = 32;
+const WALKS_TO_COOL: u8 = 128;
 /// How often programs must have asked within a window for a lifetime to be worth fetching. Reading a
 /// file once asks twice.
 const DIRECTORY_ASKS: u8 = 2;
 const FILE_ASKS: u8 = 3;
 /// The same for the lookups that find files in a small directory, for one listing to give them all lifetimes.
 const LOOKUPS: u8 = 4;
-/// Any reply to a program undoes a lifetime, so fetching can be futile. This bounds the waste.
+/// Any reply to a program undoes a lifetime, so fetching can be futile. Within this time it backs off exponentially.
 const FETCH_EVERY: Duration = Duration::from_millis(100);
 /// How long a reply stands back for one that gives a lifetime, which it would undo or make void.
 const STAND_BACK: Duration = Duration::from_millis(2);
@@ -115,6 +115,8 @@ pub struct Demand {
     lookups: u8,
     since: Time,
     next_fetch: Time,
+    /// How many fetches have been wanted before that time.
+    early_fetches: u32,
     cool_at: Time,
     /// The requests for a directory since `cool_at` was set.
     walks: u8,
@@ -284,9 +286,13 @@ impl Caches {
     pub fn fetch(self: &Rc<Self>, errand: Errand, node: Node, attr: &Attr) {
         let (ino, is_directory, now) = (attr.ino, attr.kind == Kind::Dir, self.host.now());
         let is_due = |Inode { demand, .. }: &mut Inode| {
-            (demand.next_fetch <= now).then(|| demand.next_fetch = now + FETCH_EVERY)
+            if demand.next_fetch <= now {
+                (demand.next_fetch, demand.early_fetches) = (now + FETCH_EVERY, 0);
+            }
+            demand.early_fetches += 1;
+            demand.early_fetches.is_power_of_two()
         };
-        if errand == Errand::FetchLifetime && self.with_inode(ino, is_due).flatten().is_none() {
+        if errand == Errand::FetchLifetime && self.with_inode(ino, is_due) != Some(true) {
             return;
         }
         let path = is_directory.then(|| self.path_of(node)).flatten();
