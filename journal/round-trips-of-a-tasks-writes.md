@@ -4,17 +4,18 @@
 
 **Method.** Five nodes on a RAM disk, on four cores of a loaded machine, with `--round-trip-ms 2` and dev builds. A script made the task's calls on each mount in turn, with a frame of 128 KiB,
 while the daemons logged every request. Times are medians of 20 tasks, and a round trip came to about 2.7 ms. A commit is two: to the leader, and to its followers.
+Each column is one run, and the later build also had attribute lifetimes, so trust the counts.
 
 | Call | Round trips before | After | Floor | ms before | After | What was needless |
 |---|---|---|---|---|---|---|
-| create | 3 | 2 | 2 | 10.5 | 8.0 | a recall before the answer |
-| `fsync` and `close` | 3 | 3 | 3 | 10.1 | 8.8 | a second commit, in the background |
-| rename | 3 | 2 | 2 | 9.6 | 6.1 | the lookup of the target |
-| open the manifest | 3 | 3 | 1 | 9.4 | 8.0 | |
-| append | 2 | 2 | 2 | 6.2 | 5.5 | |
-| its `fsync` and `close` | 3 | 1 | 1 | 7.9 | 2.6 | [settling with mounts that had closed it](settling-a-shared-log.md) |
-| unlink | 3 | 2 | 2 | 9.6 | 7.8 | the lookup of a name whose token had been recalled |
-| all | 20 | 15 | 13 | 63 | 47 | |
+| create | 3 | 2 | 2 | 10.5 | 6.9 | a recall before the answer |
+| `fsync` and `close` | 3 | 3 | 3 | 10.1 | 10.3 | a second commit, in the background |
+| rename | 3 | 2 | 2 | 9.6 | 7.0 | the lookup of the target |
+| open the manifest | 3 | 3 | 1 | 9.4 | 8.1 | |
+| append | 2 | 2 | 2 | 6.2 | 6.3 | |
+| its `fsync` and `close` | 3 | 1 | 1 | 7.9 | 2.9 | [settling with mounts that had closed it](settling-a-shared-log.md) |
+| unlink | 3 | 2 | 2 | 9.6 | 6.6 | the lookup of a name whose token had been recalled |
+| all | 20 | 15 | 13 | 63 | 48 | |
 
 ## A busy directory is not shown to those who did not ask
 
