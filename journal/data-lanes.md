@@ -44,6 +44,22 @@ with AWS-LC, the fixed limit on writes, and the first rule for lending.
 
 On its disk, in one run of 1 GiB, writes went from 360 to 627 MiB/s and reads from 424 to 1,626.
 
+The final version, on such a machine, with 1 GiB (0.4 for tiles). It has other changes too, among them cheaper commits and a disk cache that keeps more.
+We suspect that cache's writes of the slower reads, since the reader's daemon went from 1.8 to 3.2 s/GB, but have not shown it.
+
+| | 0.2.0 | This | All daemons, s/GB: 0.2.0 | This |
+|---|---|---|---|---|
+| `read`, 32 threads, MiB/s | 408, 373 | 1,153, 1,594 | 5.0, 6.2 | 6.1, 5.6 |
+| `read`, one thread, `O_DIRECT` | 827, 664 | 927, 910 | 2.6, 3.3 | 4.3, 4.5 |
+| `write`, 32 threads | 383, 299 | 1,297, 1,047 | 7.7, 9.9 | 9.7, 11 |
+| `write`, one thread | 358, 299 | 960, 628 | 7.5, 8.6 | 8.0, 10 |
+| `tiles` a second, 32 threads | 8,033, 5,495 | 12,792, 13,842 | 5.1, 6.8 | 7.8, 7.1 |
+| A lone cold tile, median ms | 0.50, 0.62, 0.59 | 0.46, 0.58, 0.55 | | |
+| Write and `fsync` of 1 MiB, median ms | 5.9, 6.6, 6.8 | 5.2, 6.3, 5.4 | | |
+| The same of 4 MiB | 16, 20, 20 | 14, 18, 14 | | |
+
+So the CPU is three times its floor for writes, and nearly five times for reads.
+
 ## Wrong guesses
 
 - **That moving work costs nothing.** Writes took more CPU than before. The first rule lent any connection that had waited for another, on stores too, which had time to spare. And it
@@ -53,4 +69,4 @@ On its disk, in one run of 1 GiB, writes went from 360 to 627 MiB/s and reads fr
 
 ## What is left
 
-Each `WRITE` is still copied twice on the mount's thread. Where the kernel reads ahead in requests of 128 KiB, their number fills that thread at about 2 GB/s on the machine above.
+Each `WRITE` is still copied twice on the mount's thread. Where the kernel reads ahead in requests of 128 KiB, we take their number to be what fills that thread at about 2 GB/s on the machine above.
