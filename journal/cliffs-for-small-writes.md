@@ -27,6 +27,16 @@ What it cannot tell counts as a limit, on a machine with that controller: a thre
 
 **Cost.** A job that has dirtied its share of pages can wait for another program's barrier, as one with a smaller mapping could before. Storing twice into 200 MiB beside a program that logs took 1.9 to 2.1 s, against 1.9 to 2.2 s before, in three runs each.
 
+## A first write's wait for its barrier
+
+A barrier takes over a millisecond to go up, and lasts 250 ms, so every paced task waited for one. So did an append or a locked write, though those are committed at once. They now ask for none.
+And a create starts one while it is committed, if a write needed the last: a program that makes empty files wastes one barrier. Medians of 12 calls 0.35 s apart, in ms, in three alternating runs of dev builds on an overloaded machine:
+
+| | Before | After |
+|---|---|---|
+| a new file's first write | 1.9, 1.6, 1.8 | 0.22, 0.28, 0.25 |
+| one append | 8.6, 6.4, 4.0 | 5.3, 4.3, 2.6 |
+
 ## Under a lock: it cannot go
 
 A write inside a lock is linearizable: once it has returned, every later read sees it. Suppose that it were only buffered, and its node died. The lock passes on after the lease, and the next holder reads the bytes from before it.

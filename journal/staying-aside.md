@@ -30,3 +30,6 @@ Polling gains nothing on idle cores, and doubles a task on busy ones. Doing with
 
 One thread that took the CPU used to stop it from standing aside for a second. That is the third row, the worst on idle cores, and one task in ten met it in the first run. The pause now starts at 1 ms, and grows eightfold to a second if it recurs.
 The row "before" paused for 125 ms, so that one task would not slow the next, and so flatters the old code. A request that has been waited for now brings the next look nearer, where the trial looked at once: with `autogroup` scheduling nearly every request is.
+
+**How far above the floor.** With true lifetimes, in three later runs on the same kind of machine, a task's 201 warm opens took 8.8 to 11.2 ms and its closes 5.0 to 7.4, where a local directory's take 0.8 and 0.2.
+That is 70 to 90 µs a file, or about six times the floor, which was timed in a tight loop.

@@ -20,5 +20,6 @@ The rest of the daemon goes on calling the tree's root 1. A successor or supervi
 
 **Figures.** The reading half of `shot`, all cached, on 1,000 files, every 0.2 s for 2 s; three runs each of a dev build on a loaded machine. Root took 25 to 28 ms before and 19 to 30 after, for about 4,300 requests a run.
 A user who owns nothing took **64 to 71 ms for 22,500 requests, and now 26 to 41 ms for 5,400**.
+In paced `shot --fsync` on eight nodes of a quiet 32-core machine with Linux 6.18, each task drew the user for its reading half. In two runs p50 was 94 and 95 ms for root, and 96 and 91 for the other. No container was timed.
 
 **What is left.** The kernel forgets an inode's list whenever it renews that inode's name or attributes. The renewer fetches those of directories again, so such a user pays one more request than the owner for most opens.

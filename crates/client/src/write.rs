@@ -43,6 +43,25 @@ impl Client {
         self.write_at(handle, Some(offset), data).await.map(drop)
     }
 
+    /// Whether a write to this range, or else an append, will most likely be committed and not buffered.
+    pub fn expects_to_write_through(&self, handle: Handle, range: Option<Range<u64>>) -> bool {
+        self.handle(handle).is_ok_and(|open| {
+            let asks_for_no_token = self.0.host.now() < open.file.contended_until.get()
+                || range.is_none() && open.appends.get() < APPENDS_THROUGH;
+            open.must_write_through(range)
+                || asks_for_no_token && open.file.buffer.borrow().is_none()
+        })
+    }
+
+    /// Whether every write through this handle has been committed.
+    pub fn is_saved(&self, handle: Handle) -> bool {
+        self.handle(handle).is_ok_and(|open| {
+            let buffer = open.file.buffer.borrow();
+            buffer.as_ref().is_none_or(|it| it.committed == it.batch_count())
+                && open.check().is_ok()
+        })
+    }
+
     /// Whether a token shows that no other node has the file's write token, or owns its pages.
     pub fn excludes_writers(&self, ino: Ino) -> bool {
         self.file_if_open(ino).is_some_and(|file| file.buffer.borrow().is_some())

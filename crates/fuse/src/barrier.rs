@@ -56,6 +56,8 @@ pub struct Barriers {
     can_work: bool,
     holder: Arc<Holder>,
     limits: Limits,
+    /// A write has needed the latest barrier.
+    was_needed: Cell<bool>,
     last_number: Cell<u64>,
     open: RefCell<Option<Barrier>>,
     closed: RefCell<Option<Barrier>>,
@@ -98,6 +100,7 @@ impl Barriers {
             can_work,
             holder,
             limits,
+            was_needed: Cell::new(false),
             last_number,
             open,
             closed,
@@ -113,7 +116,16 @@ impl Barriers {
         }
         let may_kill = self.caches.may_dirty_over(STRANDED_MAX)
             && Box::pin(self.limits.may_apply(&self.caches.host)).await;
-        !may_kill && self.put_up().await
+        let is_up = !may_kill && self.put_up().await;
+        self.was_needed.set(is_up);
+        is_up
+    }
+
+    /// Starts putting a barrier up for the writes that usually follow a create, while that is committed.
+    pub fn anticipate(self: &Rc<Self>) {
+        if self.was_needed.get() && !self.caches.may_dirty_over(STRANDED_MAX) {
+            self.open.borrow_mut().get_or_insert_with(|| self.begin());
+        }
     }
 
     /// Call it before pages that can be stored into are counted as filled for this thread.
@@ -195,6 +207,7 @@ impl Barriers {
     }
 
     fn begin(self: &Rc<Self>) -> Barrier {
+        self.was_needed.set(false);
         self.last_number.update(|number| (number + 1) % IDS);
         self.caches.host.spawn(self.clone().see_through());
         Barrier {

@@ -103,6 +103,25 @@ fn on_a_node_that_is_cut_off_it_fails_each_time() {
     crate::within(Duration::from_secs(120), sync_root);
 }
 
+/// The daemon starts a process for its first barrier.
+#[test]
+fn writes_that_are_committed_at_once_wait_for_no_barrier() {
+    let cluster = Cluster::up();
+    let has_holder = || {
+        let children = format!("/proc/{}/task/*/children", cluster.pid(1));
+        cluster
+            .sh(&format!(
+                "for child in $(cat {children}); do cat /proc/$child/cmdline || true; done"
+            ))
+            .contains("hold-barriers")
+    };
+    fs::write(cluster.mount(2).join("log"), "").unwrap();
+    cluster.sh("echo appended >>mnt/1/log; (flock 1; echo locked) 1<>mnt/1/log");
+    assert!(!has_holder());
+    fs::write(cluster.mount(1).join("new"), "buffered").unwrap();
+    assert_eq!(has_holder(), !crate::common::is_linux_before([6, 16]));
+}
+
 /// A writable mapping of more pages than a barrier may keep from the flusher under a memory limit.
 struct LargeMapping {
     pages: *mut libc::c_void,

@@ -70,6 +70,9 @@ impl Filesystem {
     ) -> Result {
         let flags = OpenFlags::new(args.flags, args.open_flags);
         let inode = new_inode(request, args.mode, args.umask)?;
+        if flags.settles_at_close() {
+            self.barriers.anticipate();
+        }
         if let Some(foreseen) = self.foresee(request, &inode, flags) {
             return self.bear(request, (name, inode, flags), foreseen).await;
         }

@@ -430,7 +430,10 @@ impl Filesystem {
         let written = abi::SizeOut { size: args.size, padding: 0 };
         // `pwritev2` can ask this of a single write. After a cached one, the kernel sends `FSYNC`.
         let asks_for_sync = args.flags as i32 & libc::O_DSYNC != 0;
-        if !asks_for_sync {
+        let range =
+            (args.flags as i32 & libc::O_APPEND == 0).then(|| args.offset..args.offset + len);
+        let goes_through = self.client.expects_to_write_through(handle, range);
+        if !asks_for_sync && !goes_through {
             // Then the bytes seldom wait for it in the buffer.
             self.barriers.cover().await;
         }
@@ -457,8 +460,10 @@ impl Filesystem {
             self.client.doubt_kernel(ino);
         }
         let mut synced = Ok(());
-        let is_synchronous =
-            asks_for_sync || !self.will_be_flushed(request, args) || !self.barriers.cover().await;
+        let is_saved = goes_through && self.client.is_saved(handle);
+        let is_synchronous = asks_for_sync
+            || !self.will_be_flushed(request, args)
+            || !is_saved && !self.barriers.cover().await;
         if (is_synchronous || self.client.is_mapped_elsewhere(ino)) && file.direct {
             // Other nodes' refreshes may need the token.
             hold = None;
