@@ -41,15 +41,16 @@ Beside 24 simulated mounts that rename without a pause, a `stat` then takes 60 t
 
 ## A rename's target
 
-The kernel looks the target up, and the shard then decides again. So that lookup can be told that the name is absent (`fuse/src/ops/targets.rs`). The trouble is to tell it from the source's.
+The kernel looks the target up, and the shard then decides again. So that lookup can be told that the name is absent. The trouble is to tell it from the source's.
 
 | Option | Result |
 |---|---|
 | Take a thread's second lookup for the target | Wrong: a source that has a lifetime is not looked up. |
 | Read both paths from the caller's memory | Not built. That can block, so it takes another thread, and about as long as a round trip on a fast network. |
-| **Learn the kernel stack of a target's lookup from a `RENAME` that follows one** | Chosen. It costs a few reads of `/proc`. |
+| **Learn the kernel stack of a target's lookup from a `RENAME` that follows one** | Built. It costs a few reads of `/proc`. |
 
-Exchanges, sticky directories, second tries and names that the kernel already has are looked up as before.
+**It was undone.** A watch on the target could miss its replacement, since the kernel took the name to be free, and no answer is traded for speed. The commit was "Rename in a busy directory without asking about the target".
+The table above was measured with it, so a rename takes 3 round trips again, and the whole 16.
 
 ## What is left
 

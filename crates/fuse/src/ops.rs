@@ -27,7 +27,6 @@ mod places;
 mod programs;
 mod rights;
 mod rollback;
-mod targets;
 mod truncation;
 mod turns;
 mod workplaces;
@@ -84,7 +83,6 @@ pub struct Filesystem {
     /// Each rename of ours that has given notice holds a copy.
     movers: Rc<()>,
     turns: turns::Turns,
-    targets: targets::Targets,
     refusals: create::Refusals,
     orphans: orphans::Orphans,
     cached_writes: cached_writes::CachedWrites,
@@ -130,7 +128,6 @@ impl Filesystem {
             gatekeeper,
             movers: Rc::default(),
             turns: turns::Turns::default(),
-            targets: targets::Targets::default(),
             refusals: create::Refusals::default(),
             orphans: orphans::Orphans::default(),
             cached_writes: cached_writes::CachedWrites::default(),

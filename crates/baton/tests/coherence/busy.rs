@@ -141,20 +141,6 @@ fn try_in_busy_directory(
 }
 
 #[test]
-fn a_rename_in_a_busy_directory_does_not_look_its_target_up() {
-    let cluster = Cluster::up();
-    let sees_callers = fs::read_to_string("/proc/self/stack").is_ok_and(|it| !it.is_empty());
-    let is_spared = try_in_busy_directory(&cluster, 100, |path| {
-        // In a directory of its own, the source stays cached even if this node leads the busy one.
-        let source = cluster.mount(0).join("source");
-        fs::write(&source, "x").unwrap();
-        fs::metadata(path("a")).unwrap();
-        rise_of(&cluster, SHARD_REQUESTS, || fs::rename(&source, path("new")).unwrap()) == 1
-    });
-    assert!(is_spared || !sees_callers || is_linux_before([6, 16]));
-}
-
-#[test]
 fn a_rename_in_a_busy_directory_finds_both_of_its_names_though_they_were_never_looked_up() {
     let cluster = Cluster::up();
     try_in_busy_directory(&cluster, 8, |path| {

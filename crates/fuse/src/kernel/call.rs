@@ -149,20 +149,6 @@ impl Call {
         Some(fd as RawFd)
     }
 
-    /// Whether it is a rename that needs nothing to have the new name.
-    pub fn is_one_way_rename(self) -> bool {
-        match self {
-            Self(libc::SYS_renameat2, [.., flags, _]) => {
-                flags as u32 & !libc::RENAME_NOREPLACE == 0
-            }
-            #[cfg(target_arch = "x86_64")]
-            Self(libc::SYS_rename | libc::SYS_renameat, _) => true,
-            #[cfg(target_arch = "aarch64")]
-            Self(libc::SYS_renameat, _) => true,
-            _ => false,
-        }
-    }
-
     pub fn is_truncation_to(self, size: u64) -> bool {
         self.0 == libc::SYS_ftruncate && self.1[1] == size
     }

@@ -13,7 +13,6 @@ use super::caller;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// The names of the functions that a thread is in.
-#[derive(PartialEq, Eq)]
 pub struct Stack(String);
 
 impl Stack {

@@ -189,7 +189,7 @@ fn rights_to_open(flags: OpenFlags) -> u16 {
     u16::from(flags.reads()) * READ + u16::from(writes) * WRITE
 }
 
-pub(super) fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
+fn plainly_allowed(attr: &Attr, request: &Request, wanted: u16) -> bool {
     let [owner, group, others] = [6, 3, 0].map(|shift| attr.mode >> shift & wanted == wanted);
     let by_mode = match request.caller.uid {
         uid if uid == attr.uid => owner,

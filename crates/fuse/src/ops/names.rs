@@ -60,7 +60,7 @@ impl Filesystem {
         }
         let (place, _unanswered) = ((request.node, name), self.caches.begin_lookup(request, name));
         self.births.await_name(request.ino, name).await;
-        if self.is_rename_target(request, name).await || self.is_about_to_create(request, name) {
+        if self.is_about_to_create(request, name) {
             let occasion = Occasion::Found { needs_spare: false };
             return self.answer_entry(request, name, None, occasion, &[]);
         }
@@ -362,7 +362,6 @@ impl Filesystem {
         let to_dir = Node(args.to_dir);
         let (from, to) = ((request.ino, name), (self.caches.ino_of(to_dir), to_name));
         let places = [(request.node, name), (to_dir, to_name)];
-        self.targets.note_rename(request.pid, places);
         let moves = self.moves(request, places, mode);
         let notices = self.try_turn(request, &places, &moves).await;
         let expected = self.expected(request, places, mode).filter(|_| notices.is_some());
