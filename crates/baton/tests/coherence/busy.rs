@@ -17,7 +17,7 @@ use rustix::{
 
 use crate::{
     Progress,
-    common::{Cluster, SHARD_REQUESTS, is_linux_before, rise_of},
+    common::{Cluster, SHARD_REQUESTS, rise_of},
     names::{NOBODY, as_nobody, directory},
     rounds, while_checking,
 };

@@ -29,6 +29,11 @@ impl Switches {
         // Without this, their absence says nothing.
         fs::metadata("/sys/kernel")?;
         if read(STATE)?.is_some_and(|states| !states.trim().is_empty()) {
+            // Each network namespace has a sysfs of its own, and process 2 is the kernel's.
+            let [ours, hosts] = ["self", "2"].map(|it| fs::read_link(format!("/proc/{it}/ns/net")));
+            if ours? != hosts? {
+                return Err(io::Error::other("the node is outside the host's network namespace"));
+            }
             let dir = File::open(DIRECTORY)?;
             for name in [STATE, AUTOSLEEP] {
                 if let Some(file) = unless_gone(processes::identify(&dir, name))? {
