@@ -33,3 +33,6 @@ The row "before" paused for 125 ms, so that one task would not slow the next, an
 
 **How far above the floor.** With true lifetimes, in three later runs on the same kind of machine, a task's 201 warm opens took 8.8 to 11.2 ms and its closes 5.0 to 7.4, where a local directory's take 0.8 and 0.2.
 That is 70 to 90 µs a file, or about six times the floor, which was timed in a tight loop.
+
+**Flat out.** We suspected it of starving the thread under `shot --fsync` with four threads on each of eight mounts. In three pairs of runs on that machine, following gave 86, 107 and 160 tasks a second, with p99 at 1,157, 713 and 696 ms.
+Not following gave 104, 110 and 108, with 612, 729 and 645. The host starved the first pair. Only 2 to 3% of replies were written aside, since threads interleave, and the longest took 9 ms. So it is not what limits that job.
