@@ -26,3 +26,11 @@ Two changes, both in `fuse/src/cache/attributes.rs`:
 - The p99 of `publish` is the first task after each release. The files' tokens do not come with the page, probably because their writer has not yet reported that it has caught up. So it asks for 16, one by one.
 - `ls -l` of a large directory pays a request for each file, since only replies to our own threads give lifetimes.
 - The reader in `tail` has no token, so it may not keep the bytes that came with the size.
+
+## Publishes beside `shot`, flat out
+
+On eight nodes of a quiet machine, a publish took 166 ms at the median and 1.6 s at p99. We guessed that recalls were waiting lifetimes out. Five nodes on four loaded cores did not bear that out.
+A publish took 143 ms, and 356 at worst. Recalls averaged 1 ms or less, and no request, recall or commit took 150 ms. The 1.6 s is not explained.
+
+- A reader takes the publisher's write token, so a texture is written through, with a chunk and a commit for each 64 KiB.
+- A task makes about 250 `GETATTR`s of files, most of them for lifetimes that had been undone. Probably each `READ` masks `atime`, and the next `stat` asks.
