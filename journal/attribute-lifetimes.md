@@ -66,3 +66,17 @@ Of those requests 223 are opens, about 290 lookups, and about 90 `GETATTR`s. The
 **Renewal is still dear.** It takes 3.7% of a core for those 5,584 names in this build, now for 8 minutes after the last lookup; an idle mount took 0.35%. The floor is a listing of each of 584 directories every 1.6 s,
 which we reckon at 0.5%. The rest is cache misses in six tables for each name. Not built: a prepared reply for each directory, with one token and one count of references for all its names;
 and stopping when idle, with a burst at the next miss.
+
+## An independent check
+
+About seven minutes of runs, on five nodes with three busy mounts, found no old answer. The machine was overloaded, and every subject but the busy directory was warmed first.
+
+| Check | Amount | Faults |
+|---|---|---|
+| 21 kinds of change, each followed on every mount by `stat`, reads, seeks, `sendfile`, a mapping, listings, access control lists and another user's access, against a local file system | 1,178 changes | none; pauses, isolation and reloads; one or two nodes killed |
+| Readers that race a writer, and must see its last change that has returned | 5.7 million reads | the same |
+| 13 probes after 8 s of warming, during a fault of their node and as it ends | 19 faults | pauses and cuts within and beyond the lease, reloads, crashes, a killed supervisor, two other nodes killed |
+| Lasting absences that are filled after other changes in their directory | 4,320 probes | none |
+| Names and times of a directory that three mounts change | 12,500 renames | none; nodes killed |
+
+A change waited at most 2.3 s for a faulty node's caches. Not tried: suspends, older kernels, workstations, an upgrade from 0.2.0, and contended renames of directories.
