@@ -7,8 +7,8 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
-use baton_wire::{Ino, fs::Name};
+use anyhow::{Context, Result, ensure};
+use baton_wire::{Ino, fs::Name, printable};
 use indicatif::{HumanBytes, HumanCount};
 
 use crate::{admin::Target, dev::mounts, snapshot, typed};
@@ -40,12 +40,20 @@ pub fn run(Args { target, path, from, to }: &Args) -> Result<ExitCode> {
     let restored = target.run(async |admin| {
         let reader = snapshot::reader(&admin).await?;
         let number = snapshot::number_of(from, &reader.map().get())?;
-        Ok(reader.restore(number, &names_of(path)?, &names_of(to)?).await?)
+        let ways = [names_of(path)?, names_of(to)?];
+        Ok((reader.restore(number, &ways[0], &ways[1]).await?, ways))
     });
-    let restored = restored.with_context(|| format!("cannot restore {}", path.display()))?;
+    let (restored, ways) =
+        restored.with_context(|| format!("cannot restore {}", path.display()))?;
     let (names, bytes) = (HumanCount(restored.names), HumanBytes(restored.bytes));
-    println!("Restored {} (files and directories: {names}; data: {bytes}).", to.display());
+    // What was typed may have led through a link, or look like a path of this machine.
+    let [path, to] = ways.map(|way| in_tree(&way));
+    println!("Restored {path} as {to} (files and directories: {names}; data: {bytes}).");
     Ok(ExitCode::SUCCESS)
+}
+
+fn in_tree(way: &[Name]) -> String {
+    way.iter().fold("<tree>".into(), |path, name| format!("{path}/{}", printable(&name.0)))
 }
 
 /// The way from the tree's root.
@@ -65,6 +73,11 @@ fn within_mount(path: &Path) -> Result<Option<PathBuf>> {
         return Ok(None);
     };
     let device = fs::metadata(&real)?.dev();
+    ensure!(
+        !mounts::is_snapshot(device)?,
+        "{} is on a mount of snapshots; give the path in the live tree",
+        path.display()
+    );
     if !mounts::is_baton(device)? {
         return Ok(None);
     }

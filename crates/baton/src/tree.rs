@@ -24,6 +24,8 @@ use anyhow::Result;
 use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 
+use crate::dev::mounts;
+
 /// The size of each read and write.
 const BLOCK: usize = 1024 * 1024;
 /// A waiting thread helps with other directories, on top of its own stack.
@@ -132,10 +134,12 @@ impl Pass {
 }
 
 /// If two daemons serve an inode, it has two device numbers. Its change time then tells it from a
-/// stranger with its number.
+/// stranger with its number. Its likeness in a snapshot has both, but is another file.
 fn is_same(one: &fs::Metadata, other: &fs::Metadata) -> bool {
     let changed = |it: &fs::Metadata| (it.ctime(), it.ctime_nsec());
-    one.ino() == other.ino() && (one.dev() == other.dev() || changed(one) == changed(other))
+    let is_live = |it: &fs::Metadata| !mounts::is_snapshot(it.dev()).unwrap_or(false);
+    let is_twin = || changed(one) == changed(other) && is_live(one) && is_live(other);
+    one.ino() == other.ino() && (one.dev() == other.dev() || is_twin())
 }
 
 /// Paths cannot tell, since one directory can be mounted in two places.

@@ -49,6 +49,7 @@ fn a_copy_that_would_harm_its_source_or_another_file_is_refused() {
         refused 'same file' baton cp mnt/0/tree/big mnt/1/tree/big
         refused 'exists' baton cp -r mnt/0/tree/a/link mnt/0/tree/big
         refused 'no plain file' baton cp tree/big mnt/0/trap
+        refused 'no plain file' baton cp tree/pipe mnt/0/new
         refused 'add -r' baton cp tree mnt/0/new
         refused 'No such file' baton cp tree/big tree/typo mnt/0/tree/empty
         refused 'not a directory' baton cp tree/big tree/sparse mnt/0/new

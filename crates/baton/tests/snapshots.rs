@@ -111,6 +111,19 @@ fn an_artist_copies_a_file_back_from_a_nodes_snapshots_under_its_old_permissions
 }
 
 #[test]
+fn cp_and_import_copy_from_a_mounted_snapshot_onto_its_own_originals() {
+    let cluster = Cluster::up();
+    Studio(&cluster).sh(r#"mkdir mnt/0/shot; echo good | tee mnt/0/shot/{scene,untouched}
+        baton snapshot create monday; baton snapshot mount monday then
+        for copy in 'cp -r then/shot mnt/0' 'import then/shot mnt/0/shot'; do
+            echo spoilt > mnt/1/shot/scene
+            baton $copy
+            diff -r then/shot mnt/2/shot
+        done
+        refused 'mount of snapshots' baton restore then/shot --from monday --to mnt/0/old"#);
+}
+
+#[test]
 fn bad_requests_about_snapshots_are_refused_and_change_nothing() {
     let cluster = Cluster::up();
     Studio(&cluster).sh(r#"baton snapshot create one
@@ -166,7 +179,7 @@ fn a_restore_brings_back_every_kind_of_file_with_no_new_chunk_and_overwrites_not
         rm -r mnt/2/show && [ ! -e mnt/3/show ]
         baton restore mnt/0/show --from monday
         (cd mnt/1/show && baton restore latest --from monday --to ../link)
-        baton restore /show/shots/a/plate.exr --from monday --to plate
+        baton restore /show/shots/a/plate.exr --from monday --to /plate | grep 'as <tree>/plate '
         baton snapshot delete monday
         describe mnt/3/show | diff before -
         chunks | diff chunks -

@@ -19,13 +19,21 @@ pub fn table() -> io::Result<HashSet<PathBuf>> {
 
 /// Whether the files with this device number are on a BatonFS mount.
 pub fn is_baton(device: u64) -> io::Result<bool> {
+    has_type(device, &["fuse.baton", "fuseblk.baton"])
+}
+
+/// Whether they are on a mount of snapshots.
+pub fn is_snapshot(device: u64) -> io::Result<bool> {
+    has_type(device, &["fuse.baton-snapshot"])
+}
+
+fn has_type(device: u64, types: &[&str]) -> io::Result<bool> {
     let number = format!("{}:{}", major(device), minor(device));
     let table = fs::read("/proc/self/mountinfo")?;
     Ok(String::from_utf8_lossy(&table).lines().any(|line| {
         // The type follows a lone dash.
         let kind = line.split(' ').skip_while(|field| *field != "-").nth(1);
-        line.split(' ').nth(2) == Some(&number)
-            && matches!(kind, Some("fuse.baton" | "fuseblk.baton"))
+        line.split(' ').nth(2) == Some(&number) && kind.is_some_and(|it| types.contains(&it))
     }))
 }
 

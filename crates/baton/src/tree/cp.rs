@@ -86,6 +86,8 @@ fn plan<'a>(args: &Args, path: &'a Path) -> Result<Job<'a>> {
     let from_dir = Directory::at(split(&from).0)?;
     let kind = from_dir.kind_of(split(&from).1)?;
     ensure!(args.recursive || !kind.is_dir(), "it is a directory; add -r");
+    // Here `cp` would read from it.
+    ensure!(args.recursive || kind.is_file(), "it is no plain file; -r makes another like it");
 
     let mut to = args.destination.clone();
     if to.is_dir() {
