@@ -58,6 +58,8 @@ struct Restore<'a> {
     root: Frozen,
     /// The files that have several names, with those that lie within what is restored.
     linked: RefCell<Map<Ino, (Attr, Vec<Place>)>>,
+    /// One graft into each directory. Repeating it shows whether anyone else has changed its names.
+    witnesses: RefCell<Map<Ino, Graft>>,
     done: Cell<Restored>,
 }
 
@@ -72,8 +74,8 @@ impl Reader {
         let root = Frozen::root_of(snapshot);
         let original = self.find(root, from).await?.ok_or(NotRestored::NoSource)?;
         let place = self.find_vacant(to).await?;
-        let restore =
-            Restore { reader: self, root, linked: RefCell::default(), done: Cell::default() };
+        let (linked, witnesses, done) = Default::default();
+        let restore = Restore { reader: self, root, linked, witnesses, done };
         if original.kind != Kind::Dir {
             restore.file(original, &[place]).await?;
             return Ok(restore.done.get());
@@ -119,6 +121,8 @@ impl Restore<'_> {
             self.file(original, &places).await.map(|_| Vec::new())
         };
         walk(self.linked.take().into_values().collect(), link).await?;
+        let repeat = async |graft| self.send(graft).await.map(|()| Vec::new());
+        walk(self.witnesses.take().into_values().collect(), repeat).await?;
         self.graft(&place, top, Source::Name(hidden)).await
     }
 
@@ -186,6 +190,13 @@ impl Restore<'_> {
             source,
             dir_mtime: place.dir_mtime,
         };
-        self.reader.ask_leader(place.dir.shard(), &MakeGraft(graft)).await?
+        if graft.dir_mtime.is_some() {
+            self.witnesses.borrow_mut().entry(graft.dir).or_insert_with(|| graft.clone());
+        }
+        self.send(graft).await
+    }
+
+    async fn send(&self, graft: Graft) -> Result<(), Errno> {
+        self.reader.ask_leader(graft.dir.shard(), &MakeGraft(graft)).await?
     }
 }

@@ -41,7 +41,8 @@ pub struct Graft {
     pub name: Name,
     pub entry: Entry,
     pub source: Source,
-    /// For a directory that is being restored itself, the mtime to leave it with.
+    /// For a directory that is being restored itself, the mtime to leave it with. If it has another,
+    /// somebody else has changed it, which gives `ESTALE`.
     pub dir_mtime: Option<Timestamp>,
 }
 

@@ -125,6 +125,11 @@ pub fn apply_graft(draft: &mut Draft, Grafting { graft, now, evidence, cleared }
 /// It changes nothing if it has been done already.
 pub fn run_graft(draft: &mut Draft, graft: &Graft, evidence: &Evidence) -> Result<(), Halt> {
     let Graft { dir, name, entry, source, dir_mtime } = graft.clone();
+    if let Some(mtime) = dir_mtime
+        && draft.load(dir)?.attr.mtime != mtime
+    {
+        return Err(Errno::STALE.into());
+    }
     match draft.entry(dir, &name)? {
         Some(found) if found == entry => return Ok(()),
         Some(_) => return Err(Errno::EXIST.into()),

@@ -10,6 +10,7 @@ use baton_wire::{
     timing::ORPHAN_GRACE,
 };
 use baton_world::Verdict;
+use futures::future::join;
 
 use crate::{
     script::{MINUTE, ROOT, SECOND, Stage, big, play, play_once},
@@ -75,6 +76,33 @@ fn a_restore_that_is_cut_short_leaks_nothing() {
         stage.ask(DropSnapshot(snapshot)).await;
         stage.world.sleep(ORPHAN_GRACE + MINUTE).await;
         assert_eq!(stage.chunk_bytes().await, [0; 3]);
+    });
+}
+
+#[test]
+fn a_restore_fails_if_somebody_removes_a_file_from_its_hidden_directory() {
+    play_once(0, async |stage| {
+        let mut dir = stage.a.make(ROOT, &name("d"), Kind::Dir, 0).await.unwrap();
+        stage.a.put(dir, &name("f"), 0, "old".into()).await.unwrap();
+        // These keep the restore busy after it has filled the top.
+        for _ in 0..50 {
+            dir = stage.a.make(dir, &name("below"), Kind::Dir, 0).await.unwrap();
+        }
+        let to = stage.a.make(ROOT, &name("to"), Kind::Dir, 0).await.unwrap();
+        let snapshot = stage.take("before").await;
+        let tidy = async {
+            loop {
+                if let Some((_, hidden)) = stage.b.list(to).await.unwrap().pop()
+                    && stage.b.list(hidden.ino).await.unwrap().len() == 2
+                {
+                    return stage.b.remove(hidden.ino, &name("f"), false).await.unwrap();
+                }
+                stage.world.sleep(SECOND / 1000).await;
+            }
+        };
+        let (outcome, ()) = join(stage.restore(snapshot, "d", "to/d"), tidy).await;
+        assert!(matches!(outcome, Err(NotRestored::Unfinished(Errno::STALE, _))), "{outcome:?}");
+        assert_eq!(stage.b.lookup(to, &name("d")).await, Ok(None));
     });
 }
 
