@@ -144,6 +144,7 @@ One file for each: how it showed, its cause, the fix, its test and its cost. Wha
 - [A17](bug-a17-import-from-nfs4-and-lustre.md): `import` copied nothing from NFSv4 or Lustre
 - [A18 and A19](bug-a18-a19-names-in-reports.md): names in reports were not kept as text; 32-bit programs get `EOVERFLOW` (a departure)
 - [A20](bug-a20-seeks-found-no-holes.md): `SEEK_HOLE` found no holes
+- [A21](bug-a21-a-tidied-restore-passed-for-whole.md): `restore` reported success for a tree that somebody had half emptied
 - [`dev down`](bug-down-fails-for-a-mount-that-has-gone.md): it failed because somebody else had just removed a mount
 
 **Shortages**

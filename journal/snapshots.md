@@ -94,3 +94,25 @@ Three safeguards were taken out together, and a test of each failed: the partici
 Random seeds found the same build out at the 124th.
 
 The first six failures in the simulator were the checker's own. It demanded buffered writes of a snapshot, through an iterator that an earlier guard had used up.
+
+## From outside
+
+A model that had written none of this tested it on five storage nodes and two workstations. A script made each random change to the tree and to a local mirror. Between changes it took, compared, restored and deleted snapshots.
+Meanwhile four threads moved files and directories, and one appended a count to eight files from two nodes. Each snapshot had to have every name once, and the count with no gap.
+
+| Run | Result |
+|---|---|
+| 60 s with no fault: 50 snapshots, diffs and restores | The slowest of 5,699 appends took 96 ms. The script wrongly expected the `snapshots` directory to keep inode numbers, so this run's comparisons with it count for nothing. |
+| 170 s, and 100 s after the fixes: 57 snapshots, 55 restores, 33 pairs of nodes killed or paused | No breach. |
+| Beside those, 13 rounds of `import`, `cp -r`, `rm -r` and racing or killed restores of 1,230 files | Each tree was whole or absent. |
+| Two disks wiped and rebuilt, and then two other nodes killed | 100 MiB that only a snapshot had read back. |
+| All nodes killed, and then every snapshot deleted | Restored trees were whole, nothing stayed pinned, and `fsck` was clean. |
+
+It found [A21](bug-a21-a-tidied-restore-passed-for-whole.md), and three lesser faults, all mended:
+
+- `baton cp` and `import` would not copy from `baton snapshot mount` onto the originals. An unchanged directory has the same number and ctime in both, which they took for one directory mounted twice.
+  Showing other numbers there would have made tools such as restic read everything each night, so the commands look at the mount's type.
+- `restore --to /tmp/x` said "Restored /tmp/x", having made `tmp/x` in the tree. For a path on a mount of snapshots it said that the snapshot had no such file.
+- `baton cp /dev/null x` made a device.
+
+Partitions, power cuts, full disks and the schedule's ageing were not tried.
