@@ -32,3 +32,9 @@ On real mounts, eight tries took 3.4 to 4.1 s before, and 1.8 to 3.1 s after.
 **Tests.** `crates/sim/tests/cluster/waits.rs`. The first shows the fix, and the other two are expected to fail. So is
 `a_starved_thread_does_not_hold_up_others_in_its_directory`, in `coherence/latecomers.rs`. It failed in three runs of five, with waits of up to 9.7 s, but in neither of two
 since [attributes lost their lifetimes](bug-x6-x7-x9-attributes-inside-the-kernel.md). That may only have moved the point at which its thread falls asleep.
+
+## Peeks that nobody waited for
+
+After a lapse with 20,000 files open, on a loaded machine, calls waited up to 59 s, and refreshes gave up with `EIO` in the log. The calls that need a peek had waited 9, 15, 25 and then 42 s, which pointed to a queue that grew.
+A knock that took over a millisecond was joined by a peek, and by another each time its wait doubled. All of those were still made after the knock had returned, which slowed the next knocks.
+Now a push has one peek under way at most, and one that has been given up is skipped.

@@ -24,6 +24,7 @@ use baton_wire::{
     Ino,
     fs::{Attr, Kind, Name},
 };
+use futures::channel::oneshot;
 use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 
 pub use self::errands::Errand;
@@ -219,7 +220,13 @@ impl Door {
 
     /// Gives what the kernel believes, and never waits: we make it discard our reply.
     pub fn peek(&self, ino: Ino) -> impl Future<Output = Option<Seen>> + 'static {
-        self.run(&self.peekers, move |held, _| held.look_up(ino, PEEK))
+        let (sender, seen) = oneshot::channel();
+        drop(self.run(&self.peekers, move |held, _| {
+            // Most are given up as soon as their knock returns, and those would come faster than they can be made.
+            let seen = (!sender.is_canceled()).then(|| held.look_up(ino, PEEK))??;
+            sender.send(seen).ok()
+        }));
+        async move { seen.await.ok() }
     }
 
     /// Ends once a request of our own has been through the kernel's queue. It waits for no file.

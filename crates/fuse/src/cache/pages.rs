@@ -203,7 +203,7 @@ impl Caches {
         let give_up = self.host.now() + PATIENCE;
         let (mut looks, mut patience, mut voided) = (FuturesUnordered::new(), KNOCK_PATIENCE, None);
         // A knock brings the new time as well, for which the kernel purges. It may not be needed.
-        let mut peeks = self.needs_twins(ino);
+        let (mut peeks, peekers) = (self.needs_twins(ino), Rc::new(()));
         while self.host.now() < give_up {
             self.may_grow(ino, size).await;
             let unsure = self.with_inode(ino, |i| (!i.reaches(size)).then(|| i.size_check()));
@@ -232,12 +232,16 @@ impl Caches {
             if self.with_inode(ino, is_short) == Some(true) && self.raise_size(ino).await {
                 peeks = true;
             }
-            looks.push(async move {
+            let peeking = peeks.then(|| peekers.clone());
+            let look = async move {
+                let _peeking = peeking;
                 let seen = if peeks { self.door.peek(ino).await } else { self.knock(ino).await }?;
                 self.with_inode(ino, |it| {
                     (it.confirm_size(check, seen.size), seen.size > it.told().size)
                 })
-            });
+            };
+            // A peek waits only for its turn, so a second would just lengthen the queue.
+            looks.extend((!peeks || Rc::strong_count(&peekers) == 2).then_some(look));
             peeks = match race(looks.next(), self.host.sleep(patience)).await {
                 Either::Left(Some(Some((true, _)))) if writer == Writer::HeldUp => return true,
                 Either::Left(Some(Some((_, is_too_high)))) => {

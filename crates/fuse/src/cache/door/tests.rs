@@ -124,3 +124,17 @@ fn a_probe_of_a_directorys_lock_does_not_wait_for_another_that_is_unanswered() {
         assert!(finish(probe));
     }
 }
+
+#[test]
+fn a_peek_that_is_given_up_before_its_turn_sends_no_request() {
+    let puppet = Puppet::mount();
+    let mut door = door_in(puppet.root.try_clone().unwrap());
+    let device = Arc::new(Device::new(File::open("/dev/null").unwrap().into()));
+    door.peekers = Pool::at_most(1, "test", device);
+    let (turn, wait) = std::sync::mpsc::channel::<()>();
+    drop(door.peekers.run(move |_| wait.recv()));
+    drop(door.peek(Ino(2)));
+    let _wanted = door.peek(Ino(3));
+    drop(turn);
+    assert_eq!(Door::file_named(&puppet.next_lookup().1), Some(Ino(3)));
+}
