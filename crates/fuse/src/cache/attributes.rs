@@ -47,6 +47,8 @@ const LOOKUPS: u8 = 4;
 const FETCH_EVERY: Duration = Duration::from_millis(100);
 /// How long a reply stands back for one that gives a lifetime, which it would undo or make void.
 const STAND_BACK: Duration = Duration::from_millis(2);
+/// How long after one move out of a directory another is expected. Each would need a census of the machine's threads.
+const MOVES_RECUR_WITHIN: Duration = Duration::from_secs(60);
 const FETCHES_MAX: usize = 256;
 const RETRY_EVERY: Duration = Duration::from_millis(1);
 /// A directory that lies deeper gets no lifetime.
@@ -123,6 +125,8 @@ pub struct Demand {
     /// This mount's changes to it that are under way.
     changes: u32,
     has_unseen_users: bool,
+    /// Until then every walk through it is to be seen.
+    watched_until: Time,
     /// The kernel has asked for its access control list, as it does for any user but the owner.
     is_list_used: bool,
 }
@@ -156,6 +160,7 @@ impl Caches {
             }
             inode.told() == attr
                 && inode.demand.changes == 0
+                && inode.demand.watched_until <= now
                 && inode.demand.cool_at <= now
                 && inode.is_still()
                 && inode.late().is_none()
@@ -232,6 +237,11 @@ impl Caches {
     /// Whether a walk or a read may be under way that a lifetime has let begin with no request.
     pub(super) fn has_unseen_users(&self, ino: Ino) -> bool {
         self.with_inode(ino, |inode| inode.demand.has_unseen_users) == Some(true)
+    }
+
+    pub(super) fn expect_more_moves(&self, dir: Ino) {
+        let until = self.host.now() + MOVES_RECUR_WITHIN;
+        self.with_inode(dir, |inode| inode.demand.watched_until = until);
     }
 
     /// A census has seen them all finish.

@@ -123,10 +123,14 @@ impl Caches {
     /// Ends once every thread that has been let into the directory by now has taken that step.
     pub(super) async fn steps_taken(self: &Rc<Self>, dir: Node) {
         let ino = self.ino_of(dir);
+        self.expect_more_moves(ino);
         self.end_lifetime(ino).await;
-        if self.has_unseen_users(ino) {
-            // A look may be behind some thread's `execve`, and that be waiting for us.
-            let census = self.survey_threads.run(|_| census::outwait_steps(PUSH_LIMIT));
+        if self.has_unseen_users(ino)
+            && let Some(Ok(suspects)) = self.survey_threads.run(|_| census::suspects(false)).await
+        {
+            // Unlike that list, a look may be behind some thread's `execve`, and that be waiting for us.
+            let census =
+                self.survey_threads.run(move |_| census::outwait_steps(&suspects, PUSH_LIMIT));
             if self.host.timeout(PUSH_LIMIT, census).await == Ok(Some(true)) {
                 self.clear_unseen_users(ino);
             }

@@ -61,8 +61,8 @@ pub fn suspects(with_idle: bool) -> io::Result<Vec<Suspect>> {
 }
 
 /// Waits until every step that has passed its check of permissions unasked has been taken. False if that is not known in time.
-pub fn outwait_steps(limit: Duration) -> bool {
-    let (began, Ok(suspects)) = (Instant::now(), suspects(false)) else { return false };
+pub fn outwait_steps(suspects: &[Suspect], limit: Duration) -> bool {
+    let began = Instant::now();
     // A thread on a CPU shows nothing, and may have been put there just now. So it takes two looks in a row.
     let mut threads = Vec::from_iter(suspects.iter().map(|it| (it.thread, true)));
     while began.elapsed() < limit {
