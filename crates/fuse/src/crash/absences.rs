@@ -91,6 +91,6 @@ mod tests {
         assert_eq!(logs.places(), listed(0..count));
         writer.sweep();
         assert!(writer.add(&logs, (Node(count), &name), 2));
-        assert_eq!(logs.places(), listed(count / 2..count + 1));
+        assert_eq!(logs.places(), [listed(count..count + 1), listed(count / 2..count)].concat());
     }
 }
